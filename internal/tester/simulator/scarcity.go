@@ -30,4 +30,14 @@ func (r *run) startScarceSale() {
 	for range 4 + r.random.IntN(5) {
 		r.continueSequence(client, &Call{}, maxSequenceLength, commitPurchase, commitPurchase, commitPurchase, commitReturn, transactPurchase, transactPurchase)
 	}
+	// Guards reject most readers of one row, so that the others have trials, which they pass.
+	readKeys := w.drawKeys(1, stockPrefix)
+	transactCheck := func(w *workload, client *Client) *Call {
+		check := simcluster.DrawOne(r.random, kv.CheckAbsent, kv.CheckExists, kv.CheckExists)("account/" + w.getNextTransactionID())
+		operations := []kv.Operation{kv.Add(readKeys[0], -sign*w.stockScale), check}
+		return w.startTransact(client, readKeys, func([]kv.Row) []kv.Operation { return operations })
+	}
+	for range 3 * r.random.IntN(2) {
+		r.continueSequence(client, &Call{}, maxSequenceLength, transactCheck)
+	}
 }
