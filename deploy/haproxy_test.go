@@ -18,6 +18,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/net/http2"
+
 	"github.com/puckett-rail/puckett/internal/base/retry"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/ops/cluster"
@@ -107,7 +109,28 @@ func startHAProxy(t *testing.T, config *clusterfile.Config, protocol string, add
 		})
 	}
 	waitUntilBothUp()
+	requireStreamCapacity(t, config, address)
 	return startPlainCallers(t, config, "https://"+address, strings.TrimSpace(readCredential("write.token")), 16), waitUntilBothUp
+}
+
+// requireStreamCapacity checks that the fetches of one client's buyers, which wait for a lock, leave a stream for its holder.
+func requireStreamCapacity(t *testing.T, config *clusterfile.Config, address string) {
+	// Each of the two servers refuses a call above 8,192.
+	const admittedCallCount = 2 * 8192
+	credentials, err := config.LoadClientCredentials()
+	requireNoError(t, err)
+	dialer := tls.Dialer{Config: &tls.Config{RootCAs: credentials.DialTLS.RootCAs, NextProtos: []string{http2.NextProtoTLS}}}
+	connection, err := dialer.DialContext(t.Context(), "tcp", address)
+	requireNoError(t, err)
+	defer connection.Close()
+	framer := http2.NewFramer(connection, connection)
+	_, err = io.WriteString(connection, http2.ClientPreface)
+	requireNoError(t, errors.Join(err, framer.WriteSettings()))
+	frame, err := framer.ReadFrame()
+	requireNoError(t, err)
+	if streamCount, _ := frame.(*http2.SettingsFrame).Value(http2.SettingMaxConcurrentStreams); streamCount <= admittedCallCount {
+		t.Errorf("HAProxy allows %d streams on a connection, expected more than %d", streamCount, admittedCallCount)
+	}
 }
 
 func TestGatewaysRestartBehindHAProxyWithoutAnError(t *testing.T) {
