@@ -174,3 +174,12 @@ func ConvertToClientOperations(operations []kv.Operation) []kv.Operation {
 	}
 	return slices.DeleteFunc(operations, func(operation kv.Operation) bool { return keyspace.GetKeyClass(operation.Key) == keyspace.HoldKey })
 }
+
+// ValidateHoldID refuses operations[index] if it extends or ends the hold of its own transaction.
+func ValidateHoldID(transactionID string, operations []kv.Operation, index int) error {
+	if operation := &operations[index]; operation.Kind.IsHoldKind() && operation.Kind != kv.OperationHold && operation.Key == transactionID {
+		return fmt.Errorf("operations[%d]: %w: %v names its own transaction_id %q; the request that extends or ends a hold needs another ID than the hold",
+			index, kv.ErrInvalid, operation.Kind, transactionID)
+	}
+	return nil
+}

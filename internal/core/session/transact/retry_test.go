@@ -68,6 +68,18 @@ func TestInvalidFirstFetchMatchesNoRecordedTransaction(t *testing.T) {
 	}
 }
 
+// The first call has stored its own ID in the row from which the function takes the hold to release.
+func TestRerunThatReleasesItsOwnHoldGetsTheRecordedOutcome(t *testing.T) {
+	h, result := sessiontest.NewHarness(t, session.Config{}), &sessiontest.OutcomeResult{}
+	h.Transact(session.Options{}, "id", session.TransactCall{Done: result.SetResult, Run: func(a *session.Attempt) {
+		a.SetFingerprint("cart")
+		a.Write(kv.ReleaseHold("id"))
+		a.Finish(nil)
+	}})
+	h.SendResponse(h.TakeRequest(wire.MethodGetOutcome), newRecordedResponse(1, "cart"))
+	result.RequireStatus(t, kv.StatusCommitted, kv.RefusalNone)
+}
+
 func TestRecordedOutcomeTakesPrecedenceOverConflict(t *testing.T) {
 	key := sessiontest.GetKey(1, "stock")
 	commitWithConflict := func(buildLookupResponse func(requestHash uint64) wire.Response) *sessiontest.OutcomeResult {

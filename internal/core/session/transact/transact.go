@@ -174,6 +174,9 @@ func (a *Attempt) Finish(err error) {
 	} else if err == nil {
 		err = ValidateOperations(a.record.Operations)
 	}
+	for index := 0; err == nil && index < len(a.record.Operations); index++ {
+		err = format.ValidateHoldID(t.transactionID, a.record.Operations, index)
+	}
 	a.releasePrefetchedShards()
 	switch {
 	case a.fetchErr != nil && !hasInvalidFetch:

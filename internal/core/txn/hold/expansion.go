@@ -90,13 +90,11 @@ type failureRecheck struct {
 // ValidateOperations checks what kv.ValidateOperations cannot.
 func ValidateOperations(transactionID string, operations []kv.Operation) (err error) {
 	for index := 0; err == nil && index < len(operations); index++ {
-		switch operation := &operations[index]; {
-		case operation.Kind == kv.OperationHold:
+		if operations[index].Kind == kv.OperationHold {
 			var reversal [usualAdditionCount]kv.Operation
 			_, err = format.BuildReversal(reversal[:0], operations)
-		case operation.Kind.IsHoldKind() && operation.Key == transactionID:
-			err = fmt.Errorf("operations[%d]: %w: %v names its own transaction_id %q; the request that extends or ends a hold needs another ID than the hold",
-				index, kv.ErrInvalid, operation.Kind, transactionID)
+		} else {
+			err = format.ValidateHoldID(transactionID, operations, index)
 		}
 	}
 	return err
