@@ -37,7 +37,7 @@ func (r *run) startScarceSale() {
 		operations := []kv.Operation{kv.Add(readKeys[0], -sign*w.stockScale), check}
 		return w.startTransact(client, readKeys, func([]kv.Row) []kv.Operation { return operations })
 	}
-	for range 3 * r.random.IntN(2) {
+	for range 3 {
 		r.continueSequence(client, &Call{}, maxSequenceLength, transactCheck)
 	}
 }
