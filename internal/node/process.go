@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/puckett-rail/puckett/internal/base/wallclock"
@@ -23,6 +24,20 @@ func readCPUTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
+// readPeakMemoryBytes prefers VmHWM, because on Linux ru_maxrss starts at the peak of the parent process.
+func readPeakMemoryBytes() uint64 {
+	if process, err := procfs.Self(); err == nil {
+		if status, err := process.NewStatus(); err == nil && status.VmHWM > 0 {
+			return status.VmHWM
+		}
+	}
+	maxResidentSize := uint64(readResourceUsage().Maxrss)
+	if runtime.GOOS == "darwin" {
+		return maxResidentSize
+	}
+	return maxResidentSize << 10
+}
+
 func describeHostCPU() admin.HostCPU {
 	times, err := readCPUTimes()
 	if err != nil {
@@ -36,10 +51,6 @@ func (n *node) describeProcess() admin.Process {
 	usage := readResourceUsage()
 	samples := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}}
 	metrics.Read(samples)
-	peakMemoryBytes := uint64(usage.Maxrss)
-	if runtime.GOOS != "darwin" {
-		peakMemoryBytes <<= 10
-	}
 	diskUsage, _ := vfs.Default.GetDiskUsage(n.getHolder().DataDirectory) // It is zero after an error.
 	return admin.Process{
 		PID:             os.Getpid(),
@@ -48,7 +59,7 @@ func (n *node) describeProcess() admin.Process {
 		UserTime:        time.Duration(usage.Utime.Nano()),
 		SystemTime:      time.Duration(usage.Stime.Nano()),
 		ContextSwitches: uint64(usage.Nvcsw + usage.Nivcsw),
-		PeakMemoryBytes: peakMemoryBytes,
+		PeakMemoryBytes: readPeakMemoryBytes(),
 		HeapBytes:       samples[0].Value.Uint64() - n.getBallastBytes(),
 		GCCycles:        samples[1].Value.Uint64(),
 		StartedEmpty:    n.startedEmpty.Load(),
