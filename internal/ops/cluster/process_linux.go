@@ -2,6 +2,8 @@ package cluster
 
 import (
 	"os"
+	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -31,4 +33,14 @@ func readProcessUsage(pid int) Usage {
 		usage.MemoryBytes = (pages.Resident - pages.Shared) * uint64(os.Getpagesize())
 	}
 	return usage
+}
+
+// hasProcessStopped reports whether a thread of pid has stopped, after which no other one returns to user mode.
+// It is true for a process that has ended.
+func hasProcessStopped(pid int) bool {
+	threads, err := procfs.AllThreads(pid)
+	return err != nil || slices.ContainsFunc(threads, func(thread procfs.Proc) bool {
+		stat, err := thread.Stat()
+		return err == nil && strings.EqualFold(stat.State, "T") // A traced thread has the state t.
+	})
 }

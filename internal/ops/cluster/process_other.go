@@ -11,3 +11,5 @@ func newProcessAttributes(isDetached bool) *syscall.SysProcAttr {
 }
 
 func readProcessUsage(int) Usage { return Usage{} }
+
+func hasProcessStopped(int) bool { return true }

@@ -18,9 +18,10 @@ import (
 const (
 	// stopTimeout is the time from SIGTERM to SIGKILL.
 	stopTimeout = 25 * time.Second
-	// killTimeout bounds the wait for a process that is blocked in the kernel after SIGKILL.
-	killTimeout      = time.Minute
-	exitPollInterval = 10 * time.Millisecond
+	// signalTimeout bounds the wait for a process that is blocked in the kernel after SIGKILL or SIGSTOP.
+	signalTimeout     = time.Minute
+	exitPollInterval  = 10 * time.Millisecond
+	pausePollInterval = time.Millisecond
 )
 
 // CredentialsKind selects how a Supervisor authenticates its requests to nodes.
@@ -138,8 +139,23 @@ func (s *Supervisor) Start(nodes ...wire.Address) error {
 	return nil
 }
 
-// Pause sends SIGSTOP to nodes.
-func (s *Supervisor) Pause(nodes ...wire.Address) error { return s.sendSignal(nodes, syscall.SIGSTOP) }
+// Pause sends SIGSTOP to nodes and waits until they have stopped. The kernel gives the signal to one thread,
+// and the others keep serving until that one is scheduled or returns from a sync.
+func (s *Supervisor) Pause(nodes ...wire.Address) error {
+	deadline := time.Now().Add(signalTimeout)
+	return forEachNode(nodes, func(node wire.Address) error {
+		for ; time.Now().Before(deadline); time.Sleep(pausePollInterval) {
+			// A concurrent SIGCONT discards a pending SIGSTOP, so each poll repeats it.
+			if err := signalLiveProcess(s.getPIDPath(node), syscall.SIGSTOP); err != nil {
+				return err
+			}
+			if pid, err := readLivePID(s.getPIDPath(node)); pid == 0 || hasProcessStopped(pid) {
+				return err
+			}
+		}
+		return fmt.Errorf("the process still runs %v after SIGSTOP", signalTimeout)
+	})
+}
 
 // Resume sends SIGCONT to nodes.
 func (s *Supervisor) Resume(nodes ...wire.Address) error { return s.sendSignal(nodes, syscall.SIGCONT) }
@@ -147,8 +163,8 @@ func (s *Supervisor) Resume(nodes ...wire.Address) error { return s.sendSignal(n
 // Kill sends SIGKILL to nodes and waits until they have ended.
 func (s *Supervisor) Kill(nodes ...wire.Address) error {
 	err := s.sendSignal(nodes, syscall.SIGKILL)
-	if running := s.waitForExit(nodes, killTimeout); len(running) > 0 {
-		return errors.Join(err, fmt.Errorf("nodes %v still run %v after SIGKILL", running, killTimeout))
+	if running := s.waitForExit(nodes, signalTimeout); len(running) > 0 {
+		return errors.Join(err, fmt.Errorf("nodes %v still run %v after SIGKILL", running, signalTimeout))
 	}
 	return err
 }
