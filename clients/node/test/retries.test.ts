@@ -37,6 +37,11 @@ async function waitUntil(isDone: () => boolean): Promise<void> {
   }
 }
 
+/** Unlike one long sleep, it lets the event loop handle pending I/O at least tickCount times. */
+async function waitForTicks(tickCount: number): Promise<void> {
+  for (let tick = 0; tick < tickCount; tick++) await sleep(TICK_MS);
+}
+
 const STATUS_CASES: [string, Step[], string][] = [
   ["transient failures", [UNREACHABLE, UNKNOWN, INTERNAL, STREAM_ERROR, COMMITTED], "committed"],
   ["only refusals", [UNREACHABLE], "refused"],
@@ -111,7 +116,7 @@ for (const [name, step] of Object.entries<Step>({ silent: "silence", partitioned
     healthy.nodeList.clusterId = 2n; // The client cannot move to it yet.
     faulty.nodeList.nodes.push({ address: healthy.address });
     const client = await connectClient(context, faulty);
-    await sleep(200);
+    await waitForTicks(20);
     const outcome = client.commit("order", OPERATIONS, { timeoutMs: 4000 });
     await waitUntil(() => faulty.commits.length > 0);
     healthy.nodeList.clusterId = 1n;
@@ -133,7 +138,7 @@ for (const [name, fromGateway, clusterId, expectedStatus] of [
     const client = await connectClient(context, seed);
     assert.equal((await client.commit("first", OPERATIONS)).status, "committed");
     seed.stopServer();
-    await sleep(200); // The client notices the end of the stream, so it sends nothing to the seed.
+    await waitForTicks(20); // The client notices the end of the stream, so it sends nothing to the seed.
     const timeoutMs = expectedStatus === "committed" ? LONG_TIMEOUT_MS : 500;
     let tickCount = 0;
     const ticker = setInterval(() => tickCount++, TICK_MS);
@@ -297,7 +302,7 @@ test("a call directly after the GOAWAY of an idle connection raises no uncaught 
     },
   );
   const { node, client } = await startClient(context, COMMITTED);
-  await sleep(50); // The stream of the handshake closes.
+  await waitForTicks(20); // The stream of the handshake closes.
   const goaway = new Promise((resolve) => sessions.at(-1)?.once("goaway", resolve));
   node.drainConnections();
   await goaway;

@@ -14,14 +14,12 @@ import puckett
 from puckett import AsyncClient, Client, Operation, Transaction, add
 from puckett._batch_stream import BatchStream
 from puckett._errors import AttemptError
-from puckett._scheduler import BlockingScheduler, run_blocking
+from puckett._scheduler import BlockingScheduler, _BlockingWaiter, run_blocking
 from puckett.v1 import store_pb2 as api
 
 OPERATIONS = [add("seats", -1)]
 # For a call that must succeed, however slow the machine is.
 LONG_TIMEOUT = 60
-# Ticks measure how long a client waits. Unlike the clock, they stop while a busy machine does not run the process.
-TICK = 0.01
 StartNode = Callable[[], FakeNode]
 
 
@@ -30,6 +28,37 @@ def wait_until(is_done: Callable[[], object]) -> None:
     while not is_done():
         assert time.monotonic() < deadline
         time.sleep(0.005)
+
+
+def record_timer_delays(monkeypatch: pytest.MonkeyPatch) -> list[float]:
+    """Collects each backoff and expired timeout of all blocking clients. A busy machine does not add to them."""
+    delays: list[float] = []
+    sleep_for, wait_for_value = BlockingScheduler.sleep_for, _BlockingWaiter[object].wait_for_value
+
+    async def record_sleep(scheduler: BlockingScheduler, seconds: float) -> None:
+        delays.append(seconds)
+        await sleep_for(scheduler, seconds)
+
+    async def record_timeout(waiter: _BlockingWaiter[object], timeout: float) -> object:
+        deadline = time.monotonic() + timeout
+        value = await wait_for_value(waiter, timeout)
+        if value is None and time.monotonic() >= deadline:
+            delays.append(timeout)
+        return value
+
+    monkeypatch.setattr(BlockingScheduler, "sleep_for", record_sleep)
+    monkeypatch.setattr(_BlockingWaiter, "wait_for_value", record_timeout)
+    return delays
+
+
+def wait_for_dialer(client: Client) -> None:
+    """Waits for the end of the search for a follower that `connect` starts, which can replace the connection."""
+    wait_until(lambda: client._client._pool._dial_waiters is None)
+
+
+def is_connected_to(client: Client, node: FakeNode) -> bool:
+    connection = client._client._pool._current
+    return connection is not None and connection.url == node.url and not connection.is_lost
 
 
 @pytest.mark.parametrize(
@@ -134,7 +163,7 @@ def test_failover_from_faulty_node(start_node: StartNode, step: Step) -> None:
     healthy.node_list.cluster_id = 2  # The client cannot move to it yet.
     faulty.node_list.nodes.add(address=healthy.address)
     with Client.connect(faulty.url, timeout=4) as client, ThreadPoolExecutor() as executor:
-        time.sleep(0.2)
+        wait_for_dialer(client)
         outcome = executor.submit(client.commit, "order", OPERATIONS)
         wait_until(lambda: faulty.commits)
         healthy.node_list.cluster_id = 1
@@ -147,25 +176,22 @@ def test_failover_from_faulty_node(start_node: StartNode, step: Step) -> None:
     [(False, 1, "committed"), (True, 1, "refused"), (False, 2, "refused")],
 )
 def test_discovered_node_replaces_dead_seed(
-    start_node: StartNode, from_gateway: bool, cluster_id: int, expected_status: str
+    start_node: StartNode, monkeypatch: pytest.MonkeyPatch, from_gateway: bool, cluster_id: int, expected_status: str
 ) -> None:
     seed, other = start_node(), start_node()
     seed.node_list.nodes.add(address=other.address)
     seed.node_list.from_gateway = from_gateway
-    other.node_list.cluster_id = cluster_id
+    other.node_list.cluster_id = 2  # The client cannot move to it yet.
     with Client.connect(seed.url) as client:
+        wait_for_dialer(client)
         assert client.commit("first", OPERATIONS).status == "committed"
+        other.node_list.cluster_id = cluster_id
         seed.stop_server()
-        time.sleep(0.2)  # The client notices the end of the stream, so it sends nothing to the seed.
+        wait_until(lambda: not is_connected_to(client, seed))
         timeout = LONG_TIMEOUT if expected_status == "committed" else 0.5
-        with ThreadPoolExecutor() as executor:
-            outcome = executor.submit(client.commit, "second", OPERATIONS, timeout=timeout)
-            tick_count = 0
-            while not outcome.done():
-                time.sleep(TICK)
-                tick_count += 1
-        assert outcome.result().status == expected_status
-        assert expected_status != "committed" or tick_count * TICK < 0.5
+        delays = record_timer_delays(monkeypatch)
+        assert client.commit("second", OPERATIONS, timeout=timeout).status == expected_status
+        assert expected_status != "committed" or sum(delays) < 0.5
 
 
 def test_connect_skips_dead_seed(start_node: StartNode) -> None:

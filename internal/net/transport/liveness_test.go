@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
@@ -62,6 +63,25 @@ func (c *testCluster) runLivenessChecks(checkCount int) {
 	}
 }
 
+// idleTimeoutCheckCount is the number of checks after the last input that close an idle connection.
+const idleTimeoutCheckCount = maxIdleCheckCount + maxSilentCheckCount + 1
+
+// expectClosedAfterChecks requires that checkCount checks close silent. Bytes that were in transit restart the idle timeout.
+func (c *testCluster) expectClosedAfterChecks(silent *connection, checkCount int) {
+	c.t.Helper()
+	receivedBytes := &silent.endpoint.counters.bytesReceived
+	for deadline := time.Now().Add(testTimeout); checkCount > 0 && time.Now().Before(deadline); {
+		previousBytes := receivedBytes.Load()
+		c.runLivenessChecks(1)
+		if checkCount--; receivedBytes.Load() != previousBytes {
+			checkCount = idleTimeoutCheckCount
+		}
+	}
+	if !silent.isClosed || silent.peer.current == silent {
+		c.t.Errorf("the silent connection to %v is open, expected it to be closed", getNode(silent.peer.address))
+	}
+}
+
 func TestConnectionThroughDiscardingProxyIsReplaced(t *testing.T) {
 	c := newTestCluster(t, 3, Config{Options: Options{UseOnlyTCP: true}})
 	proxyAddress, discardTraffic := startDiscardingProxy(t, c.addresses[1])
@@ -90,10 +110,7 @@ func TestIdleConnectionThroughDiscardingProxyIsClosed(t *testing.T) {
 	c.runLivenessChecks(1)
 	c.waitUntil("the receipt arrives", func() bool { return !client.endpoint.peers[1].current.isInputExpected })
 	discardTraffic()
-	c.runLivenessChecks(maxIdleCheckCount + maxSilentCheckCount + 1)
-	if client.endpoint.peers[1].current != nil {
-		t.Error("the idle connection is open, expected it to be closed")
-	}
+	c.expectClosedAfterChecks(client.endpoint.peers[1].current, idleTimeoutCheckCount)
 }
 
 func TestIdleRelayConnectionThroughDiscardingProxyIsClosed(t *testing.T) {
@@ -108,10 +125,7 @@ func TestIdleRelayConnectionThroughDiscardingProxyIsClosed(t *testing.T) {
 	c.runLivenessChecks(maxIdleCheckCount + 1)
 	c.waitUntil("the relay's receipt arrives", func() bool { return !relayConnection.isInputExpected })
 	discardTraffic()
-	c.runLivenessChecks(maxIdleCheckCount + maxSilentCheckCount + 1)
-	if !relayConnection.isClosed {
-		t.Error("the idle connection to the relay is open, expected it to be closed")
-	}
+	c.expectClosedAfterChecks(relayConnection, idleTimeoutCheckCount)
 }
 
 func TestSilentNodeAndRelayAreDisconnected(t *testing.T) {
@@ -121,10 +135,7 @@ func TestSilentNodeAndRelayAreDisconnected(t *testing.T) {
 		c.connectMember(sender, 1)
 		c.nodes[1].isPaused = true
 		sender.Send(1, makeMessage(wire.FirstGroupKind, 1))
-		c.runLivenessChecks(maxSilentCheckCount + 2)
-		if sender.endpoint.peers[1].current != nil {
-			t.Error("the connection to the paused node is open, expected it to be closed")
-		}
+		c.expectClosedAfterChecks(sender.endpoint.peers[1].current, maxSilentCheckCount+2)
 
 		relayPeer := sender.endpoint.getPeer(2 | relayFlag)
 		sender.endpoint.startDial(relayPeer)
@@ -138,10 +149,7 @@ func TestSilentNodeAndRelayAreDisconnected(t *testing.T) {
 		})
 		<-isBlocked
 		sender.endpoint.sendFrame(relayPeer, &frameHeader{flags: flagRelayProbe, exit: relayPeer.address}, nil)
-		c.runLivenessChecks(maxSilentCheckCount + 2)
-		if relayPeer.current != nil {
-			t.Error("the connection to the blocked relay is open, expected it to be closed")
-		}
+		c.expectClosedAfterChecks(relayPeer.current, maxSilentCheckCount+2)
 	})
 }
 

@@ -188,7 +188,10 @@ func testBatchWithFetchToken(t *testing.T, e endpoint) {
 // repeatWhileOverloaded returns the first outcome of request that is not such a refusal, which a burst gets on a slow machine.
 // It repeats request on a stream, so that only a stream can commit it.
 func repeatWhileOverloaded(t *testing.T, store puckettv1connect.StoreServiceClient, request *puckettv1.CommitRequest, outcome *puckettv1.Outcome) *puckettv1.Outcome {
-	for outcome.GetRefusal() == puckettv1.RefusalReason_overloaded {
+	for deadline := time.Now().Add(time.Minute); outcome.GetRefusal() == puckettv1.RefusalReason_overloaded; {
+		if time.Now().After(deadline) {
+			t.Fatalf("%q has the outcome %v after a minute without other load, expected its admission", request.TransactionId, outcome)
+		}
 		stream, err := store.CommitStream(t.Context())
 		requireNoError(t, err)
 		requireNoError(t, errors.Join(stream.Send(&puckettv1.CommitBatchRequest{Requests: []*puckettv1.CommitRequest{request}}), stream.CloseRequest()))

@@ -2,7 +2,9 @@ package server_test
 
 import (
 	"cmp"
+	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -30,14 +32,28 @@ func TestPagedResponsesFitTheDefaultLimitOfGRPC(t *testing.T) {
 	t.Run("ScanHolds", func(t *testing.T) { testLargeHoldScan(t, c, service) })
 }
 
-// testLargeFeedTransactions stores no cursor, so it advances only by its acknowledgements.
+// testLargeFeedTransactions checks new feeds until one has had to divide the transactions of a timestamp.
 func testLargeFeedTransactions(t *testing.T, c *client.Client, service puckettv1connect.StoreServiceClient) {
+	const maxFeedCount = 20
+	for feedNumber := range maxFeedCount {
+		timestamps := checkLargeFeedTransactions(t, c, service, feedNumber)
+		if slices.Min(timestamps) == slices.Max(timestamps) {
+			return
+		}
+		t.Logf("feed %d has the timestamps %v", feedNumber, timestamps)
+		requireNoError(t, c.DeleteFeed(t.Context(), "f"))
+	}
+	t.Errorf("none of %d feeds has only equal timestamps", maxFeedCount)
+}
+
+// checkLargeFeedTransactions stores no cursor, so it advances only by its acknowledgements. It returns the commit timestamps.
+func checkLargeFeedTransactions(t *testing.T, c *client.Client, service puckettv1connect.StoreServiceClient, feedNumber int) []uint64 {
 	// The creation leaves all clocks equal, so the next transactions of different shards have one timestamp.
 	requireNoError(t, c.CreateFeed(t.Context(), kv.Feed{Name: "f"}))
 	var expected, actual []string
 	timestamps := map[string]uint64{}
 	for number := 0; len(expected) < 3; number++ {
-		transactionID := fmt.Sprintf("%04d", number)
+		transactionID := fmt.Sprintf("%d-%04d", feedNumber, number)
 		if shard := (keyspace.Map{ShardCount: c.GetShardCount()}).GetTransactionShard(transactionID); int(shard) != len(expected) {
 			continue
 		}
@@ -51,8 +67,10 @@ func testLargeFeedTransactions(t *testing.T, c *client.Client, service puckettv1
 	}
 	// A clock may have advanced meanwhile, and the feed is in the order of timestamps.
 	slices.SortStableFunc(expected, func(a, b string) int { return cmp.Compare(timestamps[a], timestamps[b]) })
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
 	for hasReachedPresent := false; !hasReachedPresent && len(actual) <= len(expected); {
-		batch, err := service.ReadFeed(t.Context(), &puckettv1.ReadFeedRequest{Name: "f"})
+		batch, err := service.ReadFeed(ctx, &puckettv1.ReadFeedRequest{Name: "f"})
 		requireNoError(t, err)
 		for _, transaction := range batch.Transactions {
 			actual = append(actual, transaction.TransactionId)
@@ -63,6 +81,7 @@ func testLargeFeedTransactions(t *testing.T, c *client.Client, service puckettv1
 	if !slices.Equal(actual, expected) {
 		t.Errorf("the feed delivered %v, expected %v", actual, expected)
 	}
+	return slices.Collect(maps.Values(timestamps))
 }
 
 func getLongKey(prefix string, index int) string {

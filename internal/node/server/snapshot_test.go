@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"net/http"
 	"regexp"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 )
@@ -38,6 +40,17 @@ func testSnapshot(t *testing.T, config *clusterfile.Config) {
 	e.expectCall("Read", `{"snapshot":"7","keys":["a"]}`, http.StatusBadRequest, "malformed")
 	e.expectCall("Read", withSnapshot(`"keys":["a"],"min_timestamp":"999999999999999"`), http.StatusBadRequest, "above the snapshot's timestamp")
 
-	other.expectCall("CloseSnapshot", `{"snapshot":"`+snapshotID+`"}`, http.StatusOK, "{}")
-	e.expectCall("Read", withSnapshot(`"keys":["snap/1"]`), http.StatusBadRequest, "failed_precondition", "snapshot expired")
+	// A close and a read each wait for the leader for leaderTimeout. Only if that has passed may the read succeed.
+	const leaderTimeout, maxCloseCount = time.Second, 20
+	for closeCount := 1; ; closeCount++ {
+		start := time.Now()
+		other.expectCall("CloseSnapshot", `{"snapshot":"`+snapshotID+`"}`, http.StatusOK, "{}")
+		code, response := e.sendRequest(http.MethodPost, servicePath+"Read", withSnapshot(`"keys":["snap/1"]`))
+		if code == http.StatusBadRequest && strings.Contains(response, "failed_precondition") && strings.Contains(response, "snapshot expired") {
+			return
+		}
+		if elapsed := time.Since(start); code != http.StatusOK || elapsed < leaderTimeout || closeCount == maxCloseCount {
+			t.Fatalf("%v after close %d, Read returned %d %s, expected an expired snapshot", elapsed, closeCount, code, response)
+		}
+	}
 }

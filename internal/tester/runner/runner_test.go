@@ -151,8 +151,8 @@ faults:
 	if buyers := result.Report.Streams["buyers"]; result.Report.FaultsInjected != 2 || buyers.ReachableOffered >= buyers.Offered || buyers.Committed == 0 {
 		t.Errorf("report:\n%s", result.Report.FormatText())
 	}
-	if count := *result.Report.LeaderChanges; count < 4 {
-		t.Errorf("%d leader changes, expected at least 1 for zone 0 and 3 for the restart of all", count)
+	if count := result.Report.LeaderChanges; count == nil || *count < 4 {
+		t.Errorf("expected at least 1 leader change for zone 0 and 3 for the restart of all:\n%s", result.Report.FormatText())
 	}
 }
 
