@@ -8,6 +8,6 @@
 
 **Fix and cost.** The lookup also waits while a request is in that row's queue, for one more probe of the lock table. An attempt that loads rows, or takes a contended lock last, is in no queue, so the coordinator counts it in the row's entry until its verdict.
 
-**Open.** The shard of a hot key or a large value coordinates an attempt, and contacts the ID's shard only once it has its own locks. Until then the lookup says `not_found`, which is not final. Asking every shard would make a lookup fail with any of them, and locking the ID first would make a waiter of a hot key hold locks on another shard. Neither was built.
+**Another coordinator.** The shard of a hot key or a large value prepares the ID's shard only once it has its own locks. Asking every shard would make a lookup fail with any of them, and locking the ID first would make a waiter hold locks on another shard. So the coordinator *announces* a waiting transaction to the ID's shard, at once and then every 100 ms, and withdraws that on a refusal. An announcement locks nothing, and expires after 1 s. My first version kept sending them to a crashed leader, because only a shard with unfinished work is probed. The cost is that message, which is new in protocol 5. An attempt whose announcements are lost looks like a request that is still in the network.
 
-**Test.** `TestOutcomeLookupWaitsForAQueuedAttempt` and `TestOutcomeLookupWaitsForAnAttemptThatTakesItsLocksLast`. `TestOutcomeLookupWaitsForAnAttemptQueuedAtAnotherCoordinator` shows the open case, and is expected to fail.
+**Test.** The tests named `TestOutcomeLookup*`, and the mutation `lookup-ignores-announcements`.

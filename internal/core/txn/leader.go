@@ -74,7 +74,7 @@ func newLeader(engine *Engine) *leader {
 	l.barrierReader = barrier.NewReader(e, peers, l.locks, l.log, l.commits, l.barriers)
 	l.reader = read.NewReader(e, read.Dependencies{
 		Peers: peers, Locks: l.locks, Log: l.log, Loader: l.loader, IDs: ids, BulkPacer: bulkPacer,
-		BarrierReader: l.barrierReader, HoldLookups: l.holdLookups,
+		Manager: l.commits, BarrierReader: l.barrierReader, HoldLookups: l.holdLookups,
 	})
 	l.scanner = read.NewScanner(e, rows, l.log, l.commits)
 	l.cuts = cut.NewTable(e, peers, l.locks, l.log, l.commits, l.barriers, state.cuts)

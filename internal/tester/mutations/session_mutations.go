@@ -2,6 +2,11 @@ package main
 
 var sessionMutations = []mutation{
 	{
+		name: "lookup-ignores-announcements", promise: 3, path: "internal/core/txn/read/reader.go",
+		original:    " || r.manager.IsAnnounced(request.TransactionID)",
+		replacement: "",
+	},
+	{
 		name: "scan-ends-at-in-doubt-row", promise: 1, path: "internal/core/txn/read/scan.go",
 		original:    "stored.NextKey = page.selection.EndKey",
 		replacement: "",

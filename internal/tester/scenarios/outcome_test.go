@@ -2,14 +2,12 @@ package scenarios
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/flow"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/session"
-	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 	"github.com/puckett-rail/puckett/internal/tester/simcluster"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -80,13 +78,42 @@ func TestOutcomeLookupWaitsForAnAttemptThatTakesItsLocksLast(t *testing.T) {
 	})
 }
 
-// The shard of a large value coordinates, like that of a hot key. It contacts the ID's shard only once it has its own locks.
+// The shard of a large value coordinates, like that of a hot key. It sends its prepares only once it has its own locks.
 func TestOutcomeLookupWaitsForAnAttemptQueuedAtAnotherCoordinator(t *testing.T) {
-	runOnce(t, newConfig(3), func(f *fixture) {
-		var violation error
-		if status := f.lookUpBlockedCommit(2, flow.BulkBytes); status != kv.StatusCommitted {
-			violation = fmt.Errorf("the lookup returned %v, expected committed", status)
-		}
-		knownbug.ExpectFailure(t, "GetOutcome does not wait for an attempt that is queued at another shard", violation)
+	runScenario(t, newConfig(3), func(f *fixture) {
+		status := f.lookUpBlockedCommit(2, flow.BulkBytes)
+		f.requireTrue(status == kv.StatusCommitted, "the lookup returned %v, expected committed", status)
+	})
+}
+
+func TestOutcomeLookupWaitsForAQueuedAttemptAfterALeaderChange(t *testing.T) {
+	runScenario(t, newDefaultConfig(3), func(f *fixture) {
+		f.client.Timeout = waitTimeout
+		_, transactionID, _, unlock := f.startBlockedCommit(2, flow.BulkBytes)
+		f.crashLeader(2)
+		f.RunFor(2500 * time.Millisecond)
+		lookup := f.client.GetOutcome(transactionID)
+		f.RunFor(1500 * time.Millisecond)
+		unlock()
+		f.requireStatus(lookup, kv.StatusCommitted)
+	})
+}
+
+func TestOutcomeLookupEndsWithTheRefusalOfAQueuedAttempt(t *testing.T) {
+	runScenario(t, newDefaultConfig(3), func(f *fixture) {
+		f.client.Timeout = 500 * time.Millisecond
+		_, transactionID, commit, unlock := f.startBlockedCommit(2, flow.BulkBytes)
+		f.requireStatus(commit, kv.StatusRefused)
+		f.requireStatus(f.client.GetOutcome(transactionID), kv.StatusNotFound)
+		unlock()
+	})
+}
+
+func TestOutcomeLookupEndsWithoutTheCoordinatorOfAQueuedAttempt(t *testing.T) {
+	runScenario(t, newDefaultConfig(3), func(f *fixture) {
+		_, transactionID, _, unlock := f.startBlockedCommit(2, flow.BulkBytes)
+		f.IsolateNodes(getAddresses(f.GetGroup(1)...)...)
+		f.requireStatus(f.client.GetOutcome(transactionID), kv.StatusNotFound)
+		unlock()
 	})
 }

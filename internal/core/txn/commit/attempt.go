@@ -59,6 +59,7 @@ func (t *transaction) beginAttempt() {
 	default:
 		if c.locks.BeginLoads(&t.locks); c.loader.IsQueueLong() {
 			t.beginLongWait(admission.ClassDiskWait)
+			t.announceWait()
 		}
 	}
 }
@@ -91,6 +92,7 @@ func (t *transaction) HandleLoaded() {
 	} else {
 		t.locks.AwaitsVotes = false
 		t.coordinator.admission.SuspendTransaction(&t.ticket, admission.ClassLockWait)
+		t.announceWait()
 	}
 }
 
@@ -336,11 +338,13 @@ func (t *transaction) abortVoter(p *voter, isLastAttempt bool) {
 
 // finishRequest ends a transaction without a decision.
 func (t *transaction) finishRequest() {
+	t.withdrawAnnouncement()
 	t.coordinator.admission.ReturnTicket(&t.ticket, false)
 	t.releaseMemory()
 }
 
 func (t *transaction) releaseMemory() {
+	t.endAnnouncements()
 	if t.coordinator.admission.ReleaseBytes(&t.ticket); t.staged != nil {
 		// The open batch refers to the memory of the payload.
 		t.coordinator.stager.ReleaseRequest(t.staged)

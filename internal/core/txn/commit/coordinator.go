@@ -112,6 +112,7 @@ func (c *coordinator) sweepTransactions() {
 			t.refuseRequest(kv.RefusalTimeout)
 		} else {
 			c.nextExpiry = min(c.nextExpiry, expiry)
+			t.renewAnnouncement()
 		}
 	}
 }

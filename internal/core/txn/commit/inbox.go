@@ -69,7 +69,7 @@ func (m *Manager) splitShardMessage(from wire.Address, r *codec.Reader) {
 	switch kind {
 	case protocol.KindPing, protocol.KindPong:
 		addMessage(kind, protocol.AttemptID{}, r.ReadRest())
-	case protocol.KindAbort, protocol.KindInquiry, protocol.KindEarlyCommit:
+	case protocol.KindAbort, protocol.KindInquiry, protocol.KindEarlyCommit, protocol.KindAnnouncement:
 		id := protocol.ReadShardAttemptID(r, from.GetShard())
 		addMessage(kind, id, r.ReadRest())
 	case protocol.KindPrepare:
@@ -188,6 +188,8 @@ func (m *Manager) handleShardMessage(message *inboxMessage, r *codec.Reader) {
 		m.participant.handleInquiry(from, id, r)
 	case protocol.KindAcknowledge:
 		m.coordinator.decisions.handleAcknowledge(from, id)
+	case protocol.KindAnnouncement:
+		m.handleAnnouncement(id, r)
 	case protocol.KindOffer:
 		m.coordinator.handleOffer(from.GetShard(), id)
 	case protocol.KindQuery, protocol.KindWound:

@@ -75,6 +75,8 @@ type Manager struct {
 	participant participant
 	inbox       inbox
 	nextSweep   time.Duration
+
+	announcements announcementTable
 }
 
 // NewManager returns a manager without attempts. The features need it to exist, so Start follows.
@@ -84,6 +86,7 @@ func NewManager(e *env.Environment, d Dependencies) *Manager {
 		Environment: e, peers: d.Peers, rows: d.Rows, loader: d.Loader, locks: d.Locks, log: d.Log, stager: d.Stager, ids: d.IDs, admission: d.Admission,
 		writer: &rowWriter{locks: d.Locks, log: d.Log, features: features}, features: features,
 	}}
+	m.announcements.byTransactionID = map[string][]announcement{}
 	c := &m.coordinator
 	c.services, m.participant.services = m.services, m.services
 	c.decisions = decisionTable{Environment: e, peers: d.Peers, log: d.Log, unacknowledged: make([][]*delivery, e.Shards.ShardCount)}

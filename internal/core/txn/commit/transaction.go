@@ -42,6 +42,9 @@ type transaction struct {
 	expansion Expansion
 	// charges are the reservations of the current attempt in escrow blocks.
 	charges []protocol.Charge
+	// announcementID is zero until the first announcement, and is the same for all attempts.
+	announcementID   protocol.AttemptID
+	nextAnnouncement time.Duration
 
 	locks lock.Request
 }

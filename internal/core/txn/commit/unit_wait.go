@@ -48,7 +48,9 @@ func (t *transaction) deferVoter(p *voter) {
 	if t.allowsDeferral {
 		t.coordinator.Counters.DeferredPrepares++
 		t.setState(p, voterDeferred)
-		t.hasDeferredVoter = true
+		if t.hasDeferredVoter = true; p.shard == t.outcomeShard {
+			t.announceWait()
+		}
 		t.decideIfReady()
 	} else {
 		t.sendPrepare(p)

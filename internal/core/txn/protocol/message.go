@@ -38,6 +38,8 @@ const (
 	KindOffer
 	// KindEarlyCommit has the timestamp of a commit in one round, whose KindDecision follows.
 	KindEarlyCommit
+	// KindAnnouncement has a transaction ID of the receiver's shard, and whether a request with it still waits at the sender.
+	KindAnnouncement
 	// KindDeliveryEnd is never sent. In the inbox, it follows the decisions of one delivery.
 	KindDeliveryEnd
 )
@@ -172,7 +174,7 @@ func AppendListElement(message []byte, id AttemptID, body []byte) []byte {
 
 var messageNames = map[wire.Kind]string{
 	KindPing: "shard-ping", KindPong: "shard-pong", KindPrepare: "prepare", KindVote: "vote", KindDecision: "decision",
-	KindAbort: "abort", KindAcknowledge: "acknowledge", KindQuery: "query", KindWound: "wound", KindInquiry: "inquiry",
+	KindAbort: "abort", KindAcknowledge: "acknowledge", KindQuery: "query", KindWound: "wound", KindInquiry: "inquiry", KindAnnouncement: "announcement",
 	KindOffer: "offer", KindEarlyCommit: "early-commit",
 }
 

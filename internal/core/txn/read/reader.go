@@ -12,6 +12,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/txn/barrier"
 	"github.com/puckett-rail/puckett/internal/core/txn/batchlog"
+	"github.com/puckett-rail/puckett/internal/core/txn/commit"
 	"github.com/puckett-rail/puckett/internal/core/txn/env"
 	"github.com/puckett-rail/puckett/internal/core/txn/hold"
 	"github.com/puckett-rail/puckett/internal/core/txn/peer"
@@ -48,6 +49,7 @@ type Reader struct {
 	log           *batchlog.Log
 	loader        *batchlog.RowLoader
 	ids           *retention.IDExpiry
+	manager       *commit.Manager
 	barrierReader *barrier.Reader
 	holdLookups   *hold.LookupTable
 
@@ -73,6 +75,7 @@ type Dependencies struct {
 	Loader        *batchlog.RowLoader
 	IDs           *retention.IDExpiry
 	BulkPacer     *flow.BulkPacer
+	Manager       *commit.Manager
 	BarrierReader *barrier.Reader
 	HoldLookups   *hold.LookupTable
 }
@@ -80,7 +83,7 @@ type Dependencies struct {
 // NewReader returns a reader without requests.
 func NewReader(e *env.Environment, d Dependencies) *Reader {
 	return &Reader{
-		Environment: e, peers: d.Peers, locks: d.Locks, log: d.Log, loader: d.Loader, ids: d.IDs, barrierReader: d.BarrierReader, holdLookups: d.HoldLookups,
+		Environment: e, peers: d.Peers, locks: d.Locks, log: d.Log, loader: d.Loader, ids: d.IDs, manager: d.Manager, barrierReader: d.BarrierReader, holdLookups: d.HoldLookups,
 		ownerFetches: map[lock.Owner][]*fetch{},
 		largeReads:   newReadPacer(e, d.Log, d.BulkPacer),
 		leases:       leaseTracker{expiredTimes: map[wire.Address]time.Duration{}, overdueAttempts: map[attemptKey]time.Duration{}},
@@ -398,7 +401,7 @@ func (r *Reader) handleGetOutcome(request *env.Request) {
 			r.holdLookups.LookUpHold(request, &outcome)
 			return
 		}
-	} else if hasWriter || r.locks.HasWaiter(keyspace.OutcomePrefix+request.TransactionID) {
+	} else if hasWriter || r.locks.HasWaiter(keyspace.OutcomePrefix+request.TransactionID) || r.manager.IsAnnounced(request.TransactionID) {
 		outcome.Status = kv.StatusPending
 	} else if r.ids.ExpireID(request.TransactionID) {
 		r.log.RespondAfterBatch(request.ReplyTo, retention.NewExpiredIDResponse())
