@@ -99,6 +99,8 @@ type exchange struct {
 	isRedirected            bool
 	// holdsWindow is true while the exchange counts against its route's window.
 	holdsWindow bool
+	// needsClockCheck is true while the exchange waits to repeat the check of its MinTimestamp.
+	needsClockCheck bool
 }
 
 // isUnknown reports whether the exchange writes and cannot be reported as refused.
@@ -107,16 +109,19 @@ func (e *exchange) isUnknown() bool {
 	return isWrite && (e.WasUnknown || e.unansweredSends != 0)
 }
 
-// StartExchange copies request, after setting its ID, Timeout, MinTimestamp and ClusterID.
+// StartExchange copies request, after setting its ID, Timeout and ClusterID. It trusts request.MinTimestamp, and checks spec.MinTimestamp.
 func (r *Router) StartExchange(spec Spec, request *wire.Request) {
 	now, route := r.config.Clock(), &r.routes[spec.Shard]
 	e := r.exchanges.allocateExchange()
 	e.Spec, e.method, e.state, e.timeout = spec, request.Method, stateBackoff, spec.Deadline-now
 	r.retryBudget = min(r.retryBudget+1, maxRetryBudget)
 	request.ID, request.Timeout = e.getRequestID(0), route.getServerTimeout(spec.Deadline-now)
-	r.timestamps.recordTimestamp(request.MinTimestamp)
-	request.MinTimestamp, request.ClusterID = max(request.MinTimestamp, spec.MinTimestamp), r.config.ClusterID
+	trustedTimestamp := request.MinTimestamp
+	r.timestamps.recordTimestamp(trustedTimestamp)
+	request.MinTimestamp, request.ClusterID = max(trustedTimestamp, spec.MinTimestamp), r.config.ClusterID
 	r.buffer = request.Append(r.buffer[:0])
+	// A call on several shards passes request again.
+	request.MinTimestamp = trustedTimestamp
 	e.payload = append(e.payload, r.buffer...)
 	e.size = int32(len(e.payload)) + int32(unsafe.Sizeof(*e))
 	r.countQueuedBytes(e, int(e.size))
@@ -232,6 +237,9 @@ func (r *Router) handleDueExchange(e *exchange) {
 	switch {
 	case r.config.Clock() >= e.Deadline:
 		r.expireExchange(e)
+	case e.needsClockCheck:
+		e.needsClockCheck = false
+		r.checkMinTimestamp(e)
 	case e.IsDirect:
 		r.sendDirect(e)
 	default:

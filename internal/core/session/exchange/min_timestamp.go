@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/kv"
 )
 
 // A caller's MinTimestamp advances a shard's clock. A jump of one clock abandons cuts and snapshots, and spends the
@@ -16,6 +17,11 @@ const (
 	ClockMargin = 1 << 10
 	// clockCheckTimeout limits the wait for a shard that the calls themselves may not need.
 	clockCheckTimeout = 500 * time.Millisecond
+	// silentShardMargin replaces ClockMargin while a shard does not answer. That shard may be ahead of all others by
+	// its own commits, and by the 2^32 of a cut that has advanced no other clock.
+	silentShardMargin = 1 << 33
+	// clockCheckInterval separates the checks of a timestamp above silentShardMargin.
+	clockCheckInterval = 50 * time.Millisecond
 )
 
 // timestampChecker holds the exchanges whose MinTimestamp no shard is known to have reached.
@@ -72,6 +78,9 @@ func (r *Router) startClockCheck() {
 		for _, requestID := range c.waitingIDs[:checkedCount] {
 			switch e, _ := r.exchanges.findExchange(requestID); {
 			case e == nil:
+			case err != nil && e.MinTimestamp > c.highestTimestamp+silentShardMargin:
+				e.needsClockCheck, e.lastRefusal = true, kv.RefusalUnavailable
+				r.exchanges.setDueTime(e, r.config.Clock()+clockCheckInterval)
 			case err != nil || c.isReached(e.MinTimestamp):
 				// A shard that did not answer may have returned the timestamp, and must not block calls to the others.
 				r.exchanges.setDueTime(e, e.StartTime)
