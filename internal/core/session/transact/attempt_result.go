@@ -40,7 +40,12 @@ func (r *Runner) CommitReadSet(options exchange.Options, reads *ReadSet, transac
 		// that without asking for the outcome. Unlike Transact, the caller may not make another attempt.
 		r.lookUpOutcome(scope, transactionID, func(response *wire.Response) {
 			switch {
-			case response.Code != wire.CodeOK || !response.Outcome.Status.IsFinal():
+			case response.Code != wire.CodeOK:
+				// A conflict would tell the caller that the ID has no outcome.
+				failed := newFailedResult(exchange.GetError(response), reads)
+				failed.outcome.AttemptCount = c.outcome.AttemptCount
+				finish(failed)
+			case !response.Outcome.Status.IsFinal():
 				finish(c)
 			case isRepeat(response, requestHash):
 				finish(attemptResult{outcome: getDuplicateOutcome(response, c.outcome.AttemptCount)})

@@ -103,8 +103,12 @@ func TestRecordedOutcomeTakesPrecedenceOverConflict(t *testing.T) {
 	if _, isMismatch := errors.AsType[*exchange.MismatchError](result.Err); !isMismatch {
 		t.Errorf("the result is %+v, expected a *MismatchError", result)
 	}
-	for _, response := range []wire.Response{sessiontest.NewOutcomeResponse(kv.StatusNotFound), sessiontest.NewRefusalResponse(kv.RefusalOverloaded)} {
-		commitWithConflict(func(uint64) wire.Response { return response }).RequireStatus(t, kv.StatusRefused, kv.RefusalConflict)
+	commitWithConflict(func(uint64) wire.Response { return sessiontest.NewOutcomeResponse(kv.StatusNotFound) }).RequireStatus(t, kv.StatusRefused, kv.RefusalConflict)
+	for _, reason := range []kv.RefusalReason{kv.RefusalOverloaded, kv.RefusalTimeout} {
+		commitWithConflict(func(uint64) wire.Response { return sessiontest.NewRefusalResponse(reason) }).RequireStatus(t, kv.StatusRefused, reason)
+	}
+	if result = commitWithConflict(func(uint64) wire.Response { return wire.Response{Code: wire.CodeIDExpired} }); !errors.Is(result.Err, exchange.ErrIDExpired) {
+		t.Errorf("the result is %+v, expected ErrIDExpired", result)
 	}
 }
 
