@@ -3,6 +3,7 @@ package txn
 import (
 	"cmp"
 	"fmt"
+	"strings"
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/txn/env"
@@ -26,6 +27,9 @@ func (e *Engine) validateRequest(request *wire.Request) error {
 	case wire.MethodResolve, wire.MethodGetOutcome:
 		return e.validateOwnTransactionID(request.TransactionID)
 	case wire.MethodFetch, wire.MethodBounds, wire.MethodBarrierReadArm, wire.MethodCutRead:
+		if holdID, isHoldRead := getReadHoldID(request); isHoldRead {
+			return e.validateOwnTransactionID(holdID)
+		}
 		for _, key := range request.Keys {
 			if err := e.validateOwnKey(key); err != nil {
 				return err
@@ -40,6 +44,14 @@ func (e *Engine) validateRequest(request *wire.Request) error {
 	default:
 	}
 	return nil
+}
+
+// getReadHoldID returns false unless request is an exact read of only the active row of a hold.
+func getReadHoldID(request *wire.Request) (holdID string, isHoldRead bool) {
+	if request.Method != wire.MethodFetch || !request.IsConfirmed || len(request.Keys) != 1 {
+		return "", false
+	}
+	return strings.CutPrefix(request.Keys[0], keyspace.ActiveHoldPrefix)
 }
 
 func (e *Engine) validateOwnKey(key string) error {

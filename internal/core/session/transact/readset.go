@@ -72,6 +72,11 @@ func (r *ReadSet) MarkImported() { r.hasImportedLocks = len(r.lockedShards) > 0 
 // HasReads reports whether the current attempt has fetched a key.
 func (r *ReadSet) HasReads() bool { return len(r.stamps) > 0 }
 
+// hasHandoff reports whether a fetched row is the result of an undecided writer.
+func (r *ReadSet) hasHandoff() bool {
+	return slices.ContainsFunc(r.stamps, func(stamp lock.ReadStamp) bool { return stamp.Token.IsHandoff() })
+}
+
 // IsRetry reports whether an earlier attempt has ended without a final outcome.
 func (r *ReadSet) IsRetry() bool { return r.abortCount > 0 }
 

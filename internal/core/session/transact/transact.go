@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/puckett-rail/puckett/internal/core/format"
-	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/session/commit"
 	"github.com/puckett-rail/puckett/internal/core/session/exchange"
 	"github.com/puckett-rail/puckett/internal/core/wire"
@@ -93,7 +92,7 @@ func (a *Attempt) Fetch(keys []string, done RowsCallback) {
 	}
 	newKeys := slices.DeleteFunc(slices.Clone(keys), a.hasRead)
 	if a.fetchErr != nil || len(newKeys) == 0 {
-		done(a.getRows(keys))
+		a.finishFetch(keys, done)
 		return
 	}
 	requestedCount, earlierStamps, earlierClock := len(newKeys), t.reads.stamps, t.reads.highestClock
@@ -117,7 +116,7 @@ func (a *Attempt) Fetch(keys []string, done RowsCallback) {
 			}
 			a.storePrefetchedRows(newKeys[requestedCount:], rows[requestedCount:])
 		}
-		done(a.getRows(keys))
+		a.finishFetch(keys, done)
 	})
 }
 
@@ -134,7 +133,8 @@ func (a *Attempt) hasRead(key string) bool {
 	return found
 }
 
-func (a *Attempt) getRows(keys []string) ([]kv.Row, error) {
+// getRows applies the attempt's operations to the fetched rows of keys. reversals has those of its releases, by hold ID.
+func (a *Attempt) getRows(keys []string, reversals map[string][]kv.Operation) ([]kv.Row, error) {
 	if a.fetchErr != nil {
 		return nil, a.fetchErr
 	}
@@ -143,10 +143,15 @@ func (a *Attempt) getRows(keys []string) ([]kv.Row, error) {
 		entries = slices.Clone(entries)
 	}
 	for index := range a.record.Operations {
-		operation := &a.record.Operations[index]
-		if readIndex, found := a.readIndexes[operation.Key]; found && !operation.Kind.IsHoldKind() {
-			// A failed guard leaves the row unchanged here, and rejects the commit.
-			entries[readIndex].Row.Apply(operation, 0)
+		operations := a.record.Operations[index : index+1]
+		if operations[0].Kind == kv.OperationReleaseHold {
+			operations = reversals[operations[0].Key]
+		}
+		for _, operation := range operations {
+			if readIndex, found := a.readIndexes[operation.Key]; found && !operation.Kind.IsHoldKind() {
+				// A failed guard leaves the row unchanged here, and rejects the commit.
+				entries[readIndex].Row.Apply(&operation, 0)
+			}
 		}
 	}
 	rows := make([]kv.Row, len(keys))
@@ -203,7 +208,7 @@ func (a *Attempt) Finish(err error) {
 func FetchCommitted(a *Attempt, keys []string, done func([]kv.Entry)) {
 	t := a.transaction
 	a.Fetch(keys, func([]kv.Row, error) {
-		if !slices.ContainsFunc(t.reads.stamps, func(stamp lock.ReadStamp) bool { return stamp.Token.IsHandoff() }) {
+		if !t.reads.hasHandoff() {
 			done(a.record.Reads)
 			return
 		}
