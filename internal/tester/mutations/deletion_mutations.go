@@ -10,7 +10,7 @@ var deletionMutations = []mutation{
 	},
 	{
 		name: "deletion-accepts-handed-off-row", promise: 1, path: "internal/core/session/transact/transact.go", needsOnlySimulator: true,
-		original:    "stamp.Token.IsHandoff()",
+		original:    "t.reads.hasHandoff()",
 		replacement: "false",
 	},
 	{

@@ -9,6 +9,11 @@ var retentionMutations = []mutation{
 		replacement: "case false:",
 	},
 	{
+		name: "second-shard-trusts-min-timestamp", promise: 3, path: "internal/core/session/exchange/exchange.go", needsRetentionTests: true,
+		original:    "request.MinTimestamp = trustedTimestamp",
+		replacement: "",
+	},
+	{
 		name: "silent-shard-makes-min-timestamp-invalid", promise: 6, path: "internal/core/session/exchange/min_timestamp.go", needsRetentionTests: true,
 		original:    "case err != nil || c.isReached(e.MinTimestamp):",
 		replacement: "case c.isReached(e.MinTimestamp):",
