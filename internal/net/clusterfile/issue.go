@@ -140,11 +140,13 @@ func newServerTemplate(names []string, notBefore, notAfter time.Time) *x509.Cert
 	return template
 }
 
-// loadOrCreateKey keeps the key of a valid pair, so that a server which reads the two files at any
-// time, or receives only the certificate, has a matching pair.
+// loadOrCreateKey keeps an existing key, so that a server which reads the two files at any time, or receives
+// only the certificate, has a matching pair. It fails if the certificate shows that the servers may have another key.
 func loadOrCreateKey(certificatePath, keyPath string) (crypto.Signer, error) {
 	if pair, err := tls.LoadX509KeyPair(certificatePath, keyPath); err == nil {
 		return pair.PrivateKey.(crypto.Signer), nil
+	} else if key := findPrivateKey(keyPath); key != nil && !hasCertificate(certificatePath) {
+		return key, nil
 	} else if !isFileAbsent(certificatePath) || !isFileAbsent(keyPath) {
 		return nil, fmt.Errorf("%s and %s are not a pair: %w; copy them from a server, or delete both to get a new key, which every server then needs", certificatePath, keyPath, err)
 	}
@@ -157,6 +159,27 @@ func loadOrCreateKey(certificatePath, keyPath string) (crypto.Signer, error) {
 		return nil, fmt.Errorf("encode %s: %w", keyPath, err)
 	}
 	return key, fileutil.WriteFile(keyPath, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}), privateFileMode)
+}
+
+// findPrivateKey returns the first key in the PEM file at path, in any encoding that package tls reads, or nil.
+func findPrivateKey(path string) crypto.Signer {
+	content, _ := os.ReadFile(path) // An unreadable file has no key.
+	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
+		if key, err := x509.ParsePKCS8PrivateKey(block.Bytes); err == nil {
+			signer, _ := key.(crypto.Signer)
+			return signer
+		} else if key, err := x509.ParseECPrivateKey(block.Bytes); err == nil {
+			return key
+		} else if key, err := x509.ParsePKCS1PrivateKey(block.Bytes); err == nil {
+			return key
+		}
+	}
+	return nil
+}
+
+func hasCertificate(path string) bool {
+	content, err := os.ReadFile(path)
+	return err == nil && x509.NewCertPool().AppendCertsFromPEM(content)
 }
 
 func isFileAbsent(path string) bool {

@@ -2,6 +2,7 @@ package clusterfile
 
 import (
 	"crypto/tls"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -50,16 +51,37 @@ func TestRenewalOutlastsTheCAAndKeepsEarlierCopiesValid(t *testing.T) {
 }
 
 func TestRenewalReplacesNoKeySilently(t *testing.T) {
-	for _, name := range []string{nodeCertificateFile, nodeKeyFile} {
+	other, _ := newSecureConfig(t)
+	for name, damageKey := range map[string]func(path string) error{
+		"no key":      os.Remove,
+		"empty key":   func(path string) error { return os.Truncate(path, 0) },
+		"another key": func(path string) error { return os.Rename(other.getCredentialPath(nodeKeyFile), path) },
+	} {
 		config, _ := newSecureConfig(t)
-		if err := os.Remove(config.getCredentialPath(name)); err != nil {
+		if err := damageKey(config.getCredentialPath(nodeKeyFile)); err != nil {
 			t.Fatal(err)
 		}
 		_, renewalErr := config.RenewNodeCertificate(time.Now().Add(year))
 		for _, err := range []error{renewalErr, config.IssueNodeCertificate()} {
 			if err == nil || !strings.Contains(err.Error(), "delete both") {
-				t.Errorf("error %v without %s, expected a refusal", err, name)
+				t.Errorf("error %v with %s, expected a refusal", err, name)
 			}
+		}
+	}
+}
+
+func TestRenewalKeepsAKeyWithoutACertificate(t *testing.T) {
+	for name, damageCertificate := range map[string]func(path string) error{
+		"absent": os.Remove, "truncated": func(path string) error { return os.Truncate(path, 100) },
+	} {
+		config, _ := newSecureConfig(t)
+		certificatePath, serverKeyPath := config.getCredentialPath(nodeCertificateFile), filepath.Join(t.TempDir(), "key")
+		if err := errors.Join(os.Link(config.getCredentialPath(nodeKeyFile), serverKeyPath), damageCertificate(certificatePath)); err != nil {
+			t.Fatal(err)
+		}
+		_, renewalErr := config.RenewNodeCertificate(time.Now().Add(year))
+		if _, err := loadKeyPair(certificatePath, serverKeyPath); renewalErr != nil || err != nil {
+			t.Errorf("%s certificate: the renewal has the error %v, and the pair with the earlier key %v", name, renewalErr, err)
 		}
 	}
 }
