@@ -37,6 +37,7 @@ func newImportCommand() *cobra.Command {
 				return err
 			}
 			defer file.Close()
+			flags.fileOptions.KeepsMin = flags.options.Overwrite && !flags.options.Redefine
 			source, err := bulk.Inspect(command.Context(), file, flags.fileOptions)
 			if err == nil && !flags.allowsTotals {
 				err = source.CheckTotals(command.Context())
@@ -98,6 +99,8 @@ func importSource(command *cobra.Command, c *client.Client, source *bulk.Source,
 	switch {
 	case errors.Is(err, bulk.ErrRedefinition):
 		return fmt.Errorf("%w: correct the file, or pass --redefine; nothing was imported", err)
+	case errors.Is(err, bulk.ErrMissingMin):
+		return fmt.Errorf("%w; nothing was imported", err)
 	case errors.Is(err, bulk.ErrPossibleRepeat):
 		return fmt.Errorf("%w: to overwrite all rows of the file, pass an --id that is new; nothing was imported", err)
 	case errors.Is(err, bulk.ErrCannotResume):

@@ -72,6 +72,9 @@ func (b *importBatch) formatAttemptName(attempt int) string {
 // resumes, and a call after the completion writes nothing.
 func Import(ctx context.Context, c *client.Client, source *Source, options ImportOptions) (ImportResult, error) {
 	i := &importer{importState: newImportState(c, source, options), options: options}
+	if source.options.KeepsMin && !i.keepsDefinitions() {
+		return ImportResult{}, errors.New("a source with KeepsMin needs Overwrite without Redefine")
+	}
 	kind, err := i.loadKind(ctx, source)
 	if err == nil && kind == ImportResume {
 		err = i.checkResumable(ctx)

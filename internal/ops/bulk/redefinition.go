@@ -37,8 +37,14 @@ func CheckRedefinition(existing *kv.Row, put *kv.Operation) error {
 // put_counter after it. A version check would make that put continue the counter, so that holds return their units to it.
 func BuildCounterGuard(key string) kv.Operation { return kv.AddOrCreate(key, 0, 0, math.MaxInt64) }
 
+// ErrMissingMin reports a negative counter for which neither the file nor an existing row has a min.
+var ErrMissingMin = errors.New("a new counter with a negative value needs a min")
+
 func (i *importer) checkDefinition(existing *kv.Row, record *rowfile.Record) error {
 	put := i.buildPut(record)
+	if !existing.Exists() && put.Number < put.Min {
+		return fmt.Errorf("%w: key %q does not exist, and has counter %d", ErrMissingMin, put.Key, put.Number)
+	}
 	return CheckRedefinition(existing, &put)
 }
 
@@ -48,8 +54,8 @@ var ErrPossibleRepeat = errors.New("this may repeat an earlier import")
 // checkOverwrite also refuses to undo additions unless the import has a new ID. A repeat looks like a new import
 // if one row of its file has changed, or if format 1 completed it from a file in another form.
 func (i *importer) checkOverwrite(existing *kv.Row, record *rowfile.Record) error {
-	put := i.buildPut(record)
-	if err := CheckRedefinition(existing, &put); err != nil && !i.options.Redefine {
+	put := &record.Operation
+	if err := i.checkDefinition(existing, record); err != nil && !i.options.Redefine {
 		return err
 	}
 	if !i.hasNewID() && existing.Version.DeltaCount > 0 && (put.Kind != kv.OperationPutCounter || put.Number != existing.Counter) {

@@ -37,6 +37,8 @@ type Options struct {
 	// KeyTemplate replaces the key column of CSV. Each ${NAME} in it stands for the cell of that column.
 	KeyTemplate string
 	Numbers     NumberFormat
+	// KeepsMin accepts a negative counter without a min. The caller checks it against the min of the existing row.
+	KeepsMin bool
 }
 
 // Chunk is a sequence of whole records. The chunks of a file depend only on its content and the options.
@@ -52,6 +54,7 @@ func (c Chunk) GetText() []byte { return c.data }
 
 // Reader splits a file into chunks, which can be parsed in parallel.
 type Reader struct {
+	keepsMin   bool
 	input      *bufio.Reader
 	encoding   string
 	numbers    numberParser
@@ -79,7 +82,7 @@ func NewReader(input io.Reader, options Options) (*Reader, error) {
 	if err := errors.Join(decoderErr, numberErr, templateErr); err != nil {
 		return nil, err
 	}
-	r := &Reader{
+	r := &Reader{keepsMin: options.KeepsMin,
 		input: bufio.NewReaderSize(transform.NewReader(buffered, decoder), maxRecordBytes), encoding: options.Encoding,
 		numbers: numbers, chunkBytes: cmp.Or(options.ChunkBytes, defaultChunkBytes), renames: map[string]string{},
 	}
@@ -135,7 +138,7 @@ func (r *Reader) checkTitleLines(lines [][]byte) error {
 		// A line that does not fit the header is a title.
 		_ = r.header.parseChunk(Chunk{firstLine: index + 1, data: line}, func(lineNumber int, text *recordText) error {
 			hasContent := text.fields[fieldCounter] != "" || hasText(text.fields[fieldValue]) || text.fields[fieldValueBase64] != ""
-			if _, err := text.getOperation(&r.numbers); hasContent && (err == nil || isPathKey(text.fields[fieldKey])) {
+			if _, err := text.getOperation(&r.numbers, true); hasContent && (err == nil || isPathKey(text.fields[fieldKey])) {
 				lineErrors.AddLineError(lineNumber, fmt.Errorf("a row precedes the header in line %d: move it below the header, or delete it if it is a title", r.header.line))
 			}
 			return nil
@@ -198,7 +201,7 @@ func (r *Reader) ParseChunk(chunk Chunk, visit func(*Record) error) error {
 	var record Record
 	visitOperation := func(line int, text *recordText) (err error) {
 		record = Record{Line: line, HasMin: text.fields[fieldMin] != "", HasMax: text.fields[fieldMax] != "", MayBeLabel: text.mayBeLabel, keyCells: text.keyCells}
-		if record.Operation, err = text.getOperation(&r.numbers); err != nil {
+		if record.Operation, err = text.getOperation(&r.numbers, r.keepsMin); err != nil {
 			return err
 		}
 		return visit(&record)

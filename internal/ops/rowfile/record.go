@@ -76,8 +76,8 @@ type recordText struct {
 	allowsEmptyValue bool
 }
 
-// getOperation returns the put or put_counter that stores the record.
-func (r *recordText) getOperation(numbers *numberParser) (kv.Operation, error) {
+// getOperation returns the put or put_counter that stores the record. keepsMin is Options.KeepsMin.
+func (r *recordText) getOperation(numbers *numberParser, keepsMin bool) (kv.Operation, error) {
 	key, err := r.getText(fieldKey, fieldKeyBase64)
 	if err != nil {
 		return kv.Operation{}, err
@@ -92,7 +92,7 @@ func (r *recordText) getOperation(numbers *numberParser) (kv.Operation, error) {
 	case r.fields[fieldCounter] != "" && value != "":
 		return kv.Operation{}, fmt.Errorf("key %q has both a counter and a value", key)
 	case r.fields[fieldCounter] != "":
-		return r.getCounterOperation(key, numbers)
+		return r.getCounterOperation(key, numbers, keepsMin)
 	case r.fields[fieldMin] != "" || r.fields[fieldMax] != "":
 		return kv.Operation{}, fmt.Errorf("key %q has min or max but no counter", key)
 	case value == "" && !r.allowsEmptyValue:
@@ -117,14 +117,14 @@ func (r *recordText) getText(plain, encoded field) (string, error) {
 	return string(data), nil
 }
 
-func (r *recordText) getCounterOperation(key string, numbers *numberParser) (kv.Operation, error) {
+func (r *recordText) getCounterOperation(key string, numbers *numberParser, keepsMin bool) (kv.Operation, error) {
 	counter, counterErr := r.getInteger(fieldCounter, 0, numbers)
 	minimum, minimumErr := r.getInteger(fieldMin, 0, numbers)
 	maximum, maximumErr := r.getInteger(fieldMax, math.MaxInt64, numbers)
 	if err := cmp.Or(counterErr, minimumErr, maximumErr); err != nil {
 		return kv.Operation{}, err
 	}
-	if counter < minimum || counter > maximum {
+	if isMinKnown := !keepsMin || r.fields[fieldMin] != ""; isMinKnown && counter < minimum || counter > maximum {
 		return kv.Operation{}, fmt.Errorf("counter %d of key %q is outside min %d and max %d", counter, key, minimum, maximum)
 	}
 	return kv.PutCounter(key, counter, minimum, maximum), nil
