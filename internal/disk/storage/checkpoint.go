@@ -67,16 +67,12 @@ func (s *DiskStore) BeginCheckpoint(checkpoint rowstore.Checkpoint) {
 	s.congestion.fillPercent.Store(0)
 	s.tombstones.bufferedKeyCount = 0
 	records, keyCount, needsFilter := s.immutable.getSortedRecords(), s.immutable.keyCount, s.isLargerThanMemory()
-	spills := s.listSpills()
+	spills, startTime := s.listSpills(), time.Now()
 	s.checkpointJob = s.startJob("write checkpoint", func(ctx context.Context) error {
 		waitForSpills(spills)
 		var tables *tableWriter
 		s.congestion.excusedPercent = 0
-		tables = s.newTableWriter(writePacer{ctx: ctx, chunkBytes: checkpointChunkBytes, maxDelay: maxCheckpointDelay, getMinDelay: s.congestion.getDelay, getBacklogPercent: func() int {
-			writtenPercent := tables.rowCount * 100 / max(keyCount, 1)
-			lagPercent := max(int(s.checkpointDuePercent.Load())-writtenPercent, s.congestion.excuseLag(int(s.checkpointTargetPercent.Load())-writtenPercent))
-			return (lagPercent + unpacedLagPercent) * 100 / unpacedLagPercent
-		}})
+		tables = s.newTableWriter(s.newCheckpointPacer(ctx, startTime, func() int { return tables.rowCount * 100 / max(keyCount, 1) }))
 		if needsFilter {
 			tables.options.FilterPolicy = tableFilterPolicy
 		} else {
@@ -87,6 +83,21 @@ func (s *DiskStore) BeginCheckpoint(checkpoint rowstore.Checkpoint) {
 		}
 		return nil
 	})
+}
+
+// newCheckpointPacer returns the pacer of the checkpoint that began at startTime.
+func (s *DiskStore) newCheckpointPacer(ctx context.Context, startTime time.Time, getWrittenPercent func() int) writePacer {
+	return writePacer{
+		ctx: ctx, chunkBytes: checkpointChunkBytes, maxDelay: maxCheckpointDelay,
+		getMinDelay: func(writeTime time.Duration) time.Duration {
+			return s.congestion.getDelay(writeTime) * time.Duration(100-s.getErasureBacklogPercent(startTime)) / 100
+		},
+		getBacklogPercent: func() int {
+			writtenPercent := getWrittenPercent()
+			lagPercent := max(int(s.checkpointDuePercent.Load())-writtenPercent, s.congestion.excuseLag(int(s.checkpointTargetPercent.Load())-writtenPercent))
+			return max((lagPercent+unpacedLagPercent)*100/unpacedLagPercent, s.getErasureBacklogPercent(startTime))
+		},
+	}
 }
 
 // isLargerThanMemory reports whether this replica, as a leader, would often look up keys in the tables.

@@ -203,7 +203,12 @@ func (s *DiskStore) getSublevelCount() int {
 }
 
 func (s *DiskStore) getCompactionBacklogPercent() int {
-	return (s.getSublevelCount() - maxCompactionSublevelCount) * 100 / (unpacedSublevelCount - maxCompactionSublevelCount)
+	percent := (s.getSublevelCount() - maxCompactionSublevelCount) * 100 / (unpacedSublevelCount - maxCompactionSublevelCount)
+	// A rewrite also waits for the compaction that has the only slot.
+	if startTime := s.rewriteStartTime.Load(); startTime != nil {
+		return max(percent, s.getErasureBacklogPercent(*startTime))
+	}
+	return percent
 }
 
 // pebbleLogger implements pebble.Logger.

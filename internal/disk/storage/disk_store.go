@@ -68,6 +68,8 @@ type DiskStore struct {
 	// capacity of the active buffer. checkpointTargetPercent is the part that keeps pace with the writes.
 	checkpointDuePercent, checkpointTargetPercent atomic.Int64
 	congestion                                    diskCongestion
+	// rewriteStartTime is nil unless rewriteTables is running.
+	rewriteStartTime atomic.Pointer[time.Time]
 	// generation counts the times that buffered writes were discarded, always after Pebble had them.
 	generation atomic.Uint64
 	// hasRecentWrite is set by writes, and cleared by each page of a scan.

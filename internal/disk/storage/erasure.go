@@ -8,6 +8,17 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
+// pacedIntervalDivisor gives the part of Options.RewriteInterval after which a checkpoint or a rewrite no longer pauses.
+const pacedIntervalDivisor = 4
+
+// getErasureBacklogPercent is writePacer.getBacklogPercent for work that the erasure has waited for since startTime.
+func (s *DiskStore) getErasureBacklogPercent(startTime time.Time) int {
+	if s.config.Options.RewriteInterval == 0 {
+		return 0
+	}
+	return int(min(100, 100*pacedIntervalDivisor*time.Since(startTime).Seconds()/s.config.Options.RewriteInterval.Seconds()))
+}
+
 // rewritePeriodically calls rewriteTables at Options.RewriteInterval, with a random phase, until ctx ends.
 func (s *DiskStore) rewritePeriodically(ctx context.Context) error {
 	interval := s.config.Options.RewriteInterval
@@ -26,6 +37,8 @@ func (s *DiskStore) rewritePeriodically(ctx context.Context) error {
 
 // rewriteTables removes deleted rows, their tombstones and replaced values from all tables.
 func (s *DiskStore) rewriteTables(ctx context.Context) error {
+	s.rewriteStartTime.Store(new(time.Now()))
+	defer s.rewriteStartTime.Store(nil)
 	return s.rewriteRange(ctx, []byte(minKey), []byte(databaseKeyLimit))
 }
 

@@ -1,7 +1,9 @@
 package storage
 
 import (
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -33,4 +35,45 @@ func TestRewriteRemovesTombstonesOfTheLastLevel(t *testing.T) {
 		t.Errorf("%d tombstones before the rewrite and %d after it, expected 1 and 0", countBefore, countAfter)
 	}
 	checkValue(t, store, "kept", "value")
+}
+
+func TestCheckpointThatDelaysErasureDoesNotPause(t *testing.T) {
+	for interval, expectsPause := range map[time.Duration]bool{0: true, 1000 * time.Hour: true, 4 * time.Hour: false} {
+		store := &DiskStore{config: Config{Options: Options{RewriteInterval: interval}}}
+		pacer := store.newCheckpointPacer(t.Context(), time.Now().Add(-time.Hour), func() int { return 50 })
+		pacer.getMinDelay(time.Millisecond)
+		if percent, delay := pacer.getBacklogPercent(), pacer.getMinDelay(time.Second); (percent < 100) != expectsPause || (delay > 0) != expectsPause {
+			t.Errorf("RewriteInterval %v: after an hour the backlog is %d%%, and the pause on a congested disk %v", interval, percent, delay)
+		}
+	}
+}
+
+// compactionObserverFS calls onOutput before a compaction creates a table.
+type compactionObserverFS struct {
+	vfs.FS
+	onOutput func()
+}
+
+func (f *compactionObserverFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == compactionCategory {
+		f.onOutput()
+	}
+	return f.FS.Create(name, category)
+}
+
+func TestRewriteThatDelaysErasureDoesNotPause(t *testing.T) {
+	// The rewrite stays in progress until its pauses have ended.
+	var hasOutput atomic.Bool
+	resumed := make(chan struct{})
+	config := getTestConfig(&compactionObserverFS{FS: vfs.NewMem(), onOutput: func() {
+		hasOutput.Store(true)
+		<-resumed
+	}})
+	config.Options.RewriteInterval = 100 * time.Millisecond
+	store := openStore(t, config)
+	defer func() { requireNoError(t, store.Close()) }()
+	defer close(resumed)
+	store.Put("kept", []byte("value"))
+	store.BeginCheckpoint(rowstore.Checkpoint{Index: 1})
+	waitUntil(t, "the rewrite has no pauses", func() bool { return hasOutput.Load() && store.getCompactionBacklogPercent() >= 100 })
 }

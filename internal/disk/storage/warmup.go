@@ -56,6 +56,10 @@ func (s *DiskStore) beginWarmup() {
 	}
 	clientRows, outcomeRows := s.openRangeIterator(minKey, minOutcomeKey), s.openRangeIterator(minOutcomeKey, rowstore.KeyLimit)
 	started.job = s.startJob("load row cache", func(ctx context.Context) error {
+		// The iterators keep the tables that a rewrite has replaced.
+		if interval := s.config.Options.RewriteInterval; interval > 0 {
+			defer time.AfterFunc(interval, func() { started.isUrgent.Store(true) }).Stop()
+		}
 		return errors.Join(
 			started.readRows(ctx, clientRows, started.filters[clientFilter]), started.readRows(ctx, outcomeRows, started.filters[outcomeFilter]))
 	})
