@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"time"
@@ -50,7 +51,14 @@ status 3 if its replica is on another host.`,
 			if config.Self, err = config.Cluster.ParseNodeID(nodeID); err != nil {
 				return err
 			}
-			config.Logger = newLogger(command, isJSON).With("node", config.Self.String())
+			logger := newLogger(command, isJSON)
+			// A device or a pipe is not rotated.
+			if info, err := os.Lstat(logPath); err == nil && info.Mode().IsRegular() {
+				if logger, err = addAuditFile(logger, logPath+auditLogSuffix, isJSON); err != nil {
+					return err
+				}
+			}
+			config.Logger = logger.With("node", config.Self.String())
 			return node.Run(command.Context(), config)
 		},
 	}
@@ -63,7 +71,7 @@ status 3 if its replica is on another host.`,
 	flags.BoolVar(&config.EnableFaultInjection, "enable-fault-injection", false,
 		"let an administrator inject network, disk and clock faults (test clusters only)")
 	flags.StringToStringVar(&config.TestOptions, "test-option", nil, "option that reproduces a failure, as name=value (test clusters only)")
-	flags.StringVar(&logPath, "log-file", "", "append standard error to `FILE`, and rotate it")
+	flags.StringVar(&logPath, "log-file", "", "append standard error to `FILE` and the audit log also to FILE.audit, and rotate them")
 	addDrainTimeFlag(command, &config.DrainTime)
 	flags.BoolVar(&isJSON, "log-json", false, logJSONUsage)
 	return command
@@ -83,8 +91,12 @@ func addDrainTimeFlag(command *cobra.Command, drainTime *time.Duration) {
 const logJSONUsage = "log JSON objects instead of key=value lines"
 
 func newLogger(command *cobra.Command, isJSON bool) *slog.Logger {
+	return slog.New(newLogHandler(command.ErrOrStderr(), isJSON))
+}
+
+func newLogHandler(output io.Writer, isJSON bool) slog.Handler {
 	if isJSON {
-		return slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil))
+		return slog.NewJSONHandler(output, nil)
 	}
-	return slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+	return slog.NewTextHandler(output, nil)
 }
