@@ -13,6 +13,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/node"
 	"github.com/puckett-rail/puckett/internal/ops/cluster"
 )
 
@@ -158,6 +159,14 @@ func newClusterUpCommand() *cobra.Command {
 			}
 			return startHolders(ctx, command.OutOrStdout(), supervisor, nodes.Holders)
 		})
+	// A machine that has been removed from the cluster has no node that could erase its directories.
+	command.PreRun = func(command *cobra.Command, arguments []string) {
+		if config, err := clusterfile.Load(arguments[0]); err == nil {
+			if _, err := cluster.SelectLocalNodes(config, command.Flag("host").Value.String()); err != nil {
+				node.EraseUnusedDirectories(command.Context(), config, newLogger(command, false))
+			}
+		}
+	}
 	addSupervisorFlags(command, &options)
 	command.Flags().DurationVar(&timeout, "timeout", 10*time.Minute, "longest wait for the nodes to serve")
 	return command

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/disk/wal"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/node/format1"
 )
 
 // The subdirectories of a data directory.
@@ -67,14 +69,27 @@ func lockDirectory(path string) (dataDirectory, error) {
 	if err := os.MkdirAll(path, directoryMode); err != nil {
 		return dataDirectory{}, fmt.Errorf("create data directory: %w", err)
 	}
+	directory, err := lockExistingDirectory(path)
+	if err != nil {
+		return dataDirectory{}, err
+	}
+	if err := new(fileutil.Syncer).SyncTrees(path); err != nil {
+		return dataDirectory{}, errors.Join(fmt.Errorf("sync data directory %s: %w", path, err), directory.close())
+	}
+	return directory, nil
+}
+
+var errDirectoryInUse = errors.New("another process is using it")
+
+func lockExistingDirectory(path string) (dataDirectory, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return dataDirectory{}, fmt.Errorf("open data directory: %w", err)
 	}
 	if err = unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
-		err = errors.New("another process is using it")
+		err = errDirectoryInUse
 	}
-	if err = errors.Join(err, new(fileutil.Syncer).SyncTrees(path)); err != nil {
+	if err != nil {
 		return dataDirectory{}, errors.Join(fmt.Errorf("lock data directory %s: %w", path, err), file.Close())
 	}
 	return dataDirectory{file}, nil
@@ -123,6 +138,12 @@ func isDirectoryLocked(path string) bool {
 	err = unix.Flock(int(file.Fd()), unix.LOCK_SH|unix.LOCK_NB)
 	_ = unix.Flock(int(file.Fd()), unix.LOCK_UN) // A child that is forked meanwhile would keep the lock until its exec.
 	return errors.Is(err, unix.EWOULDBLOCK)
+}
+
+// isLogOfNode reports whether the log in directory belongs to address, in any format.
+func isLogOfNode(cluster *clusterfile.Config, address wire.Address, directory string) (bool, error) {
+	identity, _, err := wal.ReadIdentity(filepath.Join(directory, LogDirectoryName))
+	return err == nil && strings.HasPrefix(identity, format1.FormatIdentity(cluster, address)), err
 }
 
 // findMountPoint returns the highest ancestor of path on the same device, or "" if path is absent.

@@ -18,6 +18,10 @@ import (
 // admin.MoveReserved, the replica must not run on the directory.
 const moveFileName = "move"
 
+// retirementFileName is the file of a sealed source with the record that will replace moveFileName. The source
+// must retire before it deletes its files, and its disk may be full by then.
+const retirementFileName = "move-retired"
+
 // generationFileName is the file of a data directory with the generation of the destination that completed a move there.
 const generationFileName = "generation"
 
@@ -82,19 +86,48 @@ func (n *node) loadMove() error {
 func (n *node) getMove() admin.Move { return *n.move.Load() }
 
 // saveMove replaces the record durably. The zero value removes it.
-func (n *node) saveMove(move admin.Move) error {
+func (n *node) saveMove(move admin.Move) (err error) {
 	path := n.directory.getPath(moveFileName)
-	content, err := json.Marshal(move)
 	if move.Phase == "" {
 		err = errors.Join(os.RemoveAll(path), n.directory.file.Sync())
-	} else if err == nil {
-		err = fileutil.WriteFile(path, append(content, '\n'), 0o600)
+	} else {
+		err = writeMove(path, move)
 	}
 	if err != nil {
 		return fmt.Errorf("save the phase %q of a move: %w", move.Phase, err)
 	}
 	n.move.Store(&move)
 	return nil
+}
+
+func writeMove(path string, move admin.Move) error {
+	content, err := json.Marshal(move)
+	if err != nil {
+		return err
+	}
+	return fileutil.WriteFile(path, append(content, '\n'), 0o600)
+}
+
+func getRetiredMove(move admin.Move) admin.Move {
+	move.Phase = admin.MoveRetired
+	return move
+}
+
+// saveRetirement durably gives the record move of a sealed source the phase admin.MoveRetired. The
+// record stays, so that an outdated cluster file cannot start the replica here.
+func (d dataDirectory) saveRetirement(move admin.Move) error {
+	err := os.Rename(d.getPath(retirementFileName), d.getPath(moveFileName))
+	switch {
+	case move.Phase == admin.MoveRetired:
+		err = nil
+	case errors.Is(err, fs.ErrNotExist):
+		// An earlier release has sealed the source.
+		err = writeMove(d.getPath(moveFileName), getRetiredMove(move))
+	}
+	if err != nil {
+		return fmt.Errorf("save the phase %q of a move: %w", admin.MoveRetired, err)
+	}
+	return d.file.Sync()
 }
 
 // completeMove makes the data directory of a destination that of the holder.
@@ -116,11 +149,13 @@ func (n *node) saveMovePhase(phase admin.MovePhase) error {
 	return n.saveMove(move)
 }
 
-func (n *node) removeReplicaFiles() (err error) {
+func (n *node) removeReplicaFiles() error { return n.directory.removeReplicaFiles() }
+
+func (d dataDirectory) removeReplicaFiles() (err error) {
 	for _, name := range replicaDirectoryNames {
-		err = errors.Join(err, os.RemoveAll(n.directory.getPath(name)))
+		err = errors.Join(err, os.RemoveAll(d.getPath(name)))
 	}
-	return errors.Join(err, n.directory.file.Sync())
+	return errors.Join(err, d.file.Sync())
 }
 
 // explainMove returns why the phase of a move keeps the replica from running, or "".

@@ -101,10 +101,10 @@ func (s *moveSource) retireAfterTakeover(ctx context.Context) error {
 		}
 	}
 	s.locations.MergeEntries([]placement.Entry{holder})
-	// The record stays, so that an outdated cluster file cannot start the replica here.
-	if err := s.saveMovePhase(admin.MoveRetired); err != nil {
+	if err := s.fs.retryOperation(func() error { return s.directory.saveRetirement(s.getMove()) }); err != nil {
 		return err
 	}
+	s.move.Store(new(getRetiredMove(s.getMove())))
 	if err := errors.Join(s.removeReplicaFiles(), RemoveMarker(s.Cluster, s.Self)); err != nil {
 		s.Logger.Warn("cannot delete the files of the moved replica", "error", err)
 	}
@@ -180,6 +180,9 @@ func (s *moveSource) recordSeal(destination placement.Location) error {
 	s.phaseMutex.Lock()
 	defer s.phaseMutex.Unlock()
 	if err := s.checkIsSourceFor(destination); err != nil || s.getMove().Phase != admin.MoveReserved {
+		return err
+	}
+	if err := writeMove(s.directory.getPath(retirementFileName), getRetiredMove(s.getMove())); err != nil {
 		return err
 	}
 	return s.handOverReplica(func() error {

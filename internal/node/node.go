@@ -105,6 +105,15 @@ type node struct {
 // DrainTime plus 13 s even if the disk is stalled, and changes settings of the Go runtime, so it must be all that
 // the process does.
 func Run(ctx context.Context, config Config) error {
+	err := runNode(ctx, config)
+	if errors.Is(err, ErrMoved) {
+		// The machine may have no other node.
+		EraseUnusedDirectories(ctx, config.Cluster.Reload(), config.Logger)
+	}
+	return err
+}
+
+func runNode(ctx context.Context, config Config) error {
 	configureRuntime()
 	releaseHeap := hostmemory.ReserveHugeHeap(hugeHeapBytes)
 	n, err := newNode(config)
@@ -127,6 +136,7 @@ func Run(ctx context.Context, config Config) error {
 	go func() { serverResult <- httpServer.Serve(listener) }()
 	go func() { loopResult <- errors.Join(n.runHolder(loopContext), n.close()) }()
 	go n.runMaintenance(loopContext)
+	go n.eraseDirectoriesPeriodically(loopContext)
 	go n.credentials.WatchFiles(loopContext)
 
 	select {

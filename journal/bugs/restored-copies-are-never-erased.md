@@ -1,4 +1,4 @@
-# Restored copies of other hosts' nodes are never erased (open)
+# Restored copies of other hosts' nodes were never erased
 
 **Found by:** independent test of the operator's tools.
 
@@ -6,7 +6,6 @@
 
 **Cause.** The restored directory has the store of every node, and the procedure copied it whole to every host. A host runs only its own nodes, so nothing rewrites the others' files.
 
-**State.** Not fixed. The procedure now copies only a host's own nodes, but a whole copy still keeps the data. Deleting the other directories at the first start was rejected:
-hosts may share the directory, and a node that has not started yet would lose its store. `restore` could instead write one directory for each host.
+**Fix.** With `erasure_time`, nodes delete a restored directory that is still unused after its own node has rejoined. Deleting it at the first start was rejected: hosts may share the directory, and a node that has not started yet would lose its store. It is renamed first, so that no node can start on a part of it.
 
-**Test.** `TestDeletedValueLeavesEveryCopyOfARestoredDirectory`, an expected failure.
+**Test.** `TestDeletedValueLeavesEveryCopyOfARestoredDirectory`.

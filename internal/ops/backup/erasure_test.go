@@ -21,7 +21,6 @@ import (
 	"github.com/puckett-rail/puckett/internal/ops/cluster"
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
 	"github.com/puckett-rail/puckett/internal/tester/clienttest"
-	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -41,7 +40,7 @@ func checkErased(text string, directories ...string) (violation error) {
 func TestDeletedValueLeavesEveryCopyOfARestoredDirectory(t *testing.T) {
 	secret, hosts := rand.Text(), []string{"127.0.0.1", "127.0.0.2", "127.0.0.3"}
 	source := clustertest.Start(t, 1).GetConfig()
-	clienttest.Commit(t, clienttest.Open(t, source.Path), kv.Put("passport", []byte(secret)))
+	clienttest.Commit(t, clienttest.Open(t, source.Path), kv.Put("passport", []byte(secret)), kv.SetCounter("kept", 7))
 	ports, err := cluster.ReservePorts(len(hosts) * clusterfile.PortsPerNode)
 	requireNoError(t, err)
 	t.Cleanup(ports.Release)
@@ -49,7 +48,7 @@ func TestDeletedValueLeavesEveryCopyOfARestoredDirectory(t *testing.T) {
 	restored, err := createBackup(t, source).Restore(t.Context(), t.TempDir(), backup.RestoreOptions{Layout: layout})
 	requireNoError(t, err)
 
-	var hostDirectories, usedDirectories []string
+	var hostDirectories []string
 	var starts errgroup.Group
 	for _, node := range restored.GetAllNodes() {
 		directory, nodes := t.TempDir(), []wire.Address{node}
@@ -59,7 +58,7 @@ func TestDeletedValueLeavesEveryCopyOfARestoredDirectory(t *testing.T) {
 		supervisor, err := cluster.NewSupervisor(config, cluster.Options{Executable: clustertest.GetExecutable(t)})
 		requireNoError(t, err)
 		t.Cleanup(func() { requireNoError(t, errors.Join(supervisor.Kill(node), supervisor.RemoveMarkers(node))) })
-		hostDirectories, usedDirectories = append(hostDirectories, directory), append(usedDirectories, config.Nodes[node].DataDirectory)
+		hostDirectories = append(hostDirectories, directory)
 		if checkErased(secret, config.Nodes[node].DataDirectory) == nil {
 			t.Fatalf("node %v has no file with the value before its deletion", node)
 		}
@@ -70,6 +69,6 @@ func TestDeletedValueLeavesEveryCopyOfARestoredDirectory(t *testing.T) {
 	clienttest.Commit(t, clienttest.Open(t, restored.Path), kv.Delete("passport"))
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
-	requireNoError(t, retry.RunUntilSuccess(ctx, 100*time.Millisecond, func() error { return checkErased(secret, usedDirectories...) }))
-	knownbug.ExpectFailure(t, "Restored copies of other hosts' nodes are never erased", checkErased(secret, hostDirectories...))
+	requireNoError(t, retry.RunUntilSuccess(ctx, 100*time.Millisecond, func() error { return checkErased(secret, hostDirectories...) }))
+	clienttest.RequireCounter(t, clienttest.Open(t, restored.Path), "kept", 7)
 }

@@ -308,8 +308,8 @@ type pendingMove struct {
 	verifyKeys   func()
 }
 
-func startPendingMove(t *testing.T) *pendingMove {
-	i := newInstallation(t, 2, 3, "--tune", "exclusion_timeout=1s")
+func startPendingMove(t *testing.T, flags ...string) *pendingMove {
+	i := newInstallation(t, 2, 3, append(flags, "--tune", "exclusion_timeout=1s")...)
 	i.requireCommand("up")
 	m := &pendingMove{installation: i, verifyKeys: startWriter(t, i.copyInstallation())}
 	i.expectOutput("1 replicas to move", "add-hosts", "--hosts", "127.0.0.4", "--plan-only")

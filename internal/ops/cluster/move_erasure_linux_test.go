@@ -1,0 +1,81 @@
+package cluster_test
+
+import (
+	"errors"
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/puckett-rail/puckett/internal/node"
+	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
+)
+
+func hasReplicaFiles(directory string) bool {
+	_, logErr := os.Stat(filepath.Join(directory, node.LogDirectoryName))
+	_, storeErr := os.Stat(filepath.Join(directory, node.StoreDirectoryName))
+	return logErr == nil || storeErr == nil
+}
+
+func (i *installation) waitForErasure(directory string) {
+	i.t.Helper()
+	waitUntil(newContext(i.t), i.t, func() bool { return !hasReplicaFiles(directory) })
+}
+
+func (i *installation) expectNoErasure(directory string) {
+	i.t.Helper()
+	if node.EraseUnusedDirectories(i.t.Context(), i.loadConfig(), slog.New(slog.DiscardHandler)); !hasReplicaFiles(directory) {
+		i.t.Fatalf("%s was erased, but its move still needs it", directory)
+	}
+}
+
+func TestFilesOfACrashedSourceAreErasedAfterTheTakeover(t *testing.T) {
+	m := startPendingMove(t, "--tune", "erasure_time=6s")
+	m.sealSource()
+	m.writeFinishingRecord(true)
+	requireNoError(t, m.processes.Kill(m.destination.Address))
+	m.expectNoErasure(m.getSourceDirectory())
+	sealedCopy := t.TempDir()
+	requireNoError(t, os.CopyFS(sealedCopy, os.DirFS(m.getSourceDirectory())))
+	m.requireCommand("up", "--host", "127.0.0.4")
+	m.waitForTakeover()
+	m.waitForErasure(m.getSourceDirectory())
+	m.requireCommand("add-hosts", "--hosts", "127.0.0.4")
+
+	// These commands fail on a machine that has no node any more.
+	for _, arguments := range [][]string{{"cluster", "up"}, {"node", "--id", m.destination.Address.String(), "--cluster"}} {
+		removedMachine := m.copyInstallation()
+		directory := filepath.Join(removedMachine.directory, "data", m.destination.Address.String())
+		requireNoError(t, os.CopyFS(directory, os.DirFS(sealedCopy)))
+		arguments = append(arguments, removedMachine.directory, "--host", "127.0.0.9")
+		waitUntil(newContext(t), t, func() bool {
+			return exec.CommandContext(t.Context(), clustertest.GetExecutable(t), arguments...).Run() != nil && !hasReplicaFiles(directory)
+		})
+	}
+	m.verifyKeys()
+}
+
+func TestFilesOfACrashedDestinationAreErasedAfterTheCancellation(t *testing.T) {
+	m := startPendingMove(t, "--tune", "erasure_time=6s")
+	m.writeFinishingRecord(false)
+	storeDirectory := filepath.Join(m.destination.DataDirectory, node.StoreDirectoryName)
+	requireNoError(t, errors.Join(os.Mkdir(storeDirectory, 0o700), os.WriteFile(filepath.Join(storeDirectory, "000001.sst"), []byte("rows"), 0o600)))
+	m.expectNoErasure(m.destination.DataDirectory)
+	m.expectOutput("Cancelled 1 moves", "cancel-moves")
+	m.waitForErasure(m.destination.DataDirectory)
+	m.verifyKeys()
+}
+
+func TestSealedSourceRetiresWithoutFreeSpace(t *testing.T) {
+	m := startPendingMove(t)
+	m.sealSource()
+	// With this limit, as on a full disk, the source cannot write a byte to any file.
+	requireNoError(t, unix.Prlimit(m.processes.GetPID(m.destination.Address), unix.RLIMIT_FSIZE, &unix.Rlimit{}, nil))
+	m.requireCommand("up", "--host", "127.0.0.4")
+	m.waitForTakeover()
+	m.waitForErasure(m.getSourceDirectory())
+	m.verifyKeys()
+}
