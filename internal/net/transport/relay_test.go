@@ -249,6 +249,30 @@ func TestLinkBetweenHostsGoesDirectlyWithoutAnyRelay(t *testing.T) {
 	r.waitForAllMessages()
 }
 
+func TestLinkBetweenHostsDoesNotWaitForDisconnectedRelays(t *testing.T) {
+	for _, hasMesh := range []bool{true, false} {
+		for _, isSourceHost := range []bool{true, false} {
+			t.Run(fmt.Sprintf("mesh %t, relays of the source %t", hasMesh, isSourceHost), func(t *testing.T) {
+				r := newRelayTestWithMesh(t, hasMesh, Config{}, "127.0.0.1", "localhost", "localhost")
+				router, l := r.source.router, r.source.getLink(r.destinations[0])
+				group := router.routes.getGroup(l.address)
+				if isSourceHost {
+					group = router.routes.getGroup(0)
+				}
+				router.nextDialTime = never
+				r.sendRound()
+				r.source.Flush()
+				for _, relay := range group.candidates {
+					router.handleDisconnect(readClock(), relay.address)
+				}
+				if r.source.Flush(); l.outbound.isUsable || !l.peer.isDialing && l.peer.current == nil {
+					t.Errorf("the link to %v waits for disconnected relays, expected a direct connection", l.address)
+				}
+			})
+		}
+	}
+}
+
 func TestEntryRelayReportsStoppedExitRelay(t *testing.T) {
 	r := newRelayTest(t, Config{}, "127.0.0.1", "localhost", "localhost")
 	group := r.source.router.routes.getGroup(r.destinations[0])

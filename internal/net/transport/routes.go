@@ -34,6 +34,8 @@ type relayState struct {
 	confirmedTime time.Duration
 	// suspendTime is that of the relay's last failure, and 0 once it has answered a probe.
 	suspendTime, nextProbeTime time.Duration
+	// isDisconnected is true if a connection to the relay has broken or failed during its suspension.
+	isDisconnected bool
 }
 
 // route is the relay of the source's group and that of the destination's. Within one host, both are the destination's.
@@ -65,6 +67,10 @@ func (g *groupState) recordDelay(delay time.Duration) {
 // chooseRelay returns the first candidate that is not suspended, or else the one that failed first.
 func (g *groupState) chooseRelay() *relayState {
 	return slices.MinFunc(g.candidates, func(a, b *relayState) int { return cmp.Compare(a.suspendTime, b.suspendTime) })
+}
+
+func (g *groupState) areAllRelaysDisconnected() bool {
+	return !slices.ContainsFunc(g.candidates, func(relay *relayState) bool { return !relay.isDisconnected })
 }
 
 // routeTable has one source's current route to each group. It is empty if relays are not used.
@@ -104,6 +110,13 @@ func (t *routeTable) getRoute(node wire.Address) route {
 		return route{}
 	}
 	return t.getGroup(node).route
+}
+
+// lacksRelay reports whether every route to node has a disconnected relay, as when a rolling restart stops
+// a relay together with its substitutes. Unlike a late segment, that is no sign of congestion.
+func (t *routeTable) lacksRelay(node wire.Address) bool {
+	group := t.getGroup(node)
+	return group.areAllRelaysDisconnected() || !group.isOnLocalHost && t.groups[t.localGroup].areAllRelaysDisconnected()
 }
 
 func (t *routeTable) chooseRoutes() {
