@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"net"
 	"net/http"
 	"sync/atomic"
@@ -56,7 +57,11 @@ func (l *limitingListener) Accept() (net.Conn, error) {
 
 func (l *limitingListener) Close() error {
 	l.cancel()
-	return l.Listener.Close()
+	// Both a drain and the shutdown close the listener.
+	if err := l.Listener.Close(); !errors.Is(err, net.ErrClosed) {
+		return err
+	}
+	return nil
 }
 
 // countedSocket reports its activity and its end to slot.
@@ -88,9 +93,15 @@ type clientConnection struct {
 	responsePools   responsePools
 	// hasFreeRequest is true while a watchedResponse runs without a pool.
 	hasFreeRequest atomic.Bool
+	// plaintext is nil for HTTP/1 with TLS. tlsState is set only for HTTP/2 with TLS.
+	plaintext *goAwayConn
+	tlsState  *tls.ConnectionState
 }
 
 func getClientConnection(connection net.Conn) *clientConnection {
+	if plaintext, isWrapped := connection.(*goAwayConn); isWrapped {
+		connection = plaintext.Conn
+	}
 	if secured, isTLS := connection.(*tls.Conn); isTLS {
 		connection = secured.NetConn()
 	}
@@ -109,20 +120,26 @@ type connectionKey struct{}
 
 // attachConnection makes the clientConnection available to the handlers.
 func attachConnection(ctx context.Context, connection net.Conn) context.Context {
-	return context.WithValue(ctx, connectionKey{}, getClientConnection(connection))
+	accepted := getClientConnection(connection)
+	accepted.plaintext, _ = connection.(*goAwayConn)
+	return context.WithValue(ctx, connectionKey{}, accepted)
+}
+
+func getAttachedConnection(ctx context.Context) *clientConnection {
+	return ctx.Value(connectionKey{}).(*clientConnection)
 }
 
 func getBatchingConnection(ctx context.Context) *batchconn.Conn {
-	return ctx.Value(connectionKey{}).(*clientConnection).Conn
+	return getAttachedConnection(ctx).Conn
 }
 
 // countLongStream counts a call that may never end. A client queues the calls that exceed maxCallsPerConnection,
 // and would wait forever behind such calls. So number maxLongStreamsPerConnection sends GOAWAY: the open calls continue,
 // and the client makes further ones on a new connection.
-func countLongStream(writer http.ResponseWriter, request *http.Request) (endStream func()) {
-	count := &request.Context().Value(connectionKey{}).(*clientConnection).longStreamCount
-	if count.Add(1) == maxLongStreamsPerConnection {
-		writer.Header().Set("Connection", "close")
+func countLongStream(request *http.Request) (endStream func()) {
+	connection := getAttachedConnection(request.Context())
+	if connection.longStreamCount.Add(1) == maxLongStreamsPerConnection {
+		connection.plaintext.sendGoAway()
 	}
-	return func() { count.Add(-1) }
+	return func() { connection.longStreamCount.Add(-1) }
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -34,6 +35,17 @@ type drainState struct {
 	// isDraining fails the readiness check, and isClosing ends each HTTP/1 connection with its next response.
 	isDraining, isClosing atomic.Bool
 	lastProbe, lastCall   eventTime
+	http2ConnectionCount  atomic.Int64
+}
+
+// trackHTTP2Connection makes connection send its initial GOAWAY when the server stops listening.
+func (s *Server) trackHTTP2Connection(connection *goAwayConn) {
+	s.drain.http2ConnectionCount.Add(1)
+	cancelGoAway := context.AfterFunc(s.listening, connection.sendGoAway)
+	context.AfterFunc(connection.open, func() {
+		cancelGoAway()
+		s.drain.http2ConnectionCount.Add(-1)
+	})
 }
 
 // ServeHTTP implements http.Handler.
@@ -47,6 +59,7 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if request.ProtoMajor == 1 {
 		s.mux.ServeHTTP(writer, request)
 	} else {
+		request.TLS = getAttachedConnection(request.Context()).tlsState
 		s.serveWatched(writer, request)
 	}
 }
@@ -55,11 +68,14 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 //
 // If a load balancer checks the readiness, the server fails that check for drainTime. It then refuses new
 // connections. An HTTP/1 client cannot tell whether a request that crossed the close of an idle connection
-// was executed, so a connection in use ends with a response instead.
+// was executed, so a connection in use ends with a response instead. An HTTP/2 connection gets initialGoAwayFrame.
 func (s *Server) Drain(drainTime time.Duration) {
 	if s.drain.isDraining.Store(true); s.drain.lastProbe.isWithin(probeLifetime) && drainTime > 0 {
 		s.config.Logger.Info("failing the readiness check, so that load balancers stop sending requests", "drain_time", drainTime)
 		time.Sleep(drainTime)
+	}
+	if s.drain.http2ConnectionCount.Load() > 0 {
+		s.drain.lastCall.recordEvent() // A call may cross the GOAWAY.
 	}
 	s.stopListening()
 	s.drain.isClosing.Store(true)

@@ -32,7 +32,7 @@ func (r methodRouter) addFeedRoutes() {
 	const procedure = puckettv1connect.StoreServiceSubscribeProcedure
 	handler := connect.NewServerStreamHandlerSimple(procedure, r.service.Subscribe, r.streamOptions, connect.WithReadMaxBytes(includedMessageBytes))
 	r.addRoute(procedure, wire.RoleRead, requireContentType(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		defer countLongStream(writer, request)()
+		defer countLongStream(request)()
 		caller := subscriber{controller: http.NewResponseController(writer), validity: getValidity(request.Body)}
 		handler.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), subscriberKey{}, caller)))
 	})))

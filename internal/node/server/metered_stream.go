@@ -75,7 +75,7 @@ func (m *callMemory) meterStreams(batchPool *memoryPool, handler http.Handler) h
 		_ = s.receiving.controller.SetReadDeadline(time.Time{}) // It fails only for a closed connection.
 		s.writeTimer = time.AfterFunc(math.MaxInt64, func() { s.sending.evictIfStalled(time.Now()) })
 		defer s.writeTimer.Stop()
-		defer countLongStream(writer, request)()
+		defer countLongStream(request)()
 		defer m.streamPool.releaseMember(s)
 		defer batchPool.releaseMember(s)
 		defer m.largePool.releaseMember(s)

@@ -4,11 +4,14 @@ package server
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"log/slog"
 	"net"
 	"net/http"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
@@ -51,6 +54,8 @@ type Server struct {
 	httpServer *http.Server
 	drain      drainState
 	denials    denialLimiter
+	// decryptedServer serves the HTTP/2 connections that httpServer has accepted with TLS.
+	decryptedServer *http.Server
 	// listening ends when the server stops accepting connections.
 	listening     context.Context
 	stopListening context.CancelFunc
@@ -74,20 +79,13 @@ func New(config Config) *Server {
 	protocols.SetHTTP1(true)
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(!config.Cluster.IsSecure())
-	s.httpServer = &http.Server{
-		Handler:   s,
-		TLSConfig: config.Credentials.ListenTLS.Clone(),
-		Protocols: &protocols,
-		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams: maxCallsPerConnection, WriteByteTimeout: writeTimeout,
-			MaxReceiveBufferPerStream: streamReceiveBytes, MaxReceiveBufferPerConnection: 2 * streamReceiveBytes,
-		},
-		ReadTimeout:    readTimeout,
-		IdleTimeout:    idleTimeout,
-		MaxHeaderBytes: maxHeaderBytes,
-		ConnContext:    attachConnection,
-		ConnState:      updateGracePeriod,
-		ErrorLog:       slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
+	s.httpServer = s.newHTTPServer(protocols)
+	var decryptedProtocols http.Protocols
+	decryptedProtocols.SetUnencryptedHTTP2(true)
+	s.decryptedServer = s.newHTTPServer(decryptedProtocols)
+	if config.Cluster.IsSecure() {
+		s.httpServer.TLSConfig = config.Credentials.ListenTLS.Clone()
+		s.httpServer.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){"h2": s.serveSecureHTTP2}
 	}
 	s.httpServer.RegisterOnShutdown(beginDraining)
 	s.httpServer.RegisterOnShutdown(s.service.monitor.CloseConnections)
@@ -99,6 +97,23 @@ func New(config Config) *Server {
 	return s
 }
 
+func (s *Server) newHTTPServer(protocols http.Protocols) *http.Server {
+	return &http.Server{
+		Handler:   s,
+		Protocols: &protocols,
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams: maxCallsPerConnection, WriteByteTimeout: writeTimeout,
+			MaxReceiveBufferPerStream: streamReceiveBytes, MaxReceiveBufferPerConnection: 2 * streamReceiveBytes,
+		},
+		ReadTimeout:    readTimeout,
+		IdleTimeout:    idleTimeout,
+		MaxHeaderBytes: maxHeaderBytes,
+		ConnContext:    attachConnection,
+		ConnState:      updateGracePeriod,
+		ErrorLog:       slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelWarn),
+	}
+}
+
 // Serve accepts connections from a plain TCP listener until Drain or Shutdown, and then returns nil.
 func (s *Server) Serve(listener net.Listener) error {
 	listener = newLimitingListener(listener, s.config.MaxConnectionCount)
@@ -107,7 +122,7 @@ func (s *Server) Serve(listener net.Listener) error {
 	if s.config.Cluster.IsSecure() {
 		err = s.httpServer.ServeTLS(listener, "", "")
 	} else {
-		err = s.httpServer.Serve(listener)
+		err = s.httpServer.Serve(goAwayListener{listener, s.trackHTTP2Connection})
 	}
 	if errors.Is(err, http.ErrServerClosed) || s.listening.Err() != nil {
 		return nil
@@ -118,11 +133,20 @@ func (s *Server) Serve(listener net.Listener) error {
 // Shutdown closes the listener, waits for the requests in progress until ctx ends, and closes all
 // connections. A stream ends once it has sent the results of the requests that it has started. A node should keep running meanwhile.
 func (s *Server) Shutdown(ctx context.Context) error {
-	err := s.httpServer.Shutdown(ctx)
+	err := s.waitForRequests(ctx)
 	// This ends the remaining calls as refused or unknown, and their responses need a moment.
 	s.service.closeClient()
 	flushContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), finalResponseTimeout)
 	defer cancel()
-	_ = s.httpServer.Shutdown(flushContext) // err already reports calls that did not finish.
-	return errors.Join(err, s.httpServer.Close())
+	_ = s.waitForRequests(flushContext) // err already reports calls that did not finish.
+	return errors.Join(err, s.httpServer.Close(), s.decryptedServer.Close())
+}
+
+// waitForRequests calls http.Server.Shutdown on both servers.
+func (s *Server) waitForRequests(ctx context.Context) error {
+	var group errgroup.Group
+	for _, httpServer := range []*http.Server{s.httpServer, s.decryptedServer} {
+		group.Go(func() error { return httpServer.Shutdown(ctx) })
+	}
+	return group.Wait()
 }

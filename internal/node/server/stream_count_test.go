@@ -23,18 +23,14 @@ const (
 	concurrentCommitCount = 64
 )
 
-// openCommitStream waits for the server's headers. Like gRPC libraries, and unlike net/http, it repeats
-// a call that crossed a GOAWAY, which the server has not processed.
+// openCommitStream waits for the server's headers.
 func openCommitStream(ctx context.Context, store puckettv1connect.StoreServiceClient) (*commitStream, error) {
-	for {
-		stream, err := store.CommitStream(ctx)
-		if err != nil || stream.ResponseHeader().Get("Content-Type") != "" {
-			return stream, err
-		}
-		if _, err := stream.Receive(); !strings.Contains(fmt.Sprint(err), "GOAWAY") {
-			return nil, fmt.Errorf("the stream has no response headers: %w", err)
-		}
+	stream, err := store.CommitStream(ctx)
+	if err != nil || stream.ResponseHeader().Get("Content-Type") != "" {
+		return stream, err
 	}
+	_, err = stream.Receive()
+	return nil, fmt.Errorf("the stream has no response headers: %w", err)
 }
 
 // openStreams returns once the server has accepted or refused streamsPerClient streams of each client.

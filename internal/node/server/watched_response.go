@@ -80,7 +80,7 @@ func hasUnflushedResponse(writer http.ResponseWriter) bool {
 // runReserved runs action with a reservation, or sets isRefused. As with HTTP/1, one request of each
 // connection is free, so that a full pool excludes no probe.
 func (r *watchedResponse) runReserved(action func()) {
-	connection := r.request.Context().Value(connectionKey{}).(*clientConnection)
+	connection := getAttachedConnection(r.request.Context())
 	pool, byteCount := connection.responsePools.authenticated, int64(responseOverheadBytes+countHeaderBytes(r.request))
 	isAnonymous := r.server.authenticateRequest(r.request) == nil
 	if isAnonymous {
