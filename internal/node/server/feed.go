@@ -109,22 +109,25 @@ func (s *storeService) Subscribe(ctx context.Context, request *puckettv1.Subscri
 	caller := ctx.Value(subscriberKey{}).(subscriber)
 	// The server's ReadTimeout would end the stream. The deadlines fail only for a closed connection.
 	_ = caller.controller.SetReadDeadline(time.Time{})
-	subscription, err := forwardCall(ctx, s, 0, func(store *client.Client) (*client.Subscription, error) {
-		position := client.FeedPosition{Name: request.Name, Partition: int(request.Partition), Cursor: request.Cursor, Snapshot: request.Snapshot}
-		subscription, _, err := s.subscriptions.acquireSubscription(ctx, store, position, "")
-		return subscription, err
+	position := client.FeedPosition{Name: request.Name, Partition: int(request.Partition), Cursor: request.Cursor, Snapshot: request.Snapshot}
+	reader, err := forwardCall(ctx, s, 0, func(store *client.Client) (*streamSubscription, error) {
+		return s.subscriptions.openStream(ctx, store, position)
 	})
 	if err != nil {
 		return err
 	}
-	defer s.subscriptions.releaseSubscription()
-	for s.draining.Err() == nil {
+	defer reader.closeStream()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.draining, cancel)()
+	for {
+		batch, err := reader.readNextBatch(ctx)
+		switch deadline, hasDeadline := ctx.Deadline(); {
+		case s.draining.Err() != nil:
+			return connect.NewError(connect.CodeUnavailable, errors.New("the server is shutting down; subscribe again at another one"))
 		// The clock decides, because the timer that sets ctx.Err can be late.
-		if deadline, hasDeadline := ctx.Deadline(); hasDeadline && time.Until(deadline) <= 0 {
+		case hasDeadline && time.Until(deadline) <= 0:
 			return connect.NewError(connect.CodeDeadlineExceeded, context.DeadlineExceeded)
-		}
-		batch, err := readBatch(ctx, subscription, subscription.GetPresentTimestamp())
-		switch {
 		case err != nil:
 			return convertError(err)
 		case caller.validity.Err() != nil:
@@ -135,7 +138,6 @@ func (s *storeService) Subscribe(ctx context.Context, request *puckettv1.Subscri
 			return err
 		}
 	}
-	return connect.NewError(connect.CodeUnavailable, errors.New("the server is shutting down; subscribe again at another one"))
 }
 
 // readBatch returns an empty batch at the previous cursor if no checkpoint arrives in time. A batch at or

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/puckett-rail/puckett/client"
@@ -15,13 +16,24 @@ const (
 	maxSubscriptionCount = 16
 	// suspensionTimeout frees the subscription of a caller of ReadFeed that has not returned.
 	suspensionTimeout = 30 * time.Second
+	// maxSubscriberCount is the number of Subscribe streams above which one that yields its subscription ends.
+	maxSubscriberCount = 2 * maxSubscriptionCount
+	// maxSubscriptionWait limits a new caller's wait for a stream to yield.
+	maxSubscriptionWait = 5 * maxBatchWait
 )
 
 // subscriptionTable limits the subscriptions of a server, and keeps those of ReadFeed between its calls.
 // That is only a cache: the cursor is the whole position.
+//
+// A paused client is indistinguishable from a running one until its socket's buffers are full. So Subscribe streams
+// that have reached the present yield their subscriptions to waiting callers.
 type subscriptionTable struct {
 	mutex       sync.Mutex
 	activeCount int
+	// subscriberCount counts the admitted Subscribe streams, including those among waiters.
+	subscriberCount atomic.Int64
+	// waiters are in order of arrival. Closing one transfers a unit of activeCount to it.
+	waiters []chan struct{}
 	// suspended are in order of their last use.
 	suspended []*suspendedSubscription
 }
@@ -36,14 +48,45 @@ type suspendedSubscription struct {
 // acquireSubscription returns the suspended subscription of continuation, or a new one. Unless it fails,
 // releaseSubscription or suspendSubscription must follow.
 func (t *subscriptionTable) acquireSubscription(ctx context.Context, store *client.Client, position client.FeedPosition, continuation string) (_ *client.Subscription, isNew bool, _ error) {
-	subscription, err := t.reserveSubscription(position, continuation)
-	if subscription != nil || err != nil {
-		return subscription, false, err
+	if err := t.reserveSubscription(ctx); err != nil {
+		return nil, false, err
 	}
-	if subscription, err = store.Subscribe(ctx, position); err != nil {
+	return t.openSubscription(ctx, store, position, continuation)
+}
+
+// openSubscription is acquireSubscription for a caller that activeCount already includes.
+func (t *subscriptionTable) openSubscription(ctx context.Context, store *client.Client, position client.FeedPosition, continuation string) (_ *client.Subscription, isNew bool, _ error) {
+	if subscription := t.takeSuspended(position, continuation); subscription != nil {
+		return subscription, false, nil
+	}
+	subscription, err := store.Subscribe(ctx, position)
+	if err != nil {
 		t.releaseSubscription()
 	}
 	return subscription, true, err
+}
+
+func (t *subscriptionTable) hasWaiters() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return len(t.waiters) > 0
+}
+
+// yieldSubscription is releaseSubscription, and then acquireSubscription after all present waiters. It waits until ctx ends.
+func (t *subscriptionTable) yieldSubscription(ctx context.Context, store *client.Client, position client.FeedPosition) (*client.Subscription, error) {
+	if t.subscriberCount.Load() > maxSubscriberCount {
+		t.releaseSubscription()
+		return nil, session.ErrOverloaded
+	}
+	t.mutex.Lock()
+	granted := t.addWaiter()
+	t.releaseReservation()
+	t.mutex.Unlock()
+	if err := t.waitForGrant(ctx, granted); err != nil {
+		return nil, err
+	}
+	subscription, _, err := t.openSubscription(ctx, store, position, "")
+	return subscription, err
 }
 
 // resumeSubscription is acquireSubscription for ReadFeed, and also returns the caller's present timestamp. Without a
@@ -66,20 +109,64 @@ func (t *subscriptionTable) resumeSubscription(ctx context.Context, store *clien
 	return subscription, present, nil
 }
 
-func (t *subscriptionTable) reserveSubscription(position client.FeedPosition, continuation string) (subscription *client.Subscription, _ error) {
+// reserveSubscription adds the caller to activeCount. At the limit it waits only if a stream can yield to it.
+func (t *subscriptionTable) reserveSubscription(ctx context.Context) error {
+	granted, err := t.reserveOrEnqueue()
+	if granted == nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxSubscriptionWait)
+	defer cancel()
+	return t.waitForGrant(ctx, granted)
+}
+
+// reserveOrEnqueue returns nil unless the caller must wait.
+func (t *subscriptionTable) reserveOrEnqueue() (granted chan struct{}, _ error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.activeCount >= maxSubscriptionCount {
+	switch {
+	case t.activeCount < maxSubscriptionCount:
+		t.activeCount++
+	case int64(len(t.waiters)) < t.subscriberCount.Load():
+		granted = t.addWaiter()
+	default:
 		return nil, session.ErrOverloaded
 	}
-	t.activeCount++
+	return granted, nil
+}
+
+// addWaiter requires t.mutex.
+func (t *subscriptionTable) addWaiter() (granted chan struct{}) {
+	granted = make(chan struct{})
+	t.waiters = append(t.waiters, granted)
+	return granted
+}
+
+func (t *subscriptionTable) waitForGrant(ctx context.Context, granted chan struct{}) error {
+	select {
+	case <-granted:
+	case <-ctx.Done():
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if index := slices.Index(t.waiters, granted); index >= 0 {
+		t.waiters = slices.Delete(t.waiters, index, index+1)
+		return session.ErrOverloaded
+	}
+	return nil
+}
+
+// takeSuspended returns the suspended subscription of continuation. Without one, it frees the memory for a new one and returns nil.
+func (t *subscriptionTable) takeSuspended(position client.FeedPosition, continuation string) (subscription *client.Subscription) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	if index := slices.IndexFunc(t.suspended, func(s *suspendedSubscription) bool { return s.continuation == continuation && s.position == position }); index >= 0 {
 		subscription = t.suspended[index].subscription
 		t.removeSuspended(index)
 	} else if t.activeCount+len(t.suspended) > maxSubscriptionCount {
 		t.removeSuspended(0)
 	}
-	return subscription, nil
+	return subscription
 }
 
 func (t *subscriptionTable) removeSuspended(index int) {
@@ -90,7 +177,17 @@ func (t *subscriptionTable) removeSuspended(index int) {
 func (t *subscriptionTable) releaseSubscription() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.activeCount--
+	t.releaseReservation()
+}
+
+// releaseReservation requires t.mutex.
+func (t *subscriptionTable) releaseReservation() {
+	if len(t.waiters) == 0 {
+		t.activeCount--
+		return
+	}
+	close(t.waiters[0])
+	t.waiters = slices.Delete(t.waiters, 0, 1)
 }
 
 // suspendSubscription keeps a subscription that is at position for the call with continuation.
@@ -105,5 +202,6 @@ func (t *subscriptionTable) suspendSubscription(subscription *client.Subscriptio
 			t.removeSuspended(index)
 		}
 	})
-	t.activeCount, t.suspended = t.activeCount-1, append(t.suspended, s)
+	t.suspended = append(t.suspended, s)
+	t.releaseReservation()
 }
