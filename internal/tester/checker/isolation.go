@@ -12,11 +12,15 @@ import (
 )
 
 // A single call can time out because its machine is busy. So promise 6 is violated by a stall: during an outage of other
-// shards, the calls of one group fail without exception, at least every maxPollingGap, for more than maxStallDuration.
+// shards, the calls of one group fail with few exceptions, at least every maxPollingGap, for more than maxStallDuration.
 const (
 	maxStallDuration = 10 * time.Second
 	// minStalledCallCount keeps the random failures of an overload from forming a stall of a rarely used key.
 	minStalledCallCount = 50
+	// maxStalledServedCount is one call for each second of a stall. An overloaded row serves more.
+	maxStalledServedCount = 10
+	// outageRefusalsPerServedCall is lower than minStalledCallCount, because an overload does not cause those refusals.
+	outageRefusalsPerServedCall = 10
 )
 
 // callGroup stands for the calls that use key or, if that is empty, both shards, which may be equal.
@@ -40,7 +44,29 @@ func (g callGroup) String() string {
 type groupedCall struct {
 	invoked  time.Duration
 	position history.Position
-	isServed bool
+	result   callResult
+}
+
+type callResult uint8
+
+const (
+	resultServed callResult = iota
+	// resultOutageRefusal is a refusal that names an outage as its cause.
+	resultOutageRefusal
+	resultOtherFailure
+	callResultCount
+)
+
+// resultCounts has the number of calls with each callResult.
+type resultCounts [callResultCount]int
+
+func (r *resultCounts) countFailures() int { return r[resultOutageRefusal] + r[resultOtherFailure] }
+
+// hasTooFewServed reports whether the served calls are too few to end a stall.
+func (r *resultCounts) hasTooFewServed() bool {
+	servedCount := r[resultServed]
+	return r[resultOutageRefusal] >= outageRefusalsPerServedCall*servedCount ||
+		servedCount <= maxStalledServedCount && r.countFailures() >= minStalledCallCount*(1+servedCount)
 }
 
 // isolationCheck decides PropertyIsolation.
@@ -58,13 +84,14 @@ func (w *worker) checkIsolation() {
 	if len(c.longOutages) == 0 {
 		return
 	}
-	c.excuses, c.doubts = listExcuses(w.metadata), w.collectDoubts()
+	c.excuses = listExcuses(w.metadata)
+	c.doubts = w.collectDoubts(c.excuses)
 	groups := c.groupFailedCalls()
 	c.visitReachableCalls(func(call *history.Record, callGroups []callGroup) {
 		w.checkedCounts[PropertyIsolation]++
 		for _, group := range callGroups {
 			if len(groups[group]) >= minStalledCallCount && c.isServed(call) {
-				groups[group] = append(groups[group], groupedCall{call.Invoked, call.Position, true})
+				groups[group] = append(groups[group], groupedCall{call.Invoked, call.Position, resultServed})
 			}
 		}
 	})
@@ -85,7 +112,7 @@ func listLongOutages(outages []history.Outage) (periods []history.Interval) {
 }
 
 // listExcuses returns the outages, and each fault as one of the shards of which it has only some replicas: the other two
-// may wait for such a replica. A fault without nodes counts for all shards.
+// may wait for such a replica. A fault without nodes counts for all shards. The result is in order of Start.
 func listExcuses(metadata *history.Metadata) []history.Outage {
 	excuses := slices.Clone(metadata.Outages)
 	for _, fault := range metadata.Faults {
@@ -100,6 +127,7 @@ func listExcuses(metadata *history.Metadata) []history.Outage {
 		}
 		excuses = append(excuses, excuse)
 	}
+	slices.SortFunc(excuses, func(a, b history.Outage) int { return cmp.Compare(a.Start, b.Start) })
 	return excuses
 }
 
@@ -147,29 +175,49 @@ func (c *isolationCheck) groupFailedCalls() map[callGroup][]groupedCall {
 		if c.isServed(call) || call.Outcome.Refusal == kv.RefusalConflict {
 			return
 		}
+		result := resultOtherFailure
+		if call.Outcome.Refusal == kv.RefusalUnreachable || call.Outcome.Refusal == kv.RefusalInDoubt {
+			result = resultOutageRefusal
+		}
 		for _, group := range callGroups {
 			// An overloaded shard must serve some calls, but not those of every key.
 			if call.Outcome.Refusal != kv.RefusalOverloaded || group.isSingleShard() {
-				groups[group] = append(groups[group], groupedCall{call.Invoked, call.Position, false})
+				groups[group] = append(groups[group], groupedCall{call.Invoked, call.Position, result})
 			}
 		}
 	})
 	return groups
 }
 
-// checkGroup reports the first stall in calls.
+// checkGroup reports the first stall in calls. For each failure it examines the shortest preceding period that can be one.
 func (c *isolationCheck) checkGroup(group callGroup, calls []groupedCall) {
 	slices.SortStableFunc(calls, func(a, b groupedCall) int { return cmp.Compare(a.invoked, b.invoked) })
-	firstIndex := 0
+	// counts is that of calls[firstIndex:index+1].
+	var counts resultCounts
+	firstIndex, lastFailureTime := 0, startOfTime
 	for index, last := range calls {
-		if index == 0 || last.isServed || calls[index-1].isServed || last.invoked-calls[index-1].invoked > maxPollingGap {
-			firstIndex = index
-		}
-		first, callCount := calls[firstIndex], index-firstIndex+1
-		if callCount < minStalledCallCount || last.invoked-first.invoked <= maxStallDuration {
+		if last.result == resultServed {
+			counts[resultServed]++
 			continue
 		}
-		summary := fmt.Sprintf("%v: all %d transactions of %v failed during an outage of other shards, the limit is %v", group, callCount, last.invoked-first.invoked, maxStallDuration)
+		if last.invoked-lastFailureTime > maxPollingGap {
+			firstIndex, counts = index, resultCounts{}
+		}
+		lastFailureTime = last.invoked
+		counts[last.result]++
+		canBeStall := false
+		for next, remaining := firstIndex, counts; remaining.countFailures() >= minStalledCallCount && last.invoked-calls[next].invoked > maxStallDuration; next++ {
+			if calls[next].result != resultServed {
+				firstIndex, counts, canBeStall = next, remaining, true
+			}
+			remaining[calls[next].result]--
+		}
+		if !canBeStall || !counts.hasTooFewServed() {
+			continue
+		}
+		first := calls[firstIndex]
+		summary := fmt.Sprintf("%v: %d of the %d transactions of %v failed during an outage of other shards, the limit is %v",
+			group, counts.countFailures(), index-firstIndex+1, last.invoked-first.invoked, maxStallDuration)
 		c.reportViolation(PropertyIsolation, history.Interval{Invoked: first.invoked, Completed: last.invoked}, summary, func() (lines []string) {
 			for _, call := range []groupedCall{first, last} {
 				c.history.ReadRecord(call.position, &c.record)

@@ -90,3 +90,59 @@ func TestStallDuringAnOutageOfAnotherShardViolatesIsolation(t *testing.T) {
 		}
 	}
 }
+
+func TestRareSuccessesDoNotEndAStall(t *testing.T) {
+	for _, c := range []struct {
+		name                           string
+		refusal                        kv.RefusalReason
+		callIntervalMS, servedInterval int
+		expected                       Verdict
+	}{
+		{"unreachable, one commit in 2 s", kv.RefusalUnreachable, 100, 20, VerdictFail},
+		{"unreachable, one commit in five calls", kv.RefusalUnreachable, 100, 5, VerdictPass},
+		{"timeouts, one commit in 2 s", kv.RefusalTimeout, 10, 200, VerdictFail},
+		{"timeouts of a rarely used key", kv.RefusalTimeout, 100, 20, VerdictPass},
+		{"timeouts of an overloaded row with five commits a second", kv.RefusalTimeout, 2, 100, VerdictPass},
+	} {
+		b := newBuilder()
+		b.Metadata.ShardCount, b.Metadata.Outages = slotShards.ShardCount, []history.Outage{newOutage(1000, 16000, "other")}
+		b.recorder.RecordInitialRow("hot", newCounter(1000, 0, 0))
+		for invoked := 1000; invoked < 16000; invoked += c.callIntervalMS {
+			outcome := kv.Outcome{Status: kv.StatusRefused, Refusal: c.refusal}
+			if invoked/c.callIntervalMS%c.servedInterval == 0 {
+				outcome = newCommitted(uint64(invoked))
+			}
+			b.addCommit(invoked, invoked+1, fmt.Sprint("purchase", invoked), outcome, kv.Add("hot", -1))
+		}
+		if property := Check(b.finishHistory(), Options{}).Properties[PropertyIsolation]; property.Verdict != c.expected {
+			t.Errorf("%s: the property is %+v, expected %s", c.name, property, c.expected)
+		}
+	}
+}
+
+func TestDecidedTransactionExplainsNoLaterRefusal(t *testing.T) {
+	unrelated := newOutage(40_000, 55_000, "unrelated")
+	for _, c := range []struct {
+		name     string
+		outages  []history.Outage
+		expected Verdict
+	}{
+		{"outage that has ended", []history.Outage{newOutage(1000, 5000, "other"), unrelated}, VerdictFail},
+		{"outage long after the call", []history.Outage{newOutage(40_000, 55_000, "other")}, VerdictFail},
+		{"outage soon after the call", []history.Outage{newOutage(11_000, 55_000, "other")}, VerdictPass},
+		{"outage with a short interruption", []history.Outage{newOutage(1000, 31_000, "other"), newOutage(40_000, 55_000, "other")}, VerdictPass},
+	} {
+		for _, inDoubt := range []kv.Operation{kv.Delete("hot"), kv.Add("hot", -1)} {
+			b := newBuilder()
+			b.Metadata.ShardCount, b.Metadata.Outages = slotShards.ShardCount, c.outages
+			b.recorder.RecordInitialRow("hot", newCounter(1, 0, 0))
+			b.addCommit(990, 2000, "t", unknownOutcome, inDoubt, kv.Put("other", nil))
+			for invoked := 40_000; invoked < 55_000; invoked += 100 {
+				b.addCommit(invoked, invoked+10, fmt.Sprint("order", invoked), kv.Outcome{Status: kv.StatusRefused, Refusal: kv.RefusalInDoubt}, kv.Add("hot", -1))
+			}
+			if property := Check(b.finishHistory(), Options{}).Properties[PropertyIsolation]; property.Verdict != c.expected {
+				t.Errorf("%s, %v: the property is %+v, expected %s", c.name, inDoubt.Kind, property, c.expected)
+			}
+		}
+	}
+}
