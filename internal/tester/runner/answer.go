@@ -30,9 +30,12 @@ func (w *worker) processAnswer(c *call) error {
 	w.shards = w.shards[:0]
 	switch {
 	case c.role == roleResolution:
+		// The wait in w.resolutions counts toward the time to resolution.
+		interval := history.Interval{Invoked: c.dueTime, Completed: c.interval.Completed}
 		w.recorder.RecordOutcomeQuery(&history.OutcomeQuery{
-			Interval: c.interval, TransactionID: c.request.ID.String(), IsResolve: true, Outcome: c.outcome,
+			Interval: interval, TransactionID: c.request.ID.String(), IsResolve: true, Outcome: c.outcome,
 		})
+		w.finalIDs.offerCall(c)
 	case c.request.Stream.Kind == workload.KindAudit:
 		for shard := range keyspace.ShardID(w.plan.Keyspace.ShardCount) {
 			w.shards = append(w.shards, shard)
@@ -41,6 +44,7 @@ func (w *worker) processAnswer(c *call) error {
 		w.recordRead(c)
 	default:
 		w.recordTransaction(c, isMismatch)
+		w.finalIDs.offerCall(c)
 	}
 	if c.role == roleScheduled {
 		w.unansweredCount--
@@ -67,11 +71,9 @@ func (w *worker) continueCall(c *call) {
 		c.dueTime = c.interval.Invoked + resolveInterval
 		w.delayCall(c)
 	case c.role == roleResolution:
-		w.resolvingCount--
-		w.releaseCall(c)
+		w.endResolution(c)
 	case c.outcome.Status == kv.StatusUnknown:
-		c.role = roleResolution
-		w.unresolvedCalls = append(w.unresolvedCalls, c)
+		w.queueResolution(c)
 	default:
 		w.releaseCall(c)
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/tester/history"
 	"github.com/puckett-rail/puckett/internal/tester/workload"
 	"github.com/puckett-rail/puckett/kv"
@@ -33,8 +34,10 @@ const (
 // sending and again for the history, which costs less than keeping them. The SDK's goroutine owns
 // the call from submitCall until queueCompletion.
 type call struct {
-	worker  *worker
-	role    callRole
+	worker *worker
+	role   callRole
+	// idShard is set for roleResolution.
+	idShard keyspace.ShardID
 	request workload.Request
 	// dueTime is the scheduled time of the submission.
 	dueTime time.Duration
@@ -73,7 +76,7 @@ func (w *worker) submitCall(c *call) {
 	switch {
 	case c.role == roleResolution:
 		options.Timeout = max(options.Timeout, minResolveTimeout)
-		w.client.ResolveOutcomeAsync(options, request.ID.String(), c.onOutcome)
+		w.resolveOutcome(options, request.ID.String(), c.onOutcome)
 	case c.role == roleHoldLookup:
 		options.Timeout = max(options.Timeout, minResolveTimeout)
 		w.client.GetOutcomeAsync(options, request.ID.String(), c.onOutcome)

@@ -52,6 +52,9 @@ func (r *run) recordFinalState(ctx context.Context) error {
 	}
 	r.history.MarkFinalStateComplete()
 	r.logger.Printf("read %d final rows in %.1f s", rowCount, time.Since(start).Seconds())
+	if err := r.recordFinalOutcomes(ctx); err != nil {
+		return err
+	}
 	start = time.Now()
 	var group errgroup.Group
 	for replicas := range slices.Chunk(statuses, keyspace.ReplicaCount) {

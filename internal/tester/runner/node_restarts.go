@@ -8,7 +8,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/base/retry"
 	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/node/admin"
 	"github.com/puckett-rail/puckett/internal/tester/nemesis"
 )
 
@@ -19,30 +21,48 @@ func (r *run) compareNodeProcesses(ctx context.Context, phases func(context.Cont
 		return phases(ctx)
 	}
 	r.nemesis.TrackProcesses()
-	before, _ := r.readStatuses(ctx) // The status of a node that does not answer is zero.
+	before := r.waitForStatuses(ctx)
 	start := time.Now()
 	phaseErr := phases(ctx)
 	elapsed := time.Since(start)
-	after, _ := r.readStatuses(ctx)
-	var exitErr error
+	return errors.Join(r.compareStatuses(before, r.waitForStatuses(ctx), elapsed), phaseErr)
+}
+
+// compareStatuses returns the restarts without a fault, and sets r.uncheckedNodes. elapsed separates before and after.
+func (r *run) compareStatuses(before, after []admin.Status, elapsed time.Duration) (exitErr error) {
 	var restarts []string
 	for node := range wire.Address(len(after)) {
 		first, last := &before[node], &after[node]
-		// A move replaces the process, and raises the generation.
-		if first.Process.PID == 0 || last.Process.PID == 0 || first.Generation != last.Generation {
-			continue
-		}
-		r.measured.WatchedNodeCount++
+		hasFirst, wasKilled := first.Process.PID != 0, r.nemesis.Timeline.WasKilled(node)
 		switch {
-		case r.nemesis.Timeline.WasKilled(node):
+		case last.Process.PID == 0, !hasFirst && last.Process.Uptime < elapsed:
+			r.uncheckedNodes = append(r.uncheckedNodes, node)
+			continue
+		case !hasFirst: // The uptime covers the run.
+		// A move replaces the process, and raises the generation.
+		case first.Generation != last.Generation:
+			continue
+		case wasKilled:
 			exitErr = cmp.Or(exitErr, r.nemesis.CheckProcess(node))
 		// In a container, each process of a node can have the same PID.
 		case last.Process.PID != first.Process.PID || last.Process.Uptime < elapsed:
 			restarts = append(restarts, fmt.Sprintf("node %v restarted %v before the end of the run", node, last.Process.Uptime.Round(time.Millisecond)))
 		}
+		r.measured.WatchedNodeCount++
 	}
 	if len(restarts) > 0 {
 		exitErr = fmt.Errorf("%w: %s\nits log has the cause; pass --external-faults if nodes are stopped from outside", nemesis.ErrNodeExited, strings.Join(restarts, "; "))
 	}
-	return errors.Join(exitErr, phaseErr)
+	return exitErr
+}
+
+// waitForStatuses repeats readStatuses, because a busy node can miss one request. The status of a node that
+// still does not answer after unreachableTimeout is zero.
+func (r *run) waitForStatuses(ctx context.Context) []admin.Status {
+	for deadline := time.Now().Add(unreachableTimeout); ; {
+		statuses, err := r.readStatuses(ctx)
+		if err == nil || time.Now().After(deadline) || retry.Sleep(ctx, idlePollInterval) != nil {
+			return statuses
+		}
+	}
 }

@@ -71,3 +71,19 @@ faults: [{start: 0s, duration: 100ms, kind: kill, target: "node:0.1"}]`
 		}
 	}
 }
+
+func TestNodeThatExitsAfterItsAuditMakesRunInconclusive(t *testing.T) {
+	t.Parallel()
+	supervisor := clustertest.Start(t, 1)
+	killNode := progressHook{"replica digests", func() {
+		if err := supervisor.Kill(1); err != nil {
+			t.Error(err)
+		}
+	}}
+	const text = "clients: {timeout: 30s}\nstreams: [{name: buyers, kind: purchase, duration: 1s, count: 100}]"
+	result := runToVerdict(t, text, Options{ClusterFile: supervisor.GetConfig().Path, Progress: killNode}, checker.VerdictInconclusive)
+	checked, err := CheckHistories([]*history.History{result.History})
+	if err != nil || !strings.Contains(strings.Join(checked.InconclusiveReasons, "\n"), "[0.1] returned no status") {
+		t.Errorf("the check returned %+v and the error %v, expected a reason that names node 0.1", checked, err)
+	}
+}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/node"
 	"github.com/puckett-rail/puckett/internal/ops/cluster"
 	"github.com/puckett-rail/puckett/internal/tester/apiclient"
@@ -91,6 +92,11 @@ type run struct {
 	clock              clock
 	measured           measurements
 	terms              termSpan
+	// uncheckedNodes are those whose missing status can hide an exit.
+	uncheckedNodes []wire.Address
+	// finalIDs are those that recordFinalOutcomes queries.
+	finalIDs            []workload.TransactionID
+	hasOutcomeRetention bool
 }
 
 // Run executes the workload and checks its history. If it returns an error, the result is nil unless
@@ -145,6 +151,7 @@ func (r *run) executePhases(ctx context.Context) (err error) {
 		return err
 	}
 	r.history.Metadata.AllowsEscrowBlocks = bool(tuning.Txn.AllowsEscrowBlocks)
+	r.hasOutcomeRetention = tuning.Txn.OutcomeRetention > 0
 	r.nemesis = nemesis.New(nemesis.Config{Plan: r.plan, Supervisor: r.supervisor, History: r.history, Logger: r.logger})
 	if r.Generator.Index > 0 {
 		r.logger.Printf("generator %d of %d waits for generator 0 to load the dataset", r.Generator.Index, r.Generator.Count)
@@ -193,6 +200,9 @@ func (r *run) checkHistory(runErr error) {
 		r.markInconclusive("the run ended early: " + runErr.Error())
 	}
 	r.report.SetNodeExits(r.measured.WatchedNodeCount, r.measured.NodeExits...)
+	if len(r.uncheckedNodes) > 0 {
+		r.markInconclusive(fmt.Sprintf("nodes %v returned no status at the start or the end of the run, so they may have exited", r.uncheckedNodes))
+	}
 	// The requests that the generator submitted that late say more about it than about the store.
 	if lagMS := r.report.MaxGeneratorLagMS; lagMS > report.ToMilliseconds(r.plan.Clients.Timeout/2) {
 		r.markInconclusive(fmt.Sprintf("the generator fell %.0f ms behind its schedule, more than half of clients.timeout; it lacked CPU time or workers", lagMS))

@@ -28,8 +28,6 @@ const (
 	lagsPerTimeout = 16
 	// prefetchDistance is the number of completed calls by which prefetching precedes their processing.
 	prefetchDistance = 2
-	// maxResolvingCount limits the transaction IDs that one worker resolves at a time.
-	maxResolvingCount = 8192
 )
 
 // worker generates one partition of every stream in an open loop: it submits each request at its
@@ -54,10 +52,9 @@ type worker struct {
 	// delayedCalls has duplicates and repeated queries until their dueTime.
 	delayedCalls *btree.BTreeG[delayedCall]
 	delayCount   uint64
-	// unresolvedCalls wait until resolvingCount is below maxResolvingCount.
-	unresolvedCalls []*call
-	resolvingCount  int
-	shards          []keyspace.ShardID
+	resolutions  resolutionQueue
+	finalIDs     idSample
+	shards       []keyspace.ShardID
 
 	pendingEnds endSchedule
 	// unendedHolds wait for a lookup, and lookupCount counts the calls of roleHoldLookup.
@@ -90,6 +87,7 @@ func newWorker(shared *load, partition workload.Partition, recorder *history.Rec
 		recorder:    recorder,
 		random:      shared.plan.NewRandom(workload.PurposeRefunds, uint64(partition.Index)),
 		statistics:  newStatistics(shared.plan),
+		resolutions: resolutionQueue{shards: make([]shardResolutions, shared.plan.Keyspace.ShardCount)},
 		pendingEnds: endSchedule{ticks: map[time.Duration][]pendingEnd{}},
 		delayedCalls: btree.NewG(treeDegree, func(a, b delayedCall) bool {
 			return a.dueTime < b.dueTime || a.dueTime == b.dueTime && a.number < b.number
@@ -207,25 +205,36 @@ func (w *worker) delayCall(c *call) {
 // submitDelayedCalls submits the delayed calls that are due at now and starts waiting resolutions.
 // It returns the earliest remaining due time.
 func (w *worker) submitDelayedCalls(now time.Duration) time.Duration {
-	for ; len(w.unresolvedCalls) > 0 && w.resolvingCount < maxResolvingCount; w.unresolvedCalls = w.unresolvedCalls[1:] {
+	delayed, found := w.delayedCalls.Min()
+	for ; found && delayed.dueTime <= now; delayed, found = w.delayedCalls.Min() {
+		if w.delayedCalls.DeleteMin(); delayed.call.role == roleResolution {
+			w.resolutions.finishCall(delayed.call)
+			w.queueResolution(delayed.call)
+		} else {
+			w.submitCall(delayed.call)
+		}
+	}
+	for c := w.resolutions.takeCall(); c != nil; c = w.resolutions.takeCall() {
 		if w.isAbandoned.Load() {
-			w.releaseCall(w.unresolvedCalls[0])
-			continue
+			w.endResolution(c)
+		} else {
+			w.submitCall(c)
 		}
-		w.resolvingCount++
-		w.submitCall(w.unresolvedCalls[0])
 	}
-	for {
-		delayed, found := w.delayedCalls.Min()
-		if !found {
-			return workload.Never
-		}
-		if delayed.dueTime > now {
-			return delayed.dueTime
-		}
-		w.delayedCalls.DeleteMin()
-		w.submitCall(delayed.call)
+	if !found {
+		return workload.Never
 	}
+	return delayed.dueTime
+}
+
+func (w *worker) queueResolution(c *call) {
+	c.role, c.dueTime, c.idShard = roleResolution, w.clock.getElapsed(), w.plan.Keyspace.GetTransactionShard(c.request.ID.String())
+	w.resolutions.addCall(c)
+}
+
+func (w *worker) endResolution(c *call) {
+	w.resolutions.finishCall(c)
+	w.releaseCall(c)
 }
 
 // queueCompletion passes an answered call to the worker. It is called from any goroutine.
