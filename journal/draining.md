@@ -16,7 +16,7 @@ whether a request that crossed that close was executed.
 | **Fail `/readyz` for 7 s, if it was checked in the last minute** | Chosen. 7 s covers HAProxy's default of three checks at 2 s. |
 
 After that the server closes its port, and answers each further HTTP/1 request with `Connection: close`. It closes the remaining idle connections after 250 ms
-without a call, or after 1 s. HTTP/2 has `GOAWAY`, and needs neither.
+without a call, or after 1 s. HTTP/2 gets [two `GOAWAY` frames](bugs/calls-crossed-goaway.md), before and after that wait.
 
 `deploy/haproxy_test.go` runs 16 callers through HAProxy 2.6 during a rolling restart of all nodes and both gateways, with HTTP/1.1 and with HTTP/2 to the gateways, and
 once directly to nodes. It requires that every call commits.

@@ -9,7 +9,7 @@
 **Fix.** On Linux, every connection of the HTTP port has a `TCP_USER_TIMEOUT` of one minute, the timeout of a subscriber. A stream writes every second, so it ends about a minute after its host.
 
 **Limit.** A paused subscriber, or one behind a proxy that acknowledges and discards, looks alive to TCP until the buffers are full. HTTP/2 pings were left out, because they would close the connections of clients that read only during a call.
-This part is open: `TestPausedSubscribersExcludeNoConsumer` is expected to fail. A fix that has not been tried: a stream that has reached the present yields its subscription to a waiting caller, and resumes at its cursor.
+Such a stream [yields its subscription](paused-subscribers-excluded-consumers.md).
 
 **Cost.** An HTTP connection does not survive a network outage of more than a minute with unacknowledged output.
 
