@@ -1,6 +1,10 @@
 package lock
 
-import "github.com/puckett-rail/puckett/kv"
+import (
+	"cmp"
+
+	"github.com/puckett-rail/puckett/kv"
+)
 
 // Owner identifies one client call through all its attempts, and orders it among waiters.
 type Owner struct {
@@ -8,6 +12,11 @@ type Owner struct {
 	Priority int64
 	// Nonce distinguishes calls with equal priority.
 	Nonce uint64
+}
+
+// CompareAge is negative if o is older than other, and so precedes it in a lock queue.
+func (o Owner) CompareAge(other Owner) int {
+	return cmp.Or(cmp.Compare(o.Priority, other.Priority), cmp.Compare(o.Nonce, other.Nonce))
 }
 
 // ReadToken is the opaque state of a row at a fetch. It is valid only under the same leader term.

@@ -233,8 +233,7 @@ func (r *Request) GetLastDecisionBatch() (batch uint64) {
 func (r *Request) GetOutcomeEntry() *Entry { return r.claims[0].entry }
 
 func compareAge(a, b *Request) int {
-	return cmp.Or(cmp.Compare(a.Owner.Priority, b.Owner.Priority), cmp.Compare(a.Owner.Nonce, b.Owner.Nonce),
-		cmp.Compare(a.Tiebreak[0], b.Tiebreak[0]), cmp.Compare(a.Tiebreak[1], b.Tiebreak[1]), cmp.Compare(a.id, b.id))
+	return cmp.Or(a.Owner.CompareAge(b.Owner), cmp.Compare(a.Tiebreak[0], b.Tiebreak[0]), cmp.Compare(a.Tiebreak[1], b.Tiebreak[1]), cmp.Compare(a.id, b.id))
 }
 
 func (r *Request) isOlderThan(other *Request) bool { return compareAge(r, other) < 0 }

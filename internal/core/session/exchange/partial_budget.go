@@ -14,14 +14,20 @@ type PartialBudget struct{ byteCount int }
 // RetainBytes follows each AcceptResponse, with the size of the results that the response added. It sets Err if the call
 // is incomplete and exceeds budget. If it returns false, the call has failed and must discard all its results.
 func (c *ResponseCounter) RetainBytes(budget *PartialBudget, addedBytes int) (isRetained bool) {
-	c.partialBytes, budget.byteCount = c.partialBytes+addedBytes, budget.byteCount+addedBytes
-	if c.Err == nil && c.RemainingCount > 0 && c.partialBytes > smallPartialBytes && budget.byteCount > max(maxPartialBytes, c.partialBytes) {
+	if c.ExceedsBudget(budget, addedBytes) {
 		c.Err = ErrOverloaded
 	}
+	c.partialBytes, budget.byteCount = c.partialBytes+addedBytes, budget.byteCount+addedBytes
 	if c.Err != nil || c.RemainingCount == 0 {
 		c.ReleaseBytes(budget)
 	}
 	return c.Err == nil
+}
+
+// ExceedsBudget reports whether RetainBytes would refuse the call.
+func (c *ResponseCounter) ExceedsBudget(budget *PartialBudget, addedBytes int) bool {
+	partialBytes := c.partialBytes + addedBytes
+	return c.Err == nil && c.RemainingCount > 0 && partialBytes > smallPartialBytes && budget.byteCount+addedBytes > max(maxPartialBytes, partialBytes)
 }
 
 // ReleaseBytes returns the call's bytes to budget.

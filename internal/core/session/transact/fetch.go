@@ -1,6 +1,7 @@
 package transact
 
 import (
+	"slices"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/lock"
@@ -32,7 +33,11 @@ type fetchRound struct {
 	fetched []lock.FetchedRow
 	// groupInterval is the longest interval of a wire.CodeDefer, or 0.
 	groupInterval time.Duration
-	done          func()
+	// discardedGroups indexes the groups whose rows exceeded the runner's partialBudget. They are fetched again
+	// once the others have answered. A round that failed instead would waste its turn in their lock queues.
+	discardedGroups []int
+	isRefetching    bool
+	done            func()
 }
 
 // Fetch reads keys for a read-write transaction and adds them to reads. The rows are provisional
@@ -89,12 +94,25 @@ func (r *Runner) fetchRows(scope exchange.Scope, reads *ReadSet, keys []string, 
 
 func (f *fetchRound) sendRequests(startTime time.Duration, mayDefer bool) {
 	f.ResponseCounter, f.groupInterval = exchange.ResponseCounter{RemainingCount: len(f.groups)}, 0
+	f.discardedGroups, f.isRefetching = nil, false
+	f.startExchanges(startTime, mayDefer)
+}
+
+func (f *fetchRound) refetchDiscardedGroups() {
+	f.RemainingCount, f.isRefetching = len(f.discardedGroups), true
+	f.startExchanges(0, false)
+}
+
+func (f *fetchRound) startExchanges(startTime time.Duration, mayDefer bool) {
 	spec := exchange.Spec{Scope: f.scope, Handler: f, StartTime: startTime, IsContinuation: len(f.reads.lockedShards) > 0}
 	request := wire.Request{Method: wire.MethodFetch, Owner: f.reads.owner, Lock: f.policy, AbortCount: f.reads.abortCount, MayDefer: mayDefer}
 	request.IsConfirmed = f.policy == wire.LockShared && len(f.groups) == 1
 	request.IsMultiShard, request.IsGrouped = len(f.groups) > 1, startTime > 0
 	spec.RerunsConflicts, f.reads.isConfirmed = !request.IsConfirmed, request.IsConfirmed
 	for groupIndex, group := range f.groups {
+		if f.isRefetching && !slices.Contains(f.discardedGroups, groupIndex) {
+			continue
+		}
 		spec.Shard, spec.GroupIndex = group.Shard, int32(groupIndex)
 		request.Keys = exchange.AppendSelected(request.Keys[:0], f.keys, group.Indexes)
 		f.runner.router.StartExchange(spec, &request)
@@ -158,6 +176,10 @@ func (f *fetchRound) HandleResponse(groupIndex int, response *wire.Response, _ b
 				f.runner.lockQueueEnd = f.runner.router.GetTime() + lockQueuePeriod
 			}
 		}
+		if !f.isRefetching && f.ExceedsBudget(&f.runner.partialBudget, addedBytes) {
+			f.discardRows(groupIndex)
+			addedBytes = 0
+		}
 	default:
 		// A fetch that timed out may still be queued.
 		f.reads.addLockedShard(group.Shard)
@@ -169,6 +191,8 @@ func (f *fetchRound) HandleResponse(groupIndex int, response *wire.Response, _ b
 	}
 	switch {
 	case f.RemainingCount > 0:
+	case f.groupInterval == 0 && f.Err == nil && len(f.discardedGroups) > 0 && !f.isRefetching:
+		f.refetchDiscardedGroups()
 	case f.groupInterval == 0 || f.Err != nil && !exchange.IsConflict(f.Err):
 		f.done()
 	case f.policy == wire.LockShared:
@@ -176,6 +200,13 @@ func (f *fetchRound) HandleResponse(groupIndex int, response *wire.Response, _ b
 	default:
 		f.joinGroup()
 	}
+}
+
+func (f *fetchRound) discardRows(groupIndex int) {
+	for _, index := range f.groups[groupIndex].Indexes {
+		f.fetched[index] = lock.FetchedRow{}
+	}
+	f.discardedGroups = append(f.discardedGroups, groupIndex)
 }
 
 // Release releases the advisory locks of reads. Delivery is not confirmed: the locks also expire.

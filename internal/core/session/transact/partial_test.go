@@ -1,7 +1,6 @@
 package transact_test
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/puckett-rail/puckett/internal/core/session"
@@ -18,22 +17,27 @@ func TestSessionLimitsBytesOfPartialReads(t *testing.T) {
 	largeResponse.Fetched[0].Row = kv.Row{Kind: kv.RowBytes, Value: make([]byte, kv.MaxValueBytes)}
 	// The second round fails if the first has not released its bytes.
 	for range 2 {
-		refusedCount := 0
-		var finishReads []func()
+		var waitingRequests []func()
+		completeCount := 0
 		for range acceptedCount + excessCount {
-			h.Read(session.Options{}, keys, func(_ session.ReadResult, err error) {
-				if errors.Is(err, session.ErrOverloaded) {
-					refusedCount++
+			h.Fetch(session.Options{}, &session.ReadSet{}, keys, func(rows []kv.Row, err error) {
+				if err == nil && len(rows[0].Value) == kv.MaxValueBytes && rows[1].Counter == 7 {
+					completeCount++
 				}
 			})
 			requests := h.TakeRequests(wire.MethodFetch, 2)
 			h.SendResponse(requests[0], largeResponse)
-			finishReads = append(finishReads, func() { h.SendResponse(requests[1], wire.Response{Code: wire.CodeInvalid}) })
+			waitingRequests = append(waitingRequests, func() { h.SendResponse(requests[1], sessiontest.NewFetchResponse(7, 1, 0)) })
 		}
-		for _, finishRead := range finishReads {
-			finishRead()
+		for _, answerRequest := range waitingRequests {
+			answerRequest()
 		}
-		sessiontest.RequireEqual(t, "refused reads", refusedCount, excessCount)
+		sessiontest.RequireEqual(t, "fetches that kept their rows", completeCount, acceptedCount)
+		for _, request := range h.TakeRequests(wire.MethodFetch, excessCount) {
+			sessiontest.RequireEqual(t, "key of the repeated fetch", request.Keys[0], keys[0])
+			h.SendResponse(request, largeResponse)
+		}
+		sessiontest.RequireEqual(t, "complete fetches", completeCount, acceptedCount+excessCount)
 		h.Requests = nil
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/flow"
+	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/txn/batchlog"
 	"github.com/puckett-rail/puckett/internal/core/txn/env"
 	"github.com/puckett-rail/puckett/internal/core/wire"
@@ -92,10 +93,11 @@ type readQueue struct {
 	nextStartTime time.Duration
 }
 
-// clientReads is the queue of one client.
+// clientReads is the queue of one client. It has the order of the lock queues, oldest owner first. In order of arrival,
+// a rerun would be first in the queue of a hot key and last here, and its lease would expire before it has all its rows.
 type clientReads struct {
 	address    wire.Address
-	reads      []queuedRead
+	reads      []*queuedRead
 	valueBytes int
 }
 
@@ -103,6 +105,15 @@ type queuedRead struct {
 	request     env.Request
 	valueBytes  int
 	arrivalTime time.Duration
+}
+
+// findPosition returns the index for a new read of owner, and the size of the reads before it.
+func (c *clientReads) findPosition(owner lock.Owner) (index, precedingBytes int) {
+	index, precedingBytes = len(c.reads), c.valueBytes
+	for ; index > 0 && owner.CompareAge(c.reads[index-1].request.Owner) < 0; index-- {
+		precedingBytes -= c.reads[index-1].valueBytes
+	}
+	return index, precedingBytes
 }
 
 // getPause returns the time that a read of valueBytes takes at the current rate.
@@ -131,14 +142,15 @@ func (q *readQueue) admitRead(request *env.Request, valueBytes int) bool {
 	if index := q.findClient(address); index >= 0 {
 		client = q.clients[index]
 	}
-	if waitTime := q.getPause(client.valueBytes); waitTime > request.Timeout/2 || q.payloadBytes >= maxQueuedPayloadBytes {
+	position, precedingBytes := client.findPosition(request.Owner)
+	if waitTime := q.getPause(precedingBytes); waitTime > request.Timeout/2 || q.payloadBytes >= maxQueuedPayloadBytes {
 		q.refuseRead(request, waitTime)
 		return false
 	}
 	if len(client.reads) == 0 {
 		q.clients = append(q.clients, client)
 	}
-	client.reads, client.valueBytes = append(client.reads, queuedRead{*request, valueBytes, q.Now}), client.valueBytes+valueBytes
+	client.reads, client.valueBytes = slices.Insert(client.reads, position, &queuedRead{*request, valueBytes, q.Now}), client.valueBytes+valueBytes
 	q.payloadBytes += cap(request.Payload)
 	*request = env.Request{}
 	return false
@@ -175,9 +187,9 @@ func (q *readQueue) takeDueRead() *env.Request {
 	return &read.request
 }
 
-func (q *readQueue) takeFirstRead(client *clientReads) queuedRead {
+func (q *readQueue) takeFirstRead(client *clientReads) *queuedRead {
 	read := client.reads[0]
-	client.reads[0], client.reads = queuedRead{}, client.reads[1:]
+	client.reads[0], client.reads = nil, client.reads[1:]
 	client.valueBytes, q.payloadBytes = client.valueBytes-read.valueBytes, q.payloadBytes-cap(read.request.Payload)
 	return read
 }

@@ -17,7 +17,7 @@ type waitingFetches struct {
 func (w *waitingFetches) Len() int { return len(w.fetches) }
 
 func (w *waitingFetches) Less(a, b int) bool {
-	return w.fetches[a].locks.Owner.Priority > w.fetches[b].locks.Owner.Priority
+	return w.fetches[a].locks.Owner.CompareAge(w.fetches[b].locks.Owner) > 0
 }
 
 func (w *waitingFetches) Swap(a, b int) {
