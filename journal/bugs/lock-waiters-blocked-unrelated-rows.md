@@ -11,10 +11,11 @@ Lock waiters, bulk transactions and the rest each have their own limit of bytes.
 
 **Rejected.** A higher limit, or one that ignores old waiters, only moves the stall to a larger burst. Refusing the excess would fail bursts that are served today.
 
-**Cost.** Started transactions can have 40 MiB instead of 8 MiB. Above 512 lock waiters, each further one has its keys hashed.
+**Other keys of a waiter.** At first all keys of a waiter counted, so 3,000 buyers of one locked seat row delayed another train of their route by 2.2 s. A blocked vote now names its key, and only that counts: 5 ms on real processes.
 
-**Open.** Bulk transactions that wait for a lock still delay other bulk transactions of their coordinator, for up to the lease. A waiter keeps its request in memory, and five of 1.75 MiB fill the 8 MiB.
-Giving them the lock waiters' class is no small change: the class also selects the bulk pacer's accounting, and the queue of contended transactions bypasses the bulk limits.
-They would also take the bytes of small waiters. `TestLargeWaitersDoNotDelayOtherLargeTransactions` is an expected failure.
+**Bulk waiters.** Five of 1.75 MiB filled the 8 MiB of bulk transactions, and one filled the pacer's 128 KiB. Up to 12 MiB of waiters now count only against transactions that need a blocking key, which have their own queue.
+The waiters of one row thus have the same limits as before. An unrelated large commit took 133 ms instead of 2.3 s on real processes.
 
-**Test.** `TestWaitersOfOneRowDoNotDelayOtherRows`: the unrelated commit takes 2.8 s without the fix.
+**Cost.** Started transactions can have 52 MiB instead of 8 MiB. In protocol 5, a blocked vote has a key.
+
+**Test.** `TestWaitersOfOneRowDoNotDelayOtherRows` and `TestLargeWaitersDoNotDelayOtherLargeTransactions`.

@@ -50,8 +50,11 @@ func (p *BulkPacer) RecordSmallArrival(now time.Duration) { p.pacingEnd = now + 
 func (p *BulkPacer) IsPacing(now time.Duration) bool { return now < p.pacingEnd }
 
 // HasCapacity reports whether a bulk transaction may start.
-func (p *BulkPacer) HasCapacity(now time.Duration) bool {
-	return !p.IsPacing(now) || p.activeBytes < pacedBulkBytes && now >= p.nextStart
+func (p *BulkPacer) HasCapacity(now time.Duration) bool { return p.HasCapacityWithout(now, 0) }
+
+// HasCapacityWithout is HasCapacity if ignoredBytes of the started transactions did not count.
+func (p *BulkPacer) HasCapacityWithout(now time.Duration, ignoredBytes int) bool {
+	return !p.IsPacing(now) || p.activeBytes-ignoredBytes < pacedBulkBytes && now >= p.nextStart
 }
 
 // BeginWork counts a bulk transaction. smallLatency is the mean latency of small ones, or 0 if unknown.

@@ -221,6 +221,16 @@ func (r *Request) NeedsHotKey() bool {
 	return false
 }
 
+// FindBlockingKey returns a key of the waiting request's steps whose lock or units it lacks, or "" if there is none.
+func (r *Request) FindBlockingKey() string {
+	for index := range r.claims {
+		if c := &r.claims[index]; c.firstStep != noStep && (c.isBlockedByOrder || c.needsUnits) {
+			return c.entry.Key
+		}
+	}
+	return ""
+}
+
 // GetLastDecisionBatch returns the highest Entry.DecisionBatch of the request's keys.
 func (r *Request) GetLastDecisionBatch() (batch uint64) {
 	for index := range r.claims {

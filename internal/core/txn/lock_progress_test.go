@@ -8,7 +8,6 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/txn/read"
 	"github.com/puckett-rail/puckett/internal/core/wire"
-	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -64,12 +63,13 @@ func TestWaitersOfOneRowDoNotDelayOtherRows(t *testing.T) {
 		"large waiters":      {6, 7, kv.MaxValueBytes},
 	} {
 		t.Run(name, func(t *testing.T) {
-			h := newStockedHarness(t, 10_000)
+			h, routeKey := newStockedHarness(t, 10_000), getKey("route", 1)
+			h.expectStatus(h.sendCommit(getKey("setup", 1), kv.PutCounter(routeKey, 0, 0, 10_000)), kv.StatusCommitted)
 			h.waitForResponse(h.sendRerunFetch(5, stockKey))
 			h.runFor(200 * time.Millisecond)
 			var waiterIDs []uint64
 			for index := range c.waiterCount {
-				operations := []kv.Operation{kv.Add(stockKey, -1)}
+				operations := []kv.Operation{kv.Add(routeKey, 1), kv.Add(stockKey, -1)}
 				for valueIndex := range c.valueCount {
 					operations = append(operations, kv.Put(getKey(fmt.Sprint("value", index, "-", valueIndex, "-"), 0), make([]byte, c.valueBytes)))
 				}
@@ -77,7 +77,7 @@ func TestWaitersOfOneRowDoNotDelayOtherRows(t *testing.T) {
 			}
 			h.runFor(200 * time.Millisecond)
 			startTime := h.now
-			h.expectStatus(h.sendCommit(getKey("unrelated", 0), kv.Put(getKey("wallet", 0), nil)), kv.StatusCommitted)
+			h.expectStatus(h.sendCommit(getKey("unrelated", 0), kv.Put(getKey("wallet", 0), nil), kv.Add(routeKey, 1)), kv.StatusCommitted)
 			if h.now-startTime > 20*time.Millisecond {
 				t.Errorf("the unrelated commit took %v, expected at most 20 ms", h.now-startTime)
 			}
@@ -92,23 +92,34 @@ func TestWaitersOfOneRowDoNotDelayOtherRows(t *testing.T) {
 
 func TestLargeWaitersDoNotDelayOtherLargeTransactions(t *testing.T) {
 	h := newStockedHarness(t, 100)
-	h.waitForResponse(h.sendRerunFetch(5, stockKey))
-	h.runFor(200 * time.Millisecond)
 	sendLargeCommit := func(name string, operations ...kv.Operation) uint64 {
 		for index := range 7 {
 			operations = append(operations, kv.Put(getKey(fmt.Sprint(name, "-", index, "-"), 0), make([]byte, kv.MaxValueBytes)))
 		}
 		return h.sendCommit(getKey(name, 0), operations...)
 	}
-	for index := range 6 {
-		sendLargeCommit(fmt.Sprint("waiter", index, "-"), kv.Add(stockKey, -1))
+	// In the second round, small transactions make the leader pace the large ones.
+	for round := range 2 {
+		h.waitForResponse(h.sendRerunFetch(5+round, stockKey))
+		h.runFor(200 * time.Millisecond)
+		var waiterIDs []uint64
+		for index := range 6 {
+			waiterIDs = append(waiterIDs, sendLargeCommit(fmt.Sprint("waiter", round, "-", index, "-"), kv.Add(stockKey, -1)))
+		}
+		if h.runFor(200 * time.Millisecond); round == 1 {
+			h.expectStatus(h.sendCommit(getKey("small", 0), kv.Put(getKey("row", 0), nil)), kv.StatusCommitted)
+		}
+		startTime := h.now
+		if h.expectStatus(sendLargeCommit(fmt.Sprint("unrelated", round, "-")), kv.StatusCommitted); h.now-startTime > time.Second {
+			t.Errorf("round %d: the unrelated commit took %v, expected at most 1 s", round, h.now-startTime)
+		}
+		if actual := h.engines[1].GetStatus(h.now).WaiterCount; actual != 5 {
+			t.Errorf("round %d: %d transactions wait for the lock, expected the 5 that fill 8 MiB", round, actual)
+		}
+		h.sendRequest(1, wire.Request{Method: wire.MethodRelease, Owner: lock.Owner{Priority: -1}})
+		for _, id := range waiterIDs {
+			h.expectStatus(id, kv.StatusCommitted)
+		}
+		h.expectIdle()
 	}
-	h.runFor(200 * time.Millisecond)
-	startTime := h.now
-	h.expectStatus(sendLargeCommit("unrelated"), kv.StatusCommitted)
-	var violation error
-	if h.now-startTime > time.Second {
-		violation = fmt.Errorf("the unrelated commit took %v, expected at most 1 s", h.now-startTime)
-	}
-	knownbug.ExpectFailure(t, "Large transactions that wait for a lock delay other large ones", violation)
 }

@@ -1,7 +1,6 @@
 package txn
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
 	"github.com/puckett-rail/puckett/internal/core/txn/read"
 	"github.com/puckett-rail/puckett/internal/core/wire"
-	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -127,15 +125,9 @@ func TestInDoubtBranchesAdmitBranchesAboveTheReservedShare(t *testing.T) {
 	for index, key := range listKeys(1, 30, 20) {
 		requestIDs = append(requestIDs, h.sendCommit(getKey(fmt.Sprint("other", index, "-"), 2), kv.Put(key, make([]byte, valueBytes))))
 	}
-	var violation error
 	for _, id := range requestIDs {
-		if outcome := h.waitForResponse(id).Outcome; outcome.Refusal == kv.RefusalOverloaded {
-			violation = errors.New("a transaction on another row is refused as overloaded")
-		} else if outcome.Status != kv.StatusCommitted {
-			t.Fatalf("outcome %+v, expected a commit", outcome)
-		}
+		h.expectStatus(id, kv.StatusCommitted)
 	}
-	knownbug.ExpectFailure(t, "Large transactions in doubt can exclude other large ones", violation)
 }
 
 func TestWaitingFetchLimitRefusesTheYoungestFetch(t *testing.T) {
@@ -157,4 +149,14 @@ func TestWaitingFetchLimitRefusesTheYoungestFetch(t *testing.T) {
 	if response := h.waitForResponse(requestIDs[0]); response.Code == wire.CodeOK {
 		t.Error("the youngest fetch has its rows, expected a refusal")
 	}
+}
+
+func TestInDoubtBranchesDelayNoExpiry(t *testing.T) {
+	h := newStockedHarness(t, 5)
+	h.runFor(2 * time.Second)
+	h.expectStatus(h.sendCommit(getKey("cart", 2), kv.Add(stockKey, -2), kv.Hold(time.Second)), kv.StatusCommitted)
+	h.fillBranchBudget(15_000)
+	h.expectCounter(stockKey, 3)
+	h.runFor(time.Second)
+	h.expectCounter(stockKey, 5)
 }

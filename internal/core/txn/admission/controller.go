@@ -19,7 +19,7 @@ const (
 	// Started transactions that wait for a lock or for the disk use no CPU time, so the adaptive limit
 	// does not count them. These limits do.
 	//
-	// maxLockWaitCount and maxLockWaitBytes stop only the transactions that share a key with a waiting one. The
+	// maxLockWaitCount and maxLockWaitBytes stop only the transactions that need a key which blocks a waiting one. The
 	// totals stop all, and bound the waiters of many distinct keys.
 	maxLockWaitCount, maxTotalLockWaitCount = 1024, 16 << 10
 	maxLockWaitBytes, maxTotalLockWaitBytes = 8 << 20, 24 << 20
@@ -27,6 +27,8 @@ const (
 	// The waiters for a sold-out row are rejected together, so their number does not lengthen the wait.
 	maxUnitWaitCount = 8192
 	maxActiveBytes   = 8 << 20
+	// maxBulkWaitBytes exceeds the bulk waiters of one key, which are below maxActiveBytes and one request.
+	maxBulkWaitBytes = 12 << 20
 	// priorityHeadroom multiplies the limits for transactions that go first.
 	priorityHeadroom = 4
 	maxQueuedCount   = 1 << 18
@@ -63,12 +65,15 @@ type Controller struct {
 	// queuedBytes sums the payloads of the transactions that have not started.
 	activeBytes, queuedBytes int
 	queuedCount              int
-	lockWaits                lockWaitTracker
+	// lockWaits has the transactions of ClassLockWait. bulkWaits has those of ClassBulk that have waited, and bulkWaitBytes their size.
+	lockWaits, bulkWaits lockWaitTracker
+	bulkWaitBytes        int
 
 	// priority has the transactions that may hold advisory locks or end an earlier request.
 	priority, ordinary, bulk transactionQueue
 	// contended has the transactions that would probably add to the lock waiters, which are at their limit.
-	contended transactionQueue
+	// contendedBulk has such bulk transactions.
+	contended, contendedBulk transactionQueue
 	// peerQueues has a queue for each shard, and blockedShards lists those that are not empty.
 	peerQueues    []transactionQueue
 	blockedShards []keyspace.ShardID
@@ -88,7 +93,10 @@ type decidedTicket struct {
 
 // NewController returns a controller without transactions.
 func NewController(e *env.Environment, peers *peer.Table, log *batchlog.Log, bulkPacer *flow.BulkPacer) *Controller {
-	return &Controller{Environment: e, peers: peers, log: log, bulkPacer: bulkPacer, peerQueues: make([]transactionQueue, e.Shards.ShardCount), lockWaits: lockWaitTracker{}}
+	return &Controller{
+		Environment: e, peers: peers, log: log, bulkPacer: bulkPacer, peerQueues: make([]transactionQueue, e.Shards.ShardCount),
+		lockWaits: lockWaitTracker{}, bulkWaits: lockWaitTracker{},
+	}
 }
 
 // GetQueuedCount returns the number of transactions that have not started.
@@ -121,8 +129,9 @@ func (a *Controller) hasCapacity(headroom int) bool {
 		otherBytes < headroom*maxActiveBytes && a.log.CountSealedBatches() < headroom*maxSealedCount
 }
 
-func (a *Controller) hasBulkCapacity() bool {
-	return a.hasClassCapacity(ClassBulk, 1) && a.bulkPacer.HasCapacity(a.Now)
+// hasBulkCapacity does not count ignoredBytes of the started bulk transactions.
+func (a *Controller) hasBulkCapacity(ignoredBytes int) bool {
+	return a.hasCapacity(1) && a.classBytes[ClassBulk]-ignoredBytes < maxActiveBytes && a.bulkPacer.HasCapacityWithout(a.Now, ignoredBytes)
 }
 
 // hasClassCapacity adds the byte limit of bulk transactions to hasCapacity.
@@ -137,7 +146,7 @@ func (a *Controller) hasPriorityCapacity() bool {
 
 // GetNextBulkTime returns the end of the pause that a queued bulk transaction waits for, or never.
 func (a *Controller) GetNextBulkTime() time.Duration {
-	if nextStart := a.bulkPacer.GetNextStart(); len(a.bulk.waiting) > 0 && nextStart > a.Now {
+	if nextStart := a.bulkPacer.GetNextStart(); len(a.bulk.waiting)+len(a.contendedBulk.waiting) > 0 && nextStart > a.Now {
 		return nextStart
 	}
 	return env.Never
@@ -155,8 +164,10 @@ func (a *Controller) SubmitTransaction(t Candidate, hasPriority bool) {
 	switch {
 	case hasPriority:
 		a.startOrQueue(t, &a.priority, a.hasClassCapacity(ticket.class, priorityHeadroom))
+	case ticket.class == ClassBulk && len(a.bulk.waiting) == 0 && a.hasBulkCapacity(a.getIgnoredBulkBytes()):
+		a.passBulkWaiters(t)
 	case ticket.class == ClassBulk:
-		a.startOrQueue(t, &a.bulk, a.hasBulkCapacity())
+		a.queueTransaction(t, &a.bulk)
 	case len(a.ordinary.waiting) == 0 && a.hasCapacity(1):
 		a.passLockWaitLimit(t)
 	default:
@@ -261,8 +272,12 @@ func (a *Controller) AdmitNext() bool {
 		a.StartTransaction(t)
 		return true
 	}
-	if t := a.takeTransaction(&a.bulk, a.hasBulkCapacity()); t != nil {
+	if t := a.takeTransaction(&a.contendedBulk, a.hasBulkCapacity(0)); t != nil {
 		a.StartTransaction(t)
+		return true
+	}
+	if t := a.takeTransaction(&a.bulk, a.hasBulkCapacity(a.getIgnoredBulkBytes())); t != nil {
+		a.passBulkWaiters(t)
 		return true
 	}
 	a.blockedShards = slices.DeleteFunc(a.blockedShards, func(shard keyspace.ShardID) bool { return len(a.peerQueues[shard].waiting) == 0 })
@@ -289,9 +304,15 @@ func (a *Controller) markCongestion(ticket *Ticket) {
 	ticket.isCongested = a.Now-ticket.arrivalTime > a.GetTarget()/4
 }
 
-// SuspendTransaction moves a running transaction out of the adaptive limit, to class.
-func (a *Controller) SuspendTransaction(ticket *Ticket, class Class) {
+// SuspendTransaction moves a running transaction out of the adaptive limit, to class. A bulk transaction keeps its class.
+// blockingKey is the key that the transaction waits for, or empty if that is unknown.
+func (a *Controller) SuspendTransaction(ticket *Ticket, class Class, blockingKey string) {
 	switch ticket.class {
+	case ClassBulk:
+		if class != ClassDiskWait {
+			a.beginBulkWait(ticket, blockingKey)
+		}
+		return
 	case ClassRunning:
 		a.limit.EndWork()
 	case ClassInternal:
@@ -304,7 +325,7 @@ func (a *Controller) SuspendTransaction(ticket *Ticket, class Class) {
 	a.classBytes[ticket.class] -= int(ticket.payloadBytes)
 	a.classBytes[class] += int(ticket.payloadBytes)
 	if ticket.class = class; class == ClassLockWait && a.reachesLockWaitLimit(trackingDivisor) {
-		a.lockWaits.addTicket(ticket)
+		a.lockWaits.addTicket(ticket, blockingKey)
 	}
 }
 
@@ -348,12 +369,12 @@ func (a *Controller) FinishBatch(sequence uint64) {
 func (a *Controller) ReleaseBytes(ticket *Ticket) {
 	a.activeBytes -= int(ticket.payloadBytes)
 	a.classBytes[ticket.class] -= int(ticket.payloadBytes)
-	a.lockWaits.removeTicket(ticket)
+	a.endLockWait(ticket)
 }
 
 // StepDown sends the clients of all queued transactions to the next leader.
 func (a *Controller) StepDown() {
-	for _, queue := range append([]transactionQueue{a.priority, a.ordinary, a.bulk, a.contended}, a.peerQueues...) {
+	for _, queue := range append([]transactionQueue{a.priority, a.ordinary, a.bulk, a.contended, a.contendedBulk}, a.peerQueues...) {
 		for _, t := range queue.waiting {
 			a.SendNotLeader(t.GetReplyAddress())
 		}

@@ -1,16 +1,24 @@
 package admission
 
-import "github.com/cespare/xxhash/v2"
+import (
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+)
 
 // The keys of lock waiters are tracked only from 1/trackingDivisor of their limit, so that short queues cost no hashing.
 const trackingDivisor = 2
 
-// lockWaitTracker counts the operations of ClassLockWait transactions by key hash. A vote does not
-// name the key that blocks it, so all keys of a waiter count.
+// lockWaitTracker counts waiting transactions by the hash of the key that blocked them first. If that is
+// unknown, all keys of a waiter count.
 type lockWaitTracker map[uint64]int32
 
-func (w lockWaitTracker) addTicket(ticket *Ticket) {
-	for key := range ticket.candidate.ListKeys() {
+func (w lockWaitTracker) addTicket(ticket *Ticket, blockingKey string) {
+	keys := slices.Values([]string{blockingKey})
+	if blockingKey == "" {
+		keys = ticket.candidate.ListKeys()
+	}
+	for key := range keys {
 		hash := xxhash.Sum64String(key)
 		ticket.keyHashes = append(ticket.keyHashes, hash)
 		w[hash]++
@@ -46,5 +54,34 @@ func (a *Controller) passLockWaitLimit(t Candidate) {
 		a.queueTransaction(t, &a.contended)
 	} else {
 		a.passPeerLimits(t)
+	}
+}
+
+// beginBulkWait lets bulk transactions on other keys start as if the one of ticket had ended.
+func (a *Controller) beginBulkWait(ticket *Ticket, blockingKey string) {
+	if !ticket.isBulkWaiter {
+		ticket.isBulkWaiter, a.bulkWaitBytes = true, a.bulkWaitBytes+int(ticket.bulkBytes)
+		a.bulkWaits.addTicket(ticket, blockingKey)
+	}
+}
+
+func (a *Controller) endLockWait(ticket *Ticket) {
+	if ticket.isBulkWaiter {
+		ticket.isBulkWaiter, a.bulkWaitBytes = false, a.bulkWaitBytes-int(ticket.bulkBytes)
+		a.bulkWaits.removeTicket(ticket)
+	} else {
+		a.lockWaits.removeTicket(ticket)
+	}
+}
+
+// getIgnoredBulkBytes returns the bytes of waiters that do not delay a bulk transaction on other keys.
+func (a *Controller) getIgnoredBulkBytes() int { return min(a.bulkWaitBytes, maxBulkWaitBytes) }
+
+// passBulkWaiters starts t, for which there is capacity without the waiters. If it needs the key that blocks one of them, they count too.
+func (a *Controller) passBulkWaiters(t Candidate) {
+	if len(a.bulkWaits) > 0 && a.bulkWaits.sharesKey(t) {
+		a.startOrQueue(t, &a.contendedBulk, a.hasBulkCapacity(0))
+	} else {
+		a.StartTransaction(t)
 	}
 }

@@ -41,6 +41,8 @@ type Ticket struct {
 	// isStaged is true if most of its bytes are values that batchlog.Stager paces.
 	isStaged    bool
 	isCongested bool
+	// isBulkWaiter is true if bulkBytes count in Controller.bulkWaitBytes.
+	isBulkWaiter bool
 }
 
 // Class selects the limit that counts a started transaction.

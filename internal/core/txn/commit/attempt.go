@@ -76,9 +76,9 @@ func (t *transaction) endPendingState() {
 // does not delay the transactions on other rows.
 func (t *transaction) beginLongWait(class admission.Class) {
 	if t.ticket.IsRunning() {
-		t.coordinator.admission.SuspendTransaction(&t.ticket, class)
 		t.coordinator.SendResponse(t.replyTo, &wire.Response{Code: wire.CodeLoading, Leader: wire.NoLeader})
 	}
+	t.coordinator.admission.SuspendTransaction(&t.ticket, class, t.locks.FindBlockingKey())
 }
 
 // HandleLoaded asks for the coordinator's own locks.
@@ -91,7 +91,7 @@ func (t *transaction) HandleLoaded() {
 		t.waitForUnits()
 	} else {
 		t.locks.AwaitsVotes = false
-		t.coordinator.admission.SuspendTransaction(&t.ticket, admission.ClassLockWait)
+		t.coordinator.admission.SuspendTransaction(&t.ticket, admission.ClassLockWait, t.locks.FindBlockingKey())
 		t.announceWait()
 	}
 }
@@ -244,7 +244,7 @@ func (t *transaction) countVote(p *voter, v *protocol.Vote) {
 		if v.Kind == protocol.VoteLoading {
 			t.beginLongWait(admission.ClassDiskWait)
 		} else {
-			t.coordinator.admission.SuspendTransaction(&t.ticket, admission.ClassLockWait)
+			t.coordinator.admission.SuspendTransaction(&t.ticket, admission.ClassLockWait, v.BlockingKey)
 			t.coordinator.features.AdvisoryLocks.RecordBlockedVote()
 			t.isWounded = t.isWounded || t.hasTakenUnitsEarly()
 		}

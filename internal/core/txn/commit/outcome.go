@@ -73,7 +73,7 @@ func (t *transaction) deferDecision(timestamp uint64) (isDeferred bool) {
 		operations = nil
 	}
 	if isDeferred = c.features.Barriers.DeferDecision(t.id, timestamp, operations); isDeferred {
-		c.admission.SuspendTransaction(&t.ticket, admission.ClassLockWait)
+		c.admission.SuspendTransaction(&t.ticket, admission.ClassLockWait, "")
 	}
 	return isDeferred
 }

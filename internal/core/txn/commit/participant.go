@@ -72,9 +72,9 @@ type branch struct {
 	isInternal bool
 	// isRecalled and isRestored matter only for an escrow block.
 	isRecalled, isRestored bool
-	// isCountedAsWaiting and budgetBytes are the state and size that the branch has in participant.budget.
-	isCountedAsWaiting bool
-	budgetBytes        int32
+	// These are the state and size that the branch has in participant.budget.
+	isCountedAsWaiting, isCountedAsInDoubt bool
+	budgetBytes                            int32
 	// staged is nil unless the values of the branch have records of their own.
 	staged *batchlog.StagedRequest
 	// requestBuffer is the memory of a short request, so that the branch is one contiguous object.
@@ -258,7 +258,7 @@ func (b *branch) repeatVote() {
 	if b.locks.IsHolding() {
 		b.sendVote(&protocol.Vote{Kind: protocol.VotePrepared, Timestamp: b.voteTimestamp, Failure: b.locks.Failure})
 	} else {
-		b.sendVote(&protocol.Vote{Kind: protocol.VoteBlocked})
+		b.sendVote(&protocol.Vote{Kind: protocol.VoteBlocked, BlockingKey: b.locks.FindBlockingKey()})
 	}
 }
 
@@ -445,6 +445,7 @@ func (p *participant) sweepBranches() {
 		switch {
 		case b.locks.IsHolding():
 			p.locks.SetDoubt(&b.locks, doubt)
+			p.budget.setDoubt(b, doubt != kv.RefusalNone)
 		case doubt != kv.RefusalNone:
 			// A waiter has promised nothing, and would block the requests behind it.
 			b.declineAttempt(&protocol.Vote{Kind: protocol.VoteRefused, Refusal: kv.RefusalUnavailable})

@@ -92,6 +92,8 @@ type Vote struct {
 	Outcome  kv.Outcome
 	// AdditionHash is the wire.Response.AdditionHash of a VoteRedirect.
 	AdditionHash uint64
+	// BlockingKey is the result of lock.Request.FindBlockingKey for a VoteBlocked.
+	BlockingKey string
 }
 
 // AppendTo appends the vote.
@@ -108,6 +110,8 @@ func (v *Vote) AppendTo(buffer []byte) []byte {
 		return format.AppendOutcome(codec.AppendUint(buffer, v.Timestamp), &v.Outcome)
 	case VoteRedirect:
 		return codec.AppendUint(buffer, v.AdditionHash)
+	case VoteBlocked:
+		return codec.AppendBytes(buffer, v.BlockingKey)
 	default:
 		return append(buffer, byte(v.Refusal))
 	}
@@ -126,6 +130,8 @@ func (v *Vote) ReadFrom(r *codec.Reader) {
 		format.ReadOutcome(r, &v.Outcome)
 	case VoteRedirect:
 		v.AdditionHash = r.ReadUint()
+	case VoteBlocked:
+		v.BlockingKey = r.ReadString()
 	default:
 		v.Refusal = kv.RefusalReason(r.ReadUint8())
 	}
