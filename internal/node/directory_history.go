@@ -32,6 +32,8 @@ type directoryRecord struct {
 	Number int `json:"number"`
 	// MountPoint is that of the directory's file system.
 	MountPoint string `json:"mount_point"`
+	// IsOnClusterVolume is true if that is the file system of the cluster directory. The two can move together.
+	IsOnClusterVolume bool `json:"is_on_cluster_volume"`
 }
 
 // numberFileName is the file of a data directory with its directoryRecord.Number.
@@ -54,6 +56,18 @@ func readDirectoryHistory(cluster *clusterfile.Config, holder *clusterfile.Node)
 		return nil, fmt.Errorf("read %s: %w; delete it once you have checked the data_directory of node %v", path, err, holder.Address)
 	}
 	return records, nil
+}
+
+func (n *node) hasDirectoryHistory() bool {
+	_, err := os.Stat(getHistoryPath(n.Cluster, n.getHolder()))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// isLocationOf reports whether directory has the path and the file system of r.
+func (r directoryRecord) isLocationOf(cluster *clusterfile.Config, directory string) bool {
+	mountPoint := findMountPoint(directory)
+	return isSameDirectory(cluster.ResolvePath(r.Path), directory) &&
+		(mountPoint == r.MountPoint || r.IsOnClusterVolume && mountPoint == findMountPoint(cluster.GetDirectory()))
 }
 
 func findLastFrame(directory string) wal.FrameID {
@@ -86,14 +100,22 @@ func (n *node) adoptLatestNumber() error {
 	if err != nil {
 		return err
 	}
-	return raiseDirectoryNumber(n.directory.getPath(), getLatestRecord(records).Number)
+	latest := getLatestRecord(records)
+	if !latest.isLocationOf(n.Cluster, n.directory.getPath()) {
+		n.saveStopToken()
+	}
+	return raiseDirectoryNumber(n.directory.getPath(), latest.Number)
 }
 
-// saveJoin is replica.Config.SaveJoin. It blocks the event loop for a write only if the directory is new to the history.
-func (n *node) saveJoin() {
-	if err := recordDirectory(n.Cluster, n.getHolder()); err != nil {
-		n.Logger.Warn("cannot record the data directory; a start with another data_directory may not be refused", "error", err)
-	}
+// saveJoin is replica.Config.SaveJoin. It blocks the event loop for one sync, and for two writes if the directory is new to the history.
+func (n *node) saveJoin() error {
+	return n.saveMachineRecord("its data directory", func() error {
+		// The record is first, or a crash would leave a current copy without its proof.
+		if err := recordDirectory(n.Cluster, n.getHolder()); err != nil {
+			return err
+		}
+		return n.revokeStopToken()
+	})
 }
 
 // recordDirectory makes the data directory of holder the latest of its history.
@@ -103,10 +125,11 @@ func recordDirectory(cluster *clusterfile.Config, holder *clusterfile.Node) erro
 		return err
 	}
 	latest := getLatestRecord(records)
-	next := directoryRecord{Path: holder.DataPath, Number: latest.Number, MountPoint: findMountPoint(holder.DataDirectory)}
-	if next == latest {
+	next := directoryRecord{Path: holder.DataPath, MountPoint: findMountPoint(holder.DataDirectory)}
+	if next.Path == latest.Path && next.MountPoint == latest.MountPoint {
 		return nil
 	}
+	next.IsOnClusterVolume = next.MountPoint == findMountPoint(cluster.GetDirectory())
 	next.Number = max(latest.Number+1, readDirectoryNumber(holder.DataDirectory))
 	// The directory is first, or a crash would leave it outdated.
 	if err := raiseDirectoryNumber(holder.DataDirectory, next.Number); err != nil {
@@ -169,10 +192,11 @@ func checkNoOtherDirectory(cluster *clusterfile.Config, holder *clusterfile.Node
 	if err != nil {
 		return err
 	}
+	latest := getLatestRecord(records)
 	for _, path := range slices.Backward(listLaterDirectories(cluster, holder, records)) {
 		directory := cluster.ResolvePath(path)
 		if !isSameDirectory(directory, holder.DataDirectory) && hasReplicaOf(cluster, holder, directory) && (!isDestination || hasCompletedMove(directory, holder)) {
-			if err := checkNotSuperseded(cluster, holder, records, directory); err != nil {
+			if err := cmp.Or(checkNotSuperseded(cluster, holder, records, directory), checkCopyIsCurrent(cluster, holder, latest, directory)); err != nil {
 				return err
 			}
 			return fmt.Errorf("%s gives node %v the data directory %s, but its data is in %s; set 'data_directory: %s' on that node, "+
@@ -182,7 +206,24 @@ func checkNoOtherDirectory(cluster *clusterfile.Config, holder *clusterfile.Node
 	if isDestination {
 		return nil
 	}
-	return cmp.Or(checkNotSuperseded(cluster, holder, records, holder.DataDirectory), checkIsMounted(cluster, holder, getLatestRecord(records)))
+	return cmp.Or(checkNotSuperseded(cluster, holder, records, holder.DataDirectory), checkIsMounted(cluster, holder, latest),
+		checkCopyIsCurrent(cluster, holder, latest, holder.DataDirectory))
+}
+
+// checkCopyIsCurrent fails if directory has a log at another location than latest, unless a stop token or the
+// original shows that holder has not run on the original since the copy.
+func checkCopyIsCurrent(cluster *clusterfile.Config, holder *clusterfile.Node, latest directoryRecord, directory string) error {
+	if latest.Path == "" || latest.isLocationOf(cluster, directory) || hasStopToken(cluster, holder, directory) {
+		return nil
+	}
+	original, lastFrame := cluster.ResolvePath(latest.Path), findLastFrame(directory)
+	if lastFrame.Number == 0 || latest.isLocationOf(cluster, original) && findLastFrame(original) == lastFrame {
+		return nil
+	}
+	return fmt.Errorf("%s may be an outdated copy: node %v last ran in %s on the file system at %s, and has not stopped cleanly on the copied files; "+
+		"mount or restore the original, and use it or copy it again; if it is lost, move the copy away, so that the node copies the data from its peers; "+
+		"if the copy is current, or no peer has the data, delete %s to continue on it",
+		directory, holder.Address, original, latest.MountPoint, getHistoryPath(cluster, holder))
 }
 
 // checkNotSuperseded fails if directory has files that holder has left for a later directory, which may be absent.

@@ -1,10 +1,29 @@
 package node
 
-import "github.com/puckett-rail/puckett/internal/core/format"
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"syscall"
+
+	"github.com/puckett-rail/puckett/internal/core/format"
+)
 
 // saveHistory is replica.Config.SaveHistory. It blocks the event loop, once for each accepted loss of data.
-func (n *node) saveHistory(history format.History) {
-	if err := n.Cluster.SaveHistory(n.Self.GetShard(), history); err != nil {
-		n.Logger.Warn("cannot record the shard's new history; add it to histories in this host's cluster file", "shard", n.Self.GetShard(), "history", history, "error", err)
+func (n *node) saveHistory(history format.History) error {
+	shard := n.Self.GetShard()
+	return n.saveMachineRecord(fmt.Sprintf("history %d of shard %d", history, shard), func() error { return n.Cluster.SaveHistory(shard, history) })
+}
+
+// saveMachineRecord calls save, which records subject in the cluster directory. The replica must not continue after an error,
+// because later starts would trust the outdated records. A read-only cluster directory without records is no error.
+func (n *node) saveMachineRecord(subject string, save func() error) error {
+	switch err := n.fs.retryOperation(save); {
+	case err == nil:
+	case (errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS)) && !n.hasDirectoryHistory():
+		n.Logger.Warn("the cluster directory is read-only, so later starts lack a record", "record", subject, "error", err)
+	default:
+		return fmt.Errorf("node %v cannot continue without recording %s in %s: %w", n.Self, subject, n.Cluster.GetDirectory(), err)
 	}
+	return nil
 }

@@ -151,7 +151,9 @@ func (d *moveDestination) attemptMove(ctx context.Context) error {
 		return err
 	}
 	d.Logger.Info("received the replica", "source", d.getMove().Source.Host, "final_bytes", byteCount)
-	d.saveJoin()
+	if err := d.saveJoin(); err != nil {
+		return err
+	}
 	d.startedEmpty.Store(false)
 	d.takeoverDeadline.Store(int64(d.getUptime() + maxTakeoverDuration))
 	return d.completeMove()
@@ -297,7 +299,7 @@ func (d *moveDestination) removeDirectory() error {
 	if err != nil {
 		return err
 	}
-	for _, name := range []string{generationFileName, numberFileName, moveFileName, hostFileName} {
+	for _, name := range []string{generationFileName, numberFileName, stopTokenFileName, moveFileName, hostFileName} {
 		if removalErr := os.Remove(d.directory.getPath(name)); !errors.Is(removalErr, fs.ErrNotExist) {
 			err = errors.Join(err, removalErr)
 		}

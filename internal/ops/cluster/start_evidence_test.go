@@ -250,10 +250,7 @@ func TestNodeRefusesASupersededDirectoryWhileTheLatestIsAbsent(t *testing.T) {
 	defaultDirectory, secondDirectory, unmountedDirectory := i.config.Nodes[1].DataDirectory, filepath.Join(i.directory, "disk2"), filepath.Join(i.directory, "unmounted")
 	requireNoError(t, os.CopyFS(secondDirectory, os.DirFS(defaultDirectory)))
 	i.editFile("cluster.yaml", defaultEntry, editedEntry)
-	i.requireCommand("up")
-	i.waitUntilAllReady()
-	i.commitRow()
-	i.requireCommand("down")
+	i.runAndStop()
 	requireNoError(t, os.Rename(secondDirectory, unmountedDirectory))
 	i.expectStartRefusal(1, expectedText)
 	i.editFile("cluster.yaml", editedEntry, defaultEntry)
@@ -277,10 +274,15 @@ func (i *installation) switchDirectories() (originalDirectory string) {
 
 func (i *installation) runAndStop() {
 	i.t.Helper()
-	i.requireCommand("up")
-	i.waitUntilAllReady()
-	i.commitRow()
-	i.requireCommand("down")
+	// A node whose disk stalls exits without its stop token.
+	waitUntil(newContext(i.t), i.t, func() bool {
+		i.requireCommand("up")
+		i.waitUntilAllReady()
+		i.commitRow()
+		i.requireCommand("down")
+		paths, err := filepath.Glob(filepath.Join(i.directory, "directories", "*.stop-token"))
+		return err == nil && len(paths) == len(i.config.Nodes)
+	})
 }
 
 func TestNodeRefusesFilesFromBeforeASwitchAtAnyPath(t *testing.T) {
