@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"reflect"
 	"testing"
 
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
@@ -26,4 +27,24 @@ func TestLookupDoesNotCompleteDuringAnInstallation(t *testing.T) {
 	store.Poll()
 	installJob.hasSucceeded.Store(true)
 	waitUntil(t, "the lookup", func() bool { store.Poll(); return isComplete })
+}
+
+func TestViewIgnoresAStateTransfer(t *testing.T) {
+	const rowCount = 2000
+	source, target := newDiskSubject(t), newDiskSubject(t)
+	putRows(source.store, 2*rowCount, "transferred")
+	writeCheckpoint(source, 5)
+	putRows(target.store, rowCount, "stored")
+	writeCheckpoint(target, 1)
+	putRows(target.store, rowCount/2, "buffered")
+	view := target.store.OpenView()
+	expected := scanRows(t, target.store, view, "", rowstore.KeyLimit, rowCount)
+	installStateTransfer(t, target.store, stageStateTransfer(t, source.store, source.store.OpenStateTransfer(), target.store))
+	for index := range uint64(2) {
+		putRows(target.store, rowCount, "later")
+		if actual := scanRows(t, target.store, view, "", rowstore.KeyLimit, rowCount); len(actual) != rowCount || !reflect.DeepEqual(actual, expected) {
+			t.Fatalf("the view has %d rows, expected the same %d as before the state transfer", len(actual), rowCount)
+		}
+		writeCheckpoint(target, 6+index)
+	}
 }

@@ -20,8 +20,8 @@ import (
 // ViewTable has the rows of the open cuts on a replica in any role. A view is committed state, so a
 // follower can serve it, and a change of leader does not affect it.
 //
-// Views are not durable. A replica that restarts from a later checkpoint, or installs a state transfer,
-// has none for the cuts that were open, and its peers serve those.
+// Views are not durable. A replica has none for the cuts whose open record it has skipped, by a restart
+// from a later checkpoint or by a state transfer, and its peers serve those.
 type ViewTable struct {
 	*env.Environment
 	rows  rowstore.Rows
@@ -77,10 +77,12 @@ func (t *ViewTable) closeView(timestamp uint64) {
 	}
 }
 
-// CloseAllViews follows a replacement of the store.
-func (t *ViewTable) CloseAllViews() {
+// CloseEndedViews follows a replacement of the store and the open list, which may have skipped close records.
+func (t *ViewTable) CloseEndedViews() {
 	for timestamp := range t.views {
-		t.closeView(timestamp)
+		if !slices.Contains(*t.open, timestamp) {
+			t.closeView(timestamp)
+		}
 	}
 	t.pendingRows = nil
 }

@@ -1,0 +1,11 @@
+# A state transfer closed a replica's snapshots
+
+**Found by** a review of the documented lifetime of a snapshot.
+
+**Symptom.** In a simulation, a replica caught up by a state transfer, and its peers then restarted. A read failed with "snapshot expired", although that replica had not restarted. A backup's cut uses the same views.
+
+**Cause.** The replica closed all its views, although the store keeps them across a state transfer.
+
+**Fix and cost.** It closes only those that the transferred state does not list as open. The others keep the replaced tables on disk until they close. A replica that has skipped the opening of a snapshot still cannot serve it.
+
+**Test.** `TestSnapshotSurvivesAStateTransferToItsLastReplica`, and `TestViewIgnoresAStateTransfer` for the disk store.
