@@ -24,7 +24,7 @@ A replica that hears of a later history moves to its first term. Everything else
 | Terms, attempt IDs, read tokens | They are higher, so other shards and clients accept the leader, and a coordinator aborts the abandoned attempts. |
 | Abandoned entries | A follower's acknowledgement carries the entry's term. If the leader lacks that entry, the follower moves its files to `corrupt/` and starts empty. Raft replaces uncommitted entries as usual, so a peer that lost nothing keeps its files. |
 | A confirmed exclusion | A new history revokes it. |
-| Timestamps | The first batch moves the clock to the Unix time in milliseconds times 2^20, or by 2^40 if it is already past that. |
+| Timestamps | The first batch moves the clock to the Unix time in milliseconds times 2^20, or [by the number of the history](bugs/wrong-clock-repeated-timestamps.md) if the wall clock is behind. |
 | Versions of counters | An addition changes only the delta count. A counter from an earlier history continues at the history times 2^32. |
 | Feed positions | The first batch expires every feed. A continuous backup then takes a new full copy. |
 

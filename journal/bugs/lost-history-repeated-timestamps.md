@@ -6,6 +6,6 @@
 
 **Cause.** A history advanced the clock by at least 2^40, which equals 17 minutes. For that long after a loss, the wall clock had no effect, and two histories that continued the same log began at the same timestamp.
 
-**Fix and cost.** A history begins at the wall clock whenever that is above the log. With a wall clock that is behind the log, or a log whose timestamps came from a clock that was ahead, timestamps can still repeat: no running replica has anything else of the lost history.
+**Fix and cost.** A history begins at the wall clock whenever that is above the log. [Wrong clocks](wrong-clock-repeated-timestamps.md) are a separate bug.
 
 **Test.** `TestAcceptedLossOfAWholeHistoryRepeatsNoTimestamp`.

@@ -23,6 +23,11 @@ func GetHistory(term uint64) History { return History(term >> electionCountBits)
 // GetFirstTerm returns the lowest term of the history.
 func (h History) GetFirstTerm() uint64 { return uint64(h) << electionCountBits }
 
+// GetEndMilliseconds returns the end of the minute that h stands for in GetNext, as a Unix time.
+func (h History) GetEndMilliseconds() uint64 {
+	return (uint64(h) + 1) * uint64(time.Minute.Milliseconds())
+}
+
 // GetNext returns the number of a history that begins at wallClock. It is at least the Unix time in
 // minutes, so that it also exceeds those that only absent replicas know.
 func (h History) GetNext(wallClock time.Time) History {

@@ -12,8 +12,10 @@ const (
 	historyClockShift = 20
 	// maxHistoryMilliseconds, in the year 2109, keeps that timestamp below barrier.MaxTimestamp.
 	maxHistoryMilliseconds = 1 << 42
-	// minHistoryClockAdvance separates two histories if the wall clock is behind.
+	// minHistoryClockAdvance, 17 minutes, separates a history from its log if the wall clock is behind.
 	minHistoryClockAdvance = 1 << 40
+	// historyClockStep, 66 s, then separates consecutive histories that continue the same log.
+	historyClockStep = 1 << 36
 	// deltaCountShift turns a history into the lowest delta count that it gives to a counter of an earlier one.
 	deltaCountShift = 32
 )
@@ -23,7 +25,7 @@ const (
 // moves the clock above them and expires all feeds.
 func (l *leader) continueHistory(start protocol.HistoryStart) {
 	if history := format.GetHistory(l.Term); history > start.History {
-		l.log.AdvanceClock(computeFirstTimestamp(l.log.GetClock(), l.GetUnixMilliseconds()))
+		l.log.AdvanceClock(computeFirstTimestamp(l.log.GetClock(), l.GetUnixMilliseconds(), start.History, history))
 		start = protocol.HistoryStart{History: history, Timestamp: l.log.GetClock()}
 		l.log.AddStateRecord(start.AppendRecord(nil))
 		l.feeds.ExpireAllFeeds()
@@ -31,11 +33,13 @@ func (l *leader) continueHistory(start protocol.HistoryStart) {
 	l.locks.SetDeltaCountGap(lock.DeltaCountGap{EndTimestamp: start.Timestamp, EndCount: uint64(start.History) << deltaCountShift})
 }
 
-// computeFirstTimestamp returns the first timestamp of a history whose log ends at clock. It exceeds the wall clock only if clock
-// does, because the next history may continue the same log, and then has only the wall clock to get above this one.
-func computeFirstTimestamp(clock, unixMilliseconds uint64) uint64 {
-	if timestamp := min(unixMilliseconds, maxHistoryMilliseconds) << historyClockShift; timestamp > clock {
+// computeFirstTimestamp returns the first timestamp of history, whose log ends at clock in logHistory. That is the wall clock,
+// because the next history may continue the same log, and must get above this one. If clock or history shows that
+// the wall clock is behind, the result rises with history instead, whose number is recorded outside the log.
+func computeFirstTimestamp(clock, unixMilliseconds uint64, logHistory, history format.History) uint64 {
+	historyTimestamp := history.GetEndMilliseconds() << historyClockShift
+	if timestamp := min(unixMilliseconds, maxHistoryMilliseconds) << historyClockShift; timestamp > clock && timestamp+minHistoryClockAdvance > historyTimestamp {
 		return timestamp
 	}
-	return clock + minHistoryClockAdvance
+	return max(historyTimestamp, clock+minHistoryClockAdvance+min(uint64(history-logHistory)*historyClockStep, minHistoryClockAdvance))
 }

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/tester/knownbug"
+	"github.com/puckett-rail/puckett/internal/tester/simcluster"
 	"github.com/puckett-rail/puckett/internal/tester/simulator"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -131,23 +133,53 @@ func TestAcceptedLossExpiresEarlierFeedsOnly(t *testing.T) {
 	})
 }
 
-// Both later histories continue the same log, shortly after the first loss.
-func TestAcceptedLossOfAWholeHistoryRepeatsNoTimestamp(t *testing.T) {
-	runLossScenario(t, func(f *lossFixture) {
-		f.loseCommits()
-		f.RunFor(time.Second)
-		group := f.GetGroup(0)
-		disk := group[0].CopyDisk()
-		var abandonedTimestamp uint64
-		for range 2 {
-			group[0].RestoreDisk(disk)
-			group[1].ReplaceAcceptingLoss()
-			group[2].ReplaceAcceptingLoss()
-			f.HealFaults()
-			f.AwaitReadiness()
-			outcome := f.requireStatus(f.AddClient(0).Commit(f.NewTransactionID(0), kv.Add(f.counters[0], 1)), kv.StatusCommitted)
-			f.requireTrue(outcome.Timestamp > abandonedTimestamp, "timestamp is %d, expected one above the abandoned %d", outcome.Timestamp, abandonedTimestamp)
-			abandonedTimestamp = outcome.Timestamp
+// loseWholeHistories accepts a loss, and then one more for each of clockOffsets, which applies to wrongClockCount replicas of shard 0.
+// Those histories all continue the same log. It fails unless each begins above the timestamps of the previous one.
+func (f *lossFixture) loseWholeHistories(wrongClockCount int, clockOffsets ...time.Duration) error {
+	f.loseCommits()
+	f.RunFor(time.Second)
+	group := f.GetGroup(0)
+	disk := group[0].CopyDisk()
+	// Shard 1 would learn the abandoned timestamps, and pass them on.
+	f.DropMessages(func(m *simcluster.Message) bool {
+		return !m.From.IsClient() && !m.To.IsClient() && m.From.GetShard() != m.To.GetShard()
+	})
+	var abandonedTimestamp uint64
+	for _, offset := range clockOffsets {
+		group[0].RestoreDisk(disk)
+		group[1].ReplaceAcceptingLoss()
+		group[2].ReplaceAcceptingLoss()
+		for index, node := range group {
+			if index < wrongClockCount {
+				node.SetWallClockOffset(offset)
+			}
+			node.Start()
 		}
+		f.AwaitReadiness()
+		outcome := f.requireStatus(f.AddClient(0).Commit(f.NewTransactionID(0), kv.Add(f.counters[0], 1)), kv.StatusCommitted)
+		if outcome.Timestamp <= abandonedTimestamp {
+			return fmt.Errorf("timestamp is %d, expected one above the abandoned %d", outcome.Timestamp, abandonedTimestamp)
+		}
+		abandonedTimestamp = outcome.Timestamp
+	}
+	return nil
+}
+
+func TestAcceptedLossOfAWholeHistoryRepeatsNoTimestamp(t *testing.T) {
+	for _, clockOffsets := range [][]time.Duration{{0, 0}, {0, -time.Hour, -time.Hour}, {time.Hour, 0}} {
+		t.Run(fmt.Sprint(clockOffsets), func(t *testing.T) {
+			runLossScenario(t, func(f *lossFixture) {
+				if err := f.loseWholeHistories(keyspace.ReplicaCount, clockOffsets...); err != nil {
+					f.t.Error(err)
+				}
+			})
+		})
+	}
+}
+
+// The leader takes the timestamp from its wrong clock, but its peers have numbered the history.
+func TestKnownIssueCorrectedClockLowersTimestampsAfterALoss(t *testing.T) {
+	runLossScenario(t, func(f *lossFixture) {
+		knownbug.ExpectFailure(f.t, "Timestamps can repeat after two accepted losses with a wrong clock", f.loseWholeHistories(1, time.Hour, 0))
 	})
 }
