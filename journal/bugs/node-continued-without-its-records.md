@@ -1,6 +1,6 @@
 # A node continued after it had failed to write its records
 
-**Found by** a review of the start checks.
+**Found by** a review of the start checks, and an independent test of the operator's tools.
 
 **Symptom.** A node that could not record its data directory or a new history logged a warning, and acknowledged commits. Its earlier records stayed, so a later start would trust an outdated directory or an overridden exclusion.
 

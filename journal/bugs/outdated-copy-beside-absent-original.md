@@ -1,6 +1,6 @@
 # An outdated copy passed the start while its original was absent
 
-**Found by** a review of the start checks.
+**Found by** a review of the start checks, and an independent test of the operator's tools.
 
 **Symptom.** The data was copied, and the nodes ran on. With the original's volume unmounted, all three started on the copy, at another path or below the mount point, and returned an overwritten value. They then refused the originals as outdated.
 

@@ -33,6 +33,10 @@ func TestKnownIssueRebootedReplicaWaitsForDeadPeer(t *testing.T) {
 			dead.Crash()
 			node.LosePower()
 		},
+		"during a move": func(_ *group, node, dead *simcluster.Node) {
+			node.MoveReplica(matchNothing)
+			dead.Crash()
+		},
 		"lagging partner": func(g *group, node, dead *simcluster.Node) {
 			appends := g.DropMessages(matchTo(g.nodes[1]), matchAppend)
 			g.commitKeys(3)
@@ -73,7 +77,67 @@ func TestKnownIssueRollbackWithoutEvidenceLosesCommits(t *testing.T) {
 	node.RestoreDisk(disk)
 	node.Start()
 	lagging.Start()
-	g.expectLeaderWithoutCommits()
+	g.expectLeaderWithoutCommits(node, lagging)
+}
+
+func matchEverything(*simcluster.Message) bool { return true }
+
+func TestKnownIssueRestoredMemoryLosesCommits(t *testing.T) {
+	g := startGroup(t, simcluster.Config{})
+	leader, node, lagging := g.nodes[0], g.nodes[1], g.nodes[2]
+	isRestored := false
+	lagging.Crash()
+	memoryImage := node.CloneMachine(func(*simcluster.Message) bool { return isRestored })
+	memoryImage.Start()
+	memoryImage.Pause()
+	node.Start()
+	g.acceptLoss()
+	g.commitKeys(1)
+	leader.Crash()
+	node.Crash()
+	g.AllowForks(0)
+	// A message that the leader had sent would reveal the rollback.
+	g.RunFor(time.Second)
+	isRestored = true
+	memoryImage.Resume()
+	lagging.Start()
+	g.expectLeaderWithoutCommits(memoryImage, lagging)
+}
+
+// Both former holders return with their disks and markers from before either move.
+func TestKnownIssueTwoFormerHoldersLoseCommits(t *testing.T) {
+	g := startGroup(t, simcluster.Config{})
+	formerHolders := []*simcluster.Node{g.nodes[1].MoveReplica(matchEverything), g.nodes[2].MoveReplica(matchEverything)}
+	g.commitAndStopAll()
+	for _, former := range formerHolders {
+		former.Start()
+	}
+	g.expectLeaderWithoutCommits(formerHolders...)
+}
+
+// The copy of the former holder has a confirmed exclusion, so its reply suffices for a peer with an empty disk.
+func TestKnownIssueFormerHolderBesideAnEmptyDiskLosesCommits(t *testing.T) {
+	g := startGroup(t, simcluster.Config{})
+	emptied := g.nodes[0]
+	g.excludeNode(g.nodes[2])
+	former := g.nodes[1].MoveReplica(matchEverything)
+	g.commitAndStopAll()
+	emptied.WipeDisk()
+	emptied.Start()
+	former.Start()
+	g.expectLeaderWithoutCommits(emptied, former)
+}
+
+// commitAndStopAll heals the group, commits the only acknowledged key, and stops the current holders.
+func (g *group) commitAndStopAll() {
+	g.t.Helper()
+	g.expectConvergence()
+	g.acceptLoss()
+	g.commitKeys(1)
+	for _, node := range g.nodes {
+		node.Crash()
+	}
+	g.AllowForks(0)
 }
 
 func TestKnownIssueRollbackOfTheRecordOfALoss(t *testing.T) {
@@ -86,15 +150,22 @@ func TestKnownIssueRollbackOfTheRecordOfALoss(t *testing.T) {
 	forced.RestoreDisk(disk)
 	forced.Start()
 	partner.Start()
-	g.expectLeaderWithoutCommits()
+	g.expectLeaderWithoutCommits(forced, partner)
 }
 
-// expectLeaderWithoutCommits requires that no running replica has the acknowledged keys.
-func (g *group) expectLeaderWithoutCommits() {
+// expectLeaderWithoutCommits expects that one of nodes serves without an acknowledged key.
+func (g *group) expectLeaderWithoutCommits(nodes ...*simcluster.Node) {
 	g.t.Helper()
 	var violation error
-	if g.checkLeaderIsElected() == nil {
-		violation = fmt.Errorf("node %v leads without %v", g.FindLeader(0).Address, g.acknowledged)
-	}
+	g.RunUntil(10*time.Second, func() bool {
+		for _, node := range nodes {
+			for key := range g.acknowledged {
+				if _, isFound := node.Store.PeekValue(key); !isFound && node.GetStatus().IsServing {
+					violation = fmt.Errorf("node %v serves without the acknowledged %s", node.Address, key)
+				}
+			}
+		}
+		return violation != nil
+	})
 	knownbug.ExpectFailure(g.t, "A rollback of a whole machine can go unnoticed", violation)
 }

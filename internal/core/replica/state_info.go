@@ -1,5 +1,7 @@
 package replica
 
+import "github.com/puckett-rail/puckett/internal/core/format"
+
 // StateInfo describes a state record, for the simulator's checks and faults.
 type StateInfo struct{ state durableState }
 
@@ -11,6 +13,9 @@ func DescribeState(data []byte) (StateInfo, error) {
 
 // IsExclusionConfirmed is Status.IsExclusionConfirmed as of the record.
 func (i StateInfo) IsExclusionConfirmed() bool { return i.state.exclusion.getPhase() == phaseConfirmed }
+
+// GetHistory returns the history of the record's term.
+func (i StateInfo) GetHistory() format.History { return format.GetHistory(i.state.term) }
 
 // HasEvidenceAgainst reports whether the record shows that peer has synced more than peerRecord.
 func (i StateInfo) HasEvidenceAgainst(peer int, peerRecord StateInfo) bool {

@@ -64,7 +64,7 @@ func (n *Node) trackHistory() {
 	if !monitor.mayLoseCommits {
 		n.cluster.Fail(fmt.Errorf("node %v entered history %d, although no commit can have been lost", n.Address, history))
 	}
-	monitor.history, monitor.historyHashes = history, map[uint64]uint64{}
+	monitor.history, monitor.historyHashes, monitor.committedIndex = history, map[uint64]uint64{}, 0
 }
 
 // checkEntryOfLatestHistory is shardMonitor.checkApply for the last applied entry, which has data.
@@ -76,7 +76,7 @@ func (n *Node) checkEntryOfLatestHistory(data []byte) {
 	if hash, isApplied := monitor.historyHashes[entry.index]; isApplied && hash != entry.hash || bits.OnesCount8(monitor.syncedOn[entry]) < 2 {
 		n.cluster.Fail(fmt.Errorf("node %v applied an entry of history %d at index %d that differs from an earlier one, or is not on two disks", n.Address, monitor.history, entry.index))
 	}
-	monitor.historyHashes[entry.index] = entry.hash
+	monitor.historyHashes[entry.index], monitor.committedIndex = entry.hash, max(monitor.committedIndex, entry.index)
 }
 
 // discardAbandonedDisk restarts the node with an empty disk after replica.ErrAbandoned.

@@ -21,16 +21,16 @@ func (n *Node) describeState(data []byte) replica.StateInfo {
 }
 
 // checkExclusion verifies what a single handshake reply relies on: a current disk with a confirmed
-// exclusion has every committed entry.
+// exclusion has every committed entry. An exclusion of an earlier history completes no handshake.
 func (n *Node) checkExclusion() {
 	disk := &n.log.durable
-	if !n.describeState(disk.state).IsExclusionConfirmed() || n.getMonitor().history > 0 {
+	if state := n.describeState(disk.state); !state.IsExclusionConfirmed() || state.GetHistory() != n.getMonitor().history {
 		return
 	}
-	if n.getMonitor().hasConfirmedExclusion = true; n.hasLostData {
+	if n.getMonitor().hasConfirmedExclusion = true; n.hasLostData || n.getMonitor().allowsForks {
 		return
 	}
-	lastIndex, committedIndex := n.Store.GetCheckpoint().Index, uint64(len(n.getMonitor().appliedHashes))
+	lastIndex, committedIndex := n.Store.GetCheckpoint().Index, n.getMonitor().committedIndex
 	if len(disk.entries) > 0 {
 		lastIndex = max(lastIndex, disk.firstIndex+uint64(len(disk.entries))-1)
 	}

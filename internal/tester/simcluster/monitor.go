@@ -19,7 +19,9 @@ type shardMonitor struct {
 	syncedOn map[entryID]uint8
 	// appliedHashes has the hash of the entry that was first applied at each index, from 1.
 	appliedHashes []uint64
-	leaders       map[uint64]wire.Address
+	// committedIndex is the highest applied index of the latest history.
+	committedIndex uint64
+	leaders        map[uint64]wire.Address
 	// hasConfirmedExclusion is true once any disk has had a confirmed exclusion.
 	hasConfirmedExclusion bool
 	historyMonitor
@@ -44,6 +46,7 @@ func (m *shardMonitor) checkApply(index uint64, data []byte) error {
 		return nil
 	}
 	m.appliedHashes = append(m.appliedHashes, hash)
+	m.committedIndex = uint64(len(m.appliedHashes))
 	if count := bits.OnesCount8(m.syncedOn[entryID{index, hash}]); count < 2 {
 		return fmt.Errorf("the entry at index %d was applied after a sync on %d replicas, expected 2", index, count)
 	}
@@ -80,7 +83,7 @@ func (e *monitoredEngine) EncodeMetadata() []byte {
 func (e *monitoredEngine) checkEntries(lastData []byte) {
 	if e.node.trackHistory(); e.node.getMonitor().history > 0 || e.node.getMonitor().allowsForks {
 		e.node.checkEntryOfLatestHistory(lastData)
-		return
+		e.checkedIndex = e.node.Replica.GetAppliedIndex()
 	}
 	for lastIndex := e.node.Replica.GetAppliedIndex(); e.checkedIndex < lastIndex; {
 		e.checkedIndex++
@@ -104,7 +107,8 @@ func (e *monitoredEngine) SetLeader(now time.Duration, term uint64, leader int, 
 		e.checkEntries(nil)
 		node.servingTerm = term
 	} else if leader == node.Address.GetReplica() {
-		if previous, hasLeader := leaders[term]; hasLeader {
+		mayRepeatTerm := node.getMonitor().allowsForks && node.successor != nil
+		if previous, hasLeader := leaders[term]; hasLeader && !mayRepeatTerm {
 			node.cluster.Fail(fmt.Errorf("node %v won term %d, which node %v won before", node.Address, term, previous))
 		}
 		leaders[term] = node.Address

@@ -16,16 +16,24 @@ const routeDuration = 150 * time.Millisecond
 // While the former holder runs, it sends with the address of n, and receives the messages for that
 // address that pass isForFormer. So only the replicas keep the two apart, which the transport also does in a real cluster.
 func (n *Node) MoveReplica(isForFormer Filter) (former *Node) {
+	former = n.CloneMachine(isForFormer)
+	n.generation++
+	n.cluster.Logf("%v moves to generation %d", n.Address, n.generation)
+	former.successor = n
+	return former
+}
+
+// CloneMachine is MoveReplica without a new generation. A paused clone stands for a snapshot of a VM's memory.
+func (n *Node) CloneMachine(isForClone Filter) (clone *Node) {
 	n.Crash()
 	if n.former != nil {
 		n.former.LosePower()
 	}
-	n.cluster.Logf("%v moves to generation %d", n.Address, n.generation+1)
-	former = newNode(n.cluster, n.Address)
-	former.RestoreDisk(n.CopyDisk())
-	former.generation, former.marker, former.successor = n.generation, bytes.Clone(n.marker), n
-	n.generation, n.former, n.isForFormer, n.hasTakenOver = n.generation+1, former, isForFormer, false
-	return former
+	clone = newNode(n.cluster, n.Address)
+	clone.RestoreDisk(n.CopyDisk())
+	clone.generation, clone.marker = n.generation, bytes.Clone(n.marker)
+	n.former, n.isForFormer, n.hasTakenOver = clone, isForClone, false
+	return clone
 }
 
 // isSuperseded reports whether a later holder has completed a handshake. The entries that n appends
