@@ -53,4 +53,4 @@ These were rejected by reasoning, and not built.
 
 `simcluster.RunAcceptedLoss` draws the loss, the override, a further lost disk and the return of the absent replica. `TestRandomAcceptedLosses` runs it on one Raft group; 2,000 seeds
 passed, and it runs 100 by default. The `TestAcceptedLoss` scenarios run it with transactions. The monitor fails any other simulation that begins a history.
-`puckett simulate` does not draw it, because its checker rejects every lost commit. All mutations in `loss_mutations.go` are detected.
+`puckett simulate` runs it from seed 10^19 on, but only before the workload, because its checker rejects every lost commit; 3,000 of those seeds passed. All mutations in `loss_mutations.go` are detected.

@@ -161,3 +161,10 @@ func findMountPoint(path string) string {
 	}
 	return path
 }
+
+// readFileSystemID returns the f_fsid of path, or the zero value if its file system reports none.
+func readFileSystemID(path string) [2]int32 {
+	var status unix.Statfs_t
+	_ = unix.Statfs(path, &status) // A failure leaves status zero.
+	return status.Fsid.Val
+}

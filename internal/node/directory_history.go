@@ -32,6 +32,8 @@ type directoryRecord struct {
 	Number int `json:"number"`
 	// MountPoint is that of the directory's file system.
 	MountPoint string `json:"mount_point"`
+	// FileSystemID tells disks at one mount point apart. It only starts a new record, because on XFS a reboot can change it.
+	FileSystemID [2]int32 `json:"file_system_id"`
 	// IsOnClusterVolume is true if that is the file system of the cluster directory. The two can move together.
 	IsOnClusterVolume bool `json:"is_on_cluster_volume"`
 }
@@ -125,8 +127,8 @@ func recordDirectory(cluster *clusterfile.Config, holder *clusterfile.Node) erro
 		return err
 	}
 	latest := getLatestRecord(records)
-	next := directoryRecord{Path: holder.DataPath, MountPoint: findMountPoint(holder.DataDirectory)}
-	if next.Path == latest.Path && next.MountPoint == latest.MountPoint {
+	next := directoryRecord{Path: holder.DataPath, MountPoint: findMountPoint(holder.DataDirectory), FileSystemID: readFileSystemID(holder.DataDirectory)}
+	if next.Path == latest.Path && next.MountPoint == latest.MountPoint && next.FileSystemID == latest.FileSystemID {
 		return nil
 	}
 	next.IsOnClusterVolume = next.MountPoint == findMountPoint(cluster.GetDirectory())

@@ -266,6 +266,7 @@ func (n *node) runLoop(ctx context.Context) error {
 	if err = n.publishLoop(loop); err == nil {
 		n.Logger.Info("node started", "cluster", n.Cluster.ClusterID.String(), "started_empty", n.startedEmpty.Load(), "uptime", n.getUptime())
 		err = loop.runIterations(ctx)
+		n.saveStopToken()
 	}
 	if err = errors.Join(err, n.publishLoop(nil), loop.close()); err == nil {
 		n.closedLogFileNames = loop.log.ListFiles()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"testing"
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
@@ -48,6 +49,20 @@ func TestNodeRefusesAnOutdatedCopyWhileTheOriginalIsAbsent(t *testing.T) {
 			i.runAndStop()
 		})
 	}
+}
+
+func TestNodeRefusesTheFormerDiskOfItsMountPoint(t *testing.T) {
+	t.Parallel()
+	i := newInstallation(t, 1, 1)
+	i.runAndStop()
+	i.copyData()
+	// A mount needs privileges, so the record gets the ID of another file system.
+	name := fmt.Sprintf("directories/%v-0.1.json", i.config.ClusterID)
+	i.editFile(name, regexp.MustCompile(`"file_system_id":\[.*?]`).FindString(i.readFile(name)), `"file_system_id":[1,2]`)
+	i.runAndStop()
+	i.hideOriginalData()
+	requireNoError(t, os.Rename(filepath.Join(i.directory, "disk2"), filepath.Join(i.directory, "data")))
+	i.expectStartRefusal(1, "is outdated, because node 0.1 has since run on")
 }
 
 func TestCopyOfAKilledNodeNeedsItsOriginalForOneStart(t *testing.T) {

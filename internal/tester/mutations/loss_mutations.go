@@ -48,6 +48,11 @@ var lossMutations = []mutation{
 		replacement: "l.log.AdvanceClock(0 * computeFirstTimestamp(",
 	},
 	{
+		name: "history-trusts-wall-clock", promise: 1, path: "internal/core/txn/history.go", needsLossScenarios: true,
+		original:    "history.GetEndMilliseconds() <<",
+		replacement: "0 * history.GetEndMilliseconds() <<",
+	},
+	{
 		name: "history-keeps-feeds", promise: 1, path: "internal/core/txn/history.go", needsLossScenarios: true,
 		original:    "\t\tl.feeds.ExpireAllFeeds()\n",
 		replacement: "",

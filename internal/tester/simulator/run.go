@@ -17,6 +17,9 @@ import (
 // settlingTime lets the leaders of a recovered cluster find that the other shards answer again.
 const settlingTime = 500 * time.Millisecond
 
+// From firstLossSeed on, a shard accepts a loss before the workload, because the checker rejects every lost commit.
+const firstLossSeed = 10_000_000_000_000_000_000
+
 // Totals describe one or more runs.
 type Totals struct {
 	RunCount      int           `json:"run_count"`
@@ -147,6 +150,11 @@ func drawConfig(seed uint64, random *rand.Rand) Config {
 
 func (r *run) executePhases() error {
 	r.AwaitReadiness()
+	if r.config.Cluster.Seed >= firstLossSeed {
+		r.RunAcceptedLoss(keyspace.ShardID(r.random.IntN(r.shards.ShardCount)), func() {})
+		r.AwaitReadiness()
+		r.RunFor(settlingTime)
+	}
 	r.startContinuousBackup()
 	r.expectAnswers(r.workload.loadRows(r.AddClient(0)))
 	for range 1 + r.random.IntN(4) {
