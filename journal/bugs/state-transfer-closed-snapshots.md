@@ -6,6 +6,8 @@
 
 **Cause.** The replica closed all its views, although the store keeps them across a state transfer.
 
-**Fix and cost.** It closes only those that the transferred state does not list as open. The others keep the replaced tables on disk until they close. A replica that has skipped the opening of a snapshot still cannot serve it.
+**Fix and cost.** It closes only those that the transferred state does not list as open. The others keep the replaced tables on disk until they close.
 
-**Test.** `TestSnapshotSurvivesAStateTransferToItsLastReplica`, and `TestViewIgnoresAStateTransfer` for the disk store.
+**Open.** A replica whose state transfer skips the opening of a snapshot never has its rows. A fix would transfer the whole shard again for each open snapshot, which was not tried. The read fails, and returns no wrong row.
+
+**Test.** `TestSnapshotSurvivesAStateTransferToItsLastReplica`, and `TestViewIgnoresAStateTransfer` for the disk store. `TestKnownIssueReplicaThatMissedASnapshotCannotServeIt` is expected to fail.
