@@ -172,7 +172,8 @@ func TestReplaceHostEndsTheWaitOfAnExcludedReplicaWithoutLoss(t *testing.T) {
 	i.waitForNode(survivor, func(status admin.Status) bool { return status.IsExclusionConfirmed && status.ExcludedPeer == "0.2" })
 	i.commitRow()
 	requireNoError(t, errors.Join(i.processes.Kill(dead), os.RemoveAll(i.config.Nodes[dead].DataDirectory), i.processes.Start(excluded)))
-	i.waitForNode(excluded, func(admin.Status) bool { return true })
+	// After a restart on its marker, a replica has rejoined only once its first write is synced.
+	i.waitForNode(excluded, func(status admin.Status) bool { return status.HasRejoined })
 	i.requireCommand("replace-host", "127.0.0.2", "127.0.0.4")
 	i = openInstallation(t, i.directory)
 	i.requireCommand("up")
