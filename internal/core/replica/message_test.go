@@ -77,7 +77,7 @@ func TestLargestStateRecordFitsTheLog(t *testing.T) {
 		state.incarnations[replica], state.progress[replica] = incarnation{largest, largest}, progress{largest, largest}
 		state.floors[replica] = floor{largest, position{largest, largest}}
 	}
-	// A replica has no floor for itself.
+	// A replica has no floor for itself, as CheckInvariants verifies.
 	state.floors[0] = floor{}
 	if size := len(state.appendTo(nil)); size >= 256 {
 		t.Errorf("the record has %d bytes, expected fewer than 256", size)

@@ -177,6 +177,8 @@ func (r *Replica) CheckInvariants() error {
 		return fmt.Errorf("applied position %v differs from the log's %v", r.applier.applied, r.log.getPosition(r.applier.applied.index))
 	case r.state.exclusion.excludesReplica(r.self):
 		return fmt.Errorf("epoch %d excludes the replica itself", r.state.exclusion.getEpoch())
+	case r.state.floors[r.self] != floor{}:
+		return fmt.Errorf("the replica has the floor %v for itself", r.state.floors[r.self])
 	case r.leadership != nil && !r.rejoin.hasReachedFloors():
 		return fmt.Errorf("leader of term %d is below its floor %v", r.state.term, r.rejoin.getFloor())
 	}
