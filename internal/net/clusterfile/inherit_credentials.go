@@ -32,5 +32,5 @@ func (c *Config) InheritCredentials(sourceDirectory string) error {
 	if err := c.GetTokenDirectory().CopyTokens(sourceDirectory); err != nil {
 		return err
 	}
-	return c.IssueNodeCertificate()
+	return c.createNodeKeyPair()
 }

@@ -48,7 +48,18 @@ func (c *Config) CreateCredentials() error {
 		Subject: pkix.Name{CommonName: "Puckett CA " + c.ClusterID.String()}, NotBefore: now.Add(-clockSkewAllowance), NotAfter: now.Add(DefaultCertificateLifetime),
 		BasicConstraintsValid: true, IsCA: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign,
 	}
+	if err := createKey(c.getCredentialPath(caKeyFile)); err != nil {
+		return err
+	}
 	if err := writeCertificate(template, nil, c.getCredentialPath(caCertificateFile), c.getCredentialPath(caKeyFile)); err != nil {
+		return err
+	}
+	return c.createNodeKeyPair()
+}
+
+// createNodeKeyPair is only for a new cluster, none of whose servers has a key.
+func (c *Config) createNodeKeyPair() error {
+	if err := createKey(c.getCredentialPath(nodeKeyFile)); err != nil {
 		return err
 	}
 	return c.IssueNodeCertificate()
@@ -60,7 +71,7 @@ func (c *Config) loadAuthority() (*tls.Certificate, error) {
 }
 
 // IssueNodeCertificate replaces the node certificate with one that names the current hosts. It
-// needs the CA key. Nodes that still use an earlier certificate remain valid peers. The certificate
+// needs the CA key and the node key. Nodes that still use an earlier certificate remain valid peers. The certificate
 // expires with the one that it replaces, or else with the CA, so the clock of this machine does not matter.
 func (c *Config) IssueNodeCertificate() error {
 	authority, err := c.loadAuthority()
@@ -104,6 +115,9 @@ func (c *Config) IssueGatewayCertificate(names []string, expiry time.Time, certi
 		}
 	}
 	authority, isCAExtended, err := c.extendAuthority(expiry)
+	if err == nil && isFileAbsent(certificatePath) && isFileAbsent(keyPath) {
+		err = createKey(keyPath)
+	}
 	if err != nil {
 		return false, err
 	}
@@ -140,25 +154,29 @@ func newServerTemplate(names []string, notBefore, notAfter time.Time) *x509.Cert
 	return template
 }
 
-// loadOrCreateKey keeps an existing key, so that a server which reads the two files at any time, or receives
-// only the certificate, has a matching pair. It fails if the certificate shows that the servers may have another key.
-func loadOrCreateKey(certificatePath, keyPath string) (crypto.Signer, error) {
-	if pair, err := tls.LoadX509KeyPair(certificatePath, keyPath); err == nil {
+// loadKey returns the key that a new certificate keeps, so that a server which reads the two files at any time, or
+// receives only the certificate, has a matching pair. It fails if the certificate shows that the servers may have another key.
+func loadKey(certificatePath, keyPath string) (crypto.Signer, error) {
+	pair, err := tls.LoadX509KeyPair(certificatePath, keyPath)
+	if err == nil {
 		return pair.PrivateKey.(crypto.Signer), nil
-	} else if key := findPrivateKey(keyPath); key != nil && !hasCertificate(certificatePath) {
-		return key, nil
-	} else if !isFileAbsent(certificatePath) || !isFileAbsent(keyPath) {
-		return nil, fmt.Errorf("%s and %s are not a pair: %w; copy them from a server, or delete both to get a new key, which every server then needs", certificatePath, keyPath, err)
 	}
+	if key := findPrivateKey(keyPath); key != nil && !hasCertificate(certificatePath) {
+		return key, nil
+	}
+	return nil, fmt.Errorf("%s and %s are not a pair: %w; copy them from a server, or supply a new key without a certificate, which every server then needs", certificatePath, keyPath, err)
+}
+
+func createKey(path string) error {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
-		return nil, fmt.Errorf("generate %s: %w", keyPath, err)
+		return fmt.Errorf("generate %s: %w", path, err)
 	}
 	keyDER, err := x509.MarshalPKCS8PrivateKey(key)
 	if err != nil {
-		return nil, fmt.Errorf("encode %s: %w", keyPath, err)
+		return fmt.Errorf("encode %s: %w", path, err)
 	}
-	return key, fileutil.WriteFile(keyPath, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}), privateFileMode)
+	return fileutil.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}), privateFileMode)
 }
 
 // findPrivateKey returns the first key in the PEM file at path, in any encoding that package tls reads, or nil.
@@ -189,7 +207,7 @@ func isFileAbsent(path string) bool {
 
 // writeCertificate signs template with authority, or with the certificate's own key if authority is nil.
 func writeCertificate(template *x509.Certificate, authority *tls.Certificate, certificatePath, keyPath string) error {
-	key, err := loadOrCreateKey(certificatePath, keyPath)
+	key, err := loadKey(certificatePath, keyPath)
 	if err != nil {
 		return err
 	}

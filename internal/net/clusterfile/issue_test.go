@@ -53,6 +53,9 @@ func TestRenewalOutlastsTheCAAndKeepsEarlierCopiesValid(t *testing.T) {
 func TestRenewalReplacesNoKeySilently(t *testing.T) {
 	other, _ := newSecureConfig(t)
 	for name, damageKey := range map[string]func(path string) error{
+		"no pair": func(path string) error {
+			return errors.Join(os.Remove(path), os.Remove(filepath.Join(filepath.Dir(path), nodeCertificateFile)))
+		},
 		"no key":      os.Remove,
 		"empty key":   func(path string) error { return os.Truncate(path, 0) },
 		"another key": func(path string) error { return os.Rename(other.getCredentialPath(nodeKeyFile), path) },
@@ -63,7 +66,7 @@ func TestRenewalReplacesNoKeySilently(t *testing.T) {
 		}
 		_, renewalErr := config.RenewNodeCertificate(time.Now().Add(year))
 		for _, err := range []error{renewalErr, config.IssueNodeCertificate()} {
-			if err == nil || !strings.Contains(err.Error(), "delete both") {
+			if err == nil || !strings.Contains(err.Error(), "copy them from a server") {
 				t.Errorf("error %v with %s, expected a refusal", err, name)
 			}
 		}
