@@ -88,3 +88,14 @@ func (c *Client) ScanShard(ctx context.Context, shard int, request ScanRequest) 
 		s.ScanShard(options, keyspace.ShardID(shard), request, done)
 	})
 }
+
+// ListImportIDs returns the recorded transaction IDs of 'puckett import' that start with tag, such as "{bulk0}".
+// That command needs them to recognize an earlier import. No other IDs can be listed.
+func (c *Client) ListImportIDs(ctx context.Context, tag string) ([]string, error) {
+	if err := kv.ValidateTransactionID(tag); err != nil {
+		return nil, err
+	}
+	return driver.CallWithOptions(ctx, c.getTransactionLoop(tag), c.getOptions(ctx), func(s *session.Session, options CallOptions, done func([]string, error)) {
+		s.ListImportIDs(options, tag, done)
+	})
+}

@@ -6,6 +6,9 @@
 
 **Cause.** The markers of format 1 have only a hash of the file's bytes, so the repeat cannot be recognized. In any format, one corrected row makes a new import of all rows, with the same effect.
 
-**Fix.** A new overwrite without `--id` is refused if it would undo additions to a counter. Cost: an intended reset needs an `--id`. **What remains:** a put or a change of bounds leaves no trace of earlier additions, and nothing records that a cluster had format 1. Only refusing every overwrite without `--id` would cover it.
+**Fix.** A new overwrite without `--id` is refused if it would undo additions to a counter. Cost: an intended reset needs an `--id`.
 
-**Test.** `TestResavedImportOfFormat1UndoesNoPayment`, whose last part is the expected failure.
+A put, a deletion or a change of bounds leaves no trace of additions. But outcomes are stored in the order of their IDs, so the markers of format 1 can be found without the hash. A scan can now list the IDs of imports, and no others.
+A new overwrite is refused if format 1 ran one with the same `--id`, or if neither has one. Cost: on such a cluster every new overwrite needs an `--id`; protocol 5 and the SDK have one more kind of scan.
+
+**Test.** `TestResavedImportOfFormat1UndoesNoPayment`, `TestOverwriteWithoutAnIDUndoesNoPayment`, `TestOnlyTheIDsOfImportsCanBeListed`, and the mutation `scan-omits-import-ids`.

@@ -28,6 +28,8 @@ const (
 	SystemPrefix = "\xfe"
 	// OutcomePrefix, followed by a transaction ID, is the key of an outcome row.
 	OutcomePrefix = "\xff"
+	// ImportIDPrefix starts the transaction IDs of an import's batches, the only ones that a scan can list.
+	ImportIDPrefix = "{bulk"
 )
 
 // KeyClass is a range of stored keys, and decides the encoding of their values.

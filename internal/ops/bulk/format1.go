@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -82,10 +84,9 @@ func (i *importer) findRestoredFormat1Import(ctx context.Context, source *Source
 	var shardCounts []int
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(concurrentLookupCount)
-	for shardCount, tagNumber := 1, 0; shardCount <= keyspace.SlotCount; shardCount++ {
-		// Shard 0 shrinks as the count grows, so the number of its first tag never decreases.
-		tagNumber = findTagNumber(shardCount, 0, tagNumber)
-		startMarker := formatTag(tagNumber) + i.formatFormat1Prefix(shardCount, 0) + "-start"
+	for index, tag := range listFormat1MarkerTags() {
+		shardCount := index + 1
+		startMarker := tag + i.formatFormat1Prefix(shardCount, 0) + "-start"
 		group.Go(func() error {
 			isStarted, err := i.hasOutcome(groupContext, startMarker)
 			if isStarted && shardCount != i.client.GetShardCount() {
@@ -111,6 +112,32 @@ func (i *importer) findRestoredFormat1Import(ctx context.Context, source *Source
 		}
 	}
 	return result, nil
+}
+
+// checkNoFormat1Overwrite fails if format 1 ran an overwrite of any file with options.ID. Its markers have only a
+// hash of the file's bytes, so that file may have had the same rows in another form.
+func (i *importer) checkNoFormat1Overwrite(ctx context.Context) error {
+	markerPattern := regexp.MustCompile(fmt.Sprintf(`}import-[0-9a-f]+-[0-9]+-true-%x-(start|end)$`, hashImportID(i.options.ID)))
+	for _, tag := range slices.Compact(listFormat1MarkerTags()) {
+		transactionIDs, err := readUntilAnswered(ctx, func(ctx context.Context) ([]string, error) { return i.client.ListImportIDs(ctx, tag) })
+		if err != nil {
+			return err
+		}
+		if slices.ContainsFunc(transactionIDs, markerPattern.MatchString) {
+			return fmt.Errorf("%w: format 1 ran an overwrite, and did not record which rows its file had", ErrPossibleRepeat)
+		}
+	}
+	return nil
+}
+
+// listFormat1MarkerTags returns the tag of shard 0 for each shard count from 1.
+func listFormat1MarkerTags() (tags []string) {
+	for shardCount, tagNumber := 1, 0; shardCount <= keyspace.SlotCount; shardCount++ {
+		// Shard 0 shrinks as the count grows, so the number of its first tag never decreases.
+		tagNumber = findTagNumber(shardCount, 0, tagNumber)
+		tags = append(tags, formatTag(tagNumber))
+	}
+	return tags
 }
 
 // findTag returns the element of committer.tags for shard in a cluster with shardCount shards.

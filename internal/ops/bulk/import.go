@@ -112,8 +112,10 @@ func Import(ctx context.Context, c *client.Client, source *Source, options Impor
 // compareStatedDefaults returns ImportRepeat if a completed overwrite differs from source only in default bounds
 // that make no difference. An export states them, for example, where the original file did not.
 func (i *importer) compareStatedDefaults(ctx context.Context, source *Source) (ImportKind, error) {
-	if isCompleted, err := i.hasOutcome(ctx, i.getRowsMarker()); err != nil || !isCompleted {
+	if isCompleted, err := i.hasOutcome(ctx, i.getRowsMarker()); err != nil {
 		return ImportNew, err
+	} else if !isCompleted {
+		return ImportNew, i.checkNoEarlierOverwrite(ctx)
 	}
 	err := i.checkExistingRows(ctx, source, checkStatedDefaults)
 	if errors.Is(err, ErrPossibleRepeat) {
@@ -125,6 +127,16 @@ func (i *importer) compareStatedDefaults(ctx context.Context, source *Source) (I
 		err = i.markEnd(ctx)
 	}
 	return ImportRepeat, err
+}
+
+// checkNoEarlierOverwrite fails if an overwrite whose batches are unknown may have written these rows.
+func (i *importer) checkNoEarlierOverwrite(ctx context.Context) error {
+	if isStarted, err := i.hasOutcome(ctx, i.getRowsStartMarker()); err != nil {
+		return err
+	} else if isStarted {
+		return ErrCannotResume
+	}
+	return i.checkNoFormat1Overwrite(ctx)
 }
 
 func (i *importer) writeRows(ctx context.Context, source *Source) error {

@@ -51,11 +51,15 @@ type importPrefixes struct {
 	batchPrefix string
 }
 
-func newImportState(c *client.Client, source *Source, options ImportOptions) importState {
-	var idHash uint64
-	if options.ID != "" {
-		idHash = xxhash.Sum64String(options.ID)
+func hashImportID(importID string) uint64 {
+	if importID == "" {
+		return 0
 	}
+	return xxhash.Sum64String(importID)
+}
+
+func newImportState(c *client.Client, source *Source, options ImportOptions) importState {
+	idHash := hashImportID(options.ID)
 	formatFormat1Prefix := func(shardCount, runNumber int) string {
 		prefix := fmt.Sprintf("import-%s-%d-%t-", source.fileDigest, shardCount, options.Overwrite)
 		if options.ID != "" {
@@ -140,8 +144,14 @@ func (s *importState) markStart(ctx context.Context) error {
 	if _, isMismatch := errors.AsType[*client.MismatchError](err); isMismatch {
 		return ErrCannotResume
 	}
+	if err == nil && s.markerPrefix != s.format3Prefixes.markerPrefix {
+		_, err = s.commitUntilFinal(ctx, s.getRowsStartMarker(), nil)
+	}
 	return err
 }
+
+// getRowsStartMarker is getRowsMarker for the start.
+func (s *importState) getRowsStartMarker() string { return s.getRowsMarker() + "-start" }
 
 // getRowsMarker names the completion of an import of these rows, whichever default bounds its file stated.
 func (s *importState) getRowsMarker() string { return s.format3Prefixes.markerPrefix + "-rows" }

@@ -52,7 +52,7 @@ func (i *importer) checkDefinition(existing *kv.Row, record *rowfile.Record) err
 var ErrPossibleRepeat = errors.New("this may repeat an earlier import")
 
 // checkOverwrite also refuses to undo additions unless the import has a new ID. A repeat looks like a new import
-// if one row of its file has changed, or if format 1 completed it from a file in another form.
+// if one row of its file has changed.
 func (i *importer) checkOverwrite(existing *kv.Row, record *rowfile.Record) error {
 	put := &record.Operation
 	if err := i.checkDefinition(existing, record); err != nil && !i.options.Redefine {

@@ -1,6 +1,7 @@
 package bulk_test
 
 import (
+	"context"
 	"errors"
 	"math"
 	"strings"
@@ -11,7 +12,6 @@ import (
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
 	"github.com/puckett-rail/puckett/internal/ops/rowfile"
 	"github.com/puckett-rail/puckett/internal/tester/clienttest"
-	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -53,22 +53,42 @@ func TestResavedImportOfFormat1UndoesNoPayment(t *testing.T) {
 	const resaved = "key,counter\r\nold/1,100\r\n"
 	c := startWithMarker(t, format1EndMarker)
 	clienttest.Commit(t, c, kv.Add("old/1", -40))
-	requireOverwrite(t, c, resaved, bulk.ImportOptions{}, bulk.ImportNew, bulk.ErrPossibleRepeat)
-	requireOverwrite(t, c, resaved, bulk.ImportOptions{Redefine: true}, bulk.ImportNew, bulk.ErrPossibleRepeat)
+	requireOverwrite(t, c, resaved, bulk.ImportOptions{}, "", bulk.ErrPossibleRepeat)
+	requireOverwrite(t, c, resaved, bulk.ImportOptions{Redefine: true}, "", bulk.ErrPossibleRepeat)
 	clienttest.RequireCounter(t, c, "old/1", 60)
 	requireOverwrite(t, c, resaved, bulk.ImportOptions{ID: "reset"}, bulk.ImportNew, nil)
 	clienttest.RequireCounter(t, c, "old/1", 100)
 
 	clienttest.Commit(t, c, kv.SetCounter("old/1", 60))
-	kind, err := overwriteRows(t, c, resaved, bulk.ImportOptions{})
-	if err != nil && !errors.Is(err, bulk.ErrPossibleRepeat) {
+	requireOverwrite(t, c, resaved, bulk.ImportOptions{}, "", bulk.ErrPossibleRepeat)
+	clienttest.RequireCounter(t, c, "old/1", 60)
+}
+
+func TestOverwriteWithoutAnIDUndoesNoPayment(t *testing.T) {
+	const text = "key,counter\nw/a,100\n"
+	c := clienttest.Open(t, clustertest.Start(t, 1).GetConfig().Path)
+	clienttest.Commit(t, c, kv.SetCounter("w/a", 100))
+	clienttest.Commit(t, c, kv.Add("w/a", -40))
+	requireOverwrite(t, c, text, bulk.ImportOptions{}, bulk.ImportNew, bulk.ErrPossibleRepeat)
+	requireOverwrite(t, c, text, bulk.ImportOptions{Redefine: true}, bulk.ImportNew, bulk.ErrPossibleRepeat)
+	clienttest.RequireCounter(t, c, "w/a", 60)
+}
+
+func TestStatedDefaultBoundDoesNotRestartAnInterruptedOverwrite(t *testing.T) {
+	const omitted, stated = "key,counter\nw/a,100\n", "key,counter,min\nw/a,100,0\n"
+	c := clienttest.Open(t, clustertest.Start(t, 1).GetConfig().Path)
+	source, err := bulk.Inspect(t.Context(), strings.NewReader(omitted), rowfile.Options{Format: rowfile.FormatCSV})
+	if err != nil {
 		t.Fatal(err)
 	}
-	var violation error
-	if err == nil && kind == bulk.ImportNew {
-		violation = errors.New("the import has replaced a row that a put had changed")
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	if _, err := bulk.Import(ctx, c, source, bulk.ImportOptions{ID: "load", Overwrite: true, OnStart: func(bulk.ImportKind) { cancel() }}); !errors.Is(err, context.Canceled) {
+		t.Fatalf("error %v, expected the cancellation", err)
 	}
-	knownbug.ExpectFailure(t, "A re-saved import of format 1 is not recognized", violation)
+	requireOverwrite(t, c, stated, bulk.ImportOptions{ID: "load"}, "", bulk.ErrCannotResume)
+	requireOverwrite(t, c, omitted, bulk.ImportOptions{ID: "load"}, bulk.ImportResume, nil)
+	requireOverwrite(t, c, stated, bulk.ImportOptions{ID: "load"}, bulk.ImportRepeat, nil)
 }
 
 func TestStatedDefaultBoundWithoutEffectIsARepeat(t *testing.T) {

@@ -4,6 +4,11 @@ const deletionPath = "internal/core/session/deletion/deletion.go"
 
 var deletionMutations = []mutation{
 	{
+		name: "scan-omits-import-ids", promise: 4, path: "internal/core/txn/read/scan.go",
+		original:    `selection.EndKey = request.Prefix + "\xff"`,
+		replacement: "",
+	},
+	{
 		name: "deletion-trusts-its-scan", promise: 1, path: deletionPath, needsOnlySimulator: true,
 		original:    "if d.isSelected(&read.Row) {",
 		replacement: "if read.Row.Exists() {",

@@ -71,6 +71,9 @@ func (s *Scanner) HandleScan(request *env.Request) {
 		return
 	}
 	selection := SelectClientRows(request)
+	if strings.HasPrefix(request.Prefix, keyspace.OutcomePrefix+keyspace.ImportIDPrefix) {
+		selection.EndKey = request.Prefix + "\xff"
+	}
 	writers := s.manager.ListPreparedWriters(selection.StartKey, selection.EndKey)
 	s.pageCount++
 	s.waitingPages = append(s.waitingPages, &pageRequest{request.ReplyTo, selection, s.Now + request.Timeout, writers, kv.RefusalNone})

@@ -1,0 +1,40 @@
+package scan
+
+import (
+	"strings"
+
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/session/exchange"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+type importIDCall struct {
+	exchange.ResponseCounter
+	router         *exchange.Router
+	spec           exchange.Spec
+	request        wire.Request
+	transactionIDs []string
+	done           func([]string, error)
+}
+
+// ListImportIDs returns the transaction IDs that start with tag and have a stored outcome. There are
+// none unless tag starts with keyspace.ImportIDPrefix.
+func (s *Scanner) ListImportIDs(options exchange.Options, tag string, done func([]string, error)) {
+	call := &importIDCall{ResponseCounter: exchange.ResponseCounter{RemainingCount: 1}, router: s.router, done: done}
+	call.spec = exchange.Spec{Scope: s.router.NewScope(options), Shard: s.router.GetKeyspace().GetTransactionShard(tag), Handler: call}
+	call.request = wire.Request{Method: wire.MethodScan, Prefix: keyspace.OutcomePrefix + tag, Limit: kv.MaxScanRowCount}
+	s.router.StartExchange(call.spec, &call.request)
+}
+
+func (c *importIDCall) HandleResponse(_ int, response *wire.Response, _ bool) {
+	for _, stored := range response.StoredRows {
+		c.transactionIDs = append(c.transactionIDs, strings.Clone(strings.TrimPrefix(stored.Key, keyspace.OutcomePrefix)))
+	}
+	if c.request.StartKey = response.NextKey; response.NextKey != "" {
+		c.router.StartExchange(c.spec, &c.request)
+		return
+	}
+	c.AcceptResponse(response, 0, 0)
+	c.done(c.transactionIDs, c.Err)
+}
