@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -23,6 +24,8 @@ const (
 	// maxCopyRoundCount times. The round after the seal is then short.
 	finalRoundBytes   = 20 << 20
 	maxCopyRoundCount = 5
+	// Before the seal, a copy leaves reservedDiskPercent of its disk free, up to maxReservedDiskBytes.
+	reservedDiskPercent, maxReservedDiskBytes = 10, 512 << 20
 	// sourceCallTimeout limits one call of the source.
 	sourceCallTimeout = 10 * time.Second
 	// idleCheckInterval is how often a destination that has not been started checks that its move is current.
@@ -146,7 +149,7 @@ func (d *moveDestination) attemptMove(ctx context.Context) error {
 	if err := d.saveMove(confirmed); err != nil {
 		return err
 	}
-	byteCount, err := d.copyFiles(ctx, files, 0)
+	byteCount, err := d.copyFiles(ctx, files, 0, nil)
 	if err != nil {
 		return err
 	}
@@ -177,7 +180,9 @@ func (d *moveDestination) copyRunningSource(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if byteCount, err := d.copyFiles(ctx, files, options.BytesPerSecond); err != nil && !errors.Is(err, filesync.ErrFileChanged) {
+		if byteCount, err := d.copyFiles(ctx, files, options.BytesPerSecond, d.getSpareBytes); isOutOfSpace(err) {
+			return fmt.Errorf("%w; free or add space, or run 'cluster cancel-moves'", err)
+		} else if err != nil && !errors.Is(err, filesync.ErrFileChanged) {
 			return err
 		} else if byteCount <= finalRoundBytes {
 			break
@@ -186,11 +191,20 @@ func (d *moveDestination) copyRunningSource(ctx context.Context) error {
 	return d.checkPeers(ctx, checkPeerIsReady)
 }
 
-func (d *moveDestination) copyFiles(ctx context.Context, files []filesync.File, bytesPerSecond int64) (byteCount int, err error) {
+// getSpareBytes limits the copy before the seal. The remaining space is for the host's other nodes, and for the last round.
+func (d *moveDestination) getSpareBytes() int64 {
+	usage, err := d.fs.GetDiskUsage(d.directory.getPath())
+	if err != nil || usage.TotalBytes == 0 {
+		return math.MaxInt64
+	}
+	return int64(usage.AvailBytes) - int64(min(usage.TotalBytes/100*reservedDiskPercent, maxReservedDiskBytes))
+}
+
+func (d *moveDestination) copyFiles(ctx context.Context, files []filesync.File, bytesPerSecond int64, getSpareBytes func() int64) (byteCount int, err error) {
 	source := d.observer.GetHolderClient(d.getMove().Source)
 	copier := filesync.Copier{
 		Directory: d.directory.getPath(), Subdirectories: replicaDirectoryNames, BytesPerSecond: bytesPerSecond, Describer: &d.describer,
-		OnChunk: func(chunkBytes int) { byteCount += chunkBytes },
+		GetSpareBytes: getSpareBytes, OnChunk: func(chunkBytes int) { byteCount += chunkBytes },
 		ReadChunk: func(ctx context.Context, path string, offset int64) ([]byte, error) {
 			ctx, cancel := context.WithTimeout(ctx, sourceCallTimeout)
 			defer cancel()

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -111,17 +112,52 @@ type Copier struct {
 	OnChunk func(byteCount int)
 	// Describer describes the files of Directory.
 	Describer *Describer
+	// GetSpareBytes, unless it is nil, returns how much more of the disk the copy may take.
+	GetSpareBytes func() int64
 
 	limiter *rate.Limiter
 }
 
 // CopyFiles makes Subdirectories contain exactly files, durably. If files have changed at the source,
-// it still copies the others, and then returns ErrFileChanged.
-func (c *Copier) CopyFiles(ctx context.Context, files []File) (err error) {
+// it still copies the others, and then returns ErrFileChanged. If they exceed GetSpareBytes, it fails with
+// ENOSPC, and deletes the partial copy, whose space others may need.
+func (c *Copier) CopyFiles(ctx context.Context, files []File) error {
+	err := c.copyChangedFiles(ctx, files)
+	if c.GetSpareBytes != nil && errors.Is(err, syscall.ENOSPC) {
+		return errors.Join(err, c.removeOtherFiles(nil))
+	}
+	return err
+}
+
+func (c *Copier) checkSpareBytes(byteCount int64) error {
+	if c.GetSpareBytes == nil {
+		return nil
+	}
+	if spareBytes := c.GetSpareBytes(); byteCount > spareBytes {
+		return fmt.Errorf("%s needs %d MiB more free space: %w", c.Directory, (byteCount-spareBytes)>>20+1, syscall.ENOSPC)
+	}
+	return nil
+}
+
+// countAddedBytes returns by how much the copy of files would enlarge Directory.
+func (c *Copier) countAddedBytes(files []File) (byteCount int64) {
+	for _, file := range files {
+		byteCount += file.Size
+		if info, err := os.Stat(filepath.Join(c.Directory, file.Path)); err == nil {
+			byteCount -= info.Size()
+		}
+	}
+	return byteCount
+}
+
+func (c *Copier) copyChangedFiles(ctx context.Context, files []File) (err error) {
 	// The limiter starts empty, so that a copy of less than ChunkBytes has the same rate.
 	c.limiter = rate.NewLimiter(rate.Limit(c.BytesPerSecond), ChunkBytes)
 	c.limiter.AllowN(time.Now(), ChunkBytes)
 	if err := c.removeOtherFiles(files); err != nil {
+		return err
+	}
+	if err := c.checkSpareBytes(c.countAddedBytes(files)); err != nil {
 		return err
 	}
 	for _, file := range files {
@@ -199,6 +235,10 @@ func (c *Copier) copyFile(ctx context.Context, file File) error {
 			}
 			if chunk = chunk[:min(int64(len(chunk)), file.Size-offset)]; len(chunk) == 0 {
 				return ErrFileChanged
+			}
+			// Other copies and nodes take space too.
+			if err := c.checkSpareBytes(int64(len(chunk))); err != nil {
+				return err
 			}
 			if _, err := output.Write(chunk); err != nil {
 				return err
