@@ -49,7 +49,7 @@ func TestGatewayPresentsItsOwnCertificate(t *testing.T) {
 	certificatePath, keyPath := filepath.Join(t.TempDir(), "gateway.pem"), filepath.Join(t.TempDir(), "gateway-key.pem")
 	requireNoError(t, errors.Join(
 		os.Rename(filepath.Join(config.CredentialsDirectory, "node.pem"), certificatePath),
-		os.Rename(filepath.Join(config.CredentialsDirectory, "node-key.pem"), keyPath),
+		os.Link(filepath.Join(config.CredentialsDirectory, "node-key.pem"), keyPath),
 		config.IssueNodeCertificate(),
 	))
 	_, e := startGateway(t, testCluster, "--tls-certificate", certificatePath, "--tls-key", keyPath)
