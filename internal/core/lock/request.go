@@ -185,6 +185,9 @@ func (r *Request) PrefetchEntries() {
 // HasFailed reports whether a guard failed.
 func (r *Request) HasFailed() bool { return r.Failure.Reason != kv.FailureNone }
 
+// HasHoldStep reports whether a step of the built request creates, extends or ends a hold.
+func (r *Request) HasHoldStep() bool { return r.hasHoldStep }
+
 // IsHolding reports whether the request holds its locks.
 func (r *Request) IsHolding() bool { return r.state == stateHolding }
 

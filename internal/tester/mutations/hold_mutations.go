@@ -78,8 +78,18 @@ var holdMutations = []mutation{
 	},
 	{
 		name: "pause-shortens-hold", promise: 1, path: holdExpiryPath,
-		original:    "e.newHoldCount++\n\t\te.addTimer(holdID, timeout, e.GetTime()+timeout)",
-		replacement: "e.newHoldCount++\n\t\te.addTimer(holdID, timeout, e.Now+timeout)",
+		original:    "e.newHoldCount++\n\t\te.addTimer(holdID, timeout, e.GetTime()+timeout",
+		replacement: "e.newHoldCount++\n\t\te.addTimer(holdID, timeout, e.Now+timeout",
+	},
+	{
+		name: "late-decision-restarts-timeout", promise: 3, path: "internal/core/txn/commit/write.go",
+		original:    "ObserveStep(step, result.MinAge)",
+		replacement: "ObserveStep(step, 0)",
+	},
+	{
+		name: "timeout-starts-at-prepare", promise: 1, path: "internal/core/txn/commit/participant.go",
+		original:    "b.startTime-result.VotingDuration",
+		replacement: "b.startTime",
 	},
 	{
 		name: "extension-keeps-timer", promise: 1, path: holdExpiryPath, needsOnlySimulator: true,

@@ -102,6 +102,9 @@ func (t *Ticket) SetStartTime(now time.Duration) { t.startTime = now }
 // RecordPrepares records that an attempt sends its prepares at now.
 func (t *Ticket) RecordPrepares(now time.Duration) { t.prepareTime = now }
 
+// GetPrepareTime returns the time of the last RecordPrepares.
+func (t *Ticket) GetPrepareTime() time.Duration { return t.prepareTime }
+
 // RecordVote records that a final vote arrives at now.
 func (t *Ticket) RecordVote(now time.Duration) { t.lastVoteTime = now }
 

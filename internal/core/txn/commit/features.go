@@ -1,6 +1,8 @@
 package commit
 
 import (
+	"time"
+
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
@@ -52,8 +54,8 @@ type DecisionRecorder interface {
 type Holds interface {
 	// NewExpansion precedes the first attempt of a transaction with hold operations. It copies the slice operations.
 	NewExpansion(transactionID string, operations []kv.Operation, hasReads bool) Expansion
-	// ObserveStep receives each hold operation that commits on this shard.
-	ObserveStep(step *lock.Step)
+	// ObserveStep receives each hold operation that commits on this shard, at least minAge after its decision.
+	ObserveStep(step *lock.Step, minAge time.Duration)
 	// RestoreTimers follows ObserveStep if the steps were prepared in an earlier term.
 	RestoreTimers(steps []lock.Step)
 }

@@ -135,6 +135,7 @@ func (t *transaction) recordResult(outcome *kv.Outcome, timestamp uint64) protoc
 	}
 	if result.IsCommitted && t.hasHoldTimeouts() {
 		result.TimeoutStart = t.setHoldDeadlines()
+		result.VotingDuration = max(c.GetTime()-t.ticket.GetPrepareTime(), 1)
 	}
 	if feeds := c.features.Feeds; feeds.IsRecording() {
 		if c.operationScratch = c.operationScratch[:0]; result.IsCommitted {

@@ -133,6 +133,10 @@ func (p *participant) handlePrepare(b *branch) {
 		return
 	}
 	p.addBranch(b)
+	if b.locks.HasHoldStep() {
+		// The timeout of a hold counts from startTime, and Now may precede the sending of the prepare.
+		b.startTime = p.GetTime()
+	}
 	p.log.AdvanceClock(b.coordinatorClock)
 	if p.budget.isExceededBy(b) {
 		b.declineAttempt(&protocol.Vote{Kind: protocol.VoteRefused, Refusal: kv.RefusalOverloaded})
@@ -392,6 +396,9 @@ func (b *branch) applyDecision(result *protocol.DecisionResult) {
 		b.participant.features.AdvisoryLocks.ReleaseAdvisoryLocks(b.locks.Owner)
 	}
 	setStepDeadlines(b.locks.Steps, result.TimeoutStart)
+	if result.VotingDuration != 0 {
+		result.MinAge = max(b.participant.Now-b.startTime-result.VotingDuration, 0)
+	}
 	b.participant.writer.applyDecision(&b.locks, result, false)
 	if b.isRestored && result.IsCommitted {
 		b.participant.features.Holds.RestoreTimers(b.locks.Steps)

@@ -37,7 +37,7 @@ func (w *rowWriter) commitSteps(request *lock.Request, result *protocol.Decision
 	for index := range request.Steps {
 		step := &request.Steps[index]
 		if w.log.AddPendingBytes(len(step.Value)); step.Kind.IsHoldKind() {
-			w.features.Holds.ObserveStep(step)
+			w.features.Holds.ObserveStep(step, result.MinAge)
 		}
 	}
 	w.locks.CommitWrites(request, result.Timestamp, func(write lock.Write, timestamp uint64) {

@@ -87,8 +87,8 @@ func (e *Expirer) CountHolds() (activeCount, overdueCount int) {
 	return len(e.numbers), e.dueCount + e.runningCount
 }
 
-// ObserveStep receives each hold operation that commits on this shard.
-func (e *Expirer) ObserveStep(step *lock.Step) {
+// ObserveStep receives each hold operation that commits on this shard, at least minAge after its decision.
+func (e *Expirer) ObserveStep(step *lock.Step, minAge time.Duration) {
 	holdID, timeout := keyspace.GetHoldID(step.Key), time.Duration(step.Number)
 	if step.Kind != kv.OperationHold {
 		e.cancelTimer(holdID)
@@ -97,10 +97,10 @@ func (e *Expirer) ObserveStep(step *lock.Step) {
 	case kv.OperationHold:
 		counters.Holds++
 		e.newHoldCount++
-		e.addTimer(holdID, timeout, e.GetTime()+timeout)
+		e.addTimer(holdID, timeout, e.GetTime()+timeout-minAge)
 	case kv.OperationExtendHold:
 		counters.ExtendedHolds++
-		e.addTimer(holdID, timeout, e.GetTime()+timeout)
+		e.addTimer(holdID, timeout, e.GetTime()+timeout-minAge)
 	case kv.OperationConfirmHold:
 		counters.ConfirmedHolds++
 	case kv.OperationReleaseHold:

@@ -3,6 +3,8 @@
 package protocol
 
 import (
+	"time"
+
 	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/wire"
@@ -150,15 +152,22 @@ type DecisionResult struct {
 	// TimeoutStart, in Unix microseconds, is the start of the timeouts of the holds that a commit creates or extends. It is
 	// 0 without such holds, and in a decision from before format.Version4.
 	TimeoutStart int64
+	// VotingDuration accompanies TimeoutStart. It is the coordinator's monotonic time from its first prepare to the decision, or 0 if unknown.
+	VotingDuration time.Duration
+	// MinAge is the least time that has passed since TimeoutStart. It is not encoded.
+	MinAge time.Duration
 	// HasCommitRecord is true if this shard has logged a RecordCommit for the decision. It is not encoded.
 	HasCommitRecord bool
 }
 
 // AppendTo appends the result.
 func (d *DecisionResult) AppendTo(buffer []byte) []byte {
-	buffer = codec.AppendBytes(codec.AppendFlags(codec.AppendUint(buffer, d.Timestamp), d.IsCommitted, d.IsImplicit, d.TimeoutStart != 0), d.Outcome)
+	buffer = codec.AppendBytes(codec.AppendFlags(codec.AppendUint(buffer, d.Timestamp), d.IsCommitted, d.IsImplicit, d.TimeoutStart != 0, d.VotingDuration != 0), d.Outcome)
 	if d.TimeoutStart != 0 {
 		buffer = codec.AppendInt(buffer, d.TimeoutStart)
+	}
+	if d.VotingDuration != 0 {
+		buffer = codec.AppendInt(buffer, int64(d.VotingDuration))
 	}
 	return buffer
 }
@@ -166,10 +175,13 @@ func (d *DecisionResult) AppendTo(buffer []byte) []byte {
 // ReadFrom decodes the result of AppendTo, whose memory it retains.
 func (d *DecisionResult) ReadFrom(r *codec.Reader) {
 	d.Timestamp = r.ReadUint()
-	var hasTimeoutStart bool
-	r.ReadFlags(&d.IsCommitted, &d.IsImplicit, &hasTimeoutStart)
+	var hasTimeoutStart, hasVotingDuration bool
+	r.ReadFlags(&d.IsCommitted, &d.IsImplicit, &hasTimeoutStart, &hasVotingDuration)
 	if d.Outcome, d.TimeoutStart = r.ReadBytes(), 0; hasTimeoutStart {
 		d.TimeoutStart = r.ReadInt()
+	}
+	if d.VotingDuration = 0; hasVotingDuration {
+		d.VotingDuration = time.Duration(r.ReadInt())
 	}
 }
 
