@@ -12,6 +12,7 @@ const maintenanceInterval = time.Second
 // runMaintenance adjusts the processor count, and keeps the locations of the nodes in step with the
 // cluster file, until ctx ends. Other changes of that file need a restart.
 func (n *node) runMaintenance(ctx context.Context) {
+	go n.discoverPeersPeriodically(ctx)
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
 	cluster, hasReportedFailure := n.configured, false
