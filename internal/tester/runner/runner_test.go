@@ -52,11 +52,16 @@ func newOptions(t *testing.T, shardCount int) Options {
 
 func runToVerdict(t *testing.T, text string, options Options, expected checker.Verdict) *Result {
 	t.Helper()
-	result, err := Run(t.Context(), parseWorkload(t, text), options)
+	var result *Result
+	var err error
+	parsed := parseWorkload(t, text)
+	stallDuration := measureProcessStalls(func() { result, err = Run(t.Context(), parsed, options) })
 	if err != nil {
 		t.Fatal(err)
 	}
-	if result.Report.Verdict != expected {
+	if expected == checker.VerdictPass && isInconclusiveOnlyByStalls(result.Report, parsed.Clients.Timeout, stallDuration) {
+		t.Logf("process stalls of %v explain the generator lag of %.0f ms", stallDuration, result.Report.MaxGeneratorLagMS)
+	} else if result.Report.Verdict != expected {
 		t.Fatalf("expected the verdict %s:\n%s", expected, result.Report.FormatText())
 	}
 	return result

@@ -1,0 +1,8 @@
+# Process tests failed on a busy machine
+
+**Found by** repeated runs on overloaded cores, some with the test process stopped at random for up to 1.3 s.
+
+| Test | Cause | Fix |
+|---|---|---|
+| `TestReplaceHostEndsTheWaitOfAnExcludedReplicaWithoutLoss` | It ran `replace-host` before the restarted peer's first sync, and the command rightly refused. | It waits until the peer has rejoined. |
+| The three fault tests of the runner with a client timeout of 1 s | A stall of the test process for 500 ms is a generator lag that makes a run inconclusive. | A goroutine measures the stalls of the process. A lag that they explain is accepted if it is the only reason against a pass. |
