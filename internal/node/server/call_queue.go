@@ -3,6 +3,7 @@ package server
 import (
 	"container/list"
 	"context"
+	"math/rand/v2"
 	"runtime"
 	"sync"
 	"time"
@@ -19,6 +20,8 @@ const (
 	maxQuotaPerProcessor = 32
 	// minRefusalQuota refusals cost about as much CPU time as one executed commit.
 	minRefusalQuota = 4
+	// maxRetryDelay is the longest wait in the queue of a call with the default timeout.
+	maxRetryDelay = session.DefaultTimeout / 2
 )
 
 // callQueue paces unary calls by the scheduling delay of the process. Goroutines have no priorities, so thousands of
@@ -36,6 +39,8 @@ type callQueue struct {
 	// quota is the number of calls that a round starts.
 	quota         int
 	isDispatching bool
+	// dispatchStartTime is when isDispatching last became true.
+	dispatchStartTime time.Time
 }
 
 func newCallQueue() *callQueue {
@@ -68,7 +73,7 @@ func (q *callQueue) beginCall(ctx context.Context, maxWait time.Duration) error 
 // waitForRelease unlocks q.mutex until element has been released from calls, or ctx has ended.
 func (q *callQueue) waitForRelease(ctx context.Context, calls *list.List, element *list.Element) (isReleased bool) {
 	if !q.isDispatching {
-		q.isDispatching = true
+		q.isDispatching, q.dispatchStartTime = true, time.Now()
 		go q.dispatchCalls()
 	}
 	released := element.Value.(chan struct{})
@@ -85,6 +90,19 @@ func (q *callQueue) waitForRelease(ctx context.Context, calls *list.List, elemen
 		calls.Remove(element)
 		return false
 	}
+}
+
+// newUnpacedRefusal returns the refusal of a call that lacks the memory to wait in q. Its client waits instead,
+// for between half and all of the time for which q has had a backlog.
+func (q *callQueue) newUnpacedRefusal() *session.RefusedError {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	refusal := *session.ErrOverloaded
+	if q.isDispatching {
+		delay := min(time.Since(q.dispatchStartTime), maxRetryDelay)
+		refusal.RetryAfter = max(refusal.RetryAfter, delay-rand.N(delay/2+1))
+	}
+	return &refusal
 }
 
 func (q *callQueue) endCall() {

@@ -2,8 +2,10 @@ package server
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -21,6 +23,7 @@ import (
 type blockedCalls struct {
 	*callMemory
 	startedCount, refusedCount atomic.Int64
+	lastErr                    atomic.Pointer[error]
 }
 
 func (b *blockedCalls) sendCalls(ctx context.Context, procedure string, callCount int) {
@@ -28,6 +31,7 @@ func (b *blockedCalls) sendCalls(ctx context.Context, procedure string, callCoun
 		_, err := admitCall(request.Context(), connect.Spec{Procedure: procedure}, connect.Peer{}, request.Header)
 		if err != nil || getMeteredCall(request.Context()).isRefused {
 			b.refusedCount.Add(1)
+			b.lastErr.Store(&err)
 			return
 		}
 		b.startedCount.Add(1)
@@ -79,5 +83,32 @@ func TestBlockedCallsExcludeNoneWithoutSchedulingDelay(t *testing.T) {
 		calls.sendCalls(t.Context(), puckettv1connect.StoreServiceCommitProcedure, callCount)
 		time.Sleep(200 * roundInterval)
 		calls.expectCounts(t, callCount, 0)
+	})
+}
+
+func TestRetryDelayOfCallsWithoutMemoryFollowsTheBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const callCount, roundDuration = unpacedCallCount + 1, 2 * maxRetryDelay
+		calls := &blockedCalls{callMemory: newCallMemory(1, nil)}
+		calls.ordinaryPool = newMemoryPool(callCount * callOverheadBytes)
+		calls.ordinaryQueue.waitForRound = func() time.Duration {
+			time.Sleep(roundDuration)
+			return roundDuration
+		}
+		calls.sendCalls(t.Context(), puckettv1connect.StoreServiceCommitProcedure, callCount)
+		calls.expectCounts(t, unpacedCallCount, 0)
+		// The backlog begins, lasts, and has ended.
+		for _, expectedSeconds := range [][]string{{"1"}, {"3", "4", "5"}, {"1"}} {
+			for range 2 { // The first call can take the memory of a refused one.
+				calls.sendCalls(t.Context(), puckettv1connect.StoreServiceReadProcedure, 1)
+				synctest.Wait()
+			}
+			refusal, _ := errors.AsType[*connect.Error](*calls.lastErr.Load())
+			if actual := refusal.Meta().Get("Retry-After"); !slices.Contains(expectedSeconds, actual) {
+				t.Errorf("Retry-After is %q, expected one of %q", actual, expectedSeconds)
+			}
+			time.Sleep(maxRetryDelay + time.Second)
+		}
+		time.Sleep(roundDuration) // The dispatcher exits.
 	})
 }

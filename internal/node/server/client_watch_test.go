@@ -14,7 +14,7 @@ func TestSlowNodeDoesNotEvictAnUploadThatHasArrived(t *testing.T) {
 	for name, startUpload := range map[string]func(*callMemory, *http.ResponseController) (poolMember, func() ([]byte, error)){
 		"call": func(memory *callMemory, controller *http.ResponseController) (poolMember, func() ([]byte, error)) {
 			request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", bytes.NewReader(message))
-			call := &meteredCall{ResponseWriter: httptest.NewRecorder(), callMemory: memory, basePool: memory.ordinaryPool, request: request, source: request.Body}
+			call := &meteredCall{ResponseWriter: httptest.NewRecorder(), callMemory: memory, basePool: memory.ordinaryPool, queue: memory.ordinaryQueue, request: request, source: request.Body}
 			call.controller = controller
 			return call, call.receiveRequest
 		},

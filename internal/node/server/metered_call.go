@@ -105,6 +105,8 @@ type meteredCall struct {
 	received bytes.Reader
 	// responseBytes is the size of the response that has been reserved.
 	responseBytes int
+	// overloadRefusal is the answer if the call is not admitted.
+	overloadRefusal *session.RefusedError
 	// isRefused is true for a Commit whose request was discarded.
 	isRefused, isSending, usesLargePool, holdsCodecMutex bool
 }
@@ -118,7 +120,7 @@ func getMeteredCall(ctx context.Context) *meteredCall {
 // meterCalls wraps a Connect handler that has the gate admitCall and the interceptor limitResponse.
 func (m *callMemory) meterCalls(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		call := &meteredCall{ResponseWriter: writer, callMemory: m, basePool: m.ordinaryPool, queue: m.ordinaryQueue, source: request.Body}
+		call := &meteredCall{ResponseWriter: writer, callMemory: m, basePool: m.ordinaryPool, queue: m.ordinaryQueue, source: request.Body, overloadRefusal: session.ErrOverloaded}
 		call.controller, call.connection = http.NewResponseController(writer), getBatchingConnection(request.Context())
 		switch request.URL.Path {
 		case puckettv1connect.StoreServiceResolveOutcomeProcedure, puckettv1connect.StoreServiceGetOutcomeProcedure,
@@ -151,17 +153,21 @@ func admitCall(ctx context.Context, spec connect.Spec, _ connect.Peer, header ht
 		err = call.queue.beginCall(call.request.Context(), cmp.Or(computeCallTimeout(ctx), session.DefaultTimeout)/2)
 		call.hasStarted = err == nil
 	}
-	if errors.Is(err, session.ErrOverloaded) && spec.Procedure == puckettv1connect.StoreServiceCommitProcedure {
+	isOverloaded := errors.Is(err, session.ErrOverloaded)
+	if isOverloaded && spec.Procedure == puckettv1connect.StoreServiceCommitProcedure {
 		// A gate can return only an error, which for a write means unknown. An empty request takes the
 		// call to limitResponse, which returns the status refused.
 		body, err, call.isRefused = encodeEmptyRequest(header.Get("Content-Type")), nil, true
 	}
 	call.received.Reset(body)
 	call.lockCodec(len(body))
-	if err != nil {
-		return nil, convertReceiveError(err)
+	switch {
+	case err == nil:
+		return ctx, nil
+	case isOverloaded:
+		return nil, convertError(call.overloadRefusal)
 	}
-	return ctx, nil
+	return nil, convertReceiveError(err)
 }
 
 func convertReceiveError(err error) error {
@@ -194,7 +200,7 @@ func (c *meteredCall) receiveRequest() (body []byte, err error) {
 		c.beginPhase(phaseReceiving, stallTimeout)
 		body, err = c.readBody()
 	} else {
-		err = session.ErrOverloaded
+		err, c.overloadRefusal = session.ErrOverloaded, c.queue.newUnpacedRefusal()
 		_ = c.controller.SetReadDeadline(time.Now().Add(refusalTimeout)) // It fails only for a closed connection.
 		c.setWriteTimeout(2 * refusalTimeout)
 	}
@@ -313,7 +319,7 @@ func (s *storeService) limitResponse(next connect.UnaryFunc) connect.UnaryFunc {
 		call.unlockCodec()
 		switch call.received.Reset(nil); {
 		case call.isRefused:
-			return s.refuseCommit(ctx, session.ErrOverloaded), nil
+			return s.refuseCommit(ctx, call.overloadRefusal), nil
 		case ctx.Err() != nil && request.Spec().Procedure == puckettv1connect.StoreServiceCommitProcedure:
 			return s.refuseCommit(ctx, &session.RefusedError{Reason: kv.RefusalTimeout}), nil
 		}
