@@ -107,7 +107,7 @@ func (d dataDirectory) isEmpty() bool {
 // quarantineFiles moves the log and the store to CorruptDirectoryName or, if that has earlier ones, to its first
 // unused subdirectory from 2. It deletes nothing, because earlier files may be the only copy of a shard's data. The
 // log moves first: after a crash in between, the store is an old disk without a log, which is safe.
-func (d dataDirectory) quarantineFiles() error {
+func (d dataDirectory) quarantineFiles(renameDirectory func(oldPath, newPath string) error) error {
 	target := d.getPath(CorruptDirectoryName)
 	for number := 2; hasEntry(target, LogDirectoryName) || hasEntry(target, StoreDirectoryName); number++ {
 		target = filepath.Join(d.getPath(CorruptDirectoryName), strconv.Itoa(number))
@@ -116,7 +116,7 @@ func (d dataDirectory) quarantineFiles() error {
 		return err
 	}
 	for _, name := range []string{LogDirectoryName, StoreDirectoryName} {
-		if err := os.Rename(d.getPath(name), filepath.Join(target, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := renameDirectory(d.getPath(name), filepath.Join(target, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 		if err := d.file.Sync(); err != nil {

@@ -149,11 +149,11 @@ func (n *node) saveMovePhase(phase admin.MovePhase) error {
 	return n.saveMove(move)
 }
 
-func (n *node) removeReplicaFiles() error { return n.directory.removeReplicaFiles() }
+func (n *node) removeReplicaFiles() error { return n.directory.removeReplicaFiles(n.fs.FS.RemoveAll) }
 
-func (d dataDirectory) removeReplicaFiles() (err error) {
+func (d dataDirectory) removeReplicaFiles(removeAll func(path string) error) (err error) {
 	for _, name := range replicaDirectoryNames {
-		err = errors.Join(err, os.RemoveAll(d.getPath(name)))
+		err = errors.Join(err, removeAll(d.getPath(name)))
 	}
 	return errors.Join(err, d.file.Sync())
 }

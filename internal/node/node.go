@@ -239,7 +239,7 @@ func (n *node) runReplica(ctx context.Context) error {
 		}
 		n.Logger.Error("quarantining corrupt files; a peer will supply the data",
 			"error", err, "directory", n.directory.getPath(CorruptDirectoryName))
-		if err := n.fs.retryOperation(n.directory.quarantineFiles); err != nil {
+		if err := n.fs.retryOperation(func() error { return n.directory.quarantineFiles(n.fs.FS.Rename) }); err != nil {
 			return fmt.Errorf("quarantine corrupt files: %w", err)
 		}
 		if n.corruptions.Add(1) > 1 {

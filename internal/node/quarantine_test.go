@@ -20,7 +20,7 @@ func TestQuarantineKeepsEarlierFiles(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		if err := directory.quarantineFiles(); err != nil {
+		if err := directory.quarantineFiles(os.Rename); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -178,5 +178,5 @@ func (u unusedDirectory) removeFiles(directory dataDirectory) error {
 			return err
 		}
 	}
-	return directory.removeReplicaFiles()
+	return directory.removeReplicaFiles(os.RemoveAll)
 }

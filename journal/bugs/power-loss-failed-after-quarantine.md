@@ -6,6 +6,7 @@
 
 **Cause.** Inferred, because the node's log was not kept: the node had moved the segment to its quarantine, which bypasses the fault injector, while the injector tracked an unsynced write to it.
 
-**Fix and cost.** `CutPower` ignores a file that no longer exists. A quarantined file keeps its unsynced writes, and no node reads it.
+**Fix.** The quarantine and the removal of a moved replica go through the injector, which follows a renamed directory.
+A first fix made `CutPower` ignore every missing file. A review found that a power loss then counted as injected although any file that had moved kept its unsynced writes.
 
-**Test.** `TestCutPowerIgnoresAQuarantinedFile`.
+**Tests.** `TestCutPowerFollowsAQuarantinedFile`, `TestCutPowerFailsForAFileThatMovedWithoutTheInjector`.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"strings"
@@ -28,6 +29,7 @@ type PowerLoss struct {
 // removed, appended bytes that were not synced are truncated, and unsynced WriteAt calls and AIO
 // writes are zeroed from the middle of the first. Every later change to the disk blocks forever,
 // so the process must be killed. The wrapped file system must be the operating system's.
+// It fails if a file with unsynced changes was moved or removed without the injector, because those may have survived.
 func (i *Injector) CutPower() (PowerLoss, error) {
 	if i.isLosingPower.Swap(true) {
 		return PowerLoss{}, errors.New("the power has already been cut")
@@ -36,8 +38,7 @@ func (i *Injector) CutPower() (PowerLoss, error) {
 	i.power.Lock()
 	var loss PowerLoss
 	for path, changes := range i.unsynced.files {
-		// A node moves corrupt files to its quarantine without the injector.
-		if err := changes.discardUnsynced(path, &loss); err != nil && !errors.Is(err, os.ErrNotExist) {
+		if err := changes.discardUnsynced(path, &loss); err != nil {
 			return loss, fmt.Errorf("discard unsynced writes: %w", err)
 		}
 	}
@@ -142,6 +143,14 @@ func (u *unsyncedChanges) recordRename(oldPath, newPath string) {
 	if isTracked {
 		changes.isNew = false
 		u.files[newPath] = changes
+		return
+	}
+	// oldPath may be a directory.
+	for path, changes := range maps.Clone(u.files) {
+		if name, isBelow := strings.CutPrefix(path, oldPath+string(filepath.Separator)); isBelow {
+			delete(u.files, path)
+			u.files[filepath.Join(newPath, name)] = changes
+		}
 	}
 }
 
