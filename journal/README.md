@@ -134,6 +134,7 @@ The [manual](../docs/architecture.md) describes the present.
 | [mutations](mutations.md) | Mutations and scripted scenarios |
 | [nemesis](nemesis.md) | Faults on real processes |
 | [load-generator](load-generator.md) | The load generator |
+| [suspected-limits](suspected-limits.md) | Starvation, slow transfers, feed lag, slow links and drains on real processes |
 | [bugs/](bugs) | One file for each bug since format 3 |
 | [bugs-simulator](bugs-simulator.md) | Bugs that the simulator found |
 | [bugs-workloads](bugs-workloads.md) | Bugs that workloads found |

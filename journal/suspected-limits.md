@@ -1,0 +1,51 @@
+# Documented limits, tried on real processes
+
+A review suspected that these limits break promises. Each row is one run of d52351d, with four shards unless stated, on a shared machine of 32 vCPUs with a load average of 30 to 330. Every `puckett run` passed.
+
+## Starvation of readers and checks
+
+| Load for 20 s | Result |
+|---|---|
+| Four rows: 1,000 purchases, 300 `read_then_delta` purchases and 100 exact reads a second, and four audits | All committed. The p99 was 422, 1,116 and 432 ms. |
+| Three rows, all in each request: 300, 1,500 and 100 a second, and four audits | All purchases, exact reads and audits succeeded within 660 ms. 73 `Transact` calls a second committed, and the others timed out. |
+| One counter through HTTP: 100 additions and 300 transactions with `check_exists` a second, without injected latency | All committed, with a p99 of 21 and 27 ms. |
+
+Demand above a row's capacity is refused, and starved no other kind of request. Nothing changed.
+
+## A state transfer that is slower than the log
+
+One shard with 1M rows took 2,000 purchases of 1.5 kB a second, and a follower's disk was wiped.
+
+| Follower's added delay | `retained_log_bytes` | Result |
+|---|---|---|
+| None | Default | It was ready 1.3 s after its start. |
+| 150 ms for 40 s | 1 MiB | One transfer of 17 s. It was ready 1 s after the delay had ended. |
+| 400 ms for 120 s | 1 MiB | Transfers of 37, 81 and 2 s. It was ready 3 s after the delay had ended. |
+
+Every purchase committed. Transfers repeat while the link carries less than the shard writes, and no retention could let such a follower catch up. Nothing changed.
+
+## Lag of feeds and continuous backups
+
+| 5,000 purchases a second for 45 s | Longest feed lag | Longest backup lag |
+|---|--:|--:|
+| No fault, load average 330 | 1.1 s | 2.0 s |
+| Four kills of leaders and three partitions of a zone | 0.5 s | 1.2 s |
+
+The lags of 16 to 109 s on [saturated separate machines](independent-check.md) did not recur. Those machines and rates were not tried again.
+
+## Elections, refusals and slow links
+
+| Load | Result |
+|---|---|
+| Each `puckett run` of this page without a fault | No leader change |
+| Five rolling restarts under 2,000 purchases a second | No refusal, and no stall above 60 ms |
+| Rolling restarts of 12 shards on three loopback hosts | Stalls of 2.1 s, [now fixed](bugs/restart-stopped-all-relays.md) |
+| Round trip of 600 ms, 200 purchases a second, timeout of 10 s | 53% committed, and 46% were refused as `overloaded`. |
+| The same with a killed leader | 37% committed, and 56% were refused as `overloaded`. The shard stalled for 7.2 s. |
+| That at 20 a second | 95% committed, and none was refused. The others were `unknown`, and resolved within 3.9 s. |
+
+At that round trip the store has little capacity, but no run had a refusal as `unreachable`, and each outcome resolved within 10 s. The elections at 1,002 nodes and at 500,000 purchases a second, and the refusals during a resize, were not tried again.
+
+## Minor limits
+
+HTTP/2 calls that crossed a `GOAWAY` failed, which is [fixed](bugs/calls-crossed-goaway.md). `--base-port 0` and an empty workload file give errors that name the cause. Closed snapshots have [their own entry](bugs/closed-snapshot-stayed-readable.md).
