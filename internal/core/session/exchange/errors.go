@@ -34,7 +34,7 @@ func (*HoldIDExpiredError) Unwrap() error { return ErrIDExpired }
 
 // ErrSnapshotExpired reports a read of a snapshot that no longer exists.
 var ErrSnapshotExpired = errors.New("snapshot expired: it was closed, was not read for " + kv.SnapshotIdleTimeout.String() + ", is older than " +
-	kv.MaxSnapshotAge.String() + ", or all replicas of a shard have restarted; open a new snapshot and repeat all its reads")
+	kv.MaxSnapshotAge.String() + ", or all replicas of a shard have restarted or missed its opening; open a new snapshot and repeat all its reads")
 
 var errResultCount = errors.New("response does not have one result for each requested key")
 
