@@ -47,3 +47,34 @@ func TestReadIncludesTheTransactionsOwnRelease(t *testing.T) {
 		clienttest.RequireCounter(t, c, puts[1].Key, 3)
 	}
 }
+
+func TestReadsAfterAReleaseAreConsistent(t *testing.T) {
+	c := clienttest.Open(t, clustertest.Start(t, 1).GetConfig().Path).WithOptions(client.CallOptions{Timeout: time.Minute})
+	reset := []kv.Operation{kv.PutCounter("free", 10, 0, 100), kv.PutCounter("held", 0, 0, 100)}
+	for _, expectedReason := range []kv.FailureReason{kv.FailureHoldConfirmed, kv.FailureCounterReplaced} {
+		holdID := expectedReason.String()
+		clienttest.Commit(t, c, reset...)
+		if outcome, err := c.Commit(t.Context(), holdID, kv.Add("free", -3), kv.Add("held", 3), kv.Hold(time.Hour)); outcome.Status != kv.StatusCommitted {
+			t.Fatalf("the hold has outcome %+v and error %v, expected committed", outcome, err)
+		}
+		needsConfirmation := expectedReason == kv.FailureHoldConfirmed
+		if !needsConfirmation {
+			clienttest.Commit(t, c, reset...)
+		}
+		outcome, err := c.Transact(t.Context(), "release-"+holdID, func(txn *client.Txn) error {
+			txn.Write(kv.ReleaseHold(holdID))
+			free, _ := txn.Get("free")
+			if needsConfirmation {
+				needsConfirmation = false
+				clienttest.Commit(t, c, kv.ConfirmHold(holdID))
+			}
+			if held, _ := txn.Get("held"); free.Counter+held.Counter != 10 {
+				return fmt.Errorf("read %d free and %d held seats, expected a sum of 10", free.Counter, held.Counter)
+			}
+			return nil
+		})
+		if outcome.Failure.Reason != expectedReason {
+			t.Errorf("outcome %+v and error %v, expected the rejection %v", outcome, err, expectedReason)
+		}
+	}
+}

@@ -8,6 +8,8 @@
 
 **Fix.** A read that follows a release also reads that row, after the counters. Rejecting such reads as invalid would have broken functions that read other rows.
 
-**Cost.** One more round for each read after a release. In protocol 5, an exact read may name the active row of one hold.
+An independent test of that fix got validated errors from impossible reads: a hold was confirmed between two reads, or its counter had been replaced. A change of the hold's state is now a conflict, and the reversal has its guard.
 
-**Test.** `TestReadIncludesTheTransactionsOwnRelease`.
+**Cost.** One more round for each read after a release, and two for the first read after several. In protocol 5, an exact read may name the active row of one hold.
+
+**Test.** `TestReadIncludesTheTransactionsOwnRelease` and `TestReadsAfterAReleaseAreConsistent`.

@@ -26,6 +26,13 @@ type ActiveHold struct {
 	IsUnguarded bool
 }
 
+// GuardReversal makes each addition fail on a counter that is newer than timestamp, that of the hold's active row.
+func (h *ActiveHold) GuardReversal(timestamp uint64) {
+	for index := 0; index < len(h.Reversal) && !h.IsUnguarded; index++ {
+		h.Reversal[index].Version.Timestamp = timestamp
+	}
+}
+
 // guardedFlag, in the state of an active hold, is the inverse of IsUnguarded.
 const guardedFlag = 0x80
 

@@ -14,17 +14,21 @@ import (
 // finishFetch passes done the rows of keys, which have been fetched. Only the active row of a hold has the additions
 // that its release makes, so it first reads that row for each release of the attempt.
 //
-// The hold rows need no validation, because they are read after the counters. A hold that commits or is reversed
-// later changes its counters, and the commit is rejected if a hold has ended.
+// The hold rows need no validation: they are read after the counters and before those are validated, and a state
+// that differs between two reads is a conflict. Several holds are read twice, so that their states held at one time.
 func (a *Attempt) finishFetch(keys []string, done RowsCallback) {
 	t, holdIDs := a.transaction, a.listReleasedHolds()
 	if a.fetchErr != nil || a.isAbandoned || len(keys) == 0 || len(holdIDs) == 0 {
 		done(a.getRows(keys, nil))
 		return
 	}
+	if a.holdStates == nil {
+		a.holdStates = map[string]bool{}
+	}
+	knownCount := len(a.holdStates)
 	reversals, remainingCount := map[string][]kv.Operation{}, len(holdIDs)
 	for _, holdID := range holdIDs {
-		t.readReversal(holdID, func(reversal []kv.Operation, err error) {
+		a.readReversal(holdID, func(reversal []kv.Operation, err error) {
 			reversals[holdID], a.fetchErr = reversal, cmp.Or(a.fetchErr, err)
 			if remainingCount--; remainingCount > 0 {
 				return
@@ -32,6 +36,9 @@ func (a *Attempt) finishFetch(keys []string, done RowsCallback) {
 			if a.fetchErr != nil {
 				t.runner.Release(&t.reads)
 				t.reads.restartAttempt()
+			} else if len(a.holdStates) > max(knownCount, 1) {
+				a.finishFetch(keys, done)
+				return
 			}
 			done(a.getRows(keys, reversals))
 		})
@@ -50,30 +57,32 @@ func (a *Attempt) listReleasedHolds() (holdIDs []string) {
 }
 
 // readReversal passes done the additions that reverse a hold, or none if it is not active. The read keeps no lock.
-func (t *transaction) readReversal(holdID string, done func([]kv.Operation, error)) {
-	router := t.runner.router
+func (a *Attempt) readReversal(holdID string, done func([]kv.Operation, error)) {
+	t, router := a.transaction, a.transaction.runner.router
 	spec := exchange.Spec{Scope: t.scope, Shard: router.GetKeyspace().GetTransactionShard(holdID), IsContinuation: true, RerunsConflicts: true}
-	spec.Handler = exchange.HandlerFunc(func(_ int, response *wire.Response, _ bool) { done(t.decodeReversal(holdID, response)) })
+	spec.Handler = exchange.HandlerFunc(func(_ int, response *wire.Response, _ bool) { done(a.decodeReversal(holdID, response)) })
 	router.StartExchange(spec, &wire.Request{
 		Method: wire.MethodFetch, Owner: t.reads.owner, Lock: wire.LockShared, IsConfirmed: true, Keys: []string{keyspace.ActiveHoldPrefix + holdID},
 	})
 }
 
-func (t *transaction) decodeReversal(holdID string, response *wire.Response) ([]kv.Operation, error) {
-	counter := exchange.ResponseCounter{RemainingCount: 1}
-	switch {
-	case !counter.AcceptResponse(response, len(response.Fetched), 1):
+func (a *Attempt) decodeReversal(holdID string, response *wire.Response) ([]kv.Operation, error) {
+	if counter := (exchange.ResponseCounter{RemainingCount: 1}); !counter.AcceptResponse(response, len(response.Fetched), 1) {
 		return nil, counter.Err
-	case response.Fetched[0].Row.Exists():
-		hold, err := format.DecodeActiveHold(response.Fetched[0].Row.Value)
-		if err != nil {
-			return nil, fmt.Errorf("decode the active row of hold %q: %w", holdID, err)
-		}
-		return hold.Reversal, nil
-	case t.reads.hasHandoff():
-		// The undecided writer of a fetched row may be the hold itself.
+	}
+	row := &response.Fetched[0].Row
+	wasActive, isKnown := a.holdStates[holdID]
+	// The undecided writer of a handed-off row may be the hold itself.
+	if isKnown && wasActive != row.Exists() || !row.Exists() && a.transaction.reads.hasHandoff() {
 		return nil, &exchange.RefusedError{Reason: kv.RefusalConflict}
-	default:
+	}
+	if a.holdStates[holdID] = row.Exists(); !row.Exists() {
 		return nil, nil
 	}
+	hold, err := format.DecodeActiveHold(row.Value)
+	if err != nil {
+		return nil, fmt.Errorf("decode the active row of hold %q: %w", holdID, err)
+	}
+	hold.GuardReversal(row.Version.Timestamp)
+	return hold.Reversal, nil
 }

@@ -51,6 +51,8 @@ type Attempt struct {
 	readIndexes map[string]int
 	// prefetchedRows has the rows that were fetched, but that the function has not requested.
 	prefetchedRows map[string]prefetchedRow
+	// holdStates says, for each released hold that has been read, whether it was active.
+	holdStates map[string]bool
 	// fetchErr is the error of a failed Fetch, which takes precedence over the argument of Finish.
 	fetchErr    error
 	isAbandoned bool
@@ -149,8 +151,10 @@ func (a *Attempt) getRows(keys []string, reversals map[string][]kv.Operation) ([
 		}
 		for _, operation := range operations {
 			if readIndex, found := a.readIndexes[operation.Key]; found && !operation.Kind.IsHoldKind() {
+				// As in the commit, the put of a counter that has been read does not replace it.
+				operation.IsUpdate = operation.Kind == kv.OperationPutCounter
 				// A failed guard leaves the row unchanged here, and rejects the commit.
-				entries[readIndex].Row.Apply(&operation, 0)
+				entries[readIndex].Row.Apply(&operation, kv.UndecidedTimestamp)
 			}
 		}
 	}

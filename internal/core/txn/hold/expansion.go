@@ -319,7 +319,7 @@ func (h *expansion) validateRelease(releaseIndex int) error {
 	for index := releaseIndex + 1; index < len(h.requested); index++ {
 		if put := &h.requested[index]; put.IsUpdate && hasReversal(&h.probedHolds[len(h.probedHolds)-1], put.Key) {
 			return fmt.Errorf("operations[%d]: %w: put_counter would overwrite the units that the release of hold %q returns to key %q, "+
-				"which the transaction's read or check_version has not seen; use add, or order the put_counter before the release_hold",
+				"which the transaction's read or check_version may not have seen; use add, or order the put_counter before the release_hold",
 				index, kv.ErrInvalid, h.requested[releaseIndex].Key, put.Key)
 		}
 	}
@@ -335,9 +335,7 @@ func decodeProbedRow(failureKey string) (timestamp uint64, value []byte) {
 func (h *expansion) addProbedHold(failureKey string) {
 	timestamp, value := decodeProbedRow(failureKey)
 	hold := mustDecodeActiveHold(value)
-	for index := 0; index < len(hold.Reversal) && !hold.IsUnguarded; index++ {
-		hold.Reversal[index].Version.Timestamp = timestamp
-	}
+	hold.GuardReversal(timestamp)
 	h.probedHolds = append(h.probedHolds, hold)
 }
 
