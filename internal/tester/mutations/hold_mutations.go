@@ -62,9 +62,9 @@ var holdMutations = []mutation{
 		replacement: "row, hasWriter := *t.locks.GetRow(query.active), false",
 	},
 	{
-		name: "reversal-credits-replaced-counter", promise: 2, path: holdPath, needsOnlySimulator: true,
-		original:    "index < len(hold.Reversal) && !hold.IsUnguarded",
-		replacement: "index < len(hold.Reversal) && hold.IsUnguarded",
+		name: "reversal-credits-replaced-counter", promise: 2, path: "internal/core/format/hold.go", needsOnlySimulator: true,
+		original:    "index < len(h.Reversal) && !h.IsUnguarded",
+		replacement: "index < len(h.Reversal) && h.IsUnguarded",
 	},
 	{
 		name: "update-replaces-counter", promise: 2, path: "internal/core/txn/commit/counter_update.go",

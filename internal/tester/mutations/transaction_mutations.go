@@ -2,6 +2,11 @@ package main
 
 var transactionMutations = []mutation{
 	{
+		name: "new-leader-lacks-announcements", promise: 3, path: "internal/core/txn/read/reader.go",
+		original:    " || !r.manager.RecoverAnnouncements()",
+		replacement: "",
+	},
+	{
 		name: "state-transfer-forgets-prepares", promise: 2, path: "internal/core/txn/batchlog/state.go",
 		original:    "buffer = protocol.AppendRecord(buffer, content.Kind,",
 		replacement: "if content.Kind == protocol.RecordPrepare { content.Kind = protocol.RecordForget }; buffer = protocol.AppendRecord(buffer, content.Kind,",

@@ -91,7 +91,9 @@ func TestOutcomeLookupWaitsForAQueuedAttemptAfterALeaderChange(t *testing.T) {
 		f.client.Timeout = waitTimeout
 		_, transactionID, _, unlock := f.startBlockedCommit(2, flow.BulkBytes)
 		f.crashLeader(2)
+		earlyLookup := f.client.GetOutcome(transactionID)
 		f.RunFor(2500 * time.Millisecond)
+		f.requireTrue(!earlyLookup.IsDone, "the lookup during the election returned %v, expected a wait", earlyLookup.Outcome.Status)
 		lookup := f.client.GetOutcome(transactionID)
 		f.RunFor(1500 * time.Millisecond)
 		unlock()

@@ -7,7 +7,10 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/txn/env"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
+	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
 // A transaction that waits at another coordinator than its ID's shard has no branch on that shard. The coordinator
@@ -67,6 +70,49 @@ type announcementTable struct {
 	// byTransactionID has non-empty lists, in order of arrival.
 	byTransactionID map[string][]announcement
 	nextPurge       time.Duration
+	// missingShards have not repeated what they announced to earlier leaders, all of which expires by recoveryEnd.
+	missingShards            []keyspace.ShardID
+	recoveryEnd, nextRequest time.Duration
+}
+
+func newAnnouncementTable(e *env.Environment) announcementTable {
+	table := announcementTable{byTransactionID: map[string][]announcement{}, recoveryEnd: e.Now + announcementLifetime}
+	for shard := range keyspace.ShardID(e.Shards.ShardCount) {
+		if shard != e.Shard && e.Term > 1 {
+			table.missingShards = append(table.missingShards, shard)
+		}
+	}
+	return table
+}
+
+func (table *announcementTable) removeMissingShard(shard keyspace.ShardID) {
+	table.missingShards = slices.DeleteFunc(table.missingShards, func(other keyspace.ShardID) bool { return other == shard })
+}
+
+// RecoverAnnouncements returns true if IsAnnounced includes what earlier leaders received. Otherwise it asks the other shards for that.
+func (m *Manager) RecoverAnnouncements() (isComplete bool) {
+	table := &m.announcements
+	if len(table.missingShards) == 0 || m.Now >= table.recoveryEnd {
+		return true
+	}
+	if m.Now >= table.nextRequest {
+		table.nextRequest = m.Now + sweepInterval
+		id := m.coordinator.takeAttemptID()
+		for _, shard := range table.missingShards {
+			for replica := range keyspace.ReplicaCount {
+				m.SendMessage(wire.GetNodeAddress(shard, replica), m.BeginMessage(protocol.KindAnnouncementRequest, id))
+			}
+		}
+	}
+	return false
+}
+
+func (c *coordinator) repeatAnnouncements(leader wire.Address, term uint64) {
+	c.peers.RecordLeader(leader, term)
+	for _, t := range c.transactions.Select(func(t *transaction) bool { return t.outcomeShard == leader.GetShard() }) {
+		t.announceWait()
+	}
+	c.SendMessage(leader, c.BeginMessage(protocol.KindAnnouncementEnd, c.takeAttemptID()))
 }
 
 func (m *Manager) handleAnnouncement(id protocol.AttemptID, r *codec.Reader) {

@@ -69,7 +69,7 @@ func (m *Manager) splitShardMessage(from wire.Address, r *codec.Reader) {
 	switch kind {
 	case protocol.KindPing, protocol.KindPong:
 		addMessage(kind, protocol.AttemptID{}, r.ReadRest())
-	case protocol.KindAbort, protocol.KindInquiry, protocol.KindEarlyCommit, protocol.KindAnnouncement:
+	case protocol.KindAbort, protocol.KindInquiry, protocol.KindEarlyCommit, protocol.KindAnnouncement, protocol.KindAnnouncementRequest, protocol.KindAnnouncementEnd:
 		id := protocol.ReadShardAttemptID(r, from.GetShard())
 		addMessage(kind, id, r.ReadRest())
 	case protocol.KindPrepare:
@@ -190,6 +190,10 @@ func (m *Manager) handleShardMessage(message *inboxMessage, r *codec.Reader) {
 		m.coordinator.decisions.handleAcknowledge(from, id)
 	case protocol.KindAnnouncement:
 		m.handleAnnouncement(id, r)
+	case protocol.KindAnnouncementRequest:
+		m.coordinator.repeatAnnouncements(from, id.GetTerm())
+	case protocol.KindAnnouncementEnd:
+		m.announcements.removeMissingShard(from.GetShard())
 	case protocol.KindOffer:
 		m.coordinator.handleOffer(from.GetShard(), id)
 	case protocol.KindQuery, protocol.KindWound:

@@ -86,7 +86,7 @@ func NewManager(e *env.Environment, d Dependencies) *Manager {
 		Environment: e, peers: d.Peers, rows: d.Rows, loader: d.Loader, locks: d.Locks, log: d.Log, stager: d.Stager, ids: d.IDs, admission: d.Admission,
 		writer: &rowWriter{locks: d.Locks, log: d.Log, features: features}, features: features,
 	}}
-	m.announcements.byTransactionID = map[string][]announcement{}
+	m.announcements = newAnnouncementTable(e)
 	c := &m.coordinator
 	c.services, m.participant.services = m.services, m.services
 	c.decisions = decisionTable{Environment: e, peers: d.Peers, log: d.Log, unacknowledged: make([][]*delivery, e.Shards.ShardCount)}

@@ -42,6 +42,9 @@ const (
 	KindEarlyCommit
 	// KindAnnouncement has a transaction ID of the receiver's shard, and whether a request with it still waits at the sender.
 	KindAnnouncement
+	// KindAnnouncementRequest comes from a new leader. The receiver repeats its announcements, and then sends KindAnnouncementEnd.
+	KindAnnouncementRequest
+	KindAnnouncementEnd
 	// KindDeliveryEnd is never sent. In the inbox, it follows the decisions of one delivery.
 	KindDeliveryEnd
 )
@@ -193,7 +196,7 @@ func AppendListElement(message []byte, id AttemptID, body []byte) []byte {
 var messageNames = map[wire.Kind]string{
 	KindPing: "shard-ping", KindPong: "shard-pong", KindPrepare: "prepare", KindVote: "vote", KindDecision: "decision",
 	KindAbort: "abort", KindAcknowledge: "acknowledge", KindQuery: "query", KindWound: "wound", KindInquiry: "inquiry", KindAnnouncement: "announcement",
-	KindOffer: "offer", KindEarlyCommit: "early-commit",
+	KindOffer: "offer", KindEarlyCommit: "early-commit", KindAnnouncementRequest: "announcement-request", KindAnnouncementEnd: "announcement-end",
 }
 
 // GetMessageName names a message between shards, for traces and scripted tests.

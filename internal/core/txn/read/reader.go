@@ -401,7 +401,7 @@ func (r *Reader) handleGetOutcome(request *env.Request) {
 			r.holdLookups.LookUpHold(request, &outcome)
 			return
 		}
-	} else if hasWriter || r.locks.HasWaiter(keyspace.OutcomePrefix+request.TransactionID) || r.manager.IsAnnounced(request.TransactionID) {
+	} else if hasWriter || r.locks.HasWaiter(keyspace.OutcomePrefix+request.TransactionID) || r.manager.IsAnnounced(request.TransactionID) || !r.manager.RecoverAnnouncements() {
 		outcome.Status = kv.StatusPending
 	} else if r.ids.ExpireID(request.TransactionID) {
 		r.log.RespondAfterBatch(request.ReplyTo, retention.NewExpiredIDResponse())
