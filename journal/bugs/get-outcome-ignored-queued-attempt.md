@@ -10,4 +10,7 @@
 
 **Another coordinator.** The shard of a hot key or a large value prepares the ID's shard only once it has its own locks. Asking every shard would make a lookup fail with any of them, and locking the ID first would make a waiter hold locks on another shard. So the coordinator *announces* a waiting transaction to the ID's shard, at once and then every 100 ms, and withdraws that on a refusal. An announcement locks nothing, and expires after 1 s. My first version kept sending them to a crashed leader, because only a shard with unfinished work is probed. The cost is that message, which is new in protocol 5. An attempt whose announcements are lost looks like a request that is still in the network.
 
-**Test.** The tests named `TestOutcomeLookup*`, and the mutation `lookup-ignores-announcements`.
+**A new leader.** An independent test of that fix noted that a lookup can reach the next leader of the ID's shard before the announcement does. On real processes, 5 of 6 lookups did. A lookup without an outcome now makes a new leader
+ask all shards to repeat theirs, and none of 6 did. The cost is a wait for their answers, or until 1 s into the term if a shard is silent. If the failed leader was the coordinator itself, the attempt has ended, and `not_found` can precede the client's next copy of the request.
+
+**Test.** The tests named `TestOutcomeLookup*`, and the mutations `lookup-ignores-announcements` and `new-leader-lacks-announcements`.
