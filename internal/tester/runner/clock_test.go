@@ -20,11 +20,8 @@ func TestWrongClocksDoNotBreakTLS(t *testing.T) {
 	}
 	options := newOptions(t, 2)
 	options.Temporary.Layout.ForceTLS = true
-	result, err := Run(t.Context(), specification, options)
-	if err != nil {
-		t.Fatal(err)
-	}
-	if report := result.Report; report.Verdict != checker.VerdictPass || report.FaultsInjected != len(specification.Faults) {
-		t.Errorf("expected a pass with %d faults:\n%s", len(specification.Faults), report.FormatText())
+	result := runWorkloadToVerdict(t, specification, options, checker.VerdictPass)
+	if report := result.Report; report.FaultsInjected != len(specification.Faults) {
+		t.Errorf("expected %d faults:\n%s", len(specification.Faults), report.FormatText())
 	}
 }

@@ -52,9 +52,13 @@ func newOptions(t *testing.T, shardCount int) Options {
 
 func runToVerdict(t *testing.T, text string, options Options, expected checker.Verdict) *Result {
 	t.Helper()
+	return runWorkloadToVerdict(t, parseWorkload(t, text), options, expected)
+}
+
+func runWorkloadToVerdict(t *testing.T, parsed *workload.Workload, options Options, expected checker.Verdict) *Result {
+	t.Helper()
 	var result *Result
 	var err error
-	parsed := parseWorkload(t, text)
 	stallDuration := measureProcessStalls(func() { result, err = Run(t.Context(), parsed, options) })
 	if err != nil {
 		t.Fatal(err)
