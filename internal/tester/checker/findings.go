@@ -126,10 +126,12 @@ func (t *totals) buildPropertyResult(property Property) PropertyResult {
 		CheckedCount: max(t.checkedCounts[property], t.violationCounts[property]), ViolationCount: t.violationCounts[property],
 		SkippedCount: t.skippedCounts[property],
 	}
+	// An unresolved ID prevents the replay.
+	needsAllOutcomes := property == PropertyResolution || property == PropertySerializability || property == PropertyAtomicity
 	switch {
 	case result.ViolationCount > 0:
 		result.Verdict = VerdictFail
-	case result.SkippedCount > 0, property == PropertyResolution && t.unresolvedCount > 0:
+	case result.SkippedCount > 0, needsAllOutcomes && t.unresolvedCount > 0:
 		result.Verdict = VerdictInconclusive
 	case result.CheckedCount == 0:
 		result.Verdict = VerdictNotExercised

@@ -181,3 +181,22 @@ func TestWrongRowOfALongReadIsShownInBrowser(t *testing.T) {
 	page.WaitForText(".violation", `observed row: 78\b`)
 	page.WaitForText(".property.inconclusive", `^The final state holds each commit whole, and nothing else\s+99 checked, 1 skipped`)
 }
+
+func TestPromisesOfASkippedReplayAreInconclusive(t *testing.T) {
+	recorded := history.New(history.Config{})
+	recorded.NewRecorder().RecordCommit(&history.Commit{
+		Interval: history.Interval{Invoked: 1, Completed: 2}, TransactionID: "t",
+		Operations: []kv.Operation{kv.Put("key", nil)}, Outcome: kv.Outcome{Status: kv.StatusUnknown},
+	})
+	for replica := range 3 {
+		recorded.AddAudit(history.Audit{Replica: replica})
+	}
+	recorded.MarkFinalStateComplete()
+	r := &Report{}
+	r.SetCheckResult(recorded, checker.Check(recorded, checker.Options{}), 0)
+	for _, actual := range r.getPromises()[:2] {
+		if actual.Verdict != checker.VerdictInconclusive {
+			t.Errorf("promise %d has the verdict %s, expected inconclusive", actual.Number, actual.Verdict)
+		}
+	}
+}
