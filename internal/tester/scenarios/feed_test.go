@@ -1,6 +1,7 @@
 package scenarios
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -93,5 +94,32 @@ func TestFeedOfAnIdleClusterCausesNoLogWrite(t *testing.T) {
 		}
 		before, after := pollRepeatedly(), pollRepeatedly()
 		f.requireTrue(consumer.HasReachedPresent() && before == after, "%d batches after %d, expected no more", after, before)
+	})
+}
+
+// With commit_rounds=1, an in-doubt intent keeps the resolved timestamp of a whole backlog constant.
+// A reader that buffered that backlog would deliver it in one poll.
+func TestFeedDeliversTheBacklogOfAnInDoubtIntentInBoundedSteps(t *testing.T) {
+	const commitCount, valueBytes, maxPollBytes = 400, 16 << 10, 3 << 20
+	runIntentScenario(t, newConfig(3), func(f *intentFixture) {
+		consumer := f.createFeed().Consumers[0]
+		votes := f.DropMessages(simcluster.MatchName("vote"))
+		f.startDebit(f.client)
+		f.IsolateNodes(getAddresses(f.GetGroup(2)...)...)
+		f.crashLeader(0)
+		votes.Remove()
+		put := kv.Put(f.NewKey("order/", 0), make([]byte, valueBytes))
+		var timestamps []uint64
+		for range commitCount {
+			timestamps = append(timestamps, f.requireStatus(f.client.Commit(f.NewTransactionID(0), put), kv.StatusCommitted).Timestamp)
+		}
+		f.HealFaults()
+		for deadline := f.GetTime() + waitTimeout; len(timestamps) > 0; {
+			f.requireTrue(f.GetTime() < deadline, "%d commits are undelivered, expected 0", len(timestamps))
+			f.AwaitStep(consumer.Poll)
+			deliveredCount, _ := slices.BinarySearch(timestamps, consumer.Checkpoint.Timestamp+1)
+			f.requireTrue(deliveredCount*valueBytes <= maxPollBytes, "one poll delivered %d bytes, expected at most %d", deliveredCount*valueBytes, maxPollBytes)
+			timestamps = timestamps[deliveredCount:]
+		}
 	})
 }
