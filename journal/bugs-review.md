@@ -10,9 +10,9 @@ The simulator had missed them because its values and requests are small.
 | A transaction takes the engine's decode buffers. After a large request that was refused, a purchase retained 40 KiB of payload and capacity for 4,096 operations, which admission did not count. | Oversized buffers are discarded before decoding. | `TestSmallTransactionDoesNotRetainTheBuffersOfALargeRequest` |
 | A restored row had no size limit but the message's, so it could store a value or transaction ID that no client may write, and fill a log entry too large to replicate. | Restore applies the limits of `kv`. | `TestRestoreRejectsOversizedRows` |
 
-## Known and not changed
+## Not changed in that review
 
-These come from reading alone.
+These came from reading alone. [Prepared bytes](bugs/prepared-branches-exhaust-memory.md), [scans](asynchronous-reads.md) and [`min_timestamp`](min-timestamp.md) have since been limited.
 
 - A participant limits the number of waiting prepares, but not the bytes of its prepared ones. Only the
   admission limits of all coordinators together bound those.

@@ -37,11 +37,11 @@ None lost data or gave a wrong answer. All are failures to make progress.
   rank than the leader's. Equal ranks would have hidden a cut of only the link between two leaders. The full rate now
   returns after about 1 s. Test: `TestTwoLeadersPartitionedFromOtherShardsTransfer`.
 
-## A shard that did not answer one client (open)
+## A shard that did not answer one client
 
 One run of `checkout-chaos` (12 shards on 8 cores, half rate, two feed consumers, eea8e60) ended `inconclusive`. After the streams, the leader of shard 3 had its files corrupted, received a state transfer and got its leadership back.
 From at most 4 s later, the feed's client got no answer from that shard for 40 s, until the run gave up: one `Subscribe` of 30 s and one `DeleteFeed` of 10 s ended as `unavailable`.
-The logs show no election and no error in that time, and no status was recorded. The only load was the feed's probe, whose key is on that shard. The cause is unknown.
+The logs show no election and no error in that time, and no status was recorded. The only load was the feed's probe, whose key is on that shard. The cause is unknown. A [silent connection](bugs/silent-connection-never-replaced.md), since fixed, has the same symptom.
 
 **The leader probably served, and that client did not reach it.** About 42 probes ran between the transfer and the end of the streams, each coordinated by a random shard. A leader pings a silent shard until it answers,
 and does not return its own leadership meanwhile. Shard 11 returned its leadership 29 s after the transfer, 15 s before the last call failed. So shard 3 had answered it, unless it coordinated none of the probes (3%).

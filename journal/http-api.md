@@ -95,7 +95,7 @@ resolution, since the generator was 49 s behind, but two smaller runs did not re
 interrupted at its timeout.
 
 With 4,096 calls in flight in all, the same runs pass, at about 1.7 times the cost of 12 receiving nodes. That limit is
-in the generator. A node still admits 8,192 calls, so the collapse remains possible: send API traffic to a few followers.
+in the generator. The collapse has [since been fixed](bugs/unary-overload-collapsed-cluster.md).
 
 ## TLS
 

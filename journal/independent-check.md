@@ -180,7 +180,7 @@ of 20,001 rows and the same outcomes. An import that format 1 had not finished r
 | Finding | State |
 |---|---|
 | `cluster status` listed nodes of format 1 as down, but counted them as ready, called their shards healthy and exited with 0. | Fixed: `TestIncompatibleNodesAreNeitherReadyNorServing`. |
-| After a restore onto another shard count, an `import --overwrite` that format 1 completed is new, and resets balances. Its markers contain the old shard count, which the restored cluster does not record. | Open. The changelog states it. |
+| After a restore onto another shard count, an `import --overwrite` that format 1 completed is new, and resets balances. Its markers contain the old shard count, which the restored cluster does not record. | [Since fixed](bugs/format-1-import-misreported-as-repeat.md). |
 | A row named `Total` whose amount is not the sum is now imported. Format 1 refused it by its label. | A consequence of detecting totals by value. |
 
 ### Wrong guesses in the second check

@@ -10,7 +10,7 @@ others could follow, the feed reads of a continuous backup were answered as inva
 | The session sends a value only if it is at most 1,024 above one that it has seen, and otherwise reads all clocks first | Built. Waiting calls share one round. |
 | A spent budget is a refusal that the session retries, never an error | Built, for clients that bypass the SDK. |
 
-A shard that is cut off may have returned the timestamp, and must not block calls to the others. So after 500 ms without its answer the value is sent unchecked,
+A shard that is cut off may have returned the timestamp, and must not block calls to the others. So after 500 ms without its answer a value [near the known clocks](bugs/min-timestamp-on-several-shards.md) is sent unchecked,
 under the budget. A client that writes the binary protocol itself can still spend that budget, which delays snapshots until it has refilled.
 
 Two other inputs of a caller reached the clocks unchecked: the clock in a `Fetch` token, which `Validate` advances the shards to, and the timestamp in a feed cursor.

@@ -83,7 +83,7 @@ message. So `puckett run` alone is a weak test of the cut.
 
 Removing the hint was not enough in the simulator either: 1 of 10,000 seeds failed with the old protocol. Half of the
 seeds now delay a backup client's requests unevenly, while another client makes one call after another, half of them on
-a single shard. The mutation `cut-holds-no-answer`, which is the old defect, then fails at seed 2, and
+a single shard. The mutation `cut-holds-no-answer` (now `cut-defers-no-decision`), which is the old defect, then fails at seed 2, and
 `cut-survives-its-hold-timeout` at seed 483.
 
 ## What else the hint hid

@@ -15,7 +15,7 @@ next leader receives the decision. Every copy thus has the same deadline. The de
 | The hold's leader sets the deadline when it applies the decision | A continuous backup would have another deadline, and a decision that arrives after an outage would restart the timeout. |
 
 **Cost.** With `commit_rounds=1`, a transaction with `hold` or `extend_hold` takes two rounds: a later leader could not derive the time of an intent's commit. A decision for such a transaction has 8 more bytes,
-and its participants log their rows instead of a commit record. `TestHoldsAndTheirEndsTakeOneRound` became `TestHoldsTakeTwoRoundsAndTheirEndsOne`.
+and its participants log their rows instead of a commit record. The test that required one round became `TestHoldsTakeTwoRoundsAndTheirEndsOne`.
 
 **Tests.** `TestTimeoutOfDelayedHoldRunsFromItsCommitUnderTheNextLeader` and `TestTimeoutOfDelayedExtensionRunsFromItsCommitUnderTheNextLeader` in `internal/tester/scenarios`,
 and the mutation `participant-keeps-prepared-deadline`.

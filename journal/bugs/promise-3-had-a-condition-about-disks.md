@@ -23,6 +23,6 @@ streams: [{name: buyers, kind: purchase, duration: 100s, rate: 40000, hot_fracti
 faults: [{start: 30s, every: 25s, duration: 2s, kind: power_loss, target: all}]
 ```
 
-**What this does not show.** An injected power loss reboots no kernel, so caches stay warm. A worker resolves 8,192 IDs at a time, and the wait of the others is not measured.
+**What this does not show.** An injected power loss reboots no kernel, so caches stay warm. These runs did not yet measure the [wait in a worker's resolution queue](queued-resolutions-were-not-measured.md).
 
 **Test.** CI runs `chaos`, which cuts the power of all nodes.

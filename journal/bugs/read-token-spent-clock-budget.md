@@ -6,6 +6,6 @@
 
 **Cause.** The client's own queue refused the round that checks the timestamp. A failed check sends the value anyway, so that a silent shard blocks no call to others.
 
-**Fix.** The check bypasses the queue's limit; only one runs at a time. A program that speaks the binary protocol itself, or a call during another shard's outage, can still spend the budget. Cost: none.
+**Fix.** The check bypasses the queue's limit; only one runs at a time. A program that speaks the binary protocol itself can still spend the budget. Calls during another shard's outage have [their own fix](min-timestamp-on-several-shards.md). Cost: none.
 
 **Test.** `TestReadRoleCannotDelayWriters`.

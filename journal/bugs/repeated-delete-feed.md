@@ -8,4 +8,4 @@
 
 **Fix and cost.** The API requires `id`. The Go SDK, the commands and the Node.js and Python clients already look it up once for each call. Direct callers of the API must add a `ListFeeds`.
 
-**Test.** The test of the feed methods in `internal/node/server/feed_test.go`.
+**Test.** `TestFeedThroughNodeAndGateway` in `internal/node/server/feed_test.go`.

@@ -11,7 +11,7 @@ a second apart, closes the connection, and its next frame dials again. The code 
 
 A ping was rejected: it queues behind up to 32 MiB of output, so a slow path would time out. With receipts, any byte in either direction is progress. Checks are counted instead of time, so a process that was paused does not blame its peers.
 
-**Cost.** A new frame flag in protocol version 5, and at most one frame of 32 bytes a second on a connection with one-way traffic. Idle connections cost nothing. A peer whose loop is paused for more than 5 s now loses its connections.
+**Cost.** A new frame flag in protocol version 5, and at most one frame of 32 bytes a second on a connection with one-way traffic. Idle connections have [their own check](idle-silent-connections.md). A peer whose loop is paused for more than 5 s now loses its connections.
 Behind the proxy, the gateway committed again after 6.5 s and the replicas after 5.6 s.
 
 **Tests.** `TestConnectionThroughDiscardingProxyIsReplaced`, `TestSilentNodeAndRelayAreDisconnected` and `TestReceiptsKeepOneWayConnectionsOpen`. The simulator does not run the transport.
