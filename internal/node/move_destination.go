@@ -91,6 +91,9 @@ func (d *moveDestination) receiveReplica(ctx context.Context) error {
 	if err := d.recordHost(); err != nil {
 		return err
 	}
+	if err := recordDestinationPath(d.Cluster, d.getHolder()); err != nil {
+		d.Logger.Warn("cannot record the data directory; delete it if the move is cancelled while this node is down", "error", err)
+	}
 	for {
 		attemptContext, stopAttempt := context.WithCancel(ctx)
 		d.stopAttempt.Store(&stopAttempt)
@@ -126,6 +129,12 @@ func (d *moveDestination) getSourceEntry() placement.Entry {
 func (d *moveDestination) attemptMove(ctx context.Context) error {
 	own := d.getHolder().Location
 	source, err := d.observer.GetHolderStatus(ctx, d.getSourceEntry())
+	if err == nil && source.HasRejoined && source.Move.Destination != own {
+		// The move may have been cancelled while this node was down, and nothing would erase its copy.
+		if err := d.removeReplicaFiles(); err != nil {
+			return err
+		}
+	}
 	if err != nil || source.Move.Destination != own || source.Move.Phase == admin.MoveRetired {
 		return d.attemptWithoutSource(ctx, err)
 	}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
@@ -106,6 +107,9 @@ func listUnusedDirectories(cluster *clusterfile.Config) (directories []unusedDir
 		var paths []string
 		for holder := (clusterfile.Node{Address: current.Address}); holder.Generation <= current.Generation+1; holder.Generation++ {
 			paths = append(paths, getDefaultDirectory(cluster, &holder))
+			for _, path := range readDestinationPaths(cluster, &holder) {
+				paths = append(paths, cluster.ResolvePath(path))
+			}
 			records, _ := readDirectoryHistory(cluster, &holder) // The start of that holder reports the error.
 			for _, record := range records {
 				paths = append(paths, cluster.ResolvePath(record.Path))
@@ -119,6 +123,31 @@ func listUnusedDirectories(cluster *clusterfile.Config) (directories []unusedDir
 		}
 	}
 	return directories
+}
+
+// getDestinationListPath returns the file with each data_directory on which a destination with the name of
+// holder has started, as a JSON array. A cancellation removes that setting from the cluster file.
+func getDestinationListPath(cluster *clusterfile.Config, holder *clusterfile.Node) string {
+	return getHistoryPath(cluster, holder) + ".destinations"
+}
+
+func readDestinationPaths(cluster *clusterfile.Config, holder *clusterfile.Node) (paths []string) {
+	if content, err := os.ReadFile(getDestinationListPath(cluster, holder)); err != nil || json.Unmarshal(content, &paths) != nil {
+		return nil
+	}
+	return paths
+}
+
+func recordDestinationPath(cluster *clusterfile.Config, holder *clusterfile.Node) error {
+	paths, listPath := readDestinationPaths(cluster, holder), getDestinationListPath(cluster, holder)
+	if holder.DataDirectory == getDefaultDirectory(cluster, holder) || slices.Contains(paths, holder.DataPath) {
+		return nil
+	}
+	content, err := json.Marshal(append(paths, holder.DataPath))
+	if err = errors.Join(err, fileutil.MakeDirectory(filepath.Dir(listPath), directoryMode)); err != nil {
+		return err
+	}
+	return fileutil.WriteFile(listPath, append(content, '\n'), 0o600)
 }
 
 func inspectUnusedDirectory(cluster *clusterfile.Config, address wire.Address, path string) (_ unusedDirectory, isUnused bool) {

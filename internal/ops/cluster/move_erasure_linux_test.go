@@ -61,12 +61,44 @@ func TestFilesOfACrashedSourceAreErasedAfterTheTakeover(t *testing.T) {
 func TestFilesOfACrashedDestinationAreErasedAfterTheCancellation(t *testing.T) {
 	m := startPendingMove(t, "--tune", "erasure_time=6s")
 	m.writeFinishingRecord(false)
-	storeDirectory := filepath.Join(m.destination.DataDirectory, node.StoreDirectoryName)
-	requireNoError(t, errors.Join(os.Mkdir(storeDirectory, 0o700), os.WriteFile(filepath.Join(storeDirectory, "000001.sst"), []byte("rows"), 0o600)))
+	m.writePartialCopy()
 	m.expectNoErasure(m.destination.DataDirectory)
 	m.expectOutput("Cancelled 1 moves", "cancel-moves")
 	m.waitForErasure(m.destination.DataDirectory)
 	m.verifyKeys()
+}
+
+func (m *pendingMove) writePartialCopy() {
+	storeDirectory := filepath.Join(m.destination.DataDirectory, node.StoreDirectoryName)
+	requireNoError(m.t, errors.Join(os.Mkdir(storeDirectory, 0o700), os.WriteFile(filepath.Join(storeDirectory, "000001.sst"), []byte("rows"), 0o600)))
+}
+
+func TestCopyOfADestinationThatMissedTheCancellationIsErased(t *testing.T) {
+	for name, hasPlan := range map[string]bool{"outdated cluster file": true, "current cluster file": false} {
+		t.Run(name, func(t *testing.T) {
+			m := startPendingMove(t, "--tune", "erasure_time=6s")
+			machine := &pendingMove{installation: m.copyInstallation()}
+			machine.editFile("cluster.yaml", "generation: 1", "generation: 1, data_directory: disk")
+			machine.destination = machine.loadConfig().Incoming[0]
+			machine.requireCommand("up", "--host", "127.0.0.4")
+			// A destination answers before it has recorded its directory, but copies only afterwards.
+			waitUntil(newContext(t), t, func() bool {
+				paths, err := filepath.Glob(filepath.Join(machine.directory, "directories", "*.destinations"))
+				return err == nil && len(paths) == 1
+			})
+			requireNoError(t, machine.newDestinationSupervisor().Kill(m.destination.Address))
+			machine.writePartialCopy()
+			m.expectOutput("Cancelled 1 moves", "cancel-moves")
+			if !hasPlan {
+				m.copyClusterFile(machine.directory)
+			}
+			waitUntil(newContext(t), t, func() bool {
+				_, err := machine.runCommand("up", "--host", "127.0.0.4")
+				return (err == nil) == hasPlan && !hasReplicaFiles(machine.destination.DataDirectory)
+			})
+			m.verifyKeys()
+		})
+	}
 }
 
 func TestSealedSourceRetiresWithoutFreeSpace(t *testing.T) {
