@@ -17,6 +17,11 @@ var snapshotMutations = []mutation{
 		replacement: "false",
 	},
 	{
+		name: "snapshot-read-precedes-its-renewals", promise: 1, path: "internal/core/session/cut/broadcast.go",
+		original:    "shard == readShard && request.Method == wire.MethodCutRenew",
+		replacement: "true",
+	},
+	{
 		name: "snapshot-omits-active-holds", promise: 2, path: "internal/core/txn/cut/view.go", needsOnlySimulator: true,
 		original:    "selection.EndKey = keyspace.EndedHoldPrefix",
 		replacement: "",

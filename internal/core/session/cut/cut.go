@@ -109,7 +109,7 @@ func (c *Cut) ReadPage(options exchange.Options, shard keyspace.ShardID, rowLimi
 	reader, state := c.reader, &c.shards[shard]
 	if now := reader.router.GetTime(); now >= state.renewTime {
 		state.renewTime = now + renewInterval
-		reader.renewCut(shard, c.Timestamp)
+		reader.sendInBackground(shard, wire.Request{Method: wire.MethodCutRenew, CutTimestamp: c.Timestamp})
 	}
 	request := wire.Request{Method: wire.MethodCutScan, CutTimestamp: c.Timestamp, StartKey: state.nextKey, Limit: rowLimit}
 	reader.callReplicas(reader.router.NewScope(options), shard, request, func(response *wire.Response) {

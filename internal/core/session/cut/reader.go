@@ -26,7 +26,7 @@ type Reader struct {
 	router        *exchange.Router
 	// silentReplicas has, for each shard, a bit for each replica whose last read timed out.
 	silentReplicas []uint8
-	renewals       []cutRenewal
+	broadcasts     []broadcast
 }
 
 // NewReader returns a Reader that sends its requests through router.
@@ -91,6 +91,9 @@ func (c *replicaCall) HandleResponse(replica int, response *wire.Response, _ boo
 	default:
 	}
 	switch isMissing := c.missingCount == keyspace.ReplicaCount; {
+	case response.Code == wire.CodeCutClosed:
+		// The replica may be a deposed leader whose successor has committed the open record.
+		c.askLeader()
 	case refusal == kv.RefusalNone || isMissing && !c.mayLag:
 		c.done(response)
 	case isMissing:
@@ -137,53 +140,40 @@ func (c *replicaCall) continueCall(response *wire.Response) {
 	}
 }
 
-// renewCut does not wait for the response.
-func (r *Reader) renewCut(shard keyspace.ShardID, timestamp uint64) {
-	r.router.StartExchange(exchange.Spec{Scope: r.router.NewScope(exchange.Options{Timeout: renewInterval}), Shard: shard, Handler: exchange.HandlerFunc(func(int, *wire.Response, bool) {})},
-		&wire.Request{Method: wire.MethodCutRenew, CutTimestamp: timestamp})
+// computeLeaderTimeout returns how long a read of a snapshot waits for leaders, without which it can still succeed.
+func (r *Reader) computeLeaderTimeout(scope exchange.Scope) time.Duration {
+	return min(firstPageTimeout, (scope.Deadline-r.router.GetTime())/leaderCheckDivisor)
 }
 
-// cutRenewal says when this session last renewed a snapshot.
-type cutRenewal struct {
-	timestamp uint64
-	time      time.Duration
-}
-
-// CallSnapshot is callReplicas for a snapshot. A successful read keeps the snapshot open on all shards.
+// CallSnapshot is callReplicas for a snapshot. A successful read renews the snapshot on all shards. A read that finds it
+// expired closes it on all shards, so that it no longer counts as open. Both precede done, after which the session may close.
 func (r *Reader) CallSnapshot(scope exchange.Scope, shard keyspace.ShardID, request wire.Request, done func(*wire.Response)) {
-	// A follower may have missed the close. A shard without a leader still serves the snapshot, in the remaining time.
-	timeout := min(firstPageTimeout, (scope.Deadline-r.router.GetTime())/leaderCheckDivisor)
-	r.checkCutIsClosed(scope, timeout, shard, request.CutTimestamp, func(isClosed bool) {
+	r.readIfOpen(scope, shard, request, func(response *wire.Response) {
+		method, isExpired := wire.MethodCutRenew, response.Code == wire.CodeCutClosed || response.Outcome.Refusal == kv.RefusalConflict
+		if isExpired {
+			method, response.Code = wire.MethodCutClose, wire.CodeCutClosed
+		}
+		if !isExpired && response.Code != wire.CodeOK || !r.recordBroadcast(method, request.CutTimestamp) {
+			done(response)
+			return
+		}
+		// The router reuses response and its slices.
+		retained := *response
+		retained.Fetched, retained.StoredRows = slices.Clone(response.Fetched), slices.Clone(response.StoredRows)
+		r.broadcastRequest(wire.Request{Method: method, CutTimestamp: request.CutTimestamp}, shard, r.computeLeaderTimeout(scope), func() { done(&retained) })
+	})
+}
+
+// readIfOpen asks the leader first, because a follower may have missed the close. A shard without a leader still
+// serves the snapshot, in the remaining time.
+func (r *Reader) readIfOpen(scope exchange.Scope, shard keyspace.ShardID, request wire.Request, done func(*wire.Response)) {
+	r.checkCutIsClosed(scope, r.computeLeaderTimeout(scope), shard, request.CutTimestamp, func(isClosed bool) {
 		if isClosed {
 			done(&wire.Response{Code: wire.CodeCutClosed})
 		} else {
-			r.callOpenSnapshot(scope, shard, request, done)
+			r.callReplicas(scope, shard, request, done)
 		}
 	})
-}
-
-func (r *Reader) callOpenSnapshot(scope exchange.Scope, shard keyspace.ShardID, request wire.Request, done func(*wire.Response)) {
-	r.callReplicas(scope, shard, request, func(response *wire.Response) {
-		isRead := response.Code == wire.CodeOK
-		if response.Outcome.Refusal == kv.RefusalConflict {
-			response.Code = wire.CodeCutClosed
-		}
-		if done(response); isRead {
-			r.renewSnapshot(request.CutTimestamp)
-		}
-	})
-}
-
-func (r *Reader) renewSnapshot(timestamp uint64) {
-	now := r.router.GetTime()
-	r.renewals = slices.DeleteFunc(r.renewals, func(renewal cutRenewal) bool { return now >= renewal.time+renewInterval })
-	if slices.ContainsFunc(r.renewals, func(renewal cutRenewal) bool { return renewal.timestamp == timestamp }) {
-		return
-	}
-	r.renewals = append(r.renewals, cutRenewal{timestamp, now})
-	for shard := range keyspace.ShardID(r.router.GetShardCount()) {
-		r.renewCut(shard, timestamp)
-	}
 }
 
 // ReadSnapshot passes done one row for each key, from the snapshot with timestamp.

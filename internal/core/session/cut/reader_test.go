@@ -1,0 +1,28 @@
+package cut_test
+
+import (
+	"testing"
+
+	"github.com/puckett-rail/puckett/internal/core/session"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/tester/sessiontest"
+)
+
+func TestDeposedLeaderCannotExpireASnapshot(t *testing.T) {
+	h := sessiontest.NewHarness(t, session.Config{})
+	var counter int64
+	h.Read(session.AtSnapshot(session.Options{}, wire.ReaderCutFlag), []string{"key"}, func(result session.ReadResult, err error) {
+		if err != nil {
+			t.Fatalf("the read failed: %v", err)
+		}
+		counter = result.Rows[0].Counter
+	})
+	h.SendResponse(h.TakeRequest(wire.MethodCutRenew), wire.Response{})
+	h.SendResponse(h.TakeRequest(wire.MethodCutRead), wire.Response{Code: wire.CodeCutClosed})
+	h.SendResponse(h.TakeRequest(wire.MethodCutRenew), wire.Response{})
+	h.SendResponse(h.TakeRequest(wire.MethodCutRead), sessiontest.NewFetchResponse(7, 1, 0))
+	for _, renewal := range h.TakeRequests(wire.MethodCutRenew, sessiontest.ShardCount) {
+		h.SendResponse(renewal, wire.Response{})
+	}
+	sessiontest.RequireEqual(t, "counter", counter, 7)
+}
