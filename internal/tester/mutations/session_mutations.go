@@ -7,6 +7,11 @@ var sessionMutations = []mutation{
 		replacement: "",
 	},
 	{
+		name: "merged-page-passes-in-doubt-row", promise: 1, path: "internal/core/session/scan/scan.go",
+		original:    "entry.Key >= c.refusedKey",
+		replacement: "false",
+	},
+	{
 		name: "scan-ends-at-in-doubt-row", promise: 1, path: "internal/core/txn/read/scan.go",
 		original:    "stored.NextKey = page.selection.EndKey",
 		replacement: "",

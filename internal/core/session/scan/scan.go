@@ -76,7 +76,10 @@ type scanCall struct {
 	// lastCompleteKey is the lowest last key of the shards that have more rows, or empty. Rows above
 	// it cannot be returned, because such a shard may have rows below them.
 	lastCompleteKey string
-	done            Callback
+	// refusedKey is the lowest key from which a shard has refused to continue after an empty page, with the error refusal.
+	refusedKey string
+	refusal    error
+	done       Callback
 }
 
 // Scan returns a page of committed rows, merged from every shard that can own the prefix.
@@ -100,30 +103,41 @@ func (s *Scanner) scanShards(options exchange.Options, firstShard keyspace.Shard
 	call.scanner, call.scope = s, s.router.NewScope(options)
 	call.request = wire.Request{Method: wire.MethodScan, Prefix: request.Prefix, Limit: shardLimit, CutTimestamp: exchange.GetSnapshotTimestamp(options)}
 	for offset := range keyspace.ShardID(shardCount) {
-		call.requestPage(firstShard+offset, request.StartAfter+"\x00")
+		call.requestPage(firstShard+offset, request.StartAfter+"\x00", call)
 	}
 }
 
-func (c *scanCall) requestPage(shard keyspace.ShardID, startKey string) {
+func (c *scanCall) requestPage(shard keyspace.ShardID, startKey string, handler exchange.Handler) {
 	if c.request.StartKey = startKey; c.request.CutTimestamp != 0 {
 		c.request.Method = wire.MethodCutScan
-		c.scanner.snapshots.CallSnapshot(c.scope, shard, c.request, func(response *wire.Response) { c.HandleResponse(int(shard), response, false) })
+		c.scanner.snapshots.CallSnapshot(c.scope, shard, c.request, func(response *wire.Response) { handler.HandleResponse(int(shard), response, false) })
 		return
 	}
-	c.scanner.router.StartExchange(exchange.Spec{Scope: c.scope, Shard: shard, GroupIndex: int32(shard), Handler: c}, &c.request)
+	c.scanner.router.StartExchange(exchange.Spec{Scope: c.scope, Shard: shard, GroupIndex: int32(shard), Handler: handler}, &c.request)
+}
+
+// continueShard follows an empty page. shard has no rows below startKey, so its refusal does not affect those of other shards.
+func (c *scanCall) continueShard(shard keyspace.ShardID, startKey string) {
+	c.requestPage(shard, startKey, exchange.HandlerFunc(func(_ int, response *wire.Response, _ bool) {
+		if response.Code == wire.CodeRefused {
+			if c.refusal == nil || startKey < c.refusedKey {
+				c.refusedKey, c.refusal = startKey, exchange.GetError(response)
+			}
+			response = &wire.Response{}
+		}
+		c.HandleResponse(int(shard), response, false)
+	}))
 }
 
 func (c *scanCall) HandleResponse(shard int, response *wire.Response, _ bool) {
 	if response.NextKey != "" && len(response.StoredRows) == 0 {
-		// The shard has passed only deleted rows so far.
-		c.requestPage(keyspace.ShardID(shard), response.NextKey)
+		// The shard has passed only deleted rows so far, or has reached a row that is in doubt.
+		c.continueShard(keyspace.ShardID(shard), response.NextKey)
 		return
 	}
 	c.AcceptResponse(response, 0, 0)
 	if response.NextKey != "" {
-		if lastKey := response.StoredRows[len(response.StoredRows)-1].Key; c.lastCompleteKey == "" || lastKey < c.lastCompleteKey {
-			c.lastCompleteKey = lastKey
-		}
+		c.limitPage(response.StoredRows[len(response.StoredRows)-1].Key)
 	}
 	c.decodeRows(response.StoredRows)
 	addedBytes := 0
@@ -138,7 +152,14 @@ func (c *scanCall) HandleResponse(shard int, response *wire.Response, _ bool) {
 	case c.Err != nil:
 		c.done(Page{}, c.Err)
 	default:
-		c.done(c.mergePage(), nil)
+		c.done(c.mergePage())
+	}
+}
+
+// limitPage lowers lastCompleteKey to lastKey.
+func (c *scanCall) limitPage(lastKey string) {
+	if c.lastCompleteKey == "" || lastKey < c.lastCompleteKey {
+		c.lastCompleteKey = lastKey
 	}
 }
 
@@ -155,19 +176,26 @@ func (c *scanCall) decodeRows(rows []wire.StoredRow) {
 	}
 }
 
-func (c *scanCall) mergePage() Page {
+func (c *scanCall) mergePage() (Page, error) {
 	if c.needsSort {
 		slices.SortFunc(c.entries, func(a, b kv.Entry) int { return strings.Compare(a.Key, b.Key) })
+	}
+	if c.refusal != nil {
+		c.entries = slices.DeleteFunc(c.entries, func(entry kv.Entry) bool { return entry.Key >= c.refusedKey })
+		if len(c.entries) == 0 {
+			return Page{}, c.refusal
+		}
+		c.limitPage(c.entries[len(c.entries)-1].Key)
 	}
 	byteCount := 0
 	for index := range c.entries {
 		entry := &c.entries[index]
 		byteCount += len(entry.Row.Value)
 		if index == c.limit || byteCount > kv.MaxReadBytes || c.lastCompleteKey != "" && entry.Key > c.lastCompleteKey {
-			return Page{Entries: c.entries[:index], NextStartAfter: c.entries[index-1].Key}
+			return Page{Entries: c.entries[:index], NextStartAfter: c.entries[index-1].Key}, nil
 		}
 	}
-	return Page{Entries: c.entries, NextStartAfter: c.lastCompleteKey}
+	return Page{Entries: c.entries, NextStartAfter: c.lastCompleteKey}, nil
 }
 
 // HoldPage has active holds in the order of their IDs.

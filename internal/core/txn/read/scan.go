@@ -120,10 +120,7 @@ func (s *Scanner) readPage(page *pageRequest) {
 	s.rows.BeginScan(page.selection, func(stored rowstore.Page) {
 		s.readingCount--
 		if page.doubt != kv.RefusalNone && stored.NextKey == "" {
-			if len(stored.Rows) == 0 {
-				s.refusePage(page, page.doubt)
-				return
-			}
+			// Even an empty page tells the session up to which key it can return the rows of other shards.
 			stored.NextKey = page.selection.EndKey
 		}
 		s.pageCount--
