@@ -112,3 +112,17 @@ func TestRetryDelayOfCallsWithoutMemoryFollowsTheBacklog(t *testing.T) {
 		time.Sleep(roundDuration) // The dispatcher exits.
 	})
 }
+
+func TestListNodesSkipsTheQueuesAndMemoryOfCommits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		calls := &blockedCalls{callMemory: newCallMemory(1, nil)}
+		ctx, cancel := context.WithCancel(t.Context())
+		calls.sendCalls(ctx, puckettv1connect.StoreServiceCommitProcedure, ordinaryPoolBytes/callOverheadBytes)
+		calls.sendCalls(ctx, puckettv1connect.StoreServiceResolveOutcomeProcedure, 2*unpacedCallCount)
+		calls.expectCounts(t, 2*unpacedCallCount, 0)
+		calls.sendCalls(ctx, puckettv1connect.StoreServiceListNodesProcedure, 1)
+		calls.expectCounts(t, 2*unpacedCallCount+1, 0)
+		cancel()
+		time.Sleep(2 * roundInterval) // The dispatchers end.
+	})
+}

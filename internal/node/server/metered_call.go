@@ -65,6 +65,8 @@ var errRequestTooLarge = fmt.Errorf("the request is larger than the limit of %d 
 type callMemory struct {
 	ordinaryPool, outcomePool, largePool *memoryPool
 	ordinaryQueue, outcomeQueue          *callQueue
+	// handshakeQueue has ListNodes. A client abandons a server that does not answer it within 3 s.
+	handshakeQueue *callQueue
 	// streamPool has only the overhead of the open streams, so that their number leaves capacity for their requests.
 	streamPool     *memoryPool
 	maxStreamCount int
@@ -83,7 +85,7 @@ func newCallMemory(maxStreamCount int, reserveProcessors func(workerCount int)) 
 		ordinaryPool:      newMemoryPool(ordinaryPoolBytes), outcomePool: newMemoryPool(outcomePoolBytes),
 		largePool:  newMemoryPool(largePoolBytes),
 		streamPool: newMemoryPool(int64(maxStreamCount) * streamOverheadBytes), maxStreamCount: maxStreamCount,
-		ordinaryQueue: newCallQueue(), outcomeQueue: newCallQueue(),
+		ordinaryQueue: newCallQueue(), outcomeQueue: newCallQueue(), handshakeQueue: newCallQueue(),
 	}
 }
 
@@ -126,6 +128,8 @@ func (m *callMemory) meterCalls(handler http.Handler) http.Handler {
 		case puckettv1connect.StoreServiceResolveOutcomeProcedure, puckettv1connect.StoreServiceGetOutcomeProcedure,
 			puckettv1connect.StoreServiceReleaseProcedure:
 			call.basePool, call.queue = m.outcomePool, m.outcomeQueue
+		case puckettv1connect.StoreServiceListNodesProcedure:
+			call.basePool, call.queue = m.outcomePool, m.handshakeQueue
 		}
 		call.request = request.WithContext(context.WithValue(request.Context(), meteredCallKey{}, call))
 		call.request.Body = io.NopCloser(&call.received)
