@@ -164,8 +164,14 @@ func (m *marker) mapFile(path string) (err error) {
 			return err
 		}
 	}
+	// A mapping holds the locks of its open file description, and can outlast the exit of the process.
+	mappedFile, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	defer mappedFile.Close()
 	m.file = file
-	m.memory, err = unix.Mmap(int(file.Fd()), 0, markerSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	m.memory, err = unix.Mmap(int(mappedFile.Fd()), 0, markerSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	return err
 }
 

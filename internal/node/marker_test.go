@@ -5,7 +5,10 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
+
+	"golang.org/x/sys/unix"
 )
 
 func newMarkerLocation(t *testing.T) markerLocation {
@@ -25,6 +28,23 @@ func exchangeRecord(t *testing.T, location markerLocation, next string) string {
 		t.Fatal(err)
 	}
 	return string(previous)
+}
+
+func TestMappingOfAMarkerDoesNotHoldItsLock(t *testing.T) {
+	// A child of another test would share the descriptor until its exec.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	path, opened := filepath.Join(t.TempDir(), markerFileName), &marker{}
+	if err := errors.Join(opened.mapFile(path), opened.file.Close()); err != nil {
+		t.Fatal(err)
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := errors.Join(unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB), file.Close(), unix.Munmap(opened.memory)); err != nil {
+		t.Errorf("lock a marker that is only mapped: %v", err)
+	}
 }
 
 func TestOnlyOnePrivateMarkerIsTrusted(t *testing.T) {

@@ -203,11 +203,10 @@ func TestDownKeepsTheMarkersOfNodesThatItDidNotStart(t *testing.T) {
 	}
 	requireNoError(t, unit.Process.Kill())
 	_ = unit.Wait() // It reports the signal.
-	// The lock ends with the mapping of the marker, which a reader of /proc can keep beyond the exit.
-	i.waitUntil("down has removed the markers", func() bool {
-		i.requireCommand("down")
-		return countMarkers() == 0
-	})
+	i.requireCommand("down")
+	if actualCount := countMarkers(); actualCount != 0 {
+		t.Errorf("%d markers after the node has ended, expected 0", actualCount)
+	}
 }
 
 func TestNodeRefusesAnOutdatedDirectoryThatItHasNotRecorded(t *testing.T) {
