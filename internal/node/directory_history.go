@@ -103,13 +103,14 @@ func (n *node) adoptLatestNumber() error {
 		return err
 	}
 	latest := getLatestRecord(records)
-	if !latest.isLocationOf(n.Cluster, n.directory.getPath()) {
+	if !latest.isLocationOf(n.Cluster, n.directory.getPath()) || contradictsTokenLog(n.Cluster, n.getHolder()) {
 		n.saveStopToken()
+		n.syncStopToken()
 	}
 	return raiseDirectoryNumber(n.directory.getPath(), latest.Number)
 }
 
-// saveJoin is replica.Config.SaveJoin. It blocks the event loop for one sync, and for two writes if the directory is new to the history.
+// saveJoin is replica.Config.SaveJoin. It blocks the event loop for two syncs, and for two writes if the directory is new to the history.
 func (n *node) saveJoin() error {
 	return n.saveMachineRecord("its data directory", func() error {
 		// The record is first, or a crash would leave a current copy without its proof.
@@ -209,7 +210,24 @@ func checkNoOtherDirectory(cluster *clusterfile.Config, holder *clusterfile.Node
 		return nil
 	}
 	return cmp.Or(checkNotSuperseded(cluster, holder, records, holder.DataDirectory), checkIsMounted(cluster, holder, latest),
-		checkCopyIsCurrent(cluster, holder, latest, holder.DataDirectory))
+		checkCopyIsCurrent(cluster, holder, latest, holder.DataDirectory), checkDiskIsCurrent(cluster, holder, latest))
+}
+
+// checkDiskIsCurrent fails if another file system at the location of latest has outdated files of holder. A changed
+// FileSystemID alone proves nothing, and on the same file system one replica may be restored from an older copy.
+func checkDiskIsCurrent(cluster *clusterfile.Config, holder *clusterfile.Node, latest directoryRecord) error {
+	directory := holder.DataDirectory
+	if !latest.isLocationOf(cluster, directory) || readFileSystemID(directory) == latest.FileSystemID ||
+		!contradictsTokenLog(cluster, holder) || findLastFrame(directory).Number == 0 {
+		return nil
+	}
+	return fmt.Errorf("%s is an outdated copy: node %v has since run on another file system at %s; %s",
+		directory, holder.Address, latest.MountPoint, formatCopyAdvice(cluster, holder))
+}
+
+func formatCopyAdvice(cluster *clusterfile.Config, holder *clusterfile.Node) string {
+	return fmt.Sprintf("mount or restore the original, and use it or copy it again; if it is lost, move the copy away, so that the node copies the data from its peers; "+
+		"if the copy is current, or no peer has the data, delete %s to continue on it", getHistoryPath(cluster, holder))
 }
 
 // checkCopyIsCurrent fails if directory has a log at another location than latest, unless a stop token or the
@@ -222,10 +240,8 @@ func checkCopyIsCurrent(cluster *clusterfile.Config, holder *clusterfile.Node, l
 	if lastFrame.Number == 0 || latest.isLocationOf(cluster, original) && findLastFrame(original) == lastFrame {
 		return nil
 	}
-	return fmt.Errorf("%s may be an outdated copy: node %v last ran in %s on the file system at %s, and has not stopped cleanly on the copied files; "+
-		"mount or restore the original, and use it or copy it again; if it is lost, move the copy away, so that the node copies the data from its peers; "+
-		"if the copy is current, or no peer has the data, delete %s to continue on it",
-		directory, holder.Address, original, latest.MountPoint, getHistoryPath(cluster, holder))
+	return fmt.Errorf("%s may be an outdated copy: node %v last ran in %s on the file system at %s, and has not stopped cleanly on the copied files; %s",
+		directory, holder.Address, original, latest.MountPoint, formatCopyAdvice(cluster, holder))
 }
 
 // checkNotSuperseded fails if directory has files that holder has left for a later directory, which may be absent.

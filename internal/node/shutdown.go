@@ -20,6 +20,7 @@ const (
 	drainTimeout      = 5 * time.Second
 	checkpointTimeout = 3 * time.Second
 	closeTimeout      = 2 * time.Second
+	tokenSyncTimeout  = time.Second
 
 	// redirectPeriod is how long a former leader still tells clients and other shards its successor.
 	redirectPeriod       = 100 * time.Millisecond
@@ -46,10 +47,26 @@ func (n *node) shutDown(httpServer *server.Server, stopLoop context.CancelFunc, 
 	stopLoop()
 	select {
 	case err := <-loopResult:
+		runShutdownStep(n.Logger, "sync the stop token", tokenSyncTimeout, n.awaitTokenSync)
 		n.Logger.Info("node stopped", "duration", time.Since(startTime))
 		return err
 	case <-time.After(closeTimeout):
 		return fmt.Errorf("close the files of node %v: the disk did not respond within %v", n.Self, closeTimeout)
+	}
+}
+
+// awaitTokenSync runs syncStopToken, and abandons it when ctx ends.
+func (n *node) awaitTokenSync(ctx context.Context) error {
+	done := make(chan struct{})
+	go func() {
+		n.syncStopToken()
+		close(done)
+	}()
+	select {
+	case <-done:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
 	}
 }
 

@@ -24,16 +24,22 @@ func getRecordedTokenPath(cluster *clusterfile.Config, holder *clusterfile.Node)
 	return strings.TrimSuffix(getHistoryPath(cluster, holder), "json") + stopTokenFileName
 }
 
+func readStopTokens(cluster *clusterfile.Config, holder *clusterfile.Node, directory string) (token, recorded []byte) {
+	token, _ = os.ReadFile(filepath.Join(directory, stopTokenFileName)) // An unreadable token counts as absent.
+	recorded, _ = os.ReadFile(getRecordedTokenPath(cluster, holder))
+	return token, recorded
+}
+
 func hasStopToken(cluster *clusterfile.Config, holder *clusterfile.Node, directory string) bool {
-	recorded, _ := os.ReadFile(getRecordedTokenPath(cluster, holder)) // An unreadable token proves nothing.
-	token, _ := os.ReadFile(filepath.Join(directory, stopTokenFileName))
+	token, recorded := readStopTokens(cluster, holder, directory)
 	return len(recorded) > 0 && bytes.Equal(token, recorded)
 }
 
 // saveStopToken keeps a recorded token, so that a start without a join invalidates no copy. It does not
 // sync, and only logs a failure, because a missing token can only refuse a start on a copy.
 func (n *node) saveStopToken() {
-	if !n.hasDirectoryHistory() {
+	// A rewrite would truncate a token that the token log lists as synced.
+	if !n.hasDirectoryHistory() || hasStopToken(n.Cluster, n.getHolder(), n.directory.getPath()) {
 		return
 	}
 	recordedPath := getRecordedTokenPath(n.Cluster, n.getHolder())
@@ -48,16 +54,37 @@ func (n *node) saveStopToken() {
 	}
 }
 
+// syncStopToken makes the result of saveStopToken durable in the data directory.
+func (n *node) syncStopToken() {
+	token, _ := readStopTokens(n.Cluster, n.getHolder(), n.directory.getPath())
+	if len(token) == 0 {
+		return
+	}
+	file, err := os.OpenFile(n.directory.getPath(stopTokenFileName), os.O_WRONLY, 0)
+	if err == nil {
+		err = errors.Join(file.Sync(), file.Close(), fileutil.SyncDirectory(n.directory.getPath()))
+	}
+	if err != nil {
+		n.Logger.Warn("cannot sync the stop token", "error", err)
+		return
+	}
+	n.appendTokenEvent(tokenSynced, token)
+}
+
 func (n *node) revokeStopToken() error {
-	recordedPath := getRecordedTokenPath(n.Cluster, n.getHolder())
-	for _, path := range []string{recordedPath, n.directory.getPath(stopTokenFileName)} {
+	token, _ := readStopTokens(n.Cluster, n.getHolder(), n.directory.getPath())
+	// The recorded token is durably removed first, or a power loss could leave a current directory without it.
+	for _, path := range []string{getRecordedTokenPath(n.Cluster, n.getHolder()), n.directory.getPath(stopTokenFileName)} {
 		// A read-only file system refuses even the removal of an absent file.
-		if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
-			continue
+		if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
+			if err := os.Remove(path); err != nil {
+				return err
+			}
 		}
-		if err := os.Remove(path); err != nil {
+		if err := fileutil.SyncDirectory(filepath.Dir(path)); err != nil {
 			return err
 		}
 	}
-	return fileutil.SyncDirectory(filepath.Dir(recordedPath))
+	n.appendTokenEvent(tokenRevoked, token)
+	return nil
 }

@@ -6,11 +6,13 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/node"
 	"github.com/puckett-rail/puckett/internal/node/admin"
+	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 )
 
 // copyData copies the data directories of the stopped nodes to disk2.
@@ -51,14 +53,119 @@ func TestNodeRefusesAnOutdatedCopyWhileTheOriginalIsAbsent(t *testing.T) {
 	}
 }
 
+// changeFileSystemID gives the only record of node 0.1 the ID of another file system, because a mount needs privileges.
+func (i *installation) changeFileSystemID() {
+	name := fmt.Sprintf("directories/%v-0.1.json", i.config.ClusterID)
+	i.editFile(name, regexp.MustCompile(`"file_system_id":\[.*?]`).FindString(i.readFile(name)), `"file_system_id":[1,2]`)
+}
+
+// mountCopy makes disk2 another file system at the path of the original, for node 0.1.
+func (i *installation) mountCopy() {
+	i.hideOriginalData()
+	requireNoError(i.t, os.Rename(filepath.Join(i.directory, "disk2"), filepath.Join(i.directory, "data")))
+	i.changeFileSystemID()
+}
+
+// runUntilTokenIsSynced repeats runAndStop, because node 0.1 exits without that sync if its disk stalls.
+func (i *installation) runUntilTokenIsSynced() {
+	waitUntil(newContext(i.t), i.t, func() bool {
+		i.runAndStop()
+		events, err := os.ReadFile(fmt.Sprintf("%s/directories/%v-0.1.token-log", i.directory, i.config.ClusterID))
+		return err == nil && strings.Contains(string(events), "synced "+i.readFile("data/0.1/stop-token"))
+	})
+}
+
+func TestNodeRefusesAnOutdatedCopyAtTheMountPointOfItsOriginal(t *testing.T) {
+	t.Parallel()
+	for name, testCase := range map[string]struct {
+		runNodes   func(*installation)
+		lacksToken bool
+	}{
+		"stopped":            {runNodes: (*installation).runAndStop},
+		"killed":             {runNodes: (*installation).runAndKill},
+		"copy without token": {runNodes: (*installation).runUntilTokenIsSynced, lacksToken: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			i := newInstallation(t, 1, 1)
+			i.runAndStop()
+			if i.copyData(); testCase.lacksToken {
+				requireNoError(t, os.Remove(filepath.Join(i.directory, "disk2/0.1/stop-token")))
+			}
+			testCase.runNodes(i)
+			i.mountCopy()
+			i.expectStartRefusal(1, "is an outdated copy")
+			// The error names this override.
+			requireNoError(t, os.Remove(fmt.Sprintf("%s/directories/%v-0.1.json", i.directory, i.config.ClusterID)))
+			requireNoError(t, node.CheckStart(i.loadConfig(), []wire.Address{1}))
+		})
+	}
+}
+
+func TestKnownIssueCopyBetweenTwoKillsPassesAtTheSameMountPoint(t *testing.T) {
+	t.Parallel()
+	i := newInstallation(t, 1, 1)
+	i.runAndKill()
+	i.copyData()
+	i.runAndKill()
+	i.mountCopy()
+	var violation error
+	if node.CheckStart(i.loadConfig(), []wire.Address{1}) == nil {
+		violation = errors.New("node 0.1 may start on an outdated copy")
+	}
+	knownbug.ExpectFailure(t, "An outdated copy can pass at the path of its original", violation)
+}
+
+// On XFS and in a container, a reboot can change the ID of the file system.
+func TestCurrentFilesPassWithAnotherFileSystemID(t *testing.T) {
+	t.Parallel()
+	i := newInstallation(t, 1, 1)
+	i.runAndStop()
+	i.copyData()
+	i.mountCopy()
+	requireNoError(t, node.CheckStart(i.loadConfig(), []wire.Address{1}))
+	expectStart := func(token, recordedToken, events string) {
+		prefix := fmt.Sprintf("directories/%v-0.1.", i.config.ClusterID)
+		for name, content := range map[string]string{"data/0.1/stop-token": token, prefix + "stop-token": recordedToken, prefix + "token-log": "synced OLD\nrevoked OLD\n" + events} {
+			path := filepath.Join(i.directory, name)
+			if requireNoError(t, os.RemoveAll(path)); content != "absent" {
+				requireNoError(t, os.WriteFile(path, []byte(content), 0o600))
+			}
+		}
+		if err := node.CheckStart(i.loadConfig(), []wire.Address{1}); err != nil {
+			t.Errorf("token %q, recorded token %q, events %q: %v", token, recordedToken, events, err)
+		}
+	}
+	// A power loss during a stop can leave each unsynced file in any of these states.
+	states := []string{"absent", "", "NE", "\x00\x00\x00\x00", "NEW\n"}
+	for _, recordedToken := range states {
+		for _, token := range states {
+			expectStart(token, recordedToken, "")
+		}
+		expectStart("NEW\n", recordedToken, "synced NEW\n")
+	}
+	// These result from a power loss during and after a join.
+	expectStart("absent", "absent", "synced NEW\n")
+	expectStart("absent", "absent", "synced NEW\nrevoked NEW\n")
+}
+
+func TestEmptiedDirectoryPassesAfterAPowerLossBeforeItsJoin(t *testing.T) {
+	t.Parallel()
+	i := newInstallation(t, 1, 1)
+	i.runUntilTokenIsSynced()
+	requireNoError(t, errors.Join(os.RemoveAll(filepath.Join(i.directory, "data/0.1")), i.processes.Start(1)))
+	i.waitForNode(1, func(status admin.Status) bool { return status.HasOpenedFiles })
+	requireNoError(t, i.processes.Kill(1))
+	i.changeFileSystemID()
+	requireNoError(t, node.CheckStart(i.loadConfig(), []wire.Address{1}))
+}
+
 func TestNodeRefusesTheFormerDiskOfItsMountPoint(t *testing.T) {
 	t.Parallel()
 	i := newInstallation(t, 1, 1)
 	i.runAndStop()
 	i.copyData()
-	// A mount needs privileges, so the record gets the ID of another file system.
-	name := fmt.Sprintf("directories/%v-0.1.json", i.config.ClusterID)
-	i.editFile(name, regexp.MustCompile(`"file_system_id":\[.*?]`).FindString(i.readFile(name)), `"file_system_id":[1,2]`)
+	i.changeFileSystemID()
 	i.runAndStop()
 	i.hideOriginalData()
 	requireNoError(t, os.Rename(filepath.Join(i.directory, "disk2"), filepath.Join(i.directory, "data")))
