@@ -15,7 +15,17 @@ const auditLogSuffix = ".audit"
 
 // addAuditFile returns a logger that also writes the audit entries to the file at path, which it keeps open. That file
 // rotates separately. It omits deletions by prefix, of which the write role can start any number.
-func addAuditFile(logger *slog.Logger, path string, isJSON bool) (*slog.Logger, error) {
+// If it cannot open the file, it warns and returns logger, which also has those entries.
+func addAuditFile(logger *slog.Logger, path string, isJSON bool) *slog.Logger {
+	file, err := openRotatedFile(path)
+	if err != nil {
+		logger.Warn("cannot open the audit file; its entries are only in this log", "error", err)
+		return logger
+	}
+	return slog.New(slog.NewMultiHandler(logger.Handler(), auditFilter{newLogHandler(file, isJSON)}))
+}
+
+func openRotatedFile(path string) (*logfile.Writer, error) {
 	descriptor, err := os.Open(os.DevNull)
 	if err != nil {
 		return nil, err
@@ -24,7 +34,7 @@ func addAuditFile(logger *slog.Logger, path string, isJSON bool) (*slog.Logger, 
 	if err != nil {
 		return nil, errors.Join(err, descriptor.Close())
 	}
-	return slog.New(slog.NewMultiHandler(logger.Handler(), auditFilter{newLogHandler(file, isJSON)})), nil
+	return file, nil
 }
 
 // auditFilter passes the records that name a token, unless their action is a deletion by prefix.

@@ -13,11 +13,7 @@ import (
 func TestDeletionsDoNotFillTheAuditFile(t *testing.T) {
 	var mainLog strings.Builder
 	path := filepath.Join(t.TempDir(), "audit")
-	logger, err := addAuditFile(slog.New(newLogHandler(&mainLog, false)), path, false)
-	if err != nil {
-		t.Fatal(err)
-	}
-	logger = logger.With("node", "0.0")
+	logger := addAuditFile(slog.New(newLogHandler(&mainLog, false)), path, false).With("node", "0.0")
 	logger.Info(admin.AuditMessage, "token", "on-call", "action", "backup")
 	logger.Info(admin.AuditMessage, "token", "write", "action", "delete-prefix w/")
 	logger.Info("token revoked", "token", "write")
@@ -28,5 +24,14 @@ func TestDeletionsDoNotFillTheAuditFile(t *testing.T) {
 	}
 	if lineCount := strings.Count(mainLog.String(), "\n"); lineCount != 4 {
 		t.Errorf("the main log has %d lines, expected 4", lineCount)
+	}
+}
+
+func TestLogContinuesWithoutTheAuditFile(t *testing.T) {
+	var mainLog strings.Builder
+	logger := addAuditFile(slog.New(newLogHandler(&mainLog, false)), filepath.Join(t.TempDir(), "absent", "audit"), false)
+	logger.Info(admin.AuditMessage, "token", "on-call", "action", "backup")
+	if text := mainLog.String(); !strings.Contains(text, "cannot open the audit file") || !strings.Contains(text, "action=backup") {
+		t.Errorf("the main log has %q, expected a warning and the entry", text)
 	}
 }

@@ -54,9 +54,7 @@ status 3 if its replica is on another host.`,
 			logger := newLogger(command, isJSON)
 			// A device or a pipe is not rotated.
 			if info, err := os.Lstat(logPath); err == nil && info.Mode().IsRegular() {
-				if logger, err = addAuditFile(logger, logPath+auditLogSuffix, isJSON); err != nil {
-					return err
-				}
+				logger = addAuditFile(logger, logPath+auditLogSuffix, isJSON)
 			}
 			config.Logger = logger.With("node", config.Self.String())
 			return node.Run(command.Context(), config)
