@@ -9,6 +9,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -24,8 +25,9 @@ const (
 	// maxCopyRoundCount times. The round after the seal is then short.
 	finalRoundBytes   = 20 << 20
 	maxCopyRoundCount = 5
-	// Before the seal, a copy leaves reservedDiskPercent of its disk free, up to maxReservedDiskBytes.
-	reservedDiskPercent, maxReservedDiskBytes = 10, 512 << 20
+	// Before the seal, a copy leaves reservedBytesPerNode free for a checkpoint and a compaction of each node
+	// of its host, or else half of the disk, in which all tables can be rewritten at once.
+	reservedBytesPerNode = 256 << 20
 	// sourceCallTimeout limits one call of the source.
 	sourceCallTimeout = 10 * time.Second
 	// idleCheckInterval is how often a destination that has not been started checks that its move is current.
@@ -206,7 +208,13 @@ func (d *moveDestination) getSpareBytes() int64 {
 	if err != nil || usage.TotalBytes == 0 {
 		return math.MaxInt64
 	}
-	return int64(usage.AvailBytes) - int64(min(usage.TotalBytes/100*reservedDiskPercent, maxReservedDiskBytes))
+	var reservedBytes uint64
+	for _, other := range slices.Concat(d.Cluster.Nodes, d.Cluster.Incoming) {
+		if other.Host == d.getHolder().Host {
+			reservedBytes += reservedBytesPerNode
+		}
+	}
+	return int64(usage.AvailBytes) - int64(min(usage.TotalBytes/2, reservedBytes))
 }
 
 func (d *moveDestination) copyFiles(ctx context.Context, files []filesync.File, bytesPerSecond int64, getSpareBytes func() int64) (byteCount int, err error) {
