@@ -66,6 +66,19 @@ func (r *relayTest) isRelayed() bool {
 	return !slices.ContainsFunc(r.destinations, func(destination wire.Address) bool { return !r.getWindow(destination).isUsable })
 }
 
+// pauseRelay blocks the relay of node until resume is closed or the test ends. A route can name a relay
+// to which no source has connected yet, so it starts the relay if necessary.
+func (r *relayTest) pauseRelay(node *testMember, resume <-chan struct{}) {
+	started, err := node.startRelay()
+	requireNoError(r.t, err)
+	started.endpoint.postTask(func() {
+		select {
+		case <-resume:
+		case <-r.t.Context().Done():
+		}
+	})
+}
+
 // waitForAllMessages ignores order and duplicates.
 func (r *relayTest) waitForAllMessages() {
 	r.t.Helper()
@@ -111,7 +124,7 @@ func checkRelayFailures(t *testing.T, hasMesh bool) {
 	failures := map[string]func(*relayTest, *testMember){
 		"kill": func(r *relayTest, node *testMember) { r.stopMember(node) },
 		"pause": func(r *relayTest, node *testMember) {
-			node.getRelay().endpoint.postTask(func() { <-r.t.Context().Done() })
+			r.pauseRelay(node, nil)
 		},
 		"inbound partition": func(r *relayTest, node *testMember) {
 			requireNoError(r.t, node.SetFaults(Faults{DropInbound: allNodes}))
@@ -219,14 +232,11 @@ func TestSuspendedRelayResumesOnlyAfterItAnswers(t *testing.T) {
 			t.Parallel()
 			r := newRelayTest(t, Config{}, "127.0.0.1", "localhost", "localhost")
 			window, resume := r.getWindow(r.destinations[0]), make(chan struct{})
-			preferred := window.route
+			routes := &r.source.router.routes
+			preferred := route{entry: routes.getGroup(0).candidates[0], exit: routes.getGroup(r.destinations[0]).candidates[0]}
+			r.sendUntil("the link uses its preferred relays", func() bool { return window.isUsable && window.route == preferred })
 			paused := map[string]*relayState{"entry": preferred.entry, "exit": preferred.exit}[position]
-			r.nodes[getNode(paused.address)].getRelay().endpoint.postTask(func() {
-				select {
-				case <-resume:
-				case <-t.Context().Done():
-				}
-			})
+			r.pauseRelay(r.nodes[getNode(paused.address)], resume)
 			r.sendUntil("the relay is suspended", func() bool { return paused.suspendTime != 0 })
 			firstProbeTime := paused.nextProbeTime
 			r.sendUntil("the relay has been probed", func() bool { return paused.nextProbeTime > firstProbeTime })
