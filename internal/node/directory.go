@@ -146,14 +146,23 @@ func isLogOfNode(cluster *clusterfile.Config, address wire.Address, directory st
 	return err == nil && strings.HasPrefix(identity, format1.FormatIdentity(cluster, address)), err
 }
 
-// findMountPoint returns the highest ancestor of path on the same device, or "" if path is absent.
-func findMountPoint(path string) string {
+// findRealPath returns the absolute form of path without symbolic links, or "" if path is absent.
+func findRealPath(path string) string {
 	path, err := filepath.Abs(path)
 	if err == nil {
 		path, err = filepath.EvalSymlinks(path)
 	}
+	if err != nil {
+		return ""
+	}
+	return path
+}
+
+// findMountPoint returns the highest ancestor of path on the same device, or "" if path is absent.
+func findMountPoint(path string) string {
+	path = findRealPath(path)
 	var own, parent unix.Stat_t
-	if err != nil || unix.Stat(path, &own) != nil {
+	if unix.Stat(path, &own) != nil {
 		return ""
 	}
 	for path != filepath.Dir(path) && unix.Stat(filepath.Dir(path), &parent) == nil && parent.Dev == own.Dev {

@@ -34,7 +34,9 @@ type directoryRecord struct {
 	MountPoint string `json:"mount_point"`
 	// FileSystemID tells disks at one mount point apart. It only starts a new record, because on XFS a reboot can change it.
 	FileSystemID [2]int32 `json:"file_system_id"`
-	// IsOnClusterVolume is true if that is the file system of the cluster directory. The two can move together.
+	// RealPath tells the targets of a symbolic link apart. Like FileSystemID, it can change while the files stay current.
+	RealPath string `json:"real_path"`
+	// IsOnClusterVolume is true if MountPoint has the file system of the cluster directory. The two can move together.
 	IsOnClusterVolume bool `json:"is_on_cluster_volume"`
 }
 
@@ -70,6 +72,11 @@ func (r directoryRecord) isLocationOf(cluster *clusterfile.Config, directory str
 	mountPoint := findMountPoint(directory)
 	return isSameDirectory(cluster.ResolvePath(r.Path), directory) &&
 		(mountPoint == r.MountPoint || r.IsOnClusterVolume && mountPoint == findMountPoint(cluster.GetDirectory()))
+}
+
+// isTargetOf reports whether directory resolves to the file system and the real path of r.
+func (r directoryRecord) isTargetOf(directory string) bool {
+	return readFileSystemID(directory) == r.FileSystemID && findRealPath(directory) == r.RealPath
 }
 
 func findLastFrame(directory string) wal.FrameID {
@@ -129,9 +136,10 @@ func recordDirectory(cluster *clusterfile.Config, holder *clusterfile.Node) erro
 	}
 	latest := getLatestRecord(records)
 	next := directoryRecord{Path: holder.DataPath, MountPoint: findMountPoint(holder.DataDirectory), FileSystemID: readFileSystemID(holder.DataDirectory)}
-	if next.Path == latest.Path && next.MountPoint == latest.MountPoint && next.FileSystemID == latest.FileSystemID {
+	if next.Path == latest.Path && next.MountPoint == latest.MountPoint && latest.isTargetOf(holder.DataDirectory) {
 		return nil
 	}
+	next.RealPath = findRealPath(holder.DataDirectory)
 	next.IsOnClusterVolume = next.MountPoint == findMountPoint(cluster.GetDirectory())
 	next.Number = max(latest.Number+1, readDirectoryNumber(holder.DataDirectory))
 	// The directory is first, or a crash would leave it outdated.
@@ -213,16 +221,16 @@ func checkNoOtherDirectory(cluster *clusterfile.Config, holder *clusterfile.Node
 		checkCopyIsCurrent(cluster, holder, latest, holder.DataDirectory), checkDiskIsCurrent(cluster, holder, latest))
 }
 
-// checkDiskIsCurrent fails if another file system at the location of latest has outdated files of holder. A changed
-// FileSystemID alone proves nothing, and on the same file system one replica may be restored from an older copy.
+// checkDiskIsCurrent fails if another file system or link target at the location of latest has outdated files of holder. A changed
+// FileSystemID alone proves nothing, and in the same directory one replica may be restored from an older copy.
 func checkDiskIsCurrent(cluster *clusterfile.Config, holder *clusterfile.Node, latest directoryRecord) error {
 	directory := holder.DataDirectory
-	if !latest.isLocationOf(cluster, directory) || readFileSystemID(directory) == latest.FileSystemID ||
+	if !latest.isLocationOf(cluster, directory) || latest.isTargetOf(directory) ||
 		!contradictsTokenLog(cluster, holder) || findLastFrame(directory).Number == 0 {
 		return nil
 	}
-	return fmt.Errorf("%s is an outdated copy: node %v has since run on another file system at %s; %s",
-		directory, holder.Address, latest.MountPoint, formatCopyAdvice(cluster, holder))
+	return fmt.Errorf("%s is an outdated copy: node %v has since run on another file system or link target, in %s; %s",
+		directory, holder.Address, latest.RealPath, formatCopyAdvice(cluster, holder))
 }
 
 func formatCopyAdvice(cluster *clusterfile.Config, holder *clusterfile.Node) string {

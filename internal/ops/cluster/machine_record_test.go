@@ -102,6 +102,19 @@ func TestNodeRefusesAnOutdatedCopyAtTheMountPointOfItsOriginal(t *testing.T) {
 	}
 }
 
+func TestNodeRefusesAnOutdatedCopyBehindAChangedSymbolicLink(t *testing.T) {
+	t.Parallel()
+	i := newInstallation(t, 1, 1)
+	linkPath := filepath.Join(i.directory, "data")
+	i.hideOriginalData()
+	requireNoError(t, os.Symlink("unmounted", linkPath))
+	i.runAndStop()
+	i.copyData()
+	i.runAndStop()
+	requireNoError(t, errors.Join(os.Remove(linkPath), os.Symlink("disk2", linkPath)))
+	i.expectStartRefusal(1, "is an outdated copy")
+}
+
 func TestKnownIssueCopyBetweenTwoKillsPassesAtTheSameMountPoint(t *testing.T) {
 	t.Parallel()
 	i := newInstallation(t, 1, 1)
