@@ -19,6 +19,7 @@ import (
 	puckettv1 "github.com/puckett-rail/puckett/api/puckett/v1"
 	"github.com/puckett-rail/puckett/api/puckett/v1/puckettv1connect"
 	"github.com/puckett-rail/puckett/internal/base/retry"
+	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
 )
 
 // maxNodeBytes is well above the pools with their garbage, and far below the heavy clients' data.
@@ -173,11 +174,42 @@ func (c *isolationCluster) fillLargePool() {
 }
 
 func TestExcessIsRefusedWithRetryDelay(t *testing.T) {
-	c := startIsolationCluster(t)
+	// A longer stall of this process can put the uploads 500 ms behind. The node then evicts them, and has no excess.
+	const maxStallDuration, maxClusterCount = 400 * time.Millisecond, 10
+	for clusterCount := 1; ; clusterCount++ {
+		c := startIsolationCluster(t)
+		var violation error
+		stallDuration := clustertest.MeasureProcessStalls(func() { violation = checkExcessIsRefused(t, c) })
+		if violation == nil {
+			return
+		}
+		if !errors.Is(violation, errExcessAdmitted) || stallDuration <= maxStallDuration || clusterCount == maxClusterCount {
+			t.Fatalf("cluster %d, process stalls of %v: %v", clusterCount, stallDuration, violation)
+		}
+		t.Logf("process stalls of %v have interrupted the uploads to cluster %d", stallDuration, clusterCount)
+	}
+}
+
+var errExcessAdmitted = errors.New("a large call was admitted")
+
+func checkExcessIsRefused(t *testing.T, c *isolationCluster) (violation error) {
+	addViolation := func(isAdmitted bool, err error) {
+		if violation = errors.Join(violation, err); isAdmitted {
+			violation = errors.Join(violation, errExcessAdmitted)
+		}
+	}
 	value := strings.Repeat("x", 200<<10)
 	c.fillLargePool()
 	e := newEndpoint(t, c.config)
-	e.expectCommit("json", `{"put":{"key":"large","value":"`+value+`"}}`, 200, `"status":"refused"`, `"refusal":"overloaded"`, `"retry_after":"0.100s"`)
+	checkCall := func(method, body string, expectedFragments ...string) {
+		code, response := e.sendRequest(http.MethodPost, servicePath+method, body)
+		for _, fragment := range expectedFragments {
+			if code != http.StatusOK || !strings.Contains(response, fragment) {
+				addViolation(strings.Contains(response, `"status":"committed"`), fmt.Errorf("%s: %d %.400s, expected 200 with %s", method, code, response, fragment))
+			}
+		}
+	}
+	checkCall("Commit", `{"transaction_id":"json","operations":[{"put":{"key":"large","value":"`+value+`"}}]}`, `"status":"refused"`, `"refusal":"overloaded"`, `"retry_after":"0.100s"`)
 	e.expectCommit("small", `{"put":{"key":"small","value":"x"}}`, 200, `"status":"committed"`)
 
 	_, grpcStore := c.newGRPCClient()
@@ -187,15 +219,16 @@ func TestExcessIsRefusedWithRetryDelay(t *testing.T) {
 	} {
 		outcome, err := store.Commit(t.Context(), &puckettv1.CommitRequest{TransactionId: name, Operations: []*puckettv1.Operation{{Kind: put}}})
 		if outcome.GetStatus() != puckettv1.Status_refused || outcome.GetRetryAfter().AsDuration() <= 0 {
-			t.Errorf("%s commit: outcome %v, error %v; expected refused with a retry delay", name, outcome, err)
+			addViolation(outcome.GetStatus() == puckettv1.Status_committed, errors.Join(fmt.Errorf("%s commit: outcome %v, expected refused with a retry delay", name, outcome), err))
 		}
 		_, err = store.Read(t.Context(), &puckettv1.ReadRequest{Keys: c.largeKeys})
 		refusal, isConnectError := errors.AsType[*connect.Error](err)
 		if !isConnectError || refusal.Code() != connect.CodeUnavailable || refusal.Meta().Get("Retry-After") != "1" || len(refusal.Details()) != 1 {
-			t.Errorf("%s read: error %v, expected unavailable with Retry-After and a detail", name, err)
+			addViolation(err == nil, errors.Join(fmt.Errorf("%s read: expected unavailable with Retry-After and a detail", name), err))
 		}
 	}
-	e.expectCall("Read", `{"keys":["large"]}`, 200, `"exists":false`)
+	checkCall("Read", `{"keys":["large"]}`, `"exists":false`)
+	return violation
 }
 
 func TestDeadlineIncludesTheUpload(t *testing.T) {

@@ -59,7 +59,7 @@ func runWorkloadToVerdict(t *testing.T, parsed *workload.Workload, options Optio
 	t.Helper()
 	var result *Result
 	var err error
-	stallDuration := measureProcessStalls(func() { result, err = Run(t.Context(), parsed, options) })
+	stallDuration := clustertest.MeasureProcessStalls(func() { result, err = Run(t.Context(), parsed, options) })
 	if err != nil {
 		t.Fatal(err)
 	}
