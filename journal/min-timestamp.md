@@ -11,7 +11,7 @@ others could follow, the feed reads of a continuous backup were answered as inva
 | A spent budget is a refusal that the session retries, never an error | Built, for clients that bypass the SDK. |
 
 A shard that is cut off may have returned the timestamp, and must not block calls to the others. So after 500 ms without its answer a value [near the known clocks](bugs/min-timestamp-on-several-shards.md) is sent unchecked,
-under the budget. A client that writes the binary protocol itself can still spend that budget, which delays snapshots until it has refilled.
+under the budget. A client that writes the binary protocol itself can still spend that budget, which [snapshots no longer need](bugs/spent-clock-budget-refused-snapshots.md).
 
 Two other inputs of a caller reached the clocks unchecked: the clock in a `Fetch` token, which `Validate` advances the shards to, and the timestamp in a feed cursor.
 The session also took both for timestamps that it had seen, so one damaged token turned its check off for good. The token's clock is now checked like a `min_timestamp`,

@@ -46,6 +46,19 @@ The lags of 16 to 109 s on [saturated separate machines](independent-check.md) d
 
 At that round trip the store has little capacity, but no run had a refusal as `unreachable`, and each outcome resolved within 10 s. The elections at 1,002 nodes and at 500,000 purchases a second, and the refusals during a resize, were not tried again.
 
+## What a read token can delay
+
+These runs are later than d52351d: each is one run on two shards with TLS, after [snapshots stopped using the clock budget](bugs/spent-clock-budget-refused-snapshots.md). The client sent binary requests without the SDK's checks, with a pause of 1 ms.
+
+| The client's loop on each shard | Result |
+|---|---|
+| Control: advance the clock by 1 | 200 sequential puts committed, with a median of 1.8 ms and a maximum of 10 ms. Three exports took 0.06 to 0.08 s. |
+| Arm a barrier read of the key, advance the clock to its threshold, and never release it | All 200 committed, with a median of 23 ms and a maximum of 35 ms. [Open](bugs/unreleased-barrier-reads-delay-writers.md). |
+| Keep the clock budget spent | Three exports took 0.06 to 0.22 s. Without the fix, all three failed. |
+| Advance the clock by 2^24 | Three exports took 4.8 to 5.5 s. Open. |
+
+One process with the read token opened a snapshot, and another closed it by its ID. The next read failed with `snapshot expired`, and returned no row. The manual says that any reader can close a snapshot, and `snapshot close` depends on that. Nothing changed.
+
 ## Minor limits
 
 HTTP/2 calls that crossed a `GOAWAY` failed, which is [fixed](bugs/calls-crossed-goaway.md). `--base-port 0` and an empty workload file give errors that name the cause. Closed snapshots have [their own entry](bugs/closed-snapshot-stayed-readable.md).

@@ -11,6 +11,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/txn/batchlog"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
 	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -107,4 +108,20 @@ func TestBarrierReadAfterAnAbortWaitsForABatch(t *testing.T) {
 	if response := h.waitForResponse(readID); response.Code != wire.CodeNotLeader {
 		t.Errorf("the deposed leader answered with code %d and the rows %+v, expected code %d", response.Code, response.Fetched, wire.CodeNotLeader)
 	}
+}
+
+func TestKnownIssueUnreleasedBarrierReadsDeferEveryCommit(t *testing.T) {
+	const commitCount = 200
+	h := newStockedHarness(t, 5)
+	for index := range commitCount {
+		owner := lock.Owner{Priority: int64(index + 1)}
+		armResponse := h.waitForResponse(h.sendRequest(1, wire.Request{Method: wire.MethodBarrierReadArm, Owner: owner, KeyHashes: []uint64{wire.HashKey(stockKey)}}))
+		h.waitForResponse(h.sendRequest(1, wire.Request{Method: wire.MethodProbe, MinTimestamp: armResponse.Timestamp}))
+		h.expectStatus(h.sendCommit(getKey(fmt.Sprint("addition/", index, "/"), 1), kv.Add(stockKey, 0)), kv.StatusCommitted)
+	}
+	var violation error
+	if h.engines[1].env.Counters.DeferredDecisions >= commitCount {
+		violation = fmt.Errorf("all %d commits were deferred by barriers that were never released", commitCount)
+	}
+	knownbug.ExpectFailure(t, "A read token can delay every write of a key", violation)
 }

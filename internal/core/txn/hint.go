@@ -38,7 +38,7 @@ func (h *hintLimiter) allowAdvance(now time.Duration, distance uint64) bool {
 // applyHint advances the clock to a MinTimestamp above it, or refuses the request and returns
 // false. If another shard really is that far ahead, its pong advances the clock for the next try.
 func (l *leader) applyHint(request *env.Request) bool {
-	if l.hints.allowAdvance(l.Now, request.MinTimestamp-l.log.GetClock()) {
+	if l.cuts.IsExemptAdvance(request.MinTimestamp) || l.hints.allowAdvance(l.Now, request.MinTimestamp-l.log.GetClock()) {
 		l.log.AdvanceClock(request.MinTimestamp)
 		return true
 	}

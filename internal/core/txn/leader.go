@@ -77,7 +77,7 @@ func newLeader(engine *Engine) *leader {
 		Manager: l.commits, BarrierReader: l.barrierReader, HoldLookups: l.holdLookups,
 	})
 	l.scanner = read.NewScanner(e, rows, l.log, l.commits)
-	l.cuts = cut.NewTable(e, peers, l.locks, l.log, l.commits, l.barriers, state.cuts)
+	l.cuts = cut.NewTable(e, peers, l.locks, l.log, l.commits, l.barriers, engine.views)
 	l.feeds = feed.NewLog(e, rows, l.log, l.commits, l.barriers, &state.log, &state.feeds)
 
 	l.commits.Start(commit.Features{

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/txn/batchlog"
 	"github.com/puckett-rail/puckett/internal/core/txn/cut"
 	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -102,6 +104,26 @@ func TestReaderCannotExhaustTheClock(t *testing.T) {
 	if clock := h.engines[1].leader.log.GetClock(); clock > maxHintBudget {
 		t.Errorf("clock is %d, expected at most %d", clock, uint64(maxHintBudget))
 	}
+}
+
+func TestReaderCutOpensAlthoughTheClockBudgetIsSpent(t *testing.T) {
+	const timestamp = maxHintBudget + wire.MaxReaderCutDistance/2 | wire.ReaderCutFlag
+	h := newStockedHarness(t, 5)
+	h.waitForResponse(h.sendRequest(1, wire.Request{Method: wire.MethodProbe, MinTimestamp: maxHintBudget}))
+	if response := h.waitForResponse(h.sendRequest(1, wire.Request{Method: wire.MethodProbe, MinTimestamp: timestamp})); response.Code != wire.CodeRefused {
+		t.Fatalf("min_timestamp %d without an armed cut: response %+v, expected a refusal", timestamp, response)
+	}
+	h.expectCutCodes(timestamp, wire.CodeOK, wire.MethodCutArm, wire.MethodBarrierAdvance, wire.MethodBarrierRelease, wire.MethodCutCapture, wire.MethodCutRead)
+}
+
+func TestKnownIssueReaderAdvancesTheClockPastAnUnarmedCut(t *testing.T) {
+	h, timestamp := newStockedHarness(t, 5), getReaderTimestamp(0)
+	h.waitForResponse(h.sendRequest(1, wire.Request{Method: wire.MethodProbe, MinTimestamp: timestamp}))
+	var violation error
+	if response := h.callCut(wire.MethodCutArm, timestamp); response.Code != wire.CodeOK {
+		violation = fmt.Errorf("cut %d was refused as %v after a min_timestamp that no shard had returned", timestamp, response.Outcome.Refusal)
+	}
+	knownbug.ExpectFailure(t, "A read token can delay other readers' snapshots", violation)
 }
 
 func TestReaderThatChoosesTheSameTimestampClosesNothing(t *testing.T) {

@@ -4,6 +4,10 @@ package wire
 // that of a backup. The API calls a reader's cut a snapshot. See journal/snapshots.md.
 const ReaderCutFlag = BarrierAlignment
 
+// MaxReaderCutDistance is the distance above a shard's clock up to which a reader's cut needs none of the shard's
+// budget for client timestamps.
+const MaxReaderCutDistance = 1 << 24
+
 // IsReaderCut reports whether the cut with this timestamp is a reader's.
 func IsReaderCut(timestamp uint64) bool { return timestamp&ReaderCutFlag != 0 }
 

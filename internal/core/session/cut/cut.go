@@ -20,8 +20,8 @@ const (
 	cutDistance = 1 << 32
 	// cutJitter keeps the cuts of concurrent clients apart.
 	cutJitter = 1 << 30
-	// A reader's cut has these instead, because it spends the shards' budget for client timestamps.
-	readerCutDistance, readerCutJitter = 1 << 23, 1 << 22
+	// A reader's cut has these instead, which leave a quarter of the limit for the difference between the shards' clocks.
+	readerCutDistance, readerCutJitter = wire.MaxReaderCutDistance / 2, wire.MaxReaderCutDistance / 4
 	// renewInterval is well below the time after which a shard closes an unused cut.
 	renewInterval = 5 * time.Second
 	// closeTimeout limits the wait for shards to close a cut, which they also do after a timeout.

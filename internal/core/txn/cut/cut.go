@@ -51,11 +51,16 @@ type Table struct {
 	readerBudget readerCutBudget
 }
 
-// NewTable returns the table of a leader that begins its term with the cuts of open.
-func NewTable(e *env.Environment, peers *peer.Table, locks *lock.Table, log *batchlog.Log, manager *commit.Manager, barriers *barrier.Table, open OpenList) *Table {
+// NewTable returns the table of a leader that begins its term with the open cuts of views.
+func NewTable(e *env.Environment, peers *peer.Table, locks *lock.Table, log *batchlog.Log, manager *commit.Manager, barriers *barrier.Table, views *ViewTable) *Table {
 	t := &Table{Environment: e, peers: peers, locks: locks, log: log, manager: manager, barriers: barriers}
-	for _, timestamp := range open {
-		t.addOpenCut(timestamp, lock.Owner{})
+	for _, timestamp := range *views.open {
+		// Without a view this replica does not know the cut's age. The replicas that serve the cut enforce the limit.
+		openTime := t.Now
+		if view := views.views[timestamp]; view != nil {
+			openTime = view.openTime
+		}
+		t.addOpenCut(timestamp, lock.Owner{}, openTime)
 	}
 	return t
 }
@@ -108,11 +113,8 @@ type openCut struct {
 	deadline, finalDeadline time.Duration
 }
 
-func (t *Table) addOpenCut(timestamp uint64, owner lock.Owner) {
-	cut := openCut{timestamp: timestamp, owner: owner, finalDeadline: env.Never}
-	if wire.IsReaderCut(timestamp) {
-		cut.finalDeadline = t.Now + kv.MaxSnapshotAge
-	}
+func (t *Table) addOpenCut(timestamp uint64, owner lock.Owner, openTime time.Duration) {
+	cut := openCut{timestamp: timestamp, owner: owner, finalDeadline: computeFinalDeadline(timestamp, openTime)}
 	cut.renewDeadline(t.Now)
 	t.openCuts = append(t.openCuts, cut)
 }
@@ -318,7 +320,7 @@ func (t *Table) captureCut(cut *armedCut) {
 		t.log.SealIfFull()
 	}
 	t.log.AddStateRecord(appendCutOpen(t.Scratch[:0], cut.timestamp, len(cut.preserved)))
-	t.addOpenCut(cut.timestamp, cut.barrier.GetOwner())
+	t.addOpenCut(cut.timestamp, cut.barrier.GetOwner(), t.Now)
 	t.log.RespondAfterBatch(cut.replyTo, &wire.Response{})
 	t.disarmCut(cut)
 }

@@ -46,6 +46,20 @@ func (t *Table) armReaderCut(request *env.Request) {
 	t.armCut(request)
 }
 
+// IsExemptAdvance reports whether the clock may advance to timestamp, which is above it, outside the budget for client
+// timestamps. That holds for an armed cut within wire.MaxReaderCutDistance, because readerBudget limits the rate of cuts.
+func (t *Table) IsExemptAdvance(timestamp uint64) bool {
+	return timestamp-t.log.GetClock() <= wire.MaxReaderCutDistance && t.findArmedCut(timestamp) != nil
+}
+
+// computeFinalDeadline returns the time at which the cut at timestamp, opened at openTime, expires despite renewals.
+func computeFinalDeadline(timestamp uint64, openTime time.Duration) time.Duration {
+	if wire.IsReaderCut(timestamp) {
+		return openTime + kv.MaxSnapshotAge
+	}
+	return env.Never
+}
+
 // chargeDeferral is called once, after the barrier of cut has ended.
 func (t *Table) chargeDeferral(cut *armedCut) {
 	if wire.IsReaderCut(cut.timestamp) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 	"strings"
+	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
@@ -50,6 +51,8 @@ type cutView struct {
 	rows rowstore.View
 	// preserved is in key order. An empty value stands for an absent row.
 	preserved []rowstore.Row
+	// openTime is the monotonic time at which this replica applied the open record.
+	openTime time.Duration
 }
 
 func (t *ViewTable) addPreservedRow(timestamp uint64, row rowstore.Row) {
@@ -65,7 +68,7 @@ func (t *ViewTable) openView(timestamp uint64, preservedCount int) {
 		t.pendingRows = nil
 	}
 	if len(t.pendingRows) == preservedCount && timestamp != t.discardedTimestamp {
-		t.views[timestamp] = &cutView{rows: t.rows.OpenView(), preserved: t.pendingRows}
+		t.views[timestamp] = &cutView{rows: t.rows.OpenView(), preserved: t.pendingRows, openTime: t.GetTime()}
 	}
 	t.pendingRows = nil
 }
@@ -155,6 +158,9 @@ func (t *ViewTable) HandleViewRequest(request *env.Request) {
 		// The open record may have committed although this replica has not applied it.
 		t.SendRefusal(request.ReplyTo, kv.RefusalInDoubt, 0)
 	case view == nil:
+		t.SendRefusal(request.ReplyTo, kv.RefusalConflict, 0)
+	case t.Now >= computeFinalDeadline(timestamp, view.openTime):
+		// A leader that has restarted since the opening does not know the cut's age. The client closes a cut that no replica serves.
 		t.SendRefusal(request.ReplyTo, kv.RefusalConflict, 0)
 	case t.Sender.GetUnsentBytes(request.ReplyTo.Client) >= batchlog.MaxBacklogBytes:
 		t.SendRefusal(request.ReplyTo, kv.RefusalOverloaded, 0)
