@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"net"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -36,6 +37,8 @@ type drainState struct {
 	isDraining, isClosing atomic.Bool
 	lastProbe, lastCall   eventTime
 	http2ConnectionCount  atomic.Int64
+	// listener is nil before Serve.
+	listener atomic.Pointer[net.Listener]
 }
 
 // trackHTTP2Connection makes connection send its initial GOAWAY when the server stops listening.
@@ -73,6 +76,10 @@ func (s *Server) Drain(drainTime time.Duration) {
 	if s.drain.isDraining.Store(true); s.drain.lastProbe.isWithin(probeLifetime) && drainTime > 0 {
 		s.config.Logger.Info("failing the readiness check, so that load balancers stop sending requests", "drain_time", drainTime)
 		time.Sleep(drainTime)
+	}
+	// A client redials after a GOAWAY or "Connection: close", and the close resets the connections in the accept queue.
+	if listener := s.drain.listener.Load(); listener != nil {
+		_ = (*listener).Close() // The descriptor is released even after an error.
 	}
 	if s.drain.http2ConnectionCount.Load() > 0 {
 		s.drain.lastCall.recordEvent() // A call may cross the GOAWAY.

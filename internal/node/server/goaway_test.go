@@ -2,12 +2,17 @@ package server
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"net"
+	"net/http"
 	"slices"
 	"testing"
+	"testing/synctest"
 
 	"golang.org/x/net/http2"
+
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 )
 
 type outputRecorder struct {
@@ -54,4 +59,52 @@ func TestGoAwayIsInsertedAtTheNextFrameBoundary(t *testing.T) {
 			t.Fatalf("with a request at offset %d the output is %x, expected %x", offset, actual, expected)
 		}
 	}
+}
+
+// blockingListener blocks Accept and Close until the channel closed is closed.
+type blockingListener struct {
+	net.Listener
+	closed chan struct{}
+}
+
+func (l blockingListener) Accept() (net.Conn, error) {
+	<-l.closed
+	return nil, net.ErrClosed
+}
+
+func (l blockingListener) Close() error {
+	<-l.closed
+	return nil
+}
+
+func TestDrainClosesTheListenerBeforeItsGoAway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &Server{config: Config{Cluster: &clusterfile.Config{}, MaxConnectionCount: 1}, httpServer: &http.Server{ReadTimeout: readTimeout}}
+		s.listening, s.stopListening = context.WithCancel(t.Context())
+		listener, recorder := blockingListener{closed: make(chan struct{})}, &outputRecorder{}
+		if err := http2.NewFramer(newGoAwayConn(recorder, s.trackHTTP2Connection), nil).WriteSettings(); err != nil {
+			t.Fatal(err)
+		}
+		recorder.output.Reset()
+		serveResult := make(chan error, 1)
+		go func() { serveResult <- s.Serve(listener) }()
+		synctest.Wait()
+		drained := make(chan struct{})
+		go func() {
+			s.Drain(0)
+			close(drained)
+		}()
+		if synctest.Wait(); recorder.output.Len() > 0 || s.drain.isClosing.Load() {
+			t.Errorf("with an open listener, the output is %q and isClosing is %t, expected no output and false", &recorder.output, s.drain.isClosing.Load())
+		}
+		close(listener.closed)
+		if synctest.Wait(); recorder.output.String() != initialGoAwayFrame || !s.drain.isClosing.Load() {
+			t.Errorf("with a closed listener, the output is %q and isClosing is %t, expected a GOAWAY and true", &recorder.output, s.drain.isClosing.Load())
+		}
+		<-drained
+		// The second Serve starts after Drain.
+		if err := errors.Join(<-serveResult, s.Serve(listener)); err != nil {
+			t.Errorf("Serve returned %v, expected nil", err)
+		}
+	})
 }

@@ -56,7 +56,7 @@ type Server struct {
 	denials    denialLimiter
 	// decryptedServer serves the HTTP/2 connections that httpServer has accepted with TLS.
 	decryptedServer *http.Server
-	// listening ends when the server stops accepting connections.
+	// listening ends after Drain has closed the listener.
 	listening     context.Context
 	stopListening context.CancelFunc
 }
@@ -117,14 +117,16 @@ func (s *Server) newHTTPServer(protocols http.Protocols) *http.Server {
 // Serve accepts connections from a plain TCP listener until Drain or Shutdown, and then returns nil.
 func (s *Server) Serve(listener net.Listener) error {
 	listener = newLimitingListener(listener, s.config.MaxConnectionCount)
-	defer context.AfterFunc(s.listening, func() { _ = listener.Close() })() // A second Close fails.
+	if s.drain.listener.Store(&listener); s.drain.isDraining.Load() {
+		return listener.Close() // Drain may have found no listener.
+	}
 	var err error
 	if s.config.Cluster.IsSecure() {
 		err = s.httpServer.ServeTLS(listener, "", "")
 	} else {
 		err = s.httpServer.Serve(goAwayListener{listener, s.trackHTTP2Connection})
 	}
-	if errors.Is(err, http.ErrServerClosed) || s.listening.Err() != nil {
+	if errors.Is(err, http.ErrServerClosed) || errors.Is(err, net.ErrClosed) && s.drain.isDraining.Load() {
 		return nil
 	}
 	return err
