@@ -2,17 +2,21 @@
 
 import asyncio
 import contextlib
+import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from queue import Queue
 
 import pytest
 from fake_node import COMMITTED, CONFLICT, DENIED, INTERNAL, OVERLOADED, UNKNOWN, UNREACHABLE, FakeNode, Step
 
 import puckett
-from puckett import AsyncClient, Client, Operation, Transaction, add
+from puckett import AsyncClient, Client, Operation, Transaction, _node_pool, add
 from puckett._batch_stream import BatchStream
+from puckett._connection import Connection
+from puckett._credentials import Credentials
 from puckett._errors import AttemptError
 from puckett._scheduler import BlockingScheduler, _BlockingWaiter, run_blocking
 from puckett.v1 import store_pb2 as api
@@ -30,25 +34,53 @@ def wait_until(is_done: Callable[[], object]) -> None:
         time.sleep(0.005)
 
 
-def record_timer_delays(monkeypatch: pytest.MonkeyPatch) -> list[float]:
-    """Collects each backoff and expired timeout of all blocking clients. A busy machine does not add to them."""
+def record_timer_delays(monkeypatch: pytest.MonkeyPatch, ignored_threads: set[threading.Thread]) -> list[float]:
+    """Collects the argument of each sleep and expired timeout, in any thread. A busy machine does not add to them."""
     delays: list[float] = []
-    sleep_for, wait_for_value = BlockingScheduler.sleep_for, _BlockingWaiter[object].wait_for_value
+    sleep, wait_for_notification = time.sleep, threading.Condition.wait
+    wait_for_value = _BlockingWaiter[object].wait_for_value
 
-    async def record_sleep(scheduler: BlockingScheduler, seconds: float) -> None:
-        delays.append(seconds)
-        await sleep_for(scheduler, seconds)
+    def record_delay(seconds: float) -> None:
+        # These two modules poll for conditions, so their number of waits depends on the machine's load.
+        is_polling = sys._getframe(2).f_globals["__name__"] in (__name__, "grpc._common")
+        if not is_polling and threading.current_thread() not in ignored_threads:
+            delays.append(seconds)
 
-    async def record_timeout(waiter: _BlockingWaiter[object], timeout: float) -> object:
+    def record_sleep(seconds: float) -> None:
+        record_delay(seconds)
+        sleep(seconds)
+
+    def record_condition_timeout(condition: threading.Condition, timeout: float | None = None) -> bool:
+        is_notified = wait_for_notification(condition, timeout)
+        if timeout and not is_notified:
+            record_delay(timeout)
+        return is_notified
+
+    async def record_waiter_timeout(waiter: _BlockingWaiter[object], timeout: float) -> object:
         deadline = time.monotonic() + timeout
         value = await wait_for_value(waiter, timeout)
         if value is None and time.monotonic() >= deadline:
-            delays.append(timeout)
+            record_delay(timeout)
         return value
 
-    monkeypatch.setattr(BlockingScheduler, "sleep_for", record_sleep)
-    monkeypatch.setattr(_BlockingWaiter, "wait_for_value", record_timeout)
+    monkeypatch.setattr(time, "sleep", record_sleep)
+    # Event, Timer, Future and Queue wait on a Condition, but SimpleQueue does not.
+    monkeypatch.setattr(threading.Condition, "wait", record_condition_timeout)
+    monkeypatch.setattr(_node_pool, "SimpleQueue", Queue)
+    monkeypatch.setattr(_BlockingWaiter, "wait_for_value", record_waiter_timeout)
     return delays
+
+
+def record_dialed_urls(monkeypatch: pytest.MonkeyPatch, ignored_threads: set[threading.Thread]) -> list[str]:
+    urls: list[str] = []
+
+    def create_connection(url: str, credentials: Credentials) -> Connection:
+        if threading.current_thread() not in ignored_threads:
+            urls.append(url)
+        return Connection(url, credentials)
+
+    monkeypatch.setattr(_node_pool, "Connection", create_connection)
+    return urls
 
 
 def wait_for_dialer(client: Client) -> None:
@@ -182,16 +214,23 @@ def test_discovered_node_replaces_dead_seed(
     seed.node_list.nodes.add(address=other.address)
     seed.node_list.from_gateway = from_gateway
     other.node_list.cluster_id = 2  # The client cannot move to it yet.
+    earlier_threads = set(threading.enumerate()) - {threading.current_thread()}
+    # The call itself must start the dial, without waiting for the next refresh.
+    monkeypatch.setattr(_node_pool, "_run_refresher", lambda _: None)
     with Client.connect(seed.url) as client:
         wait_for_dialer(client)
         assert client.commit("first", OPERATIONS).status == "committed"
         other.node_list.cluster_id = cluster_id
+        delays = record_timer_delays(monkeypatch, earlier_threads)
+        dialed_urls = record_dialed_urls(monkeypatch, earlier_threads)
         seed.stop_server()
         wait_until(lambda: not is_connected_to(client, seed))
         timeout = LONG_TIMEOUT if expected_status == "committed" else 0.5
-        delays = record_timer_delays(monkeypatch)
         assert client.commit("second", OPERATIONS, timeout=timeout).status == expected_status
-        assert expected_status != "committed" or sum(delays) < 0.5
+        if expected_status == "committed":
+            assert sum(delays) < 0.5
+            # A dial of the dead seed, or a repeated one, could wait inside gRPC.
+            assert (dialed_urls.count(seed.url), dialed_urls.count(other.url)) == (0, 1)
 
 
 def test_connect_skips_dead_seed(start_node: StartNode) -> None:
