@@ -3,6 +3,7 @@ package node_test
 import (
 	"bytes"
 	"crypto/rand"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -15,6 +16,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
 	"github.com/puckett-rail/puckett/internal/tester/clienttest"
+	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -74,4 +76,55 @@ func TestAcknowledgedFeedDataIsErasedBeforeALaterTransactionIsAcknowledged(t *te
 	if transactionIDs, _ := clienttest.ReadFeed(t, c, client.FeedPosition{Name: "f"}); len(transactionIDs) != 1 {
 		t.Errorf("the feed has the transactions %q, expected the unacknowledged one", transactionIDs)
 	}
+}
+
+func TestDeletedDataLeavesTheFilesOfAStoppedReplica(t *testing.T) {
+	t.Parallel()
+	// No substring of deletedValue repeats, so compression leaves it unchanged.
+	const stoppedNode, deletedValue = 2, "QZ7XK2WVJ5RB3NHM6TDY4FGLPC"
+	processes := clustertest.StartLayout(t, clusterfile.Layout{ShardCount: 1, Tuning: map[string]string{"erasure_time": "3s"}})
+	config := processes.GetConfig()
+	c := clienttest.Open(t, config.Path)
+	hasTable := func(paths []string, nodeIndex int) bool {
+		return slices.ContainsFunc(paths, func(path string) bool {
+			return strings.HasPrefix(path, config.Nodes[nodeIndex].DataDirectory) && strings.HasSuffix(path, ".sst")
+		})
+	}
+	clienttest.Commit(t, c, kv.Put("deleted", []byte(deletedValue)))
+	for nodeIndex := range config.Nodes {
+		waitForFiles(t, config, deletedValue, "a table of each node", func(paths []string) bool { return hasTable(paths, nodeIndex) })
+	}
+	requireSuccess(t, processes.Kill(stoppedNode))
+	clienttest.Commit(t, c, kv.Delete("deleted"))
+	waitForFiles(t, config, deletedValue, "no table of a running node", func(paths []string) bool { return !hasTable(paths, 0) && !hasTable(paths, 1) })
+	knownbug.ExpectFailure(t, "Erasure does not reach a stopped replica or a replaced machine", checkValueIsErased(config.Nodes[stoppedNode].DataDirectory, deletedValue))
+}
+
+func checkValueIsErased(directory, deletedValue string) error {
+	if paths := findFilesWith(directory, deletedValue); len(paths) > 0 {
+		return fmt.Errorf("the deleted value is in %q, expected no file", paths)
+	}
+	return nil
+}
+
+func TestDeletedDataLeavesTheLogBesideAStoppedReplica(t *testing.T) {
+	t.Parallel()
+	processes := clustertest.StartLayout(t, clusterfile.Layout{ShardCount: 1, Tuning: map[string]string{"erasure_time": "3s"}})
+	config := processes.GetConfig()
+	c, deletedValue, dataDirectory := clienttest.Open(t, config.Path), rand.Text(), config.Nodes[0].DataDirectory
+	requireSuccess(t, processes.Kill(2))
+	clienttest.Commit(t, c, kv.Put("deleted", []byte(deletedValue)))
+	clienttest.Commit(t, c, kv.Delete("deleted"))
+	// A log starts at most six segments in erasure_time.
+	for range 6 {
+		previousSegment := findNewestSegment(t, dataDirectory)
+		waitForFiles(t, config, deletedValue, "a new log segment", func([]string) bool { return findNewestSegment(t, dataDirectory) > previousSegment })
+	}
+	knownbug.ExpectFailure(t, "Erasure does not reach a stopped replica or a replaced machine", checkValueIsErased(dataDirectory, deletedValue))
+}
+
+func findNewestSegment(t *testing.T, dataDirectory string) string {
+	paths, err := filepath.Glob(filepath.Join(dataDirectory, "log", "*.log"))
+	requireSuccess(t, err)
+	return slices.Max(append(paths, ""))
 }

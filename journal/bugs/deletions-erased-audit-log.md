@@ -8,4 +8,4 @@
 
 **Fix.** With `--log-file`, the other audit entries are also in a file that rotates separately. A rate limit would either refuse valid deletions or omit their entries. Entries of deletions can still displace each other, and the retention of standard error is that of its collector.
 
-**Test.** `TestDeletionsDoNotFillTheAuditFile`.
+**Test.** `TestDeletionsDoNotFillTheAuditFile`. Expected to fail, for the known issue that remains: `TestRepeatedDeletionsWithoutRowsDoNotFloodTheLog`, `TestDeletionsDoNotDisplaceTheAuditEntryOfAnotherToken`.

@@ -8,4 +8,4 @@
 
 **Fix.** Both apply. Labels are English only, so a stale total in another language is still stored. Refusing every key without a slash would refuse valid files. Cost: a real key with such a word needs quotes or `--allow-totals`.
 
-**Test.** `TestTotalsAreFoundByValue`, in which the case `total;7` had required the bug.
+**Test.** `TestTotalsAreFoundByValue`, in which the case `total;7` had required the bug. Expected to fail, for the known issue that remains: `TestStaleTotalWithNonEnglishLabelIsRefused`.

@@ -10,4 +10,4 @@
 
 **Limit and cost.** A client that ignores `retry_after` still takes the CPU time. One that follows it can return up to 5 s after the overload has ended.
 
-**Test.** `TestRetryDelayOfCallsWithoutMemoryFollowsTheBacklog`.
+**Test.** `TestRetryDelayOfCallsWithoutMemoryFollowsTheBacklog`. Expected to fail, for the known issue that remains: `TestSchedulingDelayPacesRefusalsOfCallsWithoutMemory`.

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -17,6 +18,7 @@ import (
 	"github.com/puckett-rail/puckett/api/puckett/v1/puckettv1connect"
 	"github.com/puckett-rail/puckett/internal/core/session"
 	"github.com/puckett-rail/puckett/internal/net/batchconn"
+	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 )
 
 // blockedCalls has unary calls that execute until their context ends.
@@ -50,14 +52,19 @@ func (b *blockedCalls) expectCounts(t *testing.T, startedCount, refusedCount int
 	}
 }
 
+// newFixedRound returns a callQueue.waitForRound that takes roundDuration.
+func newFixedRound(roundDuration time.Duration) func() time.Duration {
+	return func() time.Duration {
+		time.Sleep(roundDuration)
+		return roundDuration
+	}
+}
+
 func TestSchedulingDelayPacesCallsAndRefusals(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const callCount, roundDuration = 1000, session.DefaultTimeout * 3 / 10
 		calls := &blockedCalls{callMemory: newCallMemory(1, nil)}
-		calls.ordinaryQueue.waitForRound = func() time.Duration {
-			time.Sleep(roundDuration)
-			return roundDuration
-		}
+		calls.ordinaryQueue.waitForRound = newFixedRound(roundDuration)
 		ctx, cancel := context.WithCancel(t.Context())
 		calls.sendCalls(ctx, puckettv1connect.StoreServiceCommitProcedure, callCount)
 		calls.expectCounts(t, unpacedCallCount, 0)
@@ -91,10 +98,7 @@ func TestRetryDelayOfCallsWithoutMemoryFollowsTheBacklog(t *testing.T) {
 		const callCount, roundDuration = unpacedCallCount + 1, 2 * maxRetryDelay
 		calls := &blockedCalls{callMemory: newCallMemory(1, nil)}
 		calls.ordinaryPool = newMemoryPool(callCount * callOverheadBytes)
-		calls.ordinaryQueue.waitForRound = func() time.Duration {
-			time.Sleep(roundDuration)
-			return roundDuration
-		}
+		calls.ordinaryQueue.waitForRound = newFixedRound(roundDuration)
 		calls.sendCalls(t.Context(), puckettv1connect.StoreServiceCommitProcedure, callCount)
 		calls.expectCounts(t, unpacedCallCount, 0)
 		// The backlog begins, lasts, and has ended.
@@ -124,5 +128,27 @@ func TestListNodesSkipsTheQueuesAndMemoryOfCommits(t *testing.T) {
 		calls.expectCounts(t, 2*unpacedCallCount+1, 0)
 		cancel()
 		time.Sleep(2 * roundInterval) // The dispatchers end.
+	})
+}
+
+func TestSchedulingDelayPacesRefusalsOfCallsWithoutMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const admittedCount, excessCount, roundDuration = 2 * unpacedCallCount, 1000, 2 * maxRoundDuration
+		calls := &blockedCalls{callMemory: newCallMemory(1, nil)}
+		calls.ordinaryPool = newMemoryPool(admittedCount * callOverheadBytes)
+		calls.ordinaryQueue.waitForRound = newFixedRound(roundDuration)
+		ctx, cancel := context.WithCancel(t.Context())
+		calls.sendCalls(ctx, puckettv1connect.StoreServiceCommitProcedure, admittedCount)
+		calls.expectCounts(t, unpacedCallCount, 0)
+		calls.sendCalls(ctx, puckettv1connect.StoreServiceCommitProcedure, excessCount)
+		time.Sleep(roundDuration)
+		synctest.Wait()
+		var violation error
+		if refusedCount := calls.refusedCount.Load(); refusedCount > minRefusalQuota {
+			violation = fmt.Errorf("%d refusals in one round of %v, expected at most %d", refusedCount, roundDuration, minRefusalQuota)
+		}
+		knownbug.ExpectFailure(t, "Goodput falls above the memory limit of unary calls", violation)
+		cancel()
+		time.Sleep(2 * roundDuration) // The dispatcher exits.
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
+	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 )
 
 // beginDeletion returns the request of the first page that deletes rows.
@@ -36,4 +37,21 @@ func TestRepeatedDeletePrefixRequestsKeepNewerRows(t *testing.T) {
 	if expected := `action="delete-prefix d/" allowed=true remote=`; strings.Count(string(log), expected) != 2 {
 		t.Errorf("the log is %q with error %v, expected %q twice", log, err, expected)
 	}
+}
+
+func TestRepeatedDeletionsWithoutRowsDoNotFloodTheLog(t *testing.T) {
+	const requestCount = 200
+	config := clustertest.Start(t, 1).GetConfig()
+	e := newEndpoint(t, config)
+	for range requestCount {
+		e.beginDeletion("absent/")
+	}
+	// This file is the node's standard error.
+	log, err := os.ReadFile(filepath.Join(filepath.Dir(config.Path), "logs", "0.0.log"))
+	requireNoError(t, err)
+	var violation error
+	if entryCount := strings.Count(string(log), "delete-prefix absent/"); entryCount >= requestCount {
+		violation = fmt.Errorf("%d identical requests wrote %d log entries, expected fewer entries than requests", requestCount, entryCount)
+	}
+	knownbug.ExpectFailure(t, "A write token can flood a log", violation)
 }

@@ -2,6 +2,7 @@ package rowfile
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"math"
 	"reflect"
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"pgregory.net/rapid"
 
+	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -124,6 +126,19 @@ func TestTotalsAreFoundByValue(t *testing.T) {
 	_, err := parseAll("\"key\",\"counter\"\n\"a\",1\n\"b\",2\n\"Summe\",3\n", Options{Format: FormatCSV})
 	if _, isTotal := errors.AsType[*TotalError](err); !isTotal {
 		t.Errorf("file that quotes all text: error %v, expected a TotalError", err)
+	}
+}
+
+func TestStaleTotalWithNonEnglishLabelIsRefused(t *testing.T) {
+	for _, label := range []string{"Summe", "Итого", "合計"} {
+		operations, err := parseAll("key,counter\nw/a,1000\nw/b,2500\nw/c,700\n"+label+",3500\n", Options{Format: FormatCSV})
+		var violation error
+		if err == nil {
+			violation = fmt.Errorf("%d rows were accepted, expected a TotalError for %q", len(operations), label)
+		} else if _, isTotal := errors.AsType[*TotalError](err); !isTotal {
+			t.Fatal(err)
+		}
+		knownbug.ExpectFailure(t, "A stale total with a non-English label is imported", violation)
 	}
 }
 

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 )
 
 // buildPage returns the entries from start to end that are above checkpoint, of a log with one entry of 16 KiB in each chunk.
@@ -63,4 +65,43 @@ func TestLateEntriesAreDeliveredInOrderWithBoundedBuffer(t *testing.T) {
 			t.Fatalf("seed %d: timestamps %v, expected 1 to %d", seed, actual, entryCount)
 		}
 	}
+}
+
+// countBacklogPasses returns the transferred bytes divided by the size of a backlog whose first entry is logged last.
+// With reopensReader, each batch comes from a new reader, as on a server that did not return the previous batch.
+func countBacklogPasses(t *testing.T, reopensReader bool) int {
+	const entryCount, pageLength = 1000, 16
+	var timestamps []uint64
+	for index := range uint64(entryCount) {
+		timestamps = append(timestamps, (index+1)%entryCount+1)
+	}
+	reader := &Reader{shards: make([]feedShard, 1), shardIDs: []keyspace.ShardID{0}}
+	transferredBytes := 0
+	for pageCount := 0; reader.GetTimestamp() < entryCount; pageCount++ {
+		if pageCount > entryCount*entryCount/pageLength {
+			t.Fatalf("the timestamp is %d after %d pages, expected %d", reader.GetTimestamp(), pageCount, entryCount)
+		}
+		start := int(reader.shards[0].nextSequence)
+		response := buildPage(timestamps, start, min(start+pageLength, entryCount), reader.readyCheckpoint.Timestamp)
+		if err := reader.addPage(0, &response); err != nil {
+			t.Fatal(err)
+		}
+		transferredBytes += len(response.Entries)
+		if _, hasAdvanced := reader.TakeEntries(1 << 30); hasAdvanced && reopensReader {
+			reader = &Reader{shards: make([]feedShard, 1), shardIDs: reader.shardIDs, cursor: reader.cursor, readyCheckpoint: reader.GetCheckpoint()}
+		}
+	}
+	return transferredBytes / len(buildPage(timestamps, 0, entryCount, 0).Entries)
+}
+
+func TestNewReaderDoesNotRepeatTheScanForLateEntries(t *testing.T) {
+	const maxPassCount = 3
+	if passCount := countBacklogPasses(t, false); passCount > maxPassCount {
+		t.Fatalf("one reader read the backlog %d times, expected at most %d", passCount, maxPassCount)
+	}
+	var violation error
+	if passCount := countBacklogPasses(t, true); passCount > maxPassCount {
+		violation = fmt.Errorf("the readers read the backlog %d times, expected at most %d", passCount, maxPassCount)
+	}
+	knownbug.ExpectFailure(t, "A feed consumer that alternates between servers rereads a backlog", violation)
 }
