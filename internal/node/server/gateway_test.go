@@ -1,7 +1,12 @@
 package server_test
 
 import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
 	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"net/http"
 	"os"
@@ -47,9 +52,15 @@ func TestGatewayPresentsItsOwnCertificate(t *testing.T) {
 	testCluster := clustertest.StartLayout(t, clusterfile.Layout{ShardCount: 1, ForceTLS: true})
 	config := testCluster.GetConfig()
 	certificatePath, keyPath := filepath.Join(t.TempDir(), "gateway.pem"), filepath.Join(t.TempDir(), "gateway-key.pem")
+	nodeKeyPath := filepath.Join(config.CredentialsDirectory, "node-key.pem")
+	nodeKey, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	requireNoError(t, err)
+	nodeKeyDER, err := x509.MarshalPKCS8PrivateKey(nodeKey)
 	requireNoError(t, errors.Join(
+		err,
 		os.Rename(filepath.Join(config.CredentialsDirectory, "node.pem"), certificatePath),
-		os.Link(filepath.Join(config.CredentialsDirectory, "node-key.pem"), keyPath),
+		os.Rename(nodeKeyPath, keyPath),
+		os.WriteFile(nodeKeyPath, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: nodeKeyDER}), 0o600),
 		config.IssueNodeCertificate(),
 	))
 	_, e := startGateway(t, testCluster, "--tls-certificate", certificatePath, "--tls-key", keyPath)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"net/http"
 	"net/http/httptrace"
@@ -179,23 +180,24 @@ func TestExcessIsRefusedWithRetryDelay(t *testing.T) {
 	for clusterCount := 1; ; clusterCount++ {
 		c := startIsolationCluster(t)
 		var violation error
-		stallDuration := clustertest.MeasureProcessStalls(func() { violation = checkExcessIsRefused(t, c) })
+		stallDuration := clustertest.MeasureProcessStalls(func() { violation = checkExcessIsRefused(t, c) }).SumWithinWindow(math.MaxInt64)
 		if violation == nil {
 			return
 		}
-		if !errors.Is(violation, errExcessAdmitted) || stallDuration <= maxStallDuration || clusterCount == maxClusterCount {
+		if stallDuration <= maxStallDuration || clusterCount == maxClusterCount {
 			t.Fatalf("cluster %d, process stalls of %v: %v", clusterCount, stallDuration, violation)
 		}
 		t.Logf("process stalls of %v have interrupted the uploads to cluster %d", stallDuration, clusterCount)
 	}
 }
 
-var errExcessAdmitted = errors.New("a large call was admitted")
-
+// checkExcessIsRefused returns the large calls that were admitted. Every other violation fails t.
 func checkExcessIsRefused(t *testing.T, c *isolationCluster) (violation error) {
 	addViolation := func(isAdmitted bool, err error) {
-		if violation = errors.Join(violation, err); isAdmitted {
-			violation = errors.Join(violation, errExcessAdmitted)
+		if isAdmitted {
+			violation = errors.Join(violation, err)
+		} else {
+			t.Error(err)
 		}
 	}
 	value := strings.Repeat("x", 200<<10)
@@ -227,7 +229,9 @@ func checkExcessIsRefused(t *testing.T, c *isolationCluster) (violation error) {
 			addViolation(err == nil, errors.Join(fmt.Errorf("%s read: expected unavailable with Retry-After and a detail", name), err))
 		}
 	}
-	checkCall("Read", `{"keys":["large"]}`, `"exists":false`)
+	if violation == nil {
+		e.expectCall("Read", `{"keys":["large"]}`, 200, `"exists":false`)
+	}
 	return violation
 }
 

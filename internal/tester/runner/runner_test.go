@@ -59,10 +59,12 @@ func runWorkloadToVerdict(t *testing.T, parsed *workload.Workload, options Optio
 	t.Helper()
 	var result *Result
 	var err error
-	stallDuration := clustertest.MeasureProcessStalls(func() { result, err = Run(t.Context(), parsed, options) })
+	stalls := clustertest.MeasureProcessStalls(func() { result, err = Run(t.Context(), parsed, options) })
 	if err != nil {
 		t.Fatal(err)
 	}
+	// Only the stalls between a request's due time and its submission add to its lag.
+	stallDuration := stalls.SumWithinWindow(time.Duration(result.Report.MaxGeneratorLagMS * float64(time.Millisecond)))
 	if expected == checker.VerdictPass && isInconclusiveOnlyByStalls(result.Report, parsed.Clients.Timeout, stallDuration) {
 		t.Logf("process stalls of %v explain the generator lag of %.0f ms", stallDuration, result.Report.MaxGeneratorLagMS)
 	} else if result.Report.Verdict != expected {
