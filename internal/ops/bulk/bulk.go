@@ -34,6 +34,8 @@ type Options struct {
 	BatchRowCount int
 	// OnProgress receives the operation count of each committed batch, from any goroutine.
 	OnProgress func(rowCount int)
+	// OnCommit receives the timestamp of each committed batch, from any goroutine.
+	OnCommit func(timestamp uint64)
 }
 
 // Load calls produce once for each producer, concurrently, and commits what they write. Batches may
@@ -48,6 +50,9 @@ func Load(ctx context.Context, c *client.Client, options Options, produce func(p
 		}
 		if outcome.Status == kv.StatusRejected {
 			return fmt.Errorf("write of key %q was rejected: %v", outcome.Failure.Key, outcome.Failure.Reason)
+		}
+		if options.OnCommit != nil {
+			options.OnCommit(outcome.Timestamp)
 		}
 		if options.OnProgress != nil {
 			options.OnProgress(len(operations))

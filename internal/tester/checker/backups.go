@@ -124,6 +124,12 @@ func (c *check) checkCuts() {
 				merged.includeInvocation(w.partialBackups[index].cuts[generator].lastIncluded)
 				merged.excludeAnswer(w.partialBackups[index].cuts[generator].firstExcluded)
 			}
+			if included := merged.lastIncluded; b.RestoreTime != nil && generator == b.Generator && included.time > *b.RestoreTime {
+				summary := fmt.Sprintf("the restore point for %v has a transaction that was invoked later", *b.RestoreTime)
+				c.workers[0].reportViolation(PropertyBackups, history.Interval{Invoked: *b.RestoreTime, Completed: included.time}, summary, func() []string {
+					return []string{"present: " + c.describePosition(included.position)}
+				})
+			}
 			if included, excluded := merged.lastIncluded, merged.firstExcluded; excluded.time < included.time {
 				summary := fmt.Sprintf("the backup at timestamp %d has a transaction, but lacks one that completed before its invocation", b.Timestamp)
 				c.workers[0].reportViolation(PropertyBackups, history.Interval{Invoked: excluded.time, Completed: included.time}, summary, func() []string {

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/puckett-rail/puckett/internal/tester/history"
+	"github.com/puckett-rail/puckett/kv"
 )
 
 // initialRange is a parsed history.InitialRange.
@@ -59,6 +60,44 @@ func (w *worker) checkUnseenInitialRows() {
 			w.reportFinal(PropertyAtomicity, "the final state lacks %d initial rows that nothing wrote, starting with %q", missingCount, initial.pattern.FormatKey(firstIndex))
 		}
 	}
+}
+
+// checkLoadVersion reports an observed version timestamp of an initial row that the load cannot have written.
+func (w *worker) checkLoadVersion(timestamp uint64, interval history.Interval) {
+	r, loadTimestamp := &w.replay, w.metadata.LoadTimestamp
+	if r.hasLoadedVersion && !r.hasFailed && r.initial.Kind != kv.RowAbsent && timestamp > loadTimestamp {
+		w.reportKey(rewrittenRow, interval, func() []string {
+			return []string{fmt.Sprintf("observed version timestamp %d, expected at most %d", timestamp, loadTimestamp)}
+		})
+	}
+}
+
+func (w *worker) checkListedLoadVersions(rows []history.Row) {
+	for index := range rows {
+		w.checkLoadVersion(rows[index].Version.Timestamp, history.Interval{Invoked: endOfTime, Completed: endOfTime})
+	}
+}
+
+// getObservedTimestamp returns the highest version timestamp of key that the step proves, or 0.
+func (s step) getObservedTimestamp(key string, item int) (timestamp uint64) {
+	if s.Kind == history.KindRead {
+		return s.Entries[item].Row.Version.Timestamp
+	}
+	if s.request == nil {
+		return 0
+	}
+	for index := range s.request.Reads {
+		if read := &s.request.Reads[index]; read.Key == key {
+			timestamp = max(timestamp, read.Row.Version.Timestamp)
+		}
+	}
+	for index := range s.request.Operations {
+		operation := &s.request.Operations[index]
+		if operation.Key == key && operation.Kind == kv.OperationCheckVersion && s.Outcome.Status == kv.StatusCommitted {
+			timestamp = max(timestamp, operation.Version.Timestamp)
+		}
+	}
+	return timestamp
 }
 
 // listedRows are the initial or the final rows that have their own record.

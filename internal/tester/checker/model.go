@@ -10,7 +10,8 @@ import (
 // This file is the sequential model of one row. It is written from the documented behaviour, and
 // deliberately does not call kv.Row.Apply.
 //
-// The version timestamp of an initial row is 0, which means unknown. The first observation fixes it.
+// The version timestamp of an initial row is 0, which means unknown. The first observation fixes it,
+// and checkLoadVersion bounds it.
 
 // discrepancy is a way in which a step can contradict the model.
 type discrepancy struct {
@@ -27,6 +28,7 @@ var (
 	falseRejection  = &discrepancy{PropertyTrueRejections, "a transaction was rejected although its guard holds in the serial order"}
 	wrongRejection  = &discrepancy{PropertyTrueRejections, "a transaction was rejected for a reason other than the true one"}
 	wrongFinalRow   = &discrepancy{PropertyAtomicity, "the final row differs from the result of the committed transactions"}
+	rewrittenRow    = &discrepancy{PropertyAtomicity, "the version is later than the load, although no transaction replaced the row"}
 	wrongBackupRow  = &discrepancy{PropertyBackups, "the backup differs from the row at its timestamp"}
 	impossibleScan  = &discrepancy{PropertyScans, "a scan shows a state that the row could not have had while it ran"}
 	ambiguousRecord = &discrepancy{PropertyAtomicity, "the row was listed twice with different contents"}

@@ -17,6 +17,8 @@ type keyReplay struct {
 	initial, row history.Row
 	// initialAssets are those of initial.
 	initialAssets history.Assets
+	// hasLoadedVersion is true until a write replaces the version timestamp that the load gave the row.
+	hasLoadedVersion bool
 	// listingRows has the recorded row for each of check.listingRanks. Those before
 	// nextListing have been compared.
 	listingRows []history.Row
@@ -105,6 +107,7 @@ func (w *worker) replayKey(events []event) (collisions []event) {
 		w.replayStep(s, e.getItem())
 	})
 	w.compareAllListings(events)
+	w.checkListedLoadVersions(w.replay.listingRows)
 	w.checkScans()
 	return collisions
 }
@@ -117,7 +120,7 @@ func (w *worker) beginReplay(key string) {
 		initial.markSeen(index)
 		r.initial, r.initialAssets = initial.row, initial.assets
 	}
-	r.row = r.initial
+	r.row, r.hasLoadedVersion = r.initial, w.metadata.LoadTimestamp != 0
 	r.listingRows = append(r.listingRows[:0], make([]history.Row, len(w.listingRanks))...)
 }
 
@@ -127,6 +130,9 @@ func (w *worker) replayStep(s step, item int) {
 		w.operationCount++
 	}
 	w.countStep(s, item)
+	if r.hasLoadedVersion {
+		w.checkLoadVersion(s.getObservedTimestamp(r.key, item), s.Interval)
+	}
 	if r.hasFailed {
 		if s.request != nil && s.Outcome.Status == kv.StatusCommitted && r.row.Kind == kv.RowCounter {
 			w.countComparison(PropertyCounterBounds)
@@ -146,6 +152,10 @@ func (w *worker) replayStep(s step, item int) {
 	if summary := summarizeOperations(s.request.Operations, r.key); summary.isWrite {
 		r.recentWrites[r.writeCount%recentWriteCount] = s.Position
 		r.writeCount++
+		if summary.hasOtherWrite || before.Kind == kv.RowAbsent {
+			w.checkListedLoadVersions(r.listingRows[:r.nextListing])
+			r.hasLoadedVersion = false
+		}
 		if r.row.Kind == kv.RowCounter {
 			w.checkedCounts[PropertyCounterBounds]++
 		}

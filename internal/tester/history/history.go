@@ -72,8 +72,10 @@ type Audit struct {
 // Backup is a completed backup. Its contents are recorded with RecordBackupRow and
 // RecordBackupOutcome.
 type Backup struct {
-	Timestamp uint64        `json:"timestamp"`
-	Invoked   time.Duration `json:"invoked_ns"`
+	// RestoreTime, if set, selected this restore point, which must have no transaction invoked after it.
+	RestoreTime *time.Duration `json:"restore_time,omitempty"`
+	Timestamp   uint64         `json:"timestamp"`
+	Invoked     time.Duration  `json:"invoked_ns"`
 	// Generator is set by Merge.
 	Generator int `json:"generator"`
 	// Snapshot is nil for a backup.
@@ -96,6 +98,10 @@ type Metadata struct {
 	HasAssets     bool      `json:"has_assets"`
 	HasFinalState bool      `json:"has_final_state"`
 	Partition     Partition `json:"partition,omitzero"`
+	// RunID is common to the generators of one run. It is empty in a merged history, and in one of an earlier release.
+	RunID string `json:"run_id,omitempty"`
+	// LoadTimestamp, unless it is 0, is the highest commit timestamp of the initial rows.
+	LoadTimestamp uint64 `json:"load_timestamp,omitempty"`
 	// ShardCount is 0 if the history does not record it. It then has no Outages either.
 	ShardCount int `json:"shard_count,omitempty"`
 	// Outages has the effect on the shards of those Faults that name their nodes.
@@ -189,6 +195,7 @@ func (m *Metadata) mergePart(part *Metadata) {
 	}
 	m.HasFinalState = m.HasFinalState || part.HasFinalState
 	m.InitialRanges = slices.Concat(m.InitialRanges, part.InitialRanges)
+	m.LoadTimestamp = max(m.LoadTimestamp, part.LoadTimestamp)
 	m.Faults = slices.Concat(m.Faults, part.Faults)
 	m.ShardCount, m.Outages = max(m.ShardCount, part.ShardCount), slices.Concat(m.Outages, part.Outages)
 	m.ConfirmedOutages = slices.Concat(m.ConfirmedOutages, part.ConfirmedOutages)

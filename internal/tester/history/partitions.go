@@ -17,6 +17,9 @@ func ValidatePartitions(histories []*History) error {
 		if partition.Count != generatorCount {
 			return fmt.Errorf("the histories are of different runs, with %d and %d generators", generatorCount, partition.Count)
 		}
+		if firstID := histories[0].Metadata.RunID; part.Metadata.RunID != firstID {
+			return fmt.Errorf("the histories are of different runs, with the run IDs %q and %q", firstID, part.Metadata.RunID)
+		}
 		historyCounts[partition.Index]++
 	}
 	for index := range generatorCount {

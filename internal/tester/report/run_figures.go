@@ -9,6 +9,8 @@ type RunFigures struct {
 	RowCount    int64   `json:"row_count,omitempty"`
 	LoadSeconds float64 `json:"load_seconds,omitempty"`
 	RunSeconds  float64 `json:"run_seconds,omitempty"`
+	// IsNodeCPUTimeUnknown is true if a node of a running cluster restarted or returned no status. CPUSeconds is then 0.
+	IsNodeCPUTimeUnknown bool `json:"is_node_cpu_time_unknown,omitempty"`
 	// CPUSeconds and PeakMemoryBytes are sums over the nodes. CPUSeconds also includes GatewayCPUSeconds.
 	CPUSeconds          float64 `json:"cpu_seconds,omitempty"`
 	PeakMemoryBytes     int64   `json:"peak_memory_bytes,omitempty"`
@@ -42,6 +44,9 @@ func (f *RunFigures) MergeFigures(other *RunFigures) {
 	f.LoadSeconds, f.RunSeconds = max(f.LoadSeconds, other.LoadSeconds), max(f.RunSeconds, other.RunSeconds)
 	f.MaxFeedLagMS, f.MaxBackupLagMS = max(f.MaxFeedLagMS, other.MaxFeedLagMS), max(f.MaxBackupLagMS, other.MaxBackupLagMS)
 	f.CPUSeconds += other.CPUSeconds
+	if f.IsNodeCPUTimeUnknown || other.IsNodeCPUTimeUnknown {
+		f.CPUSeconds, f.IsNodeCPUTimeUnknown = 0, true
+	}
 	f.PeakMemoryBytes += other.PeakMemoryBytes
 	f.GatewayCPUSeconds += other.GatewayCPUSeconds
 	f.GeneratorCPUSeconds += other.GeneratorCPUSeconds

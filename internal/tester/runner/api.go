@@ -105,7 +105,9 @@ func countUnits(rate, unitRate float64) int { return max(1, int(math.Ceil(rate/u
 // reportGateways adds cpuTime, which the gateways used while the streams ran, to the report's totals.
 func (r *run) reportGateways(cpuTime time.Duration, workers []*worker) {
 	r.report.GatewayCPUSeconds = cpuTime.Seconds()
-	r.report.CPUSeconds += cpuTime.Seconds()
+	if !r.report.IsNodeCPUTimeUnknown {
+		r.report.CPUSeconds += cpuTime.Seconds()
+	}
 	if costs := r.report.Costs; costs != nil {
 		var commitCount int64
 		for _, current := range workers {

@@ -47,7 +47,7 @@ func (r *run) runBackups(ctx context.Context, waitUntilAnswered func()) (err err
 	for index, invoked := range invocationTimes {
 		opened, err := backup.Open(getDirectory(index))
 		if err == nil {
-			err = r.recordBackup(ctx, opened, invoked)
+			err = r.recordBackup(ctx, opened, history.Backup{Invoked: invoked})
 		}
 		if err != nil {
 			return fmt.Errorf("read the backup taken at %v: %w", r.BackupTimes[index], err)
@@ -75,7 +75,7 @@ func (r *run) createBackup(ctx context.Context, directory string) (time.Duration
 	return attemptTime, nil
 }
 
-func (r *run) recordBackup(ctx context.Context, opened *backup.Backup, invoked time.Duration) (err error) {
+func (r *run) recordBackup(ctx context.Context, opened *backup.Backup, recorded history.Backup) (err error) {
 	defer opened.Close()
 	replay, err := opened.OpenReplay(ctx, len(opened.Manifest.Shards), r.Temporary.ParentDirectory)
 	if err != nil {
@@ -99,6 +99,7 @@ func (r *run) recordBackup(ctx context.Context, opened *backup.Backup, invoked t
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	r.history.AddBackup(history.Backup{Timestamp: timestamp, Invoked: invoked})
+	recorded.Timestamp = timestamp
+	r.history.AddBackup(recorded)
 	return nil
 }

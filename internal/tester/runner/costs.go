@@ -37,13 +37,11 @@ func (r *run) measureUsage(ctx context.Context) usage {
 func (r *run) reportCosts(before, after usage, elapsed time.Duration, workers []*worker) {
 	var nodeCPUTime time.Duration
 	var peakMemoryBytes, nodeCommitCount uint64
-	isContinuous := true
+	isContinuous, hasSameProcesses := true, true
 	for index := range after.statuses {
 		first, last := &before.statuses[index], &after.statuses[index]
-		nodeCPUTime += last.Process.UserTime + last.Process.SystemTime
-		if last.Process.PID == first.Process.PID {
-			nodeCPUTime -= first.Process.UserTime + first.Process.SystemTime
-		}
+		nodeCPUTime += last.Process.UserTime + last.Process.SystemTime - first.Process.UserTime - first.Process.SystemTime
+		hasSameProcesses = hasSameProcesses && isSameProcess(first, last, elapsed)
 		peakMemoryBytes += last.Process.PeakMemoryBytes
 		nodeCommitCount += last.Txn.Counters.Committed - first.Txn.Counters.Committed
 		isContinuous = isContinuous && isSameEngine(first, last)
@@ -58,6 +56,11 @@ func (r *run) reportCosts(before, after usage, elapsed time.Duration, workers []
 	r.report.Breakdown = computeBreakdown(r.supervisor.GetConfig().Nodes, before.statuses, after.statuses)
 	generatorCPUTime := after.generatorCPUTime - before.generatorCPUTime
 	r.report.RunSeconds, r.report.CPUSeconds, r.report.GeneratorCPUSeconds = elapsed.Seconds(), nodeCPUTime.Seconds(), generatorCPUTime.Seconds()
+	if r.ClusterFile != "" && !hasSameProcesses {
+		// The CPU time of a process that has ended is in no status.
+		r.report.CPUSeconds, r.report.IsNodeCPUTimeUnknown = 0, true
+		return
+	}
 	if !isContinuous || nodeCommitCount == 0 {
 		return
 	}

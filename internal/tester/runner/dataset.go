@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"runtime"
 	"strings"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/ops/bulk"
@@ -35,8 +38,14 @@ func (r *run) loadDataset(ctx context.Context) error {
 		}
 		return nil
 	}
+	var mutex sync.Mutex
+	recordTimestamp := func(timestamp uint64) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		r.history.Metadata.LoadTimestamp = max(r.history.Metadata.LoadTimestamp, timestamp)
+	}
 	advanceBar, stopBar := r.StartProgressBar("loading", int(rowCount))
-	err := bulk.Load(ctx, r.bulkClient, bulk.Options{ProducerCount: producerCount, OnProgress: advanceBar}, writeRows)
+	err := bulk.Load(ctx, r.bulkClient, bulk.Options{ProducerCount: producerCount, OnProgress: advanceBar, OnCommit: recordTimestamp}, writeRows)
 	stopBar()
 	if err != nil {
 		return fmt.Errorf("load the dataset: %w", err)
@@ -99,25 +108,65 @@ func (l loadedKeys) findIndex(key string) (int, bool) {
 	return 0, false
 }
 
-// newKeyFilter returns a function that reports whether a key belongs to the run's history. That of
-// the first run on a cluster accepts every key but the tester's own, so that a stray row is noticed.
-func (r *run) newKeyFilter() func(key string) bool {
+// newKeyClassifier returns a function that reports whether the name of a key determines its writer (isKnown),
+// and whether that is this run (isOwn).
+func (r *run) newKeyClassifier() func(key string) (isOwn, isKnown bool) {
 	number := r.rendezvous.number
 	loaded, listPrefix := newLoadedKeys(&r.plan.Dataset), number.GetListPrefix()
-	return func(key string) bool {
-		if number == 0 {
-			return !strings.HasPrefix(key, controlPrefix)
-		}
+	return func(key string) (isOwn, isKnown bool) {
 		tag, found := keyspace.GetTag(key)
-		if history.IsHoldKey(key) {
+		isHold := history.IsHoldKey(key)
+		if isHold {
 			tag, found = keyspace.GetHoldID(key), true
 		}
 		if found {
 			id, isID := workload.ParseTransactionID(tag)
-			return isID && id.GetRun() == number
+			// A stray hold shows in the counter that it changes.
+			return isID && id.GetRun() == number, isHold || isID && id.GetRun() <= number
 		}
 		_, isLoaded := loaded.findIndex(key)
-		return isLoaded || strings.HasPrefix(key, listPrefix)
+		isOwn = isLoaded || strings.HasPrefix(key, listPrefix)
+		return isOwn, isOwn || strings.HasPrefix(key, controlPrefix)
+	}
+}
+
+// scanPreexistingKeys sets r.preexistingKeys to the existing keys whose name does not determine their writer,
+// such as those of a larger dataset of an earlier run.
+func (r *run) scanPreexistingKeys(ctx context.Context) error {
+	r.preexistingKeys = map[string]bool{}
+	if r.rendezvous.number == 0 {
+		return nil
+	}
+	classifyKey := r.newKeyClassifier()
+	var mutex sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxScanCount)
+	for shard := range r.plan.Keyspace.ShardCount {
+		group.Go(func() error {
+			return r.scanShard(ctx, shard, func(entries []kv.Entry) {
+				for index := range entries {
+					if _, isKnown := classifyKey(entries[index].Key); !isKnown {
+						mutex.Lock()
+						r.preexistingKeys[strings.Clone(entries[index].Key)] = true
+						mutex.Unlock()
+					}
+				}
+			})
+		})
+	}
+	return group.Wait()
+}
+
+// newKeyFilter returns a function that reports whether a key belongs to the run's history.
+// That includes a key that appeared during the run, so that a stray row is noticed.
+func (r *run) newKeyFilter() func(key string) bool {
+	classifyKey := r.newKeyClassifier()
+	return func(key string) bool {
+		if r.rendezvous.number == 0 {
+			return !strings.HasPrefix(key, controlPrefix)
+		}
+		isOwn, isKnown := classifyKey(key)
+		return isOwn || !isKnown && r.preexistingKeys != nil && !r.preexistingKeys[key]
 	}
 }
 

@@ -13,8 +13,12 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/base/retry"
 	"github.com/puckett-rail/puckett/internal/ops/backup"
+	"github.com/puckett-rail/puckett/internal/tester/history"
 	"github.com/puckett-rail/puckett/internal/tester/report"
 )
+
+// maxRestorePointAge is the longest gap that `restore --until` accepts, according to docs/backup.md.
+const maxRestorePointAge = 3 * time.Second
 
 // lagMeter measures the highest age of a continuous backup's last durable restore point.
 type lagMeter struct {
@@ -61,16 +65,27 @@ func (r *run) runWithContinuousBackup(ctx context.Context, action func(context.C
 		return err
 	}
 	for _, restoreTime := range r.RestoreTimes {
-		// Faults leave gaps between the restore points.
-		opened, err := backup.OpenBefore(directory, r.clock.origin.Add(restoreTime))
-		if err == nil {
-			err = r.recordBackup(ctx, opened, opened.Point.Start.Sub(r.clock.origin))
-		}
-		if err != nil {
+		if err := r.recordRestorePoint(ctx, directory, restoreTime); err != nil {
 			return fmt.Errorf("read the continuous backup: %w", err)
 		}
 	}
 	return nil
+}
+
+// recordRestorePoint records the point that `restore --until` selects for restoreTime. Both of its bounds are
+// on the run's clock. The start time that the backup claims can only tighten the lower one.
+func (r *run) recordRestorePoint(ctx context.Context, directory string, restoreTime time.Duration) error {
+	until, minStartTime := r.clock.origin.Add(restoreTime), restoreTime-maxRestorePointAge
+	opened, err := backup.OpenAt(directory, until)
+	if err != nil {
+		// Faults leave gaps between the restore points. The point before a gap has no promised age.
+		r.addNote(fmt.Sprintf("a restore at %v is refused, so the preceding restore point is checked: %v", restoreTime, err))
+		minStartTime = math.MinInt64
+		if opened, err = backup.OpenBefore(directory, until); err != nil {
+			return err
+		}
+	}
+	return r.recordBackup(ctx, opened, history.Backup{Invoked: max(minStartTime, opened.Point.Start.Sub(r.clock.origin)), RestoreTime: &restoreTime})
 }
 
 func (r *run) followBackup(ctx context.Context, directory string, action func(context.Context) error) error {

@@ -44,8 +44,7 @@ func (r *run) compareStatuses(before, after []admin.Status, elapsed time.Duratio
 			continue
 		case wasKilled:
 			exitErr = cmp.Or(exitErr, r.nemesis.CheckProcess(node))
-		// In a container, each process of a node can have the same PID.
-		case last.Process.PID != first.Process.PID || last.Process.Uptime < elapsed:
+		case !isSameProcess(first, last, elapsed):
 			restarts = append(restarts, fmt.Sprintf("node %v restarted %v before the end of the run", node, last.Process.Uptime.Round(time.Millisecond)))
 		}
 		r.measured.WatchedNodeCount++
@@ -54,6 +53,12 @@ func (r *run) compareStatuses(before, after []admin.Status, elapsed time.Duratio
 		exitErr = fmt.Errorf("%w: %s\nits log has the cause; pass --external-faults if nodes are stopped from outside", nemesis.ErrNodeExited, strings.Join(restarts, "; "))
 	}
 	return exitErr
+}
+
+// isSameProcess reports whether one process returned first and, elapsed later, last.
+// In a container, each process of a node can have the same PID.
+func isSameProcess(first, last *admin.Status, elapsed time.Duration) bool {
+	return first.Process.PID != 0 && last.Process.PID == first.Process.PID && last.Process.Uptime >= elapsed
 }
 
 // waitForStatuses repeats readStatuses, because a busy node can miss one request. The status of a node that

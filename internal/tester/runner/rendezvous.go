@@ -22,6 +22,8 @@ const (
 	controlPrefix = "tester/"
 	// runKey holds the number of the latest run. It marks the cluster as a test cluster.
 	runKey = controlPrefix + "run"
+	// runIDKey holds the random ID of the latest run. Unlike the number, it differs between clusters.
+	runIDKey = controlPrefix + "run-id"
 
 	rendezvousPollInterval = 20 * time.Millisecond
 	// rendezvousTimeout limits the wait for other generators, which may include a load.
@@ -40,8 +42,9 @@ const (
 type rendezvous struct {
 	client    *client.Client
 	generator workload.Partition
-	// number is set by claimRunNumber in generator 0, and by the first barrier in the others.
+	// number and runID are set by claimRunNumber in generator 0, and by the first barrier in the others.
 	number workload.RunNumber
+	runID  string
 }
 
 // claimRunNumber gives generator 0 the next run number. It refuses a cluster that holds other data,
@@ -59,7 +62,8 @@ func (z *rendezvous) claimRunNumber(ctx context.Context) error {
 	} else if err := z.checkClusterIsEmpty(ctx); err != nil {
 		return err
 	}
-	operations := []kv.Operation{kv.PutCounter(runKey, int64(z.number), 0, workload.MaxRunNumber)}
+	z.runID = rand.Text()
+	operations := []kv.Operation{kv.PutCounter(runKey, int64(z.number), 0, workload.MaxRunNumber), kv.Put(runIDKey, []byte(z.runID))}
 	// An aborted run may have left arrival rows. A live generator writes its row again.
 	for index := 1; index < z.generator.Count; index++ {
 		operations = append(operations, kv.Delete(formatArrivalKey(barrierStart, index)), kv.Delete(formatArrivalKey(barrierEnd, index)))
@@ -132,12 +136,12 @@ func (z *rendezvous) releaseGenerators(ctx context.Context, barrier string) erro
 
 func (z *rendezvous) checkRelease(ctx context.Context, barrier string, token []byte) error {
 	arrivalKey := formatArrivalKey(barrier, z.generator.Index)
-	result, err := z.client.Read(ctx, formatReleaseKey(token), arrivalKey)
+	result, err := z.client.Read(ctx, formatReleaseKey(token), arrivalKey, runIDKey)
 	if err != nil {
 		return err
 	}
 	if release := result.Rows[0]; release.Exists() {
-		z.number = workload.RunNumber(release.Counter)
+		z.number, z.runID = workload.RunNumber(release.Counter), string(result.Rows[2].Value)
 		return nil
 	}
 	if !bytes.Equal(result.Rows[1].Value, token) {

@@ -97,11 +97,17 @@ type run struct {
 	// finalIDs are those that recordFinalOutcomes queries.
 	finalIDs            []workload.TransactionID
 	hasOutcomeRetention bool
+	// preexistingKeys is nil until scanPreexistingKeys has run, which it does only in generator 0.
+	preexistingKeys map[string]bool
 }
 
 // Run executes the workload and checks its history. If it returns an error, the result is nil unless
 // the streams had started; the result's verdict then is not a pass.
 func Run(ctx context.Context, specification *workload.Workload, options Options) (*Result, error) {
+	hasBackupOrFeed := len(options.BackupTimes)+len(options.RestoreTimes) > 0 || options.FollowsBackup || options.FeedConsumerCount > 0
+	if hasBackupOrFeed && options.Generator.Index > 0 {
+		return nil, fmt.Errorf("generator %d runs no backup or feed: pass --backup-at, --restore-at, --follow-backup and --feed-consumers only to generator 0", options.Generator.Index)
+	}
 	options.Generator.Count = max(options.Generator.Count, 1)
 	if options.StartProgressBar == nil {
 		options.StartProgressBar = func(string, int) (func(int), func()) { return func(int) {}, func() {} }
@@ -146,6 +152,8 @@ func (r *run) executePhases(ctx context.Context) (err error) {
 	r.rendezvous = &rendezvous{client: r.client, generator: r.Generator}
 	r.history = history.New(history.Config{Name: r.plan.Name, ListPrefix: workload.ListPrefix, GetAssets: getAssets})
 	r.history.Metadata.Partition, r.history.Metadata.ShardCount = history.Partition(r.Generator), r.plan.Keyspace.ShardCount
+	// Generators other than 0 learn the run ID at the first barrier.
+	defer func() { r.history.Metadata.RunID = r.rendezvous.runID }()
 	tuning, err := node.ParseTuning(r.supervisor.GetConfig().Tuning, nil)
 	if err != nil {
 		return err
@@ -164,6 +172,9 @@ func (r *run) executePhases(ctx context.Context) (err error) {
 func (r *run) executePrimary(ctx context.Context) error {
 	if err := r.rendezvous.claimRunNumber(ctx); err != nil {
 		return err
+	}
+	if err := r.scanPreexistingKeys(ctx); err != nil {
+		return fmt.Errorf("scan the rows of earlier runs: %w", err)
 	}
 	if err := r.loadDataset(ctx); err != nil {
 		return err
