@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -61,7 +62,14 @@ func initializeUnusedDirectory(cluster *clusterfile.Config, self wire.Address, l
 }
 
 // dataDirectory is a data directory that this process has locked.
-type dataDirectory struct{ file *os.File }
+type dataDirectory struct {
+	file *os.File
+	// root stays the locked directory if a mount or a rename changes the target of its path.
+	root *os.Root
+	// realPath and fileSystemID identify the target at the time of the lock.
+	realPath     string
+	fileSystemID [2]int32
+}
 
 // lockDirectory creates path if it is missing, and locks it until close or the end of the process.
 // It syncs the files, because the node will acknowledge commits that depend on them, and they may be a copy.
@@ -92,11 +100,25 @@ func lockExistingDirectory(path string) (dataDirectory, error) {
 	if err != nil {
 		return dataDirectory{}, errors.Join(fmt.Errorf("lock data directory %s: %w", path, err), file.Close())
 	}
-	return dataDirectory{file}, nil
+	root, err := os.OpenRoot(path)
+	if err != nil {
+		return dataDirectory{}, errors.Join(fmt.Errorf("open data directory: %w", err), file.Close())
+	}
+	return dataDirectory{file: file, root: root, realPath: findRealPath(path), fileSystemID: readFileSystemID(path)}, nil
 }
 
+// getPath uses realPath, so that a change of a symbolic link cannot split the files between two directories.
 func (d dataDirectory) getPath(names ...string) string {
-	return filepath.Join(d.file.Name(), filepath.Join(names...))
+	return filepath.Join(cmp.Or(d.realPath, d.file.Name()), filepath.Join(names...))
+}
+
+// checkNotReplaced fails if path now resolves to another directory than the locked one.
+func (d dataDirectory) checkNotReplaced(path string) error {
+	locked, lockedErr := d.file.Stat()
+	if current, err := os.Stat(path); lockedErr == nil && err == nil && !os.SameFile(locked, current) {
+		return fmt.Errorf("a mount, a rename or a symbolic link has replaced the data directory %s since the node started", path)
+	}
+	return nil
 }
 
 func (d dataDirectory) isEmpty() bool {
@@ -126,7 +148,7 @@ func (d dataDirectory) quarantineFiles(renameDirectory func(oldPath, newPath str
 	return nil
 }
 
-func (d dataDirectory) close() error { return d.file.Close() }
+func (d dataDirectory) close() error { return errors.Join(d.root.Close(), d.file.Close()) }
 
 // isDirectoryLocked reports whether a node has the result of lockDirectory for path.
 func isDirectoryLocked(path string) bool {

@@ -79,6 +79,13 @@ func (r directoryRecord) isTargetOf(directory string) bool {
 	return readFileSystemID(directory) == r.FileSystemID && findRealPath(directory) == r.RealPath
 }
 
+// hasLockedLatestDirectory reports whether the locked directory is the target of the latest record.
+func (n *node) hasLockedLatestDirectory() bool {
+	records, _ := readDirectoryHistory(n.Cluster, n.getHolder()) // An unreadable history has no latest record.
+	latest := getLatestRecord(records)
+	return n.directory.fileSystemID == latest.FileSystemID && n.directory.realPath == latest.RealPath
+}
+
 func findLastFrame(directory string) wal.FrameID {
 	return wal.FindLastFrame(filepath.Join(directory, LogDirectoryName))
 }
@@ -120,6 +127,9 @@ func (n *node) adoptLatestNumber() error {
 // saveJoin is replica.Config.SaveJoin. It blocks the event loop for two syncs, and for two writes if the directory is new to the history.
 func (n *node) saveJoin() error {
 	return n.saveMachineRecord("its data directory", func() error {
+		if err := n.directory.checkNotReplaced(n.getHolder().DataDirectory); err != nil {
+			return err
+		}
 		// The record is first, or a crash would leave a current copy without its proof.
 		if err := recordDirectory(n.Cluster, n.getHolder()); err != nil {
 			return err

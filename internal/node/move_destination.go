@@ -335,8 +335,8 @@ func (d *moveDestination) removeDirectory() error {
 			err = errors.Join(err, removalErr)
 		}
 	}
-	if filepath.Base(d.directory.getPath()) == d.getHolder().GetName() {
-		_ = syscall.Rmdir(d.directory.getPath()) // It fails for a directory with other content, a link or a mount point, which all stay.
+	if configuredPath := d.directory.file.Name(); filepath.Base(configuredPath) == d.getHolder().GetName() {
+		_ = syscall.Rmdir(configuredPath) // It fails for a directory with other content, a link or a mount point, which all stay.
 	}
 	return errors.Join(err, RemoveMarker(d.Cluster, d.Self))
 }

@@ -121,6 +121,7 @@ func runNode(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	defer n.directory.root.Close()
 	syncConfiguration(ctx, config.Cluster, config.Logger)
 	listener, err := n.openListener("HTTP", n.getHolder().HTTPListenAddress)
 	if err != nil {
@@ -208,13 +209,14 @@ func newNode(config Config) (*node, error) {
 		return nil, errors.Join(err, n.directory.close())
 	}
 	if err := n.prepareMove(); err != nil {
-		return nil, errors.Join(err, n.close())
+		return nil, errors.Join(err, n.marker.close(), n.directory.close())
 	}
 	n.startedEmpty.Store(n.directory.isEmpty())
 	return n, nil
 }
 
-func (n *node) close() error { return errors.Join(n.marker.close(), n.directory.close()) }
+// close releases the locks. directory.root stays open, because syncStopToken runs afterwards.
+func (n *node) close() error { return errors.Join(n.marker.close(), n.directory.file.Close()) }
 
 func (n *node) openListener(portName, address string) (net.Listener, error) {
 	listener, err := net.Listen("tcp", address)

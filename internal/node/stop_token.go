@@ -35,17 +35,25 @@ func hasStopToken(cluster *clusterfile.Config, holder *clusterfile.Node, directo
 	return len(recorded) > 0 && bytes.Equal(token, recorded)
 }
 
+func (d dataDirectory) readStopToken() []byte {
+	token, _ := d.root.ReadFile(stopTokenFileName) // An unreadable token counts as absent.
+	return token
+}
+
 // saveStopToken keeps a recorded token, so that a start without a join invalidates no copy. It does not
 // sync, and only logs a failure, because a missing token can only refuse a start on a copy.
 func (n *node) saveStopToken() {
-	// A rewrite would truncate a token that the token log lists as synced.
-	if !n.hasDirectoryHistory() || hasStopToken(n.Cluster, n.getHolder(), n.directory.getPath()) {
+	if !n.hasDirectoryHistory() {
 		return
 	}
 	recordedPath := getRecordedTokenPath(n.Cluster, n.getHolder())
 	recorded, _ := os.ReadFile(recordedPath) // An unreadable token is replaced.
 	token := []byte(cmp.Or(string(recorded), rand.Text()+"\n"))
-	err := os.WriteFile(n.directory.getPath(stopTokenFileName), token, 0o600)
+	// A rewrite would truncate a token that the token log lists as synced.
+	if bytes.Equal(n.directory.readStopToken(), token) {
+		return
+	}
+	err := n.directory.root.WriteFile(stopTokenFileName, token, 0o600)
 	if err == nil && len(recorded) == 0 {
 		err = os.WriteFile(recordedPath, token, 0o600)
 	}
@@ -56,19 +64,24 @@ func (n *node) saveStopToken() {
 
 // syncStopToken makes the result of saveStopToken durable in the data directory.
 func (n *node) syncStopToken() {
-	token, _ := readStopTokens(n.Cluster, n.getHolder(), n.directory.getPath())
+	token := n.directory.readStopToken()
 	if len(token) == 0 {
 		return
 	}
-	file, err := os.OpenFile(n.directory.getPath(stopTokenFileName), os.O_WRONLY, 0)
-	if err == nil {
-		err = errors.Join(file.Sync(), file.Close(), fileutil.SyncDirectory(n.directory.getPath()))
+	for _, name := range []string{stopTokenFileName, "."} {
+		file, err := n.directory.root.Open(name)
+		if err == nil {
+			err = errors.Join(file.Sync(), file.Close())
+		}
+		if err != nil {
+			n.Logger.Warn("cannot sync the stop token", "error", err)
+			return
+		}
 	}
-	if err != nil {
-		n.Logger.Warn("cannot sync the stop token", "error", err)
-		return
+	// A token in a directory on which the node has not joined proves nothing about the original and its copies.
+	if n.hasLockedLatestDirectory() {
+		n.appendTokenEvent(tokenSynced, token)
 	}
-	n.appendTokenEvent(tokenSynced, token)
 }
 
 func (n *node) revokeStopToken() error {

@@ -24,11 +24,15 @@ func (i *installation) hideOriginalData() {
 	requireNoError(i.t, os.Rename(filepath.Join(i.directory, "data"), filepath.Join(i.directory, "unmounted")))
 }
 
-func (i *installation) runAndKill() {
+func (i *installation) startAndAwaitJoins() {
 	i.requireCommand("up")
 	for _, address := range i.config.GetAllNodes() {
 		i.waitForNode(address, func(status admin.Status) bool { return status.HasRejoined })
 	}
+}
+
+func (i *installation) runAndKill() {
+	i.startAndAwaitJoins()
 	requireNoError(i.t, i.processes.Kill(0, 1, 2))
 }
 
@@ -102,17 +106,89 @@ func TestNodeRefusesAnOutdatedCopyAtTheMountPointOfItsOriginal(t *testing.T) {
 	}
 }
 
+// setDataLink makes data a symbolic link to target.
+func (i *installation) setDataLink(target string) {
+	linkPath := filepath.Join(i.directory, "data")
+	requireNoError(i.t, errors.Join(os.Symlink(target, linkPath+".new"), os.Rename(linkPath+".new", linkPath)))
+}
+
 func TestNodeRefusesAnOutdatedCopyBehindAChangedSymbolicLink(t *testing.T) {
 	t.Parallel()
 	i := newInstallation(t, 1, 1)
-	linkPath := filepath.Join(i.directory, "data")
 	i.hideOriginalData()
-	requireNoError(t, os.Symlink("unmounted", linkPath))
+	i.setDataLink("unmounted")
 	i.runAndStop()
 	i.copyData()
 	i.runAndStop()
-	requireNoError(t, errors.Join(os.Remove(linkPath), os.Symlink("disk2", linkPath)))
+	i.setDataLink("disk2")
 	i.expectStartRefusal(1, "is an outdated copy")
+}
+
+func TestSwitchToACopyBeforeTheStopRefusesItAndKeepsTheOriginal(t *testing.T) {
+	t.Parallel()
+	for name, isRename := range map[string]bool{"symbolic link": false, "rename": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			i := newInstallation(t, 1, 1)
+			renameDirectory := func(oldName, newName string) {
+				requireNoError(t, os.Rename(filepath.Join(i.directory, oldName), filepath.Join(i.directory, newName)))
+			}
+			i.hideOriginalData()
+			i.setDataLink("unmounted")
+			i.runUntilTokenIsSynced()
+			i.copyData()
+			i.startAndAwaitJoins()
+			if i.commitRow(); isRename {
+				renameDirectory("unmounted", "original")
+				renameDirectory("disk2", "unmounted")
+				i.requireCommand("down")
+				renameDirectory("unmounted", "disk2")
+				renameDirectory("original", "unmounted")
+			}
+			i.setDataLink("disk2")
+			i.requireCommand("down")
+			i.expectStartRefusal(1, "is an outdated copy")
+			i.setDataLink("unmounted")
+			requireNoError(t, i.processes.Start(1))
+			i.waitForNode(1, func(status admin.Status) bool { return status.HasOpenedFiles })
+			if _, err := os.Stat(filepath.Join(i.config.Nodes[1].DataDirectory, node.CorruptDirectoryName)); !errors.Is(err, os.ErrNotExist) {
+				t.Fatalf("stat of the quarantine directory of the original returned %v, expected os.ErrNotExist", err)
+			}
+		})
+	}
+}
+
+func TestNodeExitsIfTheLinkChangedBeforeItsJoin(t *testing.T) {
+	t.Parallel()
+	i := newInstallation(t, 1, 1)
+	i.hideOriginalData()
+	i.setDataLink("unmounted")
+	i.runAndStop()
+	i.copyData()
+	// Without its marker and its peers, the node cannot join.
+	requireNoError(t, errors.Join(node.RemoveMarker(i.config, 1), i.processes.Start(1)))
+	i.waitForNode(1, func(status admin.Status) bool { return status.HasOpenedFiles })
+	i.setDataLink("disk2")
+	requireNoError(t, i.processes.Start(0, 2))
+	i.waitUntil("node 0.1 has exited because of the link", func() bool {
+		return strings.Contains(i.readFile("logs/0.1.log"), "has replaced the data directory") && i.processes.CheckListening(t.Context(), 1) != nil
+	})
+}
+
+func TestCurrentCopyPassesAfterAStartWithoutAJoinOnAnEmptyDirectory(t *testing.T) {
+	t.Parallel()
+	i := newInstallation(t, 1, 1)
+	i.hideOriginalData()
+	i.setDataLink("unmounted")
+	i.runAndKill()
+	copyPath := filepath.Join(i.directory, "disk2")
+	i.setDataLink("disk2")
+	requireNoError(t, errors.Join(os.Mkdir(copyPath, 0o700), i.processes.Start(1)))
+	i.waitForNode(1, func(status admin.Status) bool { return status.HasOpenedFiles })
+	i.requireCommand("down")
+	requireNoError(t, os.RemoveAll(copyPath))
+	requireNoError(t, os.CopyFS(copyPath, os.DirFS(filepath.Join(i.directory, "unmounted"))))
+	requireNoError(t, node.CheckStart(i.loadConfig(), []wire.Address{1}))
 }
 
 func TestKnownIssueCopyBetweenTwoKillsPassesAtTheSameMountPoint(t *testing.T) {

@@ -1,0 +1,38 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/puckett-rail/puckett/internal/core/rowstore"
+	"github.com/puckett-rail/puckett/internal/disk/storage"
+	"github.com/puckett-rail/puckett/internal/tester/knownbug"
+)
+
+// The test uses a rename, because a mount needs privileges.
+func TestKnownIssueStoreWritesTablesToAReplacementOfTheLockedDirectory(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "data")
+	directory, err := lockDirectory(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = directory.close() })
+	store, err := storage.NewBuilder(storage.Config{Directory: directory.getPath(StoreDirectoryName), Identity: "test"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = store.Close() })
+	originalPath := path + ".original"
+	if err := errors.Join(os.Rename(path, originalPath), os.CopyFS(path, os.DirFS(originalPath)),
+		store.WriteRow("seat", []byte("sold")), store.Finish(t.Context(), rowstore.Checkpoint{Index: 1, Term: 1})); err != nil {
+		t.Fatal(err)
+	}
+	var violation error
+	if !storage.HasTables(filepath.Join(originalPath, StoreDirectoryName)) {
+		violation = fmt.Errorf("the locked directory %s lacks the table of its checkpoint", originalPath)
+	}
+	knownbug.ExpectFailure(t, "A mount over the data directory of a running node splits its files", violation)
+}

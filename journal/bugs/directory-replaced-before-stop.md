@@ -1,0 +1,15 @@
+# A stopping node wrote its stop token to an outdated copy
+
+**Found by** an independent test of the operator's tools.
+
+**Symptom.** A symbolic link was changed to an outdated copy, or the copy was mounted over the directory, before the stop. All replicas then served an overwritten value. Once the token was fixed, the originals turned out to be corrupt as well: the last checkpoint had written its table to the copy.
+
+**Cause.** The node resolved the configured path again for each file.
+
+**Fix.** The token is written and synced relative to a descriptor of the locked directory. Other files use the real path from the time of the lock. If that path has been replaced, the stop omits its checkpoint. A node exits instead of recording a join on another directory than the locked one.
+
+**Cost.** One more descriptor. The target of a symbolic link cannot be renamed while its node runs.
+
+**Open.** After a mount or a rename over the real path, a running node creates tables and log segments in the replacement. A fix needs descriptor-relative paths throughout the store and the log, and was not attempted.
+
+**Test.** `TestSwitchToACopyBeforeTheStopRefusesItAndKeepsTheOriginal` and `TestNodeExitsIfTheLinkChangedBeforeItsJoin` in `internal/ops/cluster`; `TestKnownIssueStoreWritesTablesToAReplacementOfTheLockedDirectory` in `internal/node`. The case was rerun with real mounts.
