@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/retry"
@@ -124,13 +125,51 @@ func (s *Supervisor) StartHostNodes(ctx context.Context, nodes []wire.Address) (
 	if err := s.Start(launched...); err != nil {
 		return nil, err
 	}
-	absentHosts, err = s.waitUntilStarted(ctx, nodes)
+	absentHosts, err = s.completeStart(ctx, nodes, &launched)
 	if errors.Is(err, context.DeadlineExceeded) {
 		return nil, fmt.Errorf("%w; %d of the %d nodes keep running", err, len(s.FilterRunning(nodes, true)), len(nodes))
 	} else if err != nil {
 		return nil, errors.Join(err, s.Kill(launched...), s.removeMarkersIfAllStopped(nodes))
 	}
 	return absentHosts, nil
+}
+
+// completeStart is waitUntilStarted, but also starts each node outside of launched that exits meanwhile
+// without having moved, and adds it to launched. Such a node may have been shutting down.
+func (s *Supervisor) completeStart(ctx context.Context, nodes []wire.Address, launched *[]wire.Address) ([]string, error) {
+	initialConfig := s.GetConfig()
+	for preexisting := excludeNodes(nodes, *launched); ; {
+		var exited []wire.Address
+		var watcher sync.WaitGroup
+		waitContext, cancel := context.WithCancel(ctx)
+		watcher.Go(func() {
+			defer cancel()
+			for len(exited) == 0 && retry.Sleep(waitContext, statusPollInterval) == nil {
+				exited = s.FilterRunning(preexisting, false)
+			}
+		})
+		absentHosts, err := s.waitUntilStarted(waitContext, nodes)
+		cancel()
+		if watcher.Wait(); len(exited) == 0 || ctx.Err() != nil {
+			return absentHosts, err
+		}
+		preexisting = excludeNodes(preexisting, exited)
+		s.ReloadConfig()
+		exited = slices.DeleteFunc(exited, func(node wire.Address) bool {
+			return s.GetConfig().Nodes[node].Location != initialConfig.Nodes[node].Location
+		})
+		if err := s.checkCanStart(exited); err != nil {
+			return nil, err
+		}
+		if err := s.Start(exited...); err != nil {
+			return nil, err
+		}
+		*launched = append(*launched, exited...)
+	}
+}
+
+func excludeNodes(nodes, excluded []wire.Address) []wire.Address {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node wire.Address) bool { return slices.Contains(excluded, node) })
 }
 
 func (s *Supervisor) waitUntilStarted(ctx context.Context, nodes []wire.Address) (absentHosts []string, err error) {
