@@ -13,3 +13,5 @@
 **Open.** After a mount or a rename over the real path, a running node creates tables and log segments in the replacement. A fix needs descriptor-relative paths throughout the store and the log, and was not attempted.
 
 **Test.** `TestSwitchToACopyBeforeTheStopRefusesItAndKeepsTheOriginal` and `TestNodeExitsIfTheLinkChangedBeforeItsJoin` in `internal/ops/cluster`; `TestKnownIssueStoreWritesTablesToAReplacementOfTheLockedDirectory` in `internal/node`. The case was rerun with real mounts.
+
+**A regression that stays.** An independent test of this fix renamed the target of the `data` link under running nodes, and updated the link. They now exit at their next checkpoint, and lose nothing. Following the link again would bring back the loss above.

@@ -158,9 +158,10 @@ func (c *feedConsumer) readFeed(ctx context.Context, stopsAtPresent bool) error 
 
 // isForeign reports whether the history has no call of transaction. It measures the lag of a probe.
 func (f *feedRun) isForeign(transaction kv.FeedTransaction) bool {
-	clientID, _ := kv.ParseExpiryID(transaction.TransactionID)
-	if _, isStreamID := workload.ParseTransactionID(clientID); isStreamID {
-		return false
+	clientID, isExpiry := kv.ParseExpiryID(transaction.TransactionID)
+	if id, isStreamID := workload.ParseTransactionID(clientID); isStreamID {
+		// The holds of an interrupted run can expire during a later one.
+		return isExpiry && id.GetRun() < f.rendezvous.number
 	}
 	if invoked, err := time.ParseDuration(strings.TrimPrefix(transaction.TransactionID, f.name)); err == nil {
 		f.mutex.Lock()
