@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
 	"github.com/puckett-rail/puckett/internal/tester/clienttest"
@@ -97,7 +98,10 @@ func TestDeletedDataLeavesTheFilesOfAStoppedReplica(t *testing.T) {
 	requireSuccess(t, processes.Kill(stoppedNode))
 	clienttest.Commit(t, c, kv.Delete("deleted"))
 	waitForFiles(t, config, deletedValue, "no table of a running node", func(paths []string) bool { return !hasTable(paths, 0) && !hasTable(paths, 1) })
-	knownbug.ExpectFailure(t, "Erasure does not reach a stopped replica or a replaced machine", checkValueIsErased(config.Nodes[stoppedNode].DataDirectory, deletedValue))
+	knownbug.ExpectFailure(t, "Erasure does not reach a disk on which no node runs", checkValueIsErased(config.Nodes[stoppedNode].DataDirectory, deletedValue))
+	_, err := processes.StartHostNodes(t.Context(), []wire.Address{stoppedNode})
+	requireSuccess(t, err)
+	waitForFiles(t, config, deletedValue, "no file", func(paths []string) bool { return len(paths) == 0 })
 }
 
 func checkValueIsErased(directory, deletedValue string) error {
@@ -111,20 +115,9 @@ func TestDeletedDataLeavesTheLogBesideAStoppedReplica(t *testing.T) {
 	t.Parallel()
 	processes := clustertest.StartLayout(t, clusterfile.Layout{ShardCount: 1, Tuning: map[string]string{"erasure_time": "3s"}})
 	config := processes.GetConfig()
-	c, deletedValue, dataDirectory := clienttest.Open(t, config.Path), rand.Text(), config.Nodes[0].DataDirectory
+	c, deletedValue := clienttest.Open(t, config.Path), rand.Text()
 	requireSuccess(t, processes.Kill(2))
 	clienttest.Commit(t, c, kv.Put("deleted", []byte(deletedValue)))
 	clienttest.Commit(t, c, kv.Delete("deleted"))
-	// A log starts at most six segments in erasure_time.
-	for range 6 {
-		previousSegment := findNewestSegment(t, dataDirectory)
-		waitForFiles(t, config, deletedValue, "a new log segment", func([]string) bool { return findNewestSegment(t, dataDirectory) > previousSegment })
-	}
-	knownbug.ExpectFailure(t, "Erasure does not reach a stopped replica or a replaced machine", checkValueIsErased(dataDirectory, deletedValue))
-}
-
-func findNewestSegment(t *testing.T, dataDirectory string) string {
-	paths, err := filepath.Glob(filepath.Join(dataDirectory, "log", "*.log"))
-	requireSuccess(t, err)
-	return slices.Max(append(paths, ""))
+	waitForFiles(t, config, deletedValue, "no file", func(paths []string) bool { return len(paths) == 0 })
 }

@@ -28,6 +28,8 @@ const (
 	directoryErasureConcurrency = 16
 	// erasedDirectorySuffix marks a restored copy during its deletion. No node may start on a part of its files.
 	erasedDirectorySuffix = ".erased"
+	// maxLinkCount is the limit of Linux on the symbolic links in a path.
+	maxLinkCount = 40
 )
 
 // unusedDirectory has rows of node, which does not run on it. So no rewrite removes their deleted data.
@@ -62,11 +64,40 @@ func EraseUnusedDirectories(ctx context.Context, cluster *clusterfile.Config, lo
 
 func finishDirectoryErasures(cluster *clusterfile.Config) (err error) {
 	for _, address := range cluster.GetAllNodes() {
-		if path := getDefaultDirectory(cluster, &clusterfile.Node{Address: address}) + erasedDirectorySuffix; hasEntry(path, ".") {
-			err = errors.Join(err, os.RemoveAll(path))
-		}
+		err = errors.Join(err, finishDirectoryErasure(getDefaultDirectory(cluster, &clusterfile.Node{Address: address})))
 	}
 	return err
+}
+
+// finishDirectoryErasure deletes the directory to which path resolved before it got erasedDirectorySuffix, if there is one.
+// If path is a symbolic link that no longer resolves, it then deletes that too.
+func finishDirectoryErasure(path string) error {
+	target := resolveLinks(path)
+	if !hasEntry(target+erasedDirectorySuffix, ".") {
+		return nil
+	}
+	if err := os.RemoveAll(target + erasedDirectorySuffix); err != nil || target == path || hasEntry(path, ".") {
+		return err
+	}
+	if err := os.Remove(path); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// resolveLinks follows path while it is a symbolic link. Unlike with findRealPath, the last target may be absent.
+func resolveLinks(path string) string {
+	for range maxLinkCount {
+		target, err := os.Readlink(path)
+		if err != nil {
+			break
+		}
+		if !filepath.IsAbs(target) {
+			target = filepath.Join(findRealPath(filepath.Dir(path)), target)
+		}
+		path = filepath.Clean(target)
+	}
+	return path
 }
 
 func getDefaultDirectory(cluster *clusterfile.Config, holder *clusterfile.Node) string {
@@ -197,10 +228,11 @@ func (u unusedDirectory) eraseFiles(cluster *clusterfile.Config, logger *slog.Lo
 
 func (u unusedDirectory) removeFiles(directory dataDirectory) error {
 	if u.move.Phase == "" {
-		if err := errors.Join(os.Rename(u.path, u.path+erasedDirectorySuffix), fileutil.SyncDirectory(filepath.Dir(u.path))); err != nil {
+		realPath := directory.getPath()
+		if err := errors.Join(os.Rename(realPath, realPath+erasedDirectorySuffix), fileutil.SyncDirectory(filepath.Dir(realPath))); err != nil {
 			return err
 		}
-		return os.RemoveAll(u.path + erasedDirectorySuffix)
+		return finishDirectoryErasure(u.path)
 	}
 	if u.move.Phase.IsSource() {
 		if err := directory.saveRetirement(u.move); err != nil {

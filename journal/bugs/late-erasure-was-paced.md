@@ -8,4 +8,4 @@
 
 **Fix.** The pauses of a checkpoint or a rewrite shrink to nothing within a quarter of a step, and those of a warm-up end after one step. The two cases took 21 s and 4 s, in one run each. Cost: with a short `erasure_time` and a large store, these writes compete with the log.
 
-**Test.** `TestCheckpointThatDelaysErasureDoesNotPause`, `TestRewriteThatDelaysErasureDoesNotPause`.
+**Test.** `TestCheckpointThatDelaysErasureDoesNotPause`, `TestRewriteThatDelaysErasureDoesNotPause`, `TestWarmupThatDelaysErasureDoesNotPause`.

@@ -1,11 +1,17 @@
-# Erasure does not reach a stopped replica or a replaced machine
+# Erasure did not reach the logs beside a stopped replica
 
 **Found by:** review of the documented limits.
 
-**Symptom.** A deleted value stays in a stopped replica's files. It can also stay in the logs of the two running ones: for over 30 s with `erasure_time=3s`, although they had excluded the third.
+**Symptom.** A deleted value stayed in the logs of the two running replicas for a whole run: 38 s with `erasure_time=3s`, and 120 s with `60s`.
 
-**Cause.** Only a running node rewrites its store. Its peers retain the log that it lacks, up to a size and regardless of age.
+**Cause.** They retained the log that the third lacked, up to a size and regardless of age.
 
-**Open.** No process runs that could erase the stopped files. That would need encryption with keys that the peers can destroy. The peers could trim their logs by age, at the cost of a state transfer; that has not been tried.
+**Fix.** An entry is retained for at most a third of `erasure_time`. The value left the peers after 2 s and 32 s, and the returning replica within a second of `cluster up` (15 s before, at `60s`), in one run each.
 
-**Tests.** `TestDeletedDataLeavesTheFilesOfAStoppedReplica` and `TestDeletedDataLeavesTheLogBesideAStoppedReplica` are expected to fail.
+The change only selects another index at or below the durable checkpoint, as a small `retained_log_bytes` does. The handshake and the floors compare last positions, which a truncation keeps, so the proof of a disk is the same. 3,000 simulator runs of a build with ages of 1 to 401 ms passed. A leader suspends the limit while a follower receives a state transfer; without that, the test's transfer ran 11 times.
+
+**Cost.** After a longer absence a replica needs a state transfer. If a second replica fails meanwhile, the shard waits for that transfer.
+
+**Open.** No process can write to the disk of a stopped or replaced machine, which may have no power. Encryption does not help a replica that must be able to restart from its own disk. A replica whose shard has no leader rewrites its tables, but cannot replace the end of its log, which an election needs.
+
+**Tests.** `TestDeletedDataLeavesTheLogBesideAStoppedReplica`, `TestMaxRetainedLogAgeSelectsLogOrStateTransfer`, `TestStateTransferThatOutlastsMaxRetainedLogAgeIsNotRepeated`. `TestDeletedDataLeavesTheFilesOfAStoppedReplica` expects the failure until it restarts the replica.

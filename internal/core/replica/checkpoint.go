@@ -82,5 +82,9 @@ func (c *checkpointer) trimLog(retention logRetention) {
 		// findIndexWithin does not count the padding of small entries.
 		unneededIndex = max(unneededIndex, checkpointIndex-maxEntryCount)
 	}
+	// An age limit during a state transfer would repeat indefinitely any transfer that outlasts it.
+	if maxAge := c.options.MaxRetainedLogAge; maxAge > 0 && !retention.isFollowerCatchingUp {
+		unneededIndex = max(unneededIndex, log.findIndexAppendedBy(c.now-maxAge))
+	}
 	log.truncatePrefix(min(unneededIndex, checkpointIndex, retention.syncedIndex))
 }

@@ -144,6 +144,8 @@ type Options struct {
 	// RetainedLogBytes is how much of the log before the checkpoint stays on disk for a replica
 	// that still needs it. A replica further behind receives a state transfer. It defaults to 128 MiB.
 	RetainedLogBytes int `yaml:"retained_log_bytes"`
+	// MaxRetainedLogAge, unless it is 0, is the age from which an entry is no longer retained for such a replica.
+	MaxRetainedLogAge time.Duration `derived:"erasure_time"`
 	// CachedLogBytes bounds the synced entries that stay in memory for a replica that lacks them.
 	// Older ones are read from the disk. It defaults to 4 MiB.
 	CachedLogBytes int `yaml:"cached_log_bytes"`

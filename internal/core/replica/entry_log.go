@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"sort"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -15,6 +16,8 @@ type entrySlot struct {
 	term uint64
 	// endOffset is the cumulative size of the entries up to and including this one.
 	endOffset int
+	// appendTime never decreases with the index. For a recovered entry it is the time of the recovery.
+	appendTime time.Duration
 	// entry is nil once it is evicted from memory.
 	entry *raftpb.Entry
 }
@@ -31,7 +34,7 @@ type entryLog struct {
 
 // recoverEntryLog returns the recovered entries if they include or directly follow checkpoint.
 // Otherwise the checkpoint supersedes them, and it returns an empty log.
-func recoverEntryLog(file Log, recovered *Recovered, checkpoint position) entryLog {
+func recoverEntryLog(now time.Duration, file Log, recovered *Recovered, checkpoint position) entryLog {
 	log := entryLog{file: file, baseIndex: checkpoint.index, slots: []entrySlot{{term: checkpoint.term}}}
 	if len(recovered.Entries) > 0 && recovered.FirstIndex != checkpoint.index+1 {
 		log.baseIndex, log.slots = recovered.FirstIndex, nil
@@ -39,7 +42,7 @@ func recoverEntryLog(file Log, recovered *Recovered, checkpoint position) entryL
 	offset := 0
 	for _, header := range recovered.Entries {
 		offset += header.Size + entryOverheadBytes
-		log.slots = append(log.slots, entrySlot{term: header.Term, endOffset: offset})
+		log.slots = append(log.slots, entrySlot{term: header.Term, endOffset: offset, appendTime: now})
 	}
 	log.evictedIndex = log.getLastIndex()
 	if term, err := log.Term(checkpoint.index); err != nil || term != checkpoint.term {
@@ -75,8 +78,13 @@ func (l *entryLog) findIndexAfter(index uint64, byteCount int) uint64 {
 	return l.findIndexWithin(max(l.countBytesAfter(index)-byteCount, 0))
 }
 
+// findIndexAppendedBy returns the highest index whose appendTime is at most maxTime, or baseIndex.
+func (l *entryLog) findIndexAppendedBy(maxTime time.Duration) uint64 {
+	return l.baseIndex + uint64(sort.Search(len(l.slots)-1, func(i int) bool { return l.slots[i+1].appendTime > maxTime }))
+}
+
 // appendEntries replaces the entries from the index of entries[0].
-func (l *entryLog) appendEntries(entries []*raftpb.Entry) {
+func (l *entryLog) appendEntries(now time.Duration, entries []*raftpb.Entry) {
 	previousIndex := entries[0].GetIndex() - 1
 	keptCount := previousIndex - l.baseIndex + 1
 	clear(l.slots[keptCount:])
@@ -85,7 +93,7 @@ func (l *entryLog) appendEntries(entries []*raftpb.Entry) {
 	offset := l.getSlot(previousIndex).endOffset
 	for _, entry := range entries {
 		offset += len(entry.GetData()) + entryOverheadBytes
-		l.slots = append(l.slots, entrySlot{term: entry.GetTerm(), endOffset: offset, entry: entry})
+		l.slots = append(l.slots, entrySlot{term: entry.GetTerm(), endOffset: offset, appendTime: now, entry: entry})
 		l.file.Append(entry.GetIndex(), entry.GetTerm(), entry.GetData())
 	}
 }

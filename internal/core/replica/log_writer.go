@@ -125,7 +125,7 @@ func (w *logWriter) discardAbove(index uint64) {
 
 func (w *logWriter) appendEntries(entries []*raftpb.Entry) {
 	w.discardAbove(entries[0].GetIndex() - 1)
-	w.log.appendEntries(entries)
+	w.log.appendEntries(w.now, entries)
 	w.isDirty = true
 }
 

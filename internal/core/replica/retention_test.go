@@ -19,3 +19,33 @@ func TestRetentionCountsPaddingOfSmallEntries(t *testing.T) {
 		t.Errorf("LogBytes is %d, expected at most %d", actual, limit)
 	}
 }
+
+func TestMaxRetainedLogAgeSelectsLogOrStateTransfer(t *testing.T) {
+	const maxAge = 5 * time.Second
+	for absence, expectedCount := range map[time.Duration]uint64{maxAge / 2: 0, 3 * maxAge: 1} {
+		g := startGroup(t, simcluster.Config{Options: replica.Options{MaxRetainedLogAge: maxAge, CheckpointInterval: maxAge / 10}})
+		g.startLoad(100 * time.Millisecond)
+		g.RunFor(2 * maxAge)
+		g.nodes[2].Crash()
+		g.RunFor(absence)
+		g.expectConvergence()
+		if actualCount := g.nodes[2].GetStatus().StateTransferInstallCount; actualCount != expectedCount {
+			t.Errorf("%d state transfers after an absence of %v, expected %d", actualCount, absence, expectedCount)
+		}
+	}
+}
+
+func TestStateTransferThatOutlastsMaxRetainedLogAgeIsNotRepeated(t *testing.T) {
+	const maxAge = 100 * time.Millisecond
+	options := replica.Options{MaxRetainedLogAge: maxAge, CheckpointInterval: maxAge, MessageBytes: 100}
+	g := startGroup(t, simcluster.Config{NetworkLatency: 5 * time.Millisecond, ReadLatency: 10 * time.Millisecond, Options: options})
+	g.nodes[2].Crash()
+	g.commitKeys(1000)
+	g.startLoad(50 * time.Millisecond)
+	g.HealFaults()
+	g.RunFor(20 * time.Second)
+	if actualCount := g.nodes[2].GetStatus().StateTransferInstallCount; actualCount != 1 {
+		t.Errorf("%d state transfers, expected 1", actualCount)
+	}
+	g.expectConvergence()
+}

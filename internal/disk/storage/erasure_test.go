@@ -77,3 +77,26 @@ func TestRewriteThatDelaysErasureDoesNotPause(t *testing.T) {
 	store.BeginCheckpoint(rowstore.Checkpoint{Index: 1})
 	waitUntil(t, "the rewrite has no pauses", func() bool { return hasOutput.Load() && store.getCompactionBacklogPercent() >= 100 })
 }
+
+func TestWarmupThatDelaysErasureDoesNotPause(t *testing.T) {
+	config := getTestConfig(vfs.NewMem())
+	config.Options.MemoryBytes = 64 << 20
+	store := openStore(t, config)
+	// With a pause of 1 s for each of these rows, the warm-up would exceed the timeout of waitForWarmup.
+	for index := range 100 {
+		store.Put(getTestKey(index), make([]byte, chunkBytes))
+		if index%20 == 19 {
+			store.BeginCheckpoint(rowstore.Checkpoint{Index: uint64(index)})
+			waitForCheckpoint(t, store)
+		}
+	}
+	requireNoError(t, store.Close())
+	config.Options.RewriteInterval, config.WarmupBytesPerSecond = 100*time.Millisecond, chunkBytes
+	store = openStore(t, config)
+	defer func() { requireNoError(t, store.Close()) }()
+	started := store.warmup
+	store.SetWarmupPaused(true)
+	if waitForWarmup(t, store); !started.isUrgent.Load() {
+		t.Error("the paused warm-up has ended, but isUrgent is false")
+	}
+}

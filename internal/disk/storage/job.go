@@ -29,7 +29,8 @@ func (s *DiskStore) startJob(action string, work func(ctx context.Context) error
 		case err == nil:
 			started.hasSucceeded.Store(true)
 			s.config.Wake()
-		case ctx.Err() == nil:
+		// Close cancels s.ctx before ctx, and the pacer of a compaction returns the error of s.ctx.
+		case ctx.Err() == nil && s.ctx.Err() == nil:
 			s.config.OnFatal(s.describeError(action, err))
 		}
 	})

@@ -17,6 +17,8 @@ const (
 	// The first segment has 1/segmentGrowthRange of the full size, and each new one doubles the
 	// total. A node that writes little therefore prepares little.
 	segmentGrowthRange = 8
+	// maxSegmentGrowthFactor allows for two doublings: the current segment is between the completed one and the new one.
+	maxSegmentGrowthFactor = 4
 	// maxSpareCount bounds the disk space kept for reuse. It covers one checkpoint interval under
 	// full load, after which that many segments become free at once.
 	maxSpareCount = 16
@@ -107,6 +109,8 @@ type segmentSet struct {
 
 	// live is in frame order and never empty. spare has the segments with no live frame.
 	live, spare []*segment
+	// previousUsedBytes is the size of the frames of the last segment that was completed since Open.
+	previousUsedBytes int64
 
 	isTaskRunning bool
 	taskResults   chan *segment
@@ -129,6 +133,7 @@ func (s *segmentSet) allocateFrame(frameNumber uint64, data []byte) writeRequest
 	isExhausted := current.getEndOffset()+size > current.size || s.isTooOld(current)
 	if isExhausted && current.getEndOffset() > 0 && len(s.spare) > 0 && s.spare[0].file != nil && !s.isTooOld(s.spare[0]) {
 		_ = current.close() // All its frames are durable, so an error loses nothing.
+		s.previousUsedBytes = current.getEndOffset()
 		current, s.spare = s.spare[0], s.spare[1:]
 		current.resetFrames(frameNumber)
 		s.live = append(s.live, current)
@@ -181,8 +186,12 @@ func (s *segmentSet) startTask() {
 	case s.maxAge > 0 && slices.ContainsFunc(s.spare, s.isTooOld):
 		s.removeOldSegments()
 	case len(s.spare) == 0:
-		_, diskBytes := s.getUsage()
-		path, size := s.allocatePath(), int64(alignUp(int(min(max(diskBytes, minimumBytes), s.segmentBytes))))
+		_, targetBytes := s.getUsage()
+		if s.maxAge > 0 {
+			// A segment that ends by its age can be almost empty, so the size of the files does not measure the writes.
+			targetBytes = min(targetBytes, maxSegmentGrowthFactor*s.previousUsedBytes)
+		}
+		path, size := s.allocatePath(), int64(alignUp(int(min(max(targetBytes, minimumBytes), s.segmentBytes))))
 		s.chunkCount = (size + fillChunkBytes - 1) / fillChunkBytes
 		s.unpermittedCount, s.fillPermits = s.chunkCount, make(chan bool, s.chunkCount)
 		s.runTask(func() *segment { return s.prepareSegment(path, size) })

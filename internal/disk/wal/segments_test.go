@@ -4,6 +4,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // The spare segment is twice as large as the current one, so its fill is faster than the log.
@@ -31,4 +33,26 @@ func TestFillFollowsTheRateOfTheLog(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestSegmentSizeFollowsTheWritesWithMaxSegmentAge(t *testing.T) {
+	const segmentBytes, maxAge = 256 << 10, time.Hour
+	for frameInterval, expectedBytes := range map[time.Duration]int64{maxAge: segmentBytes / segmentGrowthRange, time.Second: segmentBytes} {
+		synctest.Test(t, func(t *testing.T) {
+			s := &segmentSet{
+				fs: vfs.NewMem(), segmentBytes: segmentBytes, maxAge: maxAge, live: []*segment{{boundaries: []int64{0}}},
+				taskResults: make(chan *segment, 1), closed: make(chan struct{}),
+			}
+			for frameNumber := range uint64(200) {
+				time.Sleep(frameInterval)
+				s.allocateFrame(frameNumber, make([]byte, blockSize))
+			}
+			if actualBytes := s.live[len(s.live)-1].size; actualBytes != expectedBytes {
+				t.Errorf("with a frame every %v, the last segment has %d bytes, expected %d", frameInterval, actualBytes, expectedBytes)
+			}
+			if err := s.close(); err != nil {
+				t.Error(err)
+			}
+		})
+	}
 }

@@ -55,6 +55,13 @@ func TestDeletedValueLeavesEveryCopyOfARestoredDirectory(t *testing.T) {
 		requireNoError(t, os.CopyFS(directory, os.DirFS(restored.GetDirectory())))
 		config, err := clusterfile.Load(directory)
 		requireNoError(t, err)
+		// One of the two unused copies is behind a symbolic link, which is relative on the first host.
+		linkPath, target := config.Nodes[(int(node)+1)%len(hosts)].DataDirectory, filepath.Join(directory, "volume")
+		requireNoError(t, os.Rename(linkPath, target))
+		if node == 0 {
+			target = "../volume/"
+		}
+		requireNoError(t, os.Symlink(target, linkPath))
 		supervisor, err := cluster.NewSupervisor(config, cluster.Options{Executable: clustertest.GetExecutable(t)})
 		requireNoError(t, err)
 		t.Cleanup(func() { requireNoError(t, errors.Join(supervisor.Kill(node), supervisor.RemoveMarkers(node))) })
