@@ -103,7 +103,7 @@ func TestTotalsAreFoundByValue(t *testing.T) {
 		"1001;100\n1002;250\nTotal 2027;350\n":                `line 4: key "Total 2027"`,
 		"w/a;100\nw/b;250\n\"Summe; netto\";350\n":            `line 4: key "Summe; netto"`,
 		"w/a;;100\nnote;;text\nw/b;;250\nИтого;;350\n":        `line 5: key "Итого"`,
-		"Summe;350\nalice;100\nbob;250\n":                     `line 2: key "Summe" has 350, the sum of lines 3 to 4`,
+		"Suma;350\nalice;100\nbob;250\n":                      `line 2: key "Suma" has 350, the sum of lines 3 to 4`,
 		"s/1;7\nw/a;100\nw/b;250\nWallets;350\ns/2;9\n":       `line 5: key "Wallets" has 350, the sum of lines 3 to 4`,
 		"s/1;7\nWallets;350\nw/a;100\nw/b;250\ns/2;9\n":       `line 3: key "Wallets" has 350, the sum of lines 4 to 5`,
 		"zoe;7\n;\nalice;100\nbob;250\nSubtotal;350\nyan;9\n": `line 6: key "Subtotal" has 350, the sum of lines 4 to 5`,
@@ -130,16 +130,49 @@ func TestTotalsAreFoundByValue(t *testing.T) {
 }
 
 func TestStaleTotalWithNonEnglishLabelIsRefused(t *testing.T) {
-	for _, label := range []string{"Summe", "Итого", "合計"} {
-		operations, err := parseAll("key,counter\nw/a,1000\nw/b,2500\nw/c,700\n"+label+",3500\n", Options{Format: FormatCSV})
-		var violation error
-		if err == nil {
-			violation = fmt.Errorf("%d rows were accepted, expected a TotalError for %q", len(operations), label)
-		} else if _, isTotal := errors.AsType[*TotalError](err); !isTotal {
-			t.Fatal(err)
+	for _, label := range []string{"Summe", "Итого", "合計", "Összesen:", "Σύνολο 2027", "المجموع", "कुल", "Tổng cộng"} {
+		for _, layout := range []string{
+			"w/a,1000\nw/b,2500\nw/c,700\nLABEL,3500\n",
+			"LABEL,5000\n1001,1000\n1002,2500\n",
+			"ann@example.org,10\nbo@example.org,25\n\nLABEL,36\nrevenue,0\n",
+			"n1,10\nn2,20\nLABEL,31\ns1,10\ns2,30\nSouth LABEL,42\n",
+		} {
+			text := strings.ReplaceAll(layout, "LABEL", label)
+			_, err := parseAll("key,counter\n"+text, Options{Format: FormatCSV})
+			if total, isTotal := errors.AsType[*TotalError](err); !isTotal || !strings.HasSuffix(total.Key, label) {
+				t.Errorf("%q: error %v, expected a TotalError for %q", text, err, label)
+			}
 		}
-		knownbug.ExpectFailure(t, "A stale total with a non-English label is imported", violation)
 	}
+}
+
+func TestTextKeysThatAreDataAreAccepted(t *testing.T) {
+	for _, text := range []string{
+		"w/a,100\nw/b,250\nversion,3\n",
+		"w/a,100\nw/b,100\nalice,100\n",
+		"w/a,100\nw/b,250\nbank,1000000\n",
+		"w/a,100\nw/b,250\n\"revenue\",300\n",
+		"w/a,100\nw/b,250\nalice,300\nbob,310\n",
+		"w/a,1\nw/b,2\nw/c,3\nw/d,4\nTrain 1,6\nTrain 2,7\n",
+		"X4B7QP,100\n9KD2LM,250\nQWZRTP,300\n",
+		"john.doe,100\njohn.roe,250\nmary.poe,300\n",
+	} {
+		if _, err := parseAll("key,counter\n"+text, Options{Format: FormatCSV}); err != nil {
+			t.Errorf("%q: %v", text, err)
+		}
+	}
+}
+
+func TestStaleTotalAmongNamesIsRefused(t *testing.T) {
+	const rows = "key,counter\nAlice,1000\nBob,2500\nCarol,700\n"
+	if _, err := parseAll(rows+"Summe,3500\n", Options{Format: FormatCSV}); err == nil || !strings.Contains(err.Error(), "the name of a total") {
+		t.Errorf("error %v, expected a TotalError for the label", err)
+	}
+	var violation error
+	if operations, err := parseAll(rows+"Suma,3500\n", Options{Format: FormatCSV}); err == nil {
+		violation = fmt.Errorf("%d rows were accepted, expected a TotalError", len(operations))
+	}
+	knownbug.ExpectFailure(t, "A stale total that looks like data is imported", violation)
 }
 
 func TestRowsAboveTheHeaderAreRefused(t *testing.T) {

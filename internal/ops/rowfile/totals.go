@@ -42,12 +42,17 @@ func getKeyPrefix(key string) string {
 type TotalError struct {
 	Key    string
 	Amount int64
-	// FirstLine and LastLine are 0 if only the key suggests a total.
+	// FirstLine and LastLine are 0 unless Amount is the exact sum of those lines.
 	FirstLine, LastLine int
+	// ActualSum, unless it is 0, is the sum of the rows whose keys have another form than Key.
+	ActualSum int64
 }
 
 // Error names the row and the lines whose sum it has.
 func (e *TotalError) Error() string {
+	if e.ActualSum != 0 {
+		return fmt.Sprintf("key %q has %d and another form than the other keys, whose sum is %d, so it may be a stale total and not data", e.Key, e.Amount, e.ActualSum)
+	}
 	if e.FirstLine == 0 {
 		return fmt.Sprintf("key %q has %d and the name of a total, so it may not be data", e.Key, e.Amount)
 	}
@@ -62,8 +67,12 @@ type amountRow struct {
 	mayBeLabel  bool
 }
 
+// totalWords omits the words that are also names, such as "Suma".
+const totalWords = `(sub-?|sous-)?totals?|sum|(sub)?totale|(sub|eind)?totaal|(gesamt|zwischen)?summe|gesamt(ergebnis)?|razem|celkem|toplam|yhteensä|` +
+	`итого?|всего|[合小総總]計|[合小总]计|합계|소계`
+
 // totalLabelPattern matches the words with which spreadsheets name a total, as in "Total:" and "North Total".
-var totalLabelPattern = regexp.MustCompile(`(?i)(^|[\s\p{Zs}])((sub-?)?totals?|sum)(:?([\s\p{Zs}]|$)|\()`)
+var totalLabelPattern = regexp.MustCompile(`(?i)(^|[\s\p{Zs}])(` + totalWords + `)(:?([\s\p{Zs}]|$)|\()`)
 
 // checkLabel finds the totals whose amount is stale, rounded or that of a filtered sheet.
 func (r *amountRow) checkLabel() error {
@@ -99,7 +108,7 @@ func (r *rowRange) checkRow(row, neighbor *amountRow, minRowCount int) error {
 	return &LineError{Line: row.line, Err: &TotalError{Key: row.key, Amount: row.amount, FirstLine: r.first.line, LastLine: r.last.line}}
 }
 
-// TotalDetector finds totals and subtotals by their English labels, and in any language by their values. A total is directly
+// TotalDetector finds totals and subtotals by their labels, and in any language by their values or the form of their keys. An exact total is directly
 // above or below the rows that it sums, which are the rest of the file, a block between empty lines,
 // or a sequence of keys with one prefix. The zero value is ready for the first record of a file.
 type TotalDetector struct {
@@ -107,6 +116,7 @@ type TotalDetector struct {
 	// afterFirst is the file without its first row.
 	afterFirst rowRange
 	lastLine   int
+	stale      staleTotalDetector
 }
 
 // CheckRecord must receive every record in the order of the file. Its error wraps a *TotalError.
@@ -128,6 +138,7 @@ func (d *TotalDetector) CheckRecord(record *Record) error {
 	}
 	if row.prefix == "" || row.prefix != d.group.last.prefix {
 		err = cmp.Or(d.checkRowAboveGroup(), err)
+		d.stale.addGroup(&d.group)
 		d.group = rowRange{preceding: d.file.last}
 	}
 	if d.file.rowCount > 0 {
@@ -139,9 +150,10 @@ func (d *TotalDetector) CheckRecord(record *Record) error {
 	return cmp.Or(err, row.checkLabel())
 }
 
-// CheckEnd is called after the last record, to find a total above its rows.
+// CheckEnd is called once after the last record, to find a stale total or one above its rows.
 func (d *TotalDetector) CheckEnd() error {
-	return cmp.Or(d.afterFirst.checkRow(&d.file.first, &d.afterFirst.first, 2), d.checkRowAboveGroup())
+	d.stale.addGroup(&d.group)
+	return cmp.Or(d.afterFirst.checkRow(&d.file.first, &d.afterFirst.first, 2), d.checkRowAboveGroup(), d.stale.checkFile(&d.file))
 }
 
 func (d *TotalDetector) checkRowAboveGroup() error {
