@@ -50,6 +50,9 @@ func (r *Row) storeCounter(operation *Operation, value int64, timestamp uint64) 
 	if (operation.IsUpdate || operation.Kind == OperationSetBounds) && r.Kind == RowCounter {
 		counter.CreationTimestamp = r.getCreationTimestamp()
 	}
+	if operation.Kind == OperationAdd && value != 0 {
+		counter.CreationTimestamp = timestamp
+	}
 	_, reason := AddWithinBounds(0, value, counter.Min, counter.Max)
 	if reason == FailureNone {
 		*r = counter

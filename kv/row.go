@@ -41,7 +41,7 @@ type Row struct {
 	Min, Max int64
 	Version  Version
 	// CreationTimestamp is the commit timestamp of the write that created or last replaced a counter, if set_bounds
-	// or an update has changed Version.Timestamp since. Otherwise it is 0.
+	// or an update has changed Version.Timestamp since, or if that write was an addition other than 0. Otherwise it is 0.
 	CreationTimestamp uint64
 }
 

@@ -102,7 +102,7 @@ func importSource(command *cobra.Command, c *client.Client, source *bulk.Source,
 	case errors.Is(err, bulk.ErrMissingMin):
 		return fmt.Errorf("%w; nothing was imported", err)
 	case errors.Is(err, bulk.ErrPossibleRepeat):
-		return fmt.Errorf("%w: to overwrite all rows of the file, pass an --id that is new; nothing was imported", err)
+		return fmt.Errorf("%w: to import the file anyway, pass an --id that is new; nothing was imported", err)
 	case errors.Is(err, bulk.ErrCannotResume):
 		return fmt.Errorf("%w: resume it with its own file, or pass an --id that is new to import all rows; nothing was imported", err)
 	case err != nil:

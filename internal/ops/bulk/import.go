@@ -88,6 +88,8 @@ func Import(ctx context.Context, c *client.Client, source *Source, options Impor
 	switch {
 	case kind == ImportNew && options.Overwrite && (!options.Redefine || !i.hasNewID()):
 		err = i.checkExistingRows(ctx, source, i.checkOverwrite)
+	case kind == ImportNew && !options.Overwrite:
+		err = i.checkNoFormat1Rows(ctx, source)
 	case kind == ImportResume && i.keepsDefinitions():
 		err = i.checkExistingRows(ctx, source, i.checkDefinition)
 	case i.isRepeatUncertain && source.boundsDigest != 0:

@@ -48,7 +48,7 @@ func (i *importer) checkDefinition(existing *kv.Row, record *rowfile.Record) err
 	return CheckRedefinition(existing, &put)
 }
 
-// ErrPossibleRepeat reports an overwrite that may repeat an earlier import, and needs an ID to show that it does not.
+// ErrPossibleRepeat reports an import that may repeat an earlier one, and needs an ID to show that it does not.
 var ErrPossibleRepeat = errors.New("this may repeat an earlier import")
 
 // checkOverwrite also refuses to undo additions unless the import has a new ID. A repeat looks like a new import
@@ -58,10 +58,15 @@ func (i *importer) checkOverwrite(existing *kv.Row, record *rowfile.Record) erro
 	if err := i.checkDefinition(existing, record); err != nil && !i.options.Redefine {
 		return err
 	}
-	if !i.hasNewID() && existing.Version.DeltaCount > 0 && (put.Kind != kv.OperationPutCounter || put.Number != existing.Counter) {
+	if !i.hasNewID() && hasAdditions(existing) && (put.Kind != kv.OperationPutCounter || put.Number != existing.Counter) {
 		return fmt.Errorf("%w: key %q has had additions since it was last set, and the file would undo them", ErrPossibleRepeat, put.Key)
 	}
 	return nil
+}
+
+// hasAdditions reports whether row has had an addition since its last put or change of bounds, or was created by one and has had neither.
+func hasAdditions(row *kv.Row) bool {
+	return row.Version.DeltaCount > 0 || row.CreationTimestamp != 0 && row.CreationTimestamp == row.Version.Timestamp
 }
 
 // checkStatedDefaults fails unless existing has the default bounds that record states.

@@ -12,6 +12,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
 	"github.com/puckett-rail/puckett/internal/ops/rowfile"
 	"github.com/puckett-rail/puckett/internal/tester/clienttest"
+	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -64,6 +65,33 @@ func TestResavedImportOfFormat1UndoesNoPayment(t *testing.T) {
 	clienttest.RequireCounter(t, c, "old/1", 60)
 }
 
+func TestResavedImportOfFormat1RecreatesNoDeletedRow(t *testing.T) {
+	const resaved = "key,counter\r\nold/1,100\r\nredeemed/1,50\r\n"
+	c := startWithMarker(t, strings.Replace(format1EndMarker, "-true-", "-false-", 1))
+	importText := func(text, importID string) (writtenCount int, _ error) {
+		source, err := bulk.Inspect(t.Context(), strings.NewReader(text), rowfile.Options{Format: rowfile.FormatCSV})
+		if err != nil {
+			t.Fatal(err)
+		}
+		result, err := bulk.Import(t.Context(), c, source, bulk.ImportOptions{ID: importID})
+		return result.WrittenCount, err
+	}
+	if writtenCount, err := importText(resaved, ""); writtenCount != 0 || !errors.Is(err, bulk.ErrPossibleRepeat) {
+		t.Errorf("%d rows written with error %v, expected ErrPossibleRepeat", writtenCount, err)
+	}
+	for text, importID := range map[string]string{resaved: "again", "key,counter\nnew/1,5\n": ""} {
+		if writtenCount, err := importText(text, importID); writtenCount != 1 || err != nil {
+			t.Errorf("%q with ID %q: %d rows written with error %v, expected 1", text, importID, writtenCount, err)
+		}
+	}
+	clienttest.Commit(t, c, kv.Delete("old/1"))
+	var violation error
+	if writtenCount, _ := importText("key,counter\r\nold/1,100\r\n", ""); writtenCount > 0 {
+		violation = errors.New("the import created the deleted row old/1 again")
+	}
+	knownbug.ExpectFailure(t, "An import of format 1 can repeat once all its rows are deleted", violation)
+}
+
 func TestOverwriteWithoutAnIDUndoesNoPayment(t *testing.T) {
 	const text = "key,counter\nw/a,100\n"
 	c := clienttest.Open(t, clustertest.Start(t, 1).GetConfig().Path)
@@ -72,6 +100,16 @@ func TestOverwriteWithoutAnIDUndoesNoPayment(t *testing.T) {
 	requireOverwrite(t, c, text, bulk.ImportOptions{}, bulk.ImportNew, bulk.ErrPossibleRepeat)
 	requireOverwrite(t, c, text, bulk.ImportOptions{Redefine: true}, bulk.ImportNew, bulk.ErrPossibleRepeat)
 	clienttest.RequireCounter(t, c, "w/a", 60)
+}
+
+func TestOverwriteWithoutAnIDKeepsTheAdditionThatCreatedACounter(t *testing.T) {
+	c := clienttest.Open(t, clustertest.Start(t, 1).GetConfig().Path)
+	clienttest.Commit(t, c, kv.AddOrCreate("w/a", 9000, 0, math.MaxInt64), kv.AddOrCreate("w/empty", 0, 0, math.MaxInt64))
+	requireOverwrite(t, c, "key,counter\nw/a,0\n", bulk.ImportOptions{}, bulk.ImportNew, bulk.ErrPossibleRepeat)
+	clienttest.RequireCounter(t, c, "w/a", 9000)
+	requireOverwrite(t, c, "key,counter\nw/a,1\nw/new,1\n", bulk.ImportOptions{ID: "reset"}, bulk.ImportNew, nil)
+	requireOverwrite(t, c, "key,counter\nw/a,2\nw/new,2\nw/empty,2\n", bulk.ImportOptions{}, bulk.ImportNew, nil)
+	clienttest.RequireCounter(t, c, "w/a", 2)
 }
 
 func TestStatedDefaultBoundDoesNotRestartAnInterruptedOverwrite(t *testing.T) {
