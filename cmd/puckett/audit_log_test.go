@@ -1,7 +1,6 @@
 package main
 
 import (
-	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/base/logfile"
 	"github.com/puckett-rail/puckett/internal/node/admin"
-	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 )
 
 func TestDeletionsDoNotFillTheAuditFile(t *testing.T) {
@@ -52,19 +50,28 @@ func TestDeletionsDoNotDisplaceTheAuditEntryOfAnotherToken(t *testing.T) {
 	for range deletionCount {
 		logger.Info(admin.AuditMessage, "token", "write", "action", "delete-prefix "+strings.Repeat("x", prefixBytes))
 	}
-	logPaths, err := filepath.Glob(path + "*")
-	if err != nil || len(logPaths) == 0 {
-		t.Fatalf("the log files are %q with the error %v, expected at least one", logPaths, err)
-	}
-	violation := fmt.Errorf("after %d further deletions, no log file has the entry of the first", deletionCount)
-	for _, logPath := range logPaths {
-		content, err := os.ReadFile(logPath)
-		if err != nil {
-			t.Fatal(err)
-		}
-		if strings.Contains(string(content), "delete-prefix wallets/") {
-			violation = nil
+	for _, logPath := range []string{path, path + ".audit.on-call.deletions"} {
+		if content, err := os.ReadFile(logPath); !strings.Contains(string(content), "delete-prefix wallets/") {
+			t.Errorf("after %d further deletions, %s lacks the entry of the first; error %v", deletionCount, logPath, err)
 		}
 	}
-	knownbug.ExpectFailure(t, "A write token can flood a log", violation)
+}
+
+func TestEveryDeletionIsInTheFileOfItsTokenOrInTheMainLog(t *testing.T) {
+	const deletionCount = 10 * logfile.BurstEntryCount
+	var mainLog strings.Builder
+	path := filepath.Join(t.TempDir(), "audit")
+	if err := os.Mkdir(path+".unwritable.deletions", 0o700); err != nil {
+		t.Fatal(err)
+	}
+	logger := addAuditFile(slog.New(newLogHandler(&mainLog, false)), path, false).With("node", "0.0")
+	for range deletionCount {
+		logger.Info(admin.AuditMessage, "token", "write", "action", "delete-prefix w/")
+		logger.Info(admin.AuditMessage, "token", "unwritable", "action", "delete-prefix w/")
+	}
+	content, err := os.ReadFile(path + ".write.deletions")
+	fileCount, mainLogCount := strings.Count(string(content), "node=0.0 token=write"), strings.Count(mainLog.String(), "token=unwritable")
+	if fileCount != deletionCount || mainLogCount != deletionCount {
+		t.Errorf("the token's file has %d entries and the main log %d, expected %d each; error %v", fileCount, mainLogCount, deletionCount, err)
+	}
 }

@@ -62,6 +62,9 @@ func (w *Writer) Write(record []byte) (int, error) {
 	return byteCount, err
 }
 
+// Close closes the descriptor that was passed to Redirect.
+func (w *Writer) Close() error { return w.descriptor.Close() }
+
 // renameFiles does nothing if the file is absent, so that repeated calls discard no backup.
 func (w *Writer) renameFiles() error {
 	if _, err := os.Lstat(w.path); errors.Is(err, fs.ErrNotExist) {

@@ -88,11 +88,13 @@ func (s *Server) authenticateRequest(request *http.Request) *tokens.Identity {
 	return s.config.Credentials.AuthenticateToken(getToken(request))
 }
 
+const maxAuditedActionBytes = 256
+
 // logAdministrativeRequest precedes the action, which may end the process. It omits the thousands of
 // requests with which a node copies a replica.
 func (s *Server) logAdministrativeRequest(caller *tokens.Identity, request *http.Request) {
 	isToken, isAllowed := caller.Validity.Done() != nil, caller.Role == wire.RoleAdmin
-	if !isToken && admin.IsReplicaCopyPath(request.URL.Path) || !isAllowed && !s.denials.allowEntry(caller.Name) {
+	if !isToken && admin.IsReplicaCopyPath(request.URL.Path) || !isAllowed && !s.denials.AllowEntry(caller.Name) {
 		return
 	}
 	action := request.Method + " " + request.URL.Path

@@ -41,17 +41,22 @@ func TestRepeatedDeletePrefixRequestsKeepNewerRows(t *testing.T) {
 
 func TestRepeatedDeletionsWithoutRowsDoNotFloodTheLog(t *testing.T) {
 	const requestCount = 200
-	config := clustertest.Start(t, 1).GetConfig()
-	e := newEndpoint(t, config)
+	testCluster, logDirectory := clustertest.Start(t, 1), t.TempDir()
+	// The gateway's standard error is a temporary file.
+	t.Setenv("TMPDIR", logDirectory)
+	_, e := startGateway(t, testCluster)
 	for range requestCount {
 		e.beginDeletion("absent/")
 	}
-	// This file is the node's standard error.
-	log, err := os.ReadFile(filepath.Join(filepath.Dir(config.Path), "logs", "0.0.log"))
+	logPaths, err := filepath.Glob(filepath.Join(logDirectory, "puckett-gateway-*.log"))
+	if err != nil || len(logPaths) != 1 {
+		t.Fatalf("the gateway's logs are %q with error %v, expected one", logPaths, err)
+	}
+	log, err := os.ReadFile(logPaths[0])
 	requireNoError(t, err)
 	var violation error
 	if entryCount := strings.Count(string(log), "delete-prefix absent/"); entryCount >= requestCount {
 		violation = fmt.Errorf("%d identical requests wrote %d log entries, expected fewer entries than requests", requestCount, entryCount)
 	}
-	knownbug.ExpectFailure(t, "A write token can flood a log", violation)
+	knownbug.ExpectFailure(t, "A write token can flood standard error", violation)
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/puckett-rail/puckett/internal/base/logfile"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/tokens"
 )
@@ -15,14 +16,14 @@ func TestDeniedRequestsCannotFillTheAuditLog(t *testing.T) {
 	s := &Server{config: Config{Logger: slog.New(slog.NewTextHandler(&log, nil))}}
 	request := httptest.NewRequestWithContext(t.Context(), "GET", "/admin/"+strings.Repeat("x", 15_000), nil)
 	for _, caller := range []*tokens.Identity{{Name: "first", Role: wire.RoleRead}, {Name: "second", Role: wire.RoleWrite}, {Name: "allowed", Role: wire.RoleAdmin}} {
-		const requestCount = 10 * denialBurstCount
+		const requestCount = 10 * logfile.BurstEntryCount
 		caller.Validity = t.Context()
 		log.Reset()
 		for range requestCount {
 			s.logAdministrativeRequest(caller, request)
 		}
 		entryCount := strings.Count(log.String(), "\n")
-		if entryCount < denialBurstCount || (entryCount == requestCount) != (caller.Role == wire.RoleAdmin) || log.Len() > entryCount*2*maxAuditedActionBytes {
+		if entryCount < logfile.BurstEntryCount || (entryCount == requestCount) != (caller.Role == wire.RoleAdmin) || log.Len() > entryCount*2*maxAuditedActionBytes {
 			t.Errorf("token %s has %d entries with %d bytes for %d requests", caller.Name, entryCount, log.Len(), requestCount)
 		}
 	}

@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"sync/atomic"
 	"time"
+
+	"github.com/puckett-rail/puckett/internal/node/admin"
 )
 
 const (
@@ -39,6 +41,20 @@ type drainState struct {
 	http2ConnectionCount  atomic.Int64
 	// listener is nil before Serve.
 	listener atomic.Pointer[net.Listener]
+}
+
+// drainingNode is a node that is not ready from the start of its drain, so that no command relies on a replica that is about to stop.
+type drainingNode struct {
+	admin.Node
+	drain *drainState
+}
+
+func (n drainingNode) GetStatus(ctx context.Context) (admin.Status, error) {
+	status, err := n.Node.GetStatus(ctx)
+	if status.IsReady && n.drain.isDraining.Load() {
+		status.IsReady, status.Reason = false, "the node is shutting down"
+	}
+	return status, err
 }
 
 // trackHTTP2Connection makes connection send its initial GOAWAY when the server stops listening.

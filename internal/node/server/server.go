@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/puckett-rail/puckett/internal/base/logfile"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/node/admin"
@@ -53,7 +54,7 @@ type Server struct {
 	mux        *http.ServeMux
 	httpServer *http.Server
 	drain      drainState
-	denials    denialLimiter
+	denials    logfile.Limiter
 	// decryptedServer serves the HTTP/2 connections that httpServer has accepted with TLS.
 	decryptedServer *http.Server
 	// listening ends after Drain has closed the listener.
@@ -92,7 +93,7 @@ func New(config Config) *Server {
 	if s.addAPIRoutes(); s.service.isGateway {
 		s.addGatewayRoutes()
 	} else {
-		s.addNodeRoutes(config.Node)
+		s.addNodeRoutes(drainingNode{config.Node, &s.drain})
 	}
 	return s
 }

@@ -2,11 +2,13 @@ package cluster_test
 
 import (
 	"errors"
+	"net/http"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/retry"
+	"github.com/puckett-rail/puckett/internal/node/admin"
 )
 
 func TestUpStartsANodeThatExitsMeanwhile(t *testing.T) {
@@ -26,4 +28,26 @@ func TestUpStartsANodeThatExitsMeanwhile(t *testing.T) {
 	}()
 	i.requireCommand("up")
 	requireNoError(t, errors.Join(<-killResult, i.processes.WaitUntilListening(ctx, 1)))
+}
+
+func TestUpRestartsADrainingNode(t *testing.T) {
+	t.Parallel()
+	i := newInstallation(t, 1, 1)
+	i.requireCommand("up")
+	isReady := func() bool {
+		response, err := (&http.Client{Timeout: 10 * time.Second}).Get("http://" + i.config.Nodes[0].HTTPAddress + admin.ReadyPath)
+		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+	}
+	// A successful readiness check enables the drain.
+	waitUntil(newContext(t), t, isReady)
+	drainingPID := i.processes.GetPID(0)
+	if drainingPID == 0 {
+		t.Fatal("node 0.0 has no process")
+	}
+	requireNoError(t, syscall.Kill(drainingPID, syscall.SIGTERM))
+	waitUntil(newContext(t), t, func() bool { return !isReady() })
+	i.requireCommand("up")
+	if actualPID := i.processes.GetPID(0); actualPID == 0 || actualPID == drainingPID {
+		t.Errorf("node 0.0 has the process %d, expected a successor of %d", actualPID, drainingPID)
+	}
 }
