@@ -52,6 +52,8 @@ type moveDestination struct {
 	stopAttempt   atomic.Pointer[context.CancelFunc]
 	// takeoverDeadline is the uptime until which admin.Status.IsTakingOver is true.
 	takeoverDeadline atomic.Int64
+	// replicaStartUptime is the uptime at which admin.Process.ReplicaUptime is 0. It is negative if the source started first.
+	replicaStartUptime atomic.Int64
 
 	observer  *monitor.Monitor
 	describer filesync.Describer
@@ -129,7 +131,7 @@ func (d *moveDestination) getSourceEntry() placement.Entry {
 
 // attemptMove continues from the phases of both ends.
 func (d *moveDestination) attemptMove(ctx context.Context) error {
-	own := d.getHolder().Location
+	own, requestUptime := d.getHolder().Location, d.getUptime()
 	source, err := d.observer.GetHolderStatus(ctx, d.getSourceEntry())
 	if err == nil && source.HasRejoined && source.Move.Destination != own {
 		// The move may have been cancelled while this node was down, and nothing would erase its copy.
@@ -169,6 +171,7 @@ func (d *moveDestination) attemptMove(ctx context.Context) error {
 		return err
 	}
 	d.startedEmpty.Store(false)
+	d.replicaStartUptime.Store(int64(requestUptime - cmp.Or(source.Process.ReplicaUptime, source.Process.Uptime)))
 	d.takeoverDeadline.Store(int64(d.getUptime() + maxTakeoverDuration))
 	return d.completeMove()
 }
@@ -259,6 +262,7 @@ func (d *moveDestination) attemptWithoutSource(ctx context.Context, sourceErr er
 		return err
 	}
 	d.startedEmpty.Store(true)
+	d.replicaStartUptime.Store(int64(d.getUptime()))
 	return d.completeMove()
 }
 

@@ -52,9 +52,14 @@ func (n *node) describeProcess() admin.Process {
 	samples := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}}
 	metrics.Read(samples)
 	diskUsage, _ := vfs.Default.GetDiskUsage(n.getHolder().DataDirectory) // It is zero after an error.
+	uptime, replicaStartUptime := n.getUptime(), time.Duration(0)
+	if n.destination != nil {
+		replicaStartUptime = time.Duration(n.destination.replicaStartUptime.Load())
+	}
 	return admin.Process{
 		PID:             os.Getpid(),
-		Uptime:          n.getUptime(),
+		Uptime:          uptime,
+		ReplicaUptime:   uptime - replicaStartUptime,
 		WallClock:       wallclock.Now(),
 		UserTime:        time.Duration(usage.Utime.Nano()),
 		SystemTime:      time.Duration(usage.Stime.Nano()),

@@ -6,6 +6,6 @@
 
 **Fix.** The requests are repeated for 15 s, so that a busy node is compared. If a status stays missing, the run is `inconclusive`, unless the last uptime covers the run.
 
-**Limit and cost.** The process of a replica that has moved is not compared. A dead node adds 15 s at each end of a run.
+**Limit and cost.** The process of a replica that has moved was not compared until [a later fix](restart-of-a-moved-replica-passed.md). A dead node adds 15 s at each end of a run.
 
 **Test.** `TestNodeThatExitsAfterItsAuditMakesRunInconclusive`.

@@ -88,6 +88,8 @@ func (s *Status) GetAcknowledgementAge(feed *txn.FeedStatus) time.Duration {
 type Process struct {
 	PID    int           `json:"pid"`
 	Uptime time.Duration `json:"uptime"`
+	// ReplicaUptime is the time since the replica last restarted. Unlike Uptime, it continues across a move. It is 0 in earlier releases.
+	ReplicaUptime time.Duration `json:"replica_uptime"`
 	// WallClock is the node's wall clock, Faults.ClockOffset included.
 	WallClock       time.Time     `json:"wall_clock"`
 	UserTime        time.Duration `json:"user_time"`

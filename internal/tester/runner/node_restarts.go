@@ -31,6 +31,9 @@ func (r *run) compareNodeProcesses(ctx context.Context, phases func(context.Cont
 // compareStatuses returns the restarts without a fault, and sets r.uncheckedNodes. elapsed separates before and after.
 func (r *run) compareStatuses(before, after []admin.Status, elapsed time.Duration) (exitErr error) {
 	var restarts []string
+	addRestart := func(node wire.Address, uptime time.Duration) {
+		restarts = append(restarts, fmt.Sprintf("node %v restarted %v before the end of the run", node, uptime.Round(time.Millisecond)))
+	}
 	for node := range wire.Address(len(after)) {
 		first, last := &before[node], &after[node]
 		hasFirst, wasKilled := first.Process.PID != 0, r.nemesis.Timeline.WasKilled(node)
@@ -41,11 +44,16 @@ func (r *run) compareStatuses(before, after []admin.Status, elapsed time.Duratio
 		case !hasFirst: // The uptime covers the run.
 		// A move replaces the process, and raises the generation.
 		case first.Generation != last.Generation:
-			continue
+			if wasKilled || last.Process.ReplicaUptime == 0 {
+				continue
+			}
+			if last.Process.ReplicaUptime < elapsed {
+				addRestart(node, last.Process.ReplicaUptime)
+			}
 		case wasKilled:
 			exitErr = cmp.Or(exitErr, r.nemesis.CheckProcess(node))
 		case !isSameProcess(first, last, elapsed):
-			restarts = append(restarts, fmt.Sprintf("node %v restarted %v before the end of the run", node, last.Process.Uptime.Round(time.Millisecond)))
+			addRestart(node, last.Process.Uptime)
 		}
 		r.measured.WatchedNodeCount++
 	}

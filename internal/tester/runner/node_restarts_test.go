@@ -5,7 +5,9 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/puckett-rail/puckett/internal/node/admin"
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
 	"github.com/puckett-rail/puckett/internal/tester/checker"
 	"github.com/puckett-rail/puckett/internal/tester/history"
@@ -85,5 +87,17 @@ func TestNodeThatExitsAfterItsAuditMakesRunInconclusive(t *testing.T) {
 	checked, err := CheckHistories([]*history.History{result.History})
 	if err != nil || !strings.Contains(strings.Join(checked.InconclusiveReasons, "\n"), "[0.1] returned no status") {
 		t.Errorf("the check returned %+v and the error %v, expected a reason that names node 0.1", checked, err)
+	}
+}
+
+func TestRestartOfAMovedReplicaFailsRun(t *testing.T) {
+	const elapsed = time.Minute
+	before := []admin.Status{{Process: admin.Process{PID: 1}}}
+	for replicaUptime, expected := range map[time.Duration]error{elapsed: nil, elapsed - 1: nemesis.ErrNodeExited} {
+		r := &run{nemesis: &nemesis.Nemesis{Timeline: nemesis.NewTimeline(1)}}
+		after := []admin.Status{{Generation: 1, Process: admin.Process{PID: 2, Uptime: time.Second, ReplicaUptime: replicaUptime}}}
+		if err := r.compareStatuses(before, after, elapsed); !errors.Is(err, expected) || r.measured.WatchedNodeCount != 1 {
+			t.Errorf("replica uptime %v: error %v and %d watched nodes, expected %v and 1", replicaUptime, err, r.measured.WatchedNodeCount, expected)
+		}
 	}
 }
