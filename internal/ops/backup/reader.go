@@ -161,11 +161,14 @@ func OpenAt(directory string, until time.Time) (*Backup, error) {
 		case nextTime.IsZero():
 			return nil, fmt.Errorf("%s is after the last intact restore point, %s", FormatTime(until), FormatTime(opened.Point.End))
 		case isGap(opened.Point.Start, nextTime):
-			return nil, fmt.Errorf("%s is in a gap of the backup; the nearest restore points are %s and %s", FormatTime(until), FormatTime(opened.Point.End), FormatTime(nextTime))
+			return nil, fmt.Errorf("%s is in %w; the nearest restore points are %s and %s", FormatTime(until), ErrGap, FormatTime(opened.Point.End), FormatTime(nextTime))
 		}
 		return opened, nil
 	})
 }
+
+// ErrGap is wrapped by the error of OpenAt for a time between two restore points that are too far apart.
+var ErrGap = errors.New("a gap of the backup")
 
 // openPrevious also returns the End of the next restore point, which is zero if there is none.
 func openPrevious(generations []*generation, until time.Time) (_ *Backup, nextTime time.Time, _ error) {

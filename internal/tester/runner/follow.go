@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,6 +20,9 @@ import (
 
 // maxRestorePointAge is the longest gap that `restore --until` accepts, according to docs/backup.md.
 const maxRestorePointAge = 3 * time.Second
+
+// maxGapAfterFault is how long after its end a fault explains a gap between restore points. It is the limit of promise 3.
+const maxGapAfterFault = 10 * time.Second
 
 // lagMeter measures the highest age of a continuous backup's last durable restore point.
 type lagMeter struct {
@@ -78,14 +82,25 @@ func (r *run) recordRestorePoint(ctx context.Context, directory string, restoreT
 	until, minStartTime := r.clock.origin.Add(restoreTime), restoreTime-maxRestorePointAge
 	opened, err := backup.OpenAt(directory, until)
 	if err != nil {
-		// Faults leave gaps between the restore points. The point before a gap has no promised age.
-		r.addNote(fmt.Sprintf("a restore at %v is refused, so the preceding restore point is checked: %v", restoreTime, err))
+		if errors.Is(err, backup.ErrGap) && r.canFaultExplainGap(restoreTime) {
+			r.addNote(fmt.Sprintf("a restore at %v is refused, so the preceding restore point is checked: %v", restoreTime, err))
+		} else {
+			r.refusedRestores = append(r.refusedRestores, fmt.Sprintf("a restore at %v is refused, and no fault explains that: %v", restoreTime, err))
+		}
+		// The point before a gap has no promised age.
 		minStartTime = math.MinInt64
 		if opened, err = backup.OpenBefore(directory, until); err != nil {
 			return err
 		}
 	}
 	return r.recordBackup(ctx, opened, history.Backup{Invoked: max(minStartTime, opened.Point.Start.Sub(r.clock.origin)), RestoreTime: &restoreTime})
+}
+
+// canFaultExplainGap also counts a fault shortly after restoreTime, because a gap begins at the last point before its fault.
+func (r *run) canFaultExplainGap(restoreTime time.Duration) bool {
+	return r.HasExternalFaults || slices.ContainsFunc(r.history.Metadata.Faults, func(fault history.Fault) bool {
+		return fault.Start-maxRestorePointAge <= restoreTime && restoreTime <= fault.End+maxGapAfterFault
+	})
 }
 
 func (r *run) followBackup(ctx context.Context, directory string, action func(context.Context) error) error {
@@ -106,6 +121,10 @@ func (r *run) followBackup(ctx context.Context, directory string, action func(co
 			return err
 		}
 		if err := action(groupContext); err != nil {
+			return err
+		}
+		// The last answer can precede the scheduled end of the streams, which is a valid restore time.
+		if err := retry.Sleep(groupContext, r.plan.GetDuration()-r.clock.getElapsed()); err != nil {
 			return err
 		}
 		return meter.waitForPoint(groupContext)

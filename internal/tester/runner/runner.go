@@ -94,6 +94,8 @@ type run struct {
 	terms              termSpan
 	// uncheckedNodes are those whose missing status can hide an exit.
 	uncheckedNodes []wire.Address
+	// refusedRestores describes each refusal of one of RestoreTimes that no fault explains.
+	refusedRestores []string
 	// finalIDs are those that recordFinalOutcomes queries.
 	finalIDs            []workload.TransactionID
 	hasOutcomeRetention bool
@@ -213,6 +215,9 @@ func (r *run) checkHistory(runErr error) {
 	r.report.SetNodeExits(r.measured.WatchedNodeCount, r.measured.NodeExits...)
 	if len(r.uncheckedNodes) > 0 {
 		r.markInconclusive(fmt.Sprintf("nodes %v returned no status at the start or the end of the run, so they may have exited", r.uncheckedNodes))
+	}
+	for _, reason := range r.refusedRestores {
+		r.markInconclusive(reason)
 	}
 	// The requests that the generator submitted that late say more about it than about the store.
 	if lagMS := r.report.MaxGeneratorLagMS; lagMS > report.ToMilliseconds(r.plan.Clients.Timeout/2) {

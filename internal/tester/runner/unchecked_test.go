@@ -81,11 +81,24 @@ func TestRestorePointMustNotHaveLaterTransactions(t *testing.T) {
 	options := newOptions(t, 1)
 	// This time selects the last restore point, which has all transactions.
 	options.RestoreTimes = []time.Duration{time.Hour}
-	result := runToVerdict(t, listStream, options, checker.VerdictPass)
-	checkReportContains(t, result, "is refused")
+	result := runToVerdict(t, listStream, options, checker.VerdictInconclusive)
+	if reasons := result.Report.InconclusiveReasons; len(reasons) != 1 || !strings.Contains(reasons[0], "is refused") {
+		t.Errorf("the reasons against a pass are %q, expected only the refused restore", reasons)
+	}
+	checkPropertiesPassed(t, result, checker.PropertyBackups)
 	*result.History.Metadata.Backups[0].RestoreTime = 0
 	if err := checker.Check(result.History, checker.Options{}).Err(); err == nil || !strings.Contains(err.Error(), "invoked later") {
 		t.Errorf("error is %v, expected a transaction that was invoked after the restore time", err)
+	}
+}
+
+func TestOnlyNearbyFaultExplainsAGapOfTheBackup(t *testing.T) {
+	r := &run{history: history.New(history.Config{})}
+	r.history.AddFault(history.Fault{Start: 10 * time.Second, End: 20 * time.Second})
+	for restoreTime, expected := range map[time.Duration]bool{6 * time.Second: false, 7 * time.Second: true, 30 * time.Second: true, 31 * time.Second: false} {
+		if actual := r.canFaultExplainGap(restoreTime); actual != expected {
+			t.Errorf("canFaultExplainGap(%v) is %t for a fault from 10s to 20s, expected %t", restoreTime, actual, expected)
+		}
 	}
 }
 
