@@ -38,6 +38,8 @@ type feedRun struct {
 	client *client.Client
 	name   string
 	start  time.Time
+	// isRecordedKey is the result of newKeyFilter.
+	isRecordedKey func(key string) bool
 
 	mutex    sync.Mutex
 	recorded history.Feed
@@ -49,7 +51,7 @@ func (r *run) runWithFeed(ctx context.Context, action func(context.Context) erro
 	if r.FeedConsumerCount == 0 {
 		return action(ctx)
 	}
-	f := &feedRun{run: r, name: "tester-" + rand.Text(), start: time.Now()}
+	f := &feedRun{run: r, name: "tester-" + rand.Text(), start: time.Now(), isRecordedKey: r.newKeyFilter()}
 	if f.client, err = client.Open(r.supervisor.GetConfig().Path, client.Config{}); err != nil {
 		return err
 	}
@@ -160,8 +162,10 @@ func (c *feedConsumer) readFeed(ctx context.Context, stopsAtPresent bool) error 
 func (f *feedRun) isForeign(transaction kv.FeedTransaction) bool {
 	clientID, isExpiry := kv.ParseExpiryID(transaction.TransactionID)
 	if id, isStreamID := workload.ParseTransactionID(clientID); isStreamID {
-		// The holds of an interrupted run can expire during a later one.
-		return isExpiry && id.GetRun() < f.rendezvous.number
+		// The holds of an interrupted run can expire during a later one. Their reversals fail on the rows that it has loaded.
+		return isExpiry && id.GetRun() < f.rendezvous.number && !slices.ContainsFunc(transaction.Operations, func(operation kv.Operation) bool {
+			return operation.Kind != kv.OperationExpireHold && f.isRecordedKey(operation.Key)
+		})
 	}
 	if invoked, err := time.ParseDuration(strings.TrimPrefix(transaction.TransactionID, f.name)); err == nil {
 		f.mutex.Lock()
