@@ -54,3 +54,7 @@ These were rejected by reasoning, and not built.
 `simcluster.RunAcceptedLoss` draws the loss, the override, a further lost disk and the return of the absent replica. `TestRandomAcceptedLosses` runs it on one Raft group; 2,000 seeds
 passed, and it runs 100 by default. The `TestAcceptedLoss` scenarios run it with transactions. The monitor fails any other simulation that begins a history.
 `puckett simulate` runs it from seed 10^19 on, but only before the workload, because its checker rejects every lost commit; 3,000 of those seeds passed. All mutations in `loss_mutations.go` are detected.
+
+`TestSeedsPassWithAnAcceptedLossDuringTheWorkload` runs the random workload through the loss, and requires that its IDs resolve and its locks end. A second workload, on other keys, starts when the shard resumes, and must pass the checker.
+In 35 of 2,000 seeds, the absent replica discarded its files before the further lost disk had caught up. Two replicas then lack data, so another history begins, although the third has every commit.
+The checker's replay does not model that jump of the delta counts, so such runs ignore `serializability` and `atomicity`. Their outcomes must still be unchanged. `-custom-runs N` sets the number of seeds.

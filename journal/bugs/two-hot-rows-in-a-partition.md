@@ -20,7 +20,7 @@
 | The participant lowers that exclusive lock to a reservation of units. | Promise 1 fails. The holder commits with a timestamp above the purchase's, and so has read a stale row. |
 | The participant also advances its clock by 2^20, and a coordinator commits only within 2^20 of every vote. | The hot row sells in 12 of 12 partitions on real processes, but promise 1 still fails. The holder T lacks its lock on a wallet. A purchase U passes T and is answered, a later read V sees the wallet unchanged, and T then locks it and commits. T precedes U, U precedes V, and V precedes T. |
 
-Both versions passed 2,000 simulated runs. Only `TestAdditionKeepsItsOrderWithAnInDoubtReader` has that schedule, and it stays as a test.
+Both versions passed 2,000 simulated runs. `TestAdditionKeepsItsOrderWithAnInDoubtReader` has that schedule. The random `TestSeedsPassWithPartitionsBetweenShards` was written for it: of its 100 seeds, 28 fail with the first version and 4 with the second. The store passed 4,000.
 
 A third version was not built: before the first purchase passes, the participant would durably advance the clocks of T's other participants, so that their later votes do not count. That needs their list in each prepare record,
 a new message, and a coordinator that never takes its own units last. It would still leave the row blocked if another participant is cut off too, or if T puts the row or only reads it.

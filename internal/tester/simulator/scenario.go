@@ -58,9 +58,14 @@ func NewScenario(config Config) *Scenario {
 	config.Cluster.ShardCount = max(config.Cluster.ShardCount, 1)
 	config.Cluster.NameMessage = getMessageName
 	config.Cluster.Transaction = config.Transaction
+	return attachScenario(simcluster.New(config.Cluster), config)
+}
+
+// attachScenario returns a scenario with an empty history on cluster.
+func attachScenario(cluster *simcluster.Cluster, config Config) *Scenario {
 	recorded := history.New(config.History)
 	s := &Scenario{
-		Cluster: simcluster.New(config.Cluster), config: config, shards: keyspace.Map{ShardCount: config.Cluster.ShardCount},
+		Cluster: cluster, config: config, shards: keyspace.Map{ShardCount: config.Cluster.ShardCount},
 		history: recorded, recorder: recorded.NewRecorder(), statuses: map[string]kv.Status{}, holds: map[string]requestedHold{},
 		extensions: map[string][]requestedExtension{}, hasOtherRequest: map[string]bool{},
 	}

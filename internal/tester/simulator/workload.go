@@ -54,6 +54,8 @@ var (
 type workload struct {
 	scenario *Scenario
 	random   *rand.Rand
+	// idPrefix separates the transaction IDs of two workloads on one cluster.
+	idPrefix string
 	// keyCount is the number of keys of each family.
 	keyCount int
 	// stockScale multiplies the stock rows and their maxima.
@@ -104,7 +106,7 @@ func (w *workload) loadRows(client *Client) *Call {
 			kv.PutCounter(w.getKey(stockPrefix, index), w.stockScale*initialStock, 0, w.stockScale*maxStock))
 	}
 	client.Inflow = history.Assets{Money: int64(w.keyCount) * initialBalance}
-	return client.Commit("load", operations...)
+	return client.Commit(w.idPrefix+"load", operations...)
 }
 
 func (w *workload) startCall(client *Client) *Call {
@@ -196,7 +198,7 @@ func (w *workload) getNextTransactionID() string {
 	if w.scenario.config.Transaction.OutcomeRetention > 0 && len(w.transactions)%4 != 0 {
 		return w.scenario.NewUUIDv7(len(w.transactions))
 	}
-	return fmt.Sprint("t", len(w.transactions))
+	return fmt.Sprint(w.idPrefix, "t", len(w.transactions))
 }
 
 func (w *workload) startTransaction(client *Client, start func(client *Client, id string) *Call) *Call {
