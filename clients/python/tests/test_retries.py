@@ -8,6 +8,7 @@ import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from queue import Queue
+from types import FrameType
 
 import pytest
 from fake_node import COMMITTED, CONFLICT, DENIED, INTERNAL, OVERLOADED, UNKNOWN, UNREACHABLE, FakeNode, Step
@@ -69,6 +70,28 @@ def record_timer_delays(monkeypatch: pytest.MonkeyPatch, ignored_threads: set[th
     monkeypatch.setattr(_node_pool, "SimpleQueue", Queue)
     monkeypatch.setattr(_BlockingWaiter, "wait_for_value", record_waiter_timeout)
     return delays
+
+
+@pytest.fixture
+def native_waits(monkeypatch: pytest.MonkeyPatch) -> Iterator[set[str]]:
+    """Collects the callers of the C functions that can block without the knowledge of `record_timer_delays`."""
+    blocking_functions = ("lock.acquire", "RLock.acquire", "SimpleQueue.get", "sleep", "select", "poll.poll")
+    callers: set[str] = set()
+
+    def record_call(frame: FrameType, event: str, function: object) -> None:
+        if event != "c_call":
+            return
+        module, caller = frame.f_globals.get("__name__") or "", frame.f_code.co_qualname
+        is_blocking = module.startswith("puckett.") and getattr(function, "__qualname__", "") in blocking_functions
+        if is_blocking or (module == "socket" and caller in ("create_connection", "getaddrinfo")):
+            callers.add(caller)
+
+    record_timer_delays(monkeypatch, set())
+    sys.setprofile(record_call)
+    threading.setprofile(record_call)
+    yield callers
+    threading.setprofile(None)
+    sys.setprofile(None)
 
 
 def record_dialed_urls(monkeypatch: pytest.MonkeyPatch, ignored_threads: set[threading.Thread]) -> list[str]:
@@ -231,6 +254,19 @@ def test_discovered_node_replaces_dead_seed(
             assert sum(delays) < 0.5
             # A dial of the dead seed, or a repeated one, could wait inside gRPC.
             assert (dialed_urls.count(seed.url), dialed_urls.count(other.url)) == (0, 1)
+
+
+def test_failover_blocks_only_in_measured_waits(start_node: StartNode, native_waits: set[str]) -> None:
+    seed, other = start_node(), start_node()
+    seed.node_list.nodes.add(address=other.address)
+    other.node_list.cluster_id = 2  # The client cannot move to it yet.
+    with Client.connect(seed.url, timeout=LONG_TIMEOUT) as client:
+        wait_for_dialer(client)
+        assert client.commit("first", OPERATIONS).status == "committed"
+        other.node_list.cluster_id = 1
+        seed.stop_server()
+        assert client.commit("second", OPERATIONS).status == "committed"
+    assert native_waits == {"_BlockingWaiter.__init__", "_BlockingWaiter.wait_for_value"}
 
 
 def test_connect_skips_dead_seed(start_node: StartNode) -> None:

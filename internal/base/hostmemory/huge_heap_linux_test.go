@@ -3,6 +3,7 @@ package hostmemory
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"runtime"
 	"slices"
 	"strings"
@@ -35,6 +36,16 @@ func hasHugePageAdvice(t *testing.T, data []byte) bool {
 func TestHugeHeapHasLaterAllocationsButNotTheBallast(t *testing.T) {
 	if _, err := os.Stat("/sys/kernel/mm/transparent_hugepage"); err != nil {
 		t.Skipf("the kernel has no transparent huge pages: %v", err)
+	}
+	// The advice lasts as long as the process, so each execution needs a new one.
+	const childVariable = "PUCKETT_TEST_HUGE_HEAP_CHILD"
+	if os.Getenv(childVariable) == "" {
+		child := exec.CommandContext(t.Context(), "/proc/self/exe", "-test.v", "-test.run=^"+t.Name()+"$")
+		child.Env = append(child.Environ(), childVariable+"=1")
+		if output, err := child.CombinedOutput(); err != nil || !strings.Contains(string(output), "--- PASS: "+t.Name()) {
+			t.Errorf("the child process ended with error %v, expected a pass:\n%s", err, output)
+		}
+		return
 	}
 	const heapBytes = 64 << 20
 	release := ReserveHugeHeap(heapBytes)

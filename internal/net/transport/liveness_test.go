@@ -153,6 +153,33 @@ func TestSilentNodeAndRelayAreDisconnected(t *testing.T) {
 	})
 }
 
+// The sender does not poll between its checks, so no byte in transit can restart the count.
+func TestSilentConnectionClosesAfterExactCheckCount(t *testing.T) {
+	runWithEachConfig(t, func(t *testing.T, config Config) {
+		for _, address := range []wire.Address{1, 2 | relayFlag} {
+			for hasOutput, expectedCount := range map[bool]int{false: idleTimeoutCheckCount, true: maxSilentCheckCount + 1} {
+				c := newTestCluster(t, 3, config)
+				sender := c.nodes[0]
+				silentPeer := sender.endpoint.getPeer(address)
+				sender.endpoint.startDial(silentPeer)
+				c.waitUntil("the peer is connected", func() bool { return silentPeer.current != nil && len(silentPeer.current.unsent.data) == 0 })
+				silent := silentPeer.current
+				if silent.livenessState = (livenessState{}); hasOutput {
+					sender.endpoint.sendFrame(silentPeer, &frameHeader{flags: flagRelayProbe, exit: address}, nil)
+					sender.Flush()
+				}
+				checkCount := 0
+				for ; !silent.isClosed && checkCount <= expectedCount; checkCount++ {
+					sender.endpoint.checkLiveness()
+				}
+				if checkCount != expectedCount {
+					t.Errorf("address %#x, hasOutput %t: isClosed is %t after %d checks, expected a close by check %d", uint32(address), hasOutput, silent.isClosed, checkCount, expectedCount)
+				}
+			}
+		}
+	})
+}
+
 func TestReceiptsKeepOneWayConnectionsOpen(t *testing.T) {
 	runWithEachConfig(t, func(t *testing.T, config Config) {
 		c := newTestCluster(t, 3, config)

@@ -5,12 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
+	"log/slog"
 	"net"
 	"net/http"
-	"net/http/httptrace"
+	"net/http/httptest"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -20,7 +19,7 @@ import (
 	puckettv1 "github.com/puckett-rail/puckett/api/puckett/v1"
 	"github.com/puckett-rail/puckett/api/puckett/v1/puckettv1connect"
 	"github.com/puckett-rail/puckett/internal/base/retry"
-	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
+	"github.com/puckett-rail/puckett/internal/node/server"
 )
 
 // maxNodeBytes is well above the pools with their garbage, and far below the heavy clients' data.
@@ -148,91 +147,53 @@ func TestStalledStreamsAreEvicted(t *testing.T) {
 	c.waitForResponse("Read", `{"keys":["absent"]}`, `"rows"`)
 }
 
-// fillLargePool holds the memory for large messages with uploads that are slow but not stalled.
-func (c *isolationCluster) fillLargePool() {
-	// The node sends 100 Continue at its first read, once it has reserved or refused an upload.
-	var uploads sync.WaitGroup
-	defer uploads.Wait()
-	ctx := httptrace.WithClientTrace(c.tb.Context(), &httptrace.ClientTrace{Got100Continue: uploads.Done})
-	for range 8 {
-		uploads.Add(1)
-		body, bodyWriter := io.Pipe()
-		request, _ := http.NewRequestWithContext(ctx, http.MethodPost, c.config.GetURL(0)+servicePath+"Commit", body)
-		request.Header.Set("Expect", "100-continue")
-		request.Header.Set("Content-Type", "application/json")
-		request.ContentLength = 8<<20 - 1
-		go func() {
-			for err := error(nil); err == nil; time.Sleep(50 * time.Millisecond) {
-				_, err = bodyWriter.Write(make([]byte, 32<<10))
-			}
-		}()
-		go func() {
-			if response, err := c.httpClient.Do(request); err == nil {
-				_ = response.Body.Close()
-			}
-		}()
+// startServerWithFullLargePool returns the URL of a server in this process whose memory for large messages is full.
+// A ResponseRecorder has no deadlines, so no eviction can end the uploads that fill it.
+func (c *isolationCluster) startServerWithFullLargePool() (url string) {
+	logger := slog.New(slog.DiscardHandler)
+	credentials, err := c.config.LoadNodeCredentials(logger)
+	c.requireNoError(err)
+	listener, err := new(net.ListenConfig).Listen(c.tb.Context(), "tcp", "127.0.0.1:0")
+	c.requireNoError(err)
+	s := server.New(server.Config{Cluster: c.config, Credentials: credentials, Logger: logger, MaxConnectionCount: 100})
+	serveResult := make(chan error, 1)
+	go func() { serveResult <- s.Serve(listener) }()
+	c.tb.Cleanup(func() { c.requireNoError(errors.Join(s.Shutdown(context.Background()), <-serveResult)) })
+	url = "http://" + listener.Addr().String()
+	for range server.LargePoolUploadCount {
+		body := server.StartLargestUpload(c.tb.Context(), s, httptest.NewRecorder(), url+servicePath+"Commit")
+		// The server reads the body after it has reserved the memory.
+		_, err := body.Write([]byte("{"))
+		c.requireNoError(err)
 	}
+	return url
 }
 
 func TestExcessIsRefusedWithRetryDelay(t *testing.T) {
-	// A longer stall of this process can put the uploads 500 ms behind. The node then evicts them, and has no excess.
-	const maxStallDuration, maxClusterCount = 400 * time.Millisecond, 10
-	for clusterCount := 1; ; clusterCount++ {
-		c := startIsolationCluster(t)
-		var violation error
-		stallDuration := clustertest.MeasureProcessStalls(func() { violation = checkExcessIsRefused(t, c) }).SumWithinWindow(math.MaxInt64)
-		if violation == nil {
-			return
-		}
-		if stallDuration <= maxStallDuration || clusterCount == maxClusterCount {
-			t.Fatalf("cluster %d, process stalls of %v: %v", clusterCount, stallDuration, violation)
-		}
-		t.Logf("process stalls of %v have interrupted the uploads to cluster %d", stallDuration, clusterCount)
-	}
-}
-
-// checkExcessIsRefused returns the large calls that were admitted. Every other violation fails t.
-func checkExcessIsRefused(t *testing.T, c *isolationCluster) (violation error) {
-	addViolation := func(isAdmitted bool, err error) {
-		if isAdmitted {
-			violation = errors.Join(violation, err)
-		} else {
-			t.Error(err)
-		}
-	}
-	value := strings.Repeat("x", 200<<10)
-	c.fillLargePool()
+	c := startIsolationCluster(t)
+	value, url := strings.Repeat("x", 200<<10), c.startServerWithFullLargePool()
 	e := newEndpoint(t, c.config)
-	checkCall := func(method, body string, expectedFragments ...string) {
-		code, response := e.sendRequest(http.MethodPost, servicePath+method, body)
-		for _, fragment := range expectedFragments {
-			if code != http.StatusOK || !strings.Contains(response, fragment) {
-				addViolation(strings.Contains(response, `"status":"committed"`), fmt.Errorf("%s: %d %.400s, expected 200 with %s", method, code, response, fragment))
-			}
-		}
-	}
-	checkCall("Commit", `{"transaction_id":"json","operations":[{"put":{"key":"large","value":"`+value+`"}}]}`, `"status":"refused"`, `"refusal":"overloaded"`, `"retry_after":"0.100s"`)
+	e.baseURL = url
+	e.expectCall("Commit", `{"transaction_id":"json","operations":[{"put":{"key":"large","value":"`+value+`"}}]}`, 200,
+		`"status":"refused"`, `"refusal":"overloaded"`, `"retry_after":"0.100s"`)
 	e.expectCommit("small", `{"put":{"key":"small","value":"x"}}`, 200, `"status":"committed"`)
 
-	_, grpcStore := c.newGRPCClient()
+	grpcClient, _ := c.newGRPCClient()
 	put := &puckettv1.Operation_Put{Put: &puckettv1.Put{Key: "large", Content: &puckettv1.Put_Value{Value: value}}}
 	for name, store := range map[string]puckettv1connect.StoreServiceClient{
-		"gRPC": grpcStore, "Connect": puckettv1connect.NewStoreServiceClient(c.httpClient, c.config.GetURL(0)),
+		"gRPC": puckettv1connect.NewStoreServiceClient(grpcClient, url, connect.WithGRPC()), "Connect": puckettv1connect.NewStoreServiceClient(e.httpClient, url),
 	} {
 		outcome, err := store.Commit(t.Context(), &puckettv1.CommitRequest{TransactionId: name, Operations: []*puckettv1.Operation{{Kind: put}}})
 		if outcome.GetStatus() != puckettv1.Status_refused || outcome.GetRetryAfter().AsDuration() <= 0 {
-			addViolation(outcome.GetStatus() == puckettv1.Status_committed, errors.Join(fmt.Errorf("%s commit: outcome %v, expected refused with a retry delay", name, outcome), err))
+			t.Errorf("%s commit: outcome %v and error %v, expected refused with a retry delay", name, outcome, err)
 		}
 		_, err = store.Read(t.Context(), &puckettv1.ReadRequest{Keys: c.largeKeys})
 		refusal, isConnectError := errors.AsType[*connect.Error](err)
 		if !isConnectError || refusal.Code() != connect.CodeUnavailable || refusal.Meta().Get("Retry-After") != "1" || len(refusal.Details()) != 1 {
-			addViolation(err == nil, errors.Join(fmt.Errorf("%s read: expected unavailable with Retry-After and a detail", name), err))
+			t.Errorf("%s read: error %v, expected unavailable with Retry-After and a detail", name, err)
 		}
 	}
-	if violation == nil {
-		e.expectCall("Read", `{"keys":["large"]}`, 200, `"exists":false`)
-	}
-	return violation
+	e.expectCall("Read", `{"keys":["large"]}`, 200, `"exists":false`)
 }
 
 func TestDeadlineIncludesTheUpload(t *testing.T) {

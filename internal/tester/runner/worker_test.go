@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/puckett-rail/puckett/client"
@@ -26,7 +27,13 @@ func (f committerFunc) CommitAsync(options client.CallOptions, _ string, _ []kv.
 // newTestWorker returns a worker that sends requestCount purchases of the full dataset at once.
 func newTestWorker(tb testing.TB, requestCount int, commit committerFunc) *worker {
 	tb.Helper()
-	parsed, err := workload.Parse(fmt.Appendf(nil, "name: test\nstreams: [{name: a, kind: purchase, count: %d, hot_fraction: 0.9}]", requestCount))
+	return newStreamWorker(tb, fmt.Sprint("count: ", requestCount), commit)
+}
+
+// newStreamWorker is newTestWorker for a stream whose arrivals the YAML fields in schedule describe.
+func newStreamWorker(tb testing.TB, schedule string, commit committerFunc) *worker {
+	tb.Helper()
+	parsed, err := workload.Parse(fmt.Appendf(nil, "name: test\nstreams: [{name: a, kind: purchase, %s, hot_fraction: 0.9}]", schedule))
 	if err != nil {
 		tb.Fatal(err)
 	}
@@ -52,6 +59,25 @@ func TestWorkerDoesNotWaitForAnswers(t *testing.T) {
 	if err := w.runLoop(t.Context()); err != nil || w.statistics.commitCount != requestCount {
 		t.Errorf("%d commits, expected %d, error %v", w.statistics.commitCount, requestCount, err)
 	}
+}
+
+// runToVerdict must excuse the lag that stalls of the process cause. Simulated time has no stalls.
+func TestWorkerKeepsItsScheduleDuringAnOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const requestCount = 3000
+		start, submittedCount := time.Now(), 0
+		w := newStreamWorker(t, fmt.Sprint("duration: 30s, count: ", requestCount), func(options client.CallOptions, done func(kv.Outcome, error)) {
+			submittedCount++
+			delay, outcome := time.Millisecond, kv.Outcome{Status: kv.StatusCommitted}
+			if elapsed := time.Since(start); elapsed > 5*time.Second && elapsed < 20*time.Second {
+				delay, outcome = options.Timeout, kv.Outcome{Status: kv.StatusRefused, Refusal: kv.RefusalTimeout}
+			}
+			time.AfterFunc(delay, func() { done(outcome, nil) })
+		})
+		if err := w.runLoop(t.Context()); err != nil || submittedCount != requestCount || w.statistics.maxLag > tickInterval {
+			t.Errorf("%d requests with a lag of %v and error %v, expected %d with at most %v", submittedCount, w.statistics.maxLag, err, requestCount, tickInterval)
+		}
+	})
 }
 
 func TestRequestsSetOnlyTheTimeout(t *testing.T) {

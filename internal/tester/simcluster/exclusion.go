@@ -27,7 +27,11 @@ func (n *Node) checkExclusion() {
 	if state := n.describeState(disk.state); !state.IsExclusionConfirmed() || state.GetHistory() != n.getMonitor().history {
 		return
 	}
-	if n.getMonitor().hasConfirmedExclusion = true; n.hasLostData || n.getMonitor().allowsForks {
+	if n.getMonitor().hasConfirmedExclusion = true; n.hasLostData {
+		return
+	}
+	// A rolled-back former holder can pass its outdated log and exclusion to a peer.
+	if n.getMonitor().allowsForks && slices.ContainsFunc(n.cluster.GetGroup(n.Address.GetShard()), (*Node).hasRunningFormer) {
 		return
 	}
 	lastIndex, committedIndex := n.Store.GetCheckpoint().Index, n.getMonitor().committedIndex
