@@ -8,4 +8,6 @@
 
 **Fix.** Every term of a [new history](../accepted-loss.md) is above all earlier ones. Two emptied replicas begin one without any command.
 
+**Cost.** That of [a new history](../accepted-loss.md#cost), which expires every feed.
+
 **Test.** `TestAcceptedLossLeavesShardsReachableAndRowsUnlocked` and `TestTwoEmptyDisksBeginNewHistory`.

@@ -8,4 +8,6 @@
 
 **Fix.** A [new history](../accepted-loss.md) revokes exclusions. A rule in the protocol alone cannot work, because neither replica's data directory knows of the override, so the history is also stored beside the cluster file.
 
+**Cost.** That of [a new history](../accepted-loss.md#cost), which expires every feed.
+
 **Test.** `TestOverriddenExclusionCompletesNoHandshake`.

@@ -14,3 +14,4 @@ Always ending it would be simpler, but the server cannot tell which client is pa
 **Cost.** Above 16 consumers, streams lag by their wait, and each turn costs a request to every shard. A refusal can take 5 s.
 
 **Tests.** `TestPausedSubscribersExcludeNoConsumer`, `TestStreamsThatShareSubscriptionsDeliverEachCommitOnce`.
+Both fail with `overloaded` if the fix is reverted.

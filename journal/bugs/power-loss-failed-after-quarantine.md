@@ -10,3 +10,4 @@
 A first fix made `CutPower` ignore every missing file. A review found that a power loss then counted as injected although any file that had moved kept its unsynced writes.
 
 **Tests.** `TestCutPowerFollowsAQuarantinedFile`, `TestCutPowerFailsForAFileThatMovedWithoutTheInjector`.
+Both fail if the change of the injector is reverted. No test shows that the node's quarantine uses the injector.

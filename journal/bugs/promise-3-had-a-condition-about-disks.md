@@ -4,6 +4,8 @@
 
 **Symptom.** After a power loss of all hosts, outcomes had stayed unknown for 10.3 to 14 s. The [retained log became shorter](../log.md#the-time-of-a-start), but the manual also made the promise depend on the speed of the host. The checker had passed those runs.
 
+**Cause.** The promise was weakened to match a measurement, and was not restored when the log became shorter.
+
 **Fix.** The condition is removed, because the miss did not repeat with the stricter `resolution` check. The store did not change. Each run had three power losses of all nodes, with the nodes and the generator on 4 cores of a shared machine.
 
 | Nodes | Purchases/s offered | Unknown outcomes | Longest resolution | Verdict |

@@ -8,4 +8,6 @@
 
 **Fix.** A replica that has lost data repeats its handshake when the source of a floor loses its own. That handshake needs an initialized replica. A first version only began a new history there, which would still have served no rows.
 
+**Cost.** Such a shard is unavailable instead of empty.
+
 **Test.** `TestLossOfTheLastDiskBeginsNoEmptyHistory`.
