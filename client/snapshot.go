@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/puckett-rail/puckett/internal/core/session"
+	"github.com/puckett-rail/puckett/internal/core/session/cut"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/driver"
 	"github.com/puckett-rail/puckett/kv"
@@ -32,7 +33,7 @@ func (c *Client) OpenSnapshot(ctx context.Context) (*Snapshot, error) {
 	timestamp, err := driver.CallWithOptions(ctx, c.pool.GetLoop(0), c.getOptions(ctx), func(s *session.Session, options CallOptions, done func(uint64, error)) {
 		s.OpenSnapshot(options, func(timestamp uint64, err error) {
 			if err == nil && driver.IsCanceled(ctx) {
-				s.CloseSnapshot(timestamp, func() {})
+				s.CloseSnapshot(CallOptions{Timeout: cut.CloseTimeout}, timestamp, func(error) {})
 			}
 			done(timestamp, err)
 		})
@@ -135,13 +136,22 @@ func (s *Snapshot) VisitHolds(ctx context.Context, visit func(*kv.ActiveHold) er
 	}
 }
 
-// Close ends the snapshot for all its readers, and may be repeated. It waits for at most 1.2 s. A shard
-// that does not answer lets the snapshot expire.
+// CloseContext ends the snapshot for all its readers, and may be repeated. It returns an error unless every
+// shard has confirmed the close. The snapshot may then stay readable until it expires.
+func (s *Snapshot) CloseContext(ctx context.Context) error {
+	return s.closeWithOptions(ctx, s.client.getOptions(ctx))
+}
+
+// Close is CloseContext for a deferred call. It waits for at most 1.2 s, and discards the error.
 func (s *Snapshot) Close() {
-	// The only possible error is that of a closed client.
-	_, _ = driver.Call(context.Background(), s.client.pool.GetLoop(0), func(current *session.Session, done func(struct{}, error)) {
-		current.CloseSnapshot(s.timestamp, func() { done(struct{}{}, nil) })
+	_ = s.closeWithOptions(context.Background(), CallOptions{Timeout: cut.CloseTimeout})
+}
+
+func (s *Snapshot) closeWithOptions(ctx context.Context, options CallOptions) error {
+	_, err := driver.CallWithOptions(ctx, s.client.pool.GetLoop(0), options, func(current *session.Session, options CallOptions, done func(struct{}, error)) {
+		current.CloseSnapshot(options, s.timestamp, func(err error) { done(struct{}{}, err) })
 	})
+	return err
 }
 
 // Reader is a Client or a Snapshot.

@@ -41,10 +41,10 @@ func newSnapshotCommand() *cobra.Command {
 				err = snapshot.VisitHolds(command.Context(), func(hold *kv.ActiveHold) error { return printActiveHold(output, hold, holdFlags.isJSON) })
 				return errors.Join(err, output.Flush())
 			}),
-		newClientCommand("close ID", "Close a snapshot", cobra.ExactArgs(1), &closeFlags, func(_ *cobra.Command, c *client.Client, arguments []string) error {
+		newClientCommand("close ID", "Close a snapshot", cobra.ExactArgs(1), &closeFlags, func(command *cobra.Command, c *client.Client, arguments []string) error {
 			snapshot, err := c.AttachSnapshot(arguments[0])
 			if err == nil {
-				snapshot.Close()
+				err = snapshot.CloseContext(command.Context())
 			}
 			return err
 		}),

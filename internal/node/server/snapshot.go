@@ -23,7 +23,7 @@ func (s *storeService) CloseSnapshot(ctx context.Context, request *puckettv1.Clo
 	return forwardCall(ctx, s, 0, func(store *client.Client) (*puckettv1.CloseSnapshotResponse, error) {
 		snapshot, err := store.AttachSnapshot(request.Snapshot)
 		if err == nil {
-			snapshot.Close()
+			err = snapshot.CloseContext(ctx)
 		}
 		return &puckettv1.CloseSnapshotResponse{}, err
 	})

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/puckett-rail/puckett/internal/core/session"
+	"github.com/puckett-rail/puckett/internal/core/session/cut"
 	"github.com/puckett-rail/puckett/internal/tester/history"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -95,7 +96,7 @@ func (a *auditCall) scanHolds(startAfter string) {
 }
 
 func (a *auditCall) closeSnapshot(err error) {
-	a.client.session.CloseSnapshot(a.call.Outcome.Timestamp, func() { a.endAudit(err) })
+	a.client.session.CloseSnapshot(session.Options{Timeout: cut.CloseTimeout}, a.call.Outcome.Timestamp, func(error) { a.endAudit(err) })
 }
 
 func (a *auditCall) endAudit(err error) {

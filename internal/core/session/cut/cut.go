@@ -24,8 +24,8 @@ const (
 	readerCutDistance, readerCutJitter = wire.MaxReaderCutDistance / 2, wire.MaxReaderCutDistance / 4
 	// renewInterval is well below the time after which a shard closes an unused cut.
 	renewInterval = 5 * time.Second
-	// closeTimeout limits the wait for shards to close a cut, which they also do after a timeout.
-	closeTimeout = time.Second
+	// CloseTimeout limits the wait for shards to close a cut, which they also do after a timeout.
+	CloseTimeout = time.Second
 )
 
 // Opener opens and closes cuts and snapshots, and takes restore points.
@@ -92,7 +92,7 @@ func (o *Opener) attemptCut(scope exchange.Scope, isReaderCut bool, failedAttemp
 // Close lets all shards discard the cut.
 func (c *Cut) Close(done func()) {
 	request := wire.Request{Method: wire.MethodCutClose, CutTimestamp: c.Timestamp, Owner: c.owner}
-	c.reader.router.CallAllShards(c.reader.router.NewScope(exchange.Options{Timeout: closeTimeout}), request, func(uint64, error) { done() })
+	c.reader.router.CallAllShards(c.reader.router.NewScope(exchange.Options{Timeout: CloseTimeout}), request, func(uint64, error) { done() })
 }
 
 // Page has stored rows in key order, outcome rows included. It may be empty.

@@ -58,14 +58,18 @@ func (o *Opener) attemptSnapshot(scope exchange.Scope, failedAttemptCount int, d
 	})
 }
 
-// CloseSnapshot closes a snapshot for all its readers. A shard that does not answer lets it expire.
-func (o *Opener) CloseSnapshot(timestamp uint64, done func()) {
+// CloseSnapshot closes a snapshot for all its readers. It fails unless every shard has logged the close before the
+// deadline, which the wait for the followers can exceed by discardTimeout.
+func (o *Opener) CloseSnapshot(options exchange.Options, timestamp uint64, done func(error)) {
 	request := wire.Request{Method: wire.MethodCutClose, CutTimestamp: timestamp}
-	o.router.CallAllShards(o.router.NewScope(exchange.Options{Timeout: closeTimeout}), request, func(uint64, error) {
+	o.router.CallAllShards(o.router.NewScope(exchange.Options{Timeout: options.Timeout}), request, func(_ uint64, err error) {
+		if err != nil {
+			err = fmt.Errorf("the snapshot may stay readable until it is closed again or expires: %w", err)
+		}
 		scope, remainingCount := o.router.NewScope(exchange.Options{Timeout: discardTimeout}), o.router.GetShardCount()*keyspace.ReplicaCount
 		handler := exchange.HandlerFunc(func(int, *wire.Response, bool) {
 			if remainingCount--; remainingCount == 0 {
-				done()
+				done(err)
 			}
 		})
 		for node := range wire.Address(remainingCount) {

@@ -7,6 +7,7 @@ import (
 )
 
 // CallAllShards passes done the highest Timestamp of the responses, or the first error as soon as it arrives.
+// wire.MethodCutClose waits for all shards even after an error.
 func (r *Router) CallAllShards(scope Scope, request wire.Request, done func(highestTimestamp uint64, err error)) {
 	r.callAllShards(Spec{Scope: scope}, request, done)
 }
@@ -14,14 +15,18 @@ func (r *Router) CallAllShards(scope Scope, request wire.Request, done func(high
 // callAllShards completes spec for each shard.
 func (r *Router) callAllShards(spec Spec, request wire.Request, done func(highestTimestamp uint64, err error)) {
 	remainingCount, highestTimestamp := len(r.routes), uint64(0)
+	var firstErr error
 	handler := HandlerFunc(func(shard int, response *wire.Response, _ bool) {
 		highestTimestamp = max(highestTimestamp, response.Timestamp)
 		if remainingCount--; remainingCount < 0 {
 			return
 		}
-		if err := GetError(response); err != nil && request.Method != wire.MethodCutClose {
+		if err := GetError(response); err != nil && firstErr == nil {
+			firstErr = r.WrapShardError(keyspace.ShardID(shard), err)
+		}
+		if firstErr != nil && (remainingCount == 0 || request.Method != wire.MethodCutClose) {
 			remainingCount = 0
-			done(0, r.WrapShardError(keyspace.ShardID(shard), err))
+			done(0, firstErr)
 		} else if remainingCount == 0 {
 			done(highestTimestamp, nil)
 		}
