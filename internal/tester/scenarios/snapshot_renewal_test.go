@@ -40,6 +40,52 @@ func TestShortLivedSessionRenewsASnapshotOnAllShards(t *testing.T) {
 	})
 }
 
+func TestConcurrentSnapshotReadWaitsForTheRenewalInProgress(t *testing.T) {
+	runScenario(t, newDefaultConfig(2), func(f *fixture) {
+		readKey, otherKey := f.createCounter("units/", 0, 1), f.createCounter("units/", 1, 1)
+		timestamp := f.openSnapshot()
+		f.RunFor(kv.SnapshotIdleTimeout * 2 / 3)
+		// The session reaches shard 1 only from healTime, and sends nothing after its first result.
+		client, resultCount, healTime := f.AddClient(0), 0, f.GetTime()+100*time.Millisecond
+		loss := f.DropMessages(func(message *simcluster.Message) bool {
+			return message.From.IsClient() && (resultCount > 0 || message.To.GetShard() == 1 && f.GetTime() < healTime)
+		})
+		for range 2 {
+			client.GetSession().Read(session.AtSnapshot(session.Options{Timeout: waitTimeout}, timestamp), []string{readKey}, func(_ session.ReadResult, err error) {
+				f.requireTrue(err == nil, "the read of %s failed: %v", readKey, err)
+				resultCount++
+			})
+		}
+		f.waitUntil("both reads return", func() bool { return resultCount == 2 })
+		client.GetSession().Close()
+		f.RunFor(kv.SnapshotIdleTimeout * 2 / 3)
+		loss.Remove()
+		err := f.readWithShortLivedSession(timestamp, otherKey)
+		f.requireTrue(err == nil, "the read of %s failed: %v", otherKey, err)
+		f.closeSnapshot(timestamp)
+	})
+}
+
+func TestSnapshotReadKeepsItsTimeoutDuringASlowRenewal(t *testing.T) {
+	runScenario(t, newDefaultConfig(2), func(f *fixture) {
+		key := f.createCounter("units/", 0, 1)
+		timestamp, resultCount := f.openSnapshot(), 0
+		loss := f.DropMessages(func(message *simcluster.Message) bool { return message.From.IsClient() && message.To.GetShard() == 1 })
+		for _, timeout := range []time.Duration{waitTimeout, 200 * time.Millisecond} {
+			startTime := f.GetTime()
+			f.client.GetSession().Read(session.AtSnapshot(session.Options{Timeout: timeout}, timestamp), []string{key}, func(_ session.ReadResult, err error) {
+				duration := f.GetTime() - startTime
+				f.requireTrue(err == nil && duration <= timeout, "the read with timeout %v ended after %v with error %v", timeout, duration, err)
+				resultCount++
+			})
+			f.RunFor(50 * time.Millisecond)
+		}
+		f.waitUntil("both reads return", func() bool { return resultCount == 2 })
+		loss.Remove()
+		f.closeSnapshot(timestamp)
+	})
+}
+
 func TestSnapshotReadSucceedsWhileAnotherShardIsUnreachable(t *testing.T) {
 	runScenario(t, newDefaultConfig(2), func(f *fixture) {
 		key := f.createCounter("units/", 0, 1)

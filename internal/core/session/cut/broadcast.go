@@ -9,35 +9,84 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
-// maxBroadcastCount limits Reader.broadcasts. Evicting an entry only causes an earlier repetition.
-const maxBroadcastCount = 64
+const (
+	// maxBroadcastCount limits Reader.broadcasts. Evicting an entry only causes an earlier repetition.
+	maxBroadcastCount = 64
+	// maxWaitingBytes limits Reader.waitingBytes, except for the read that starts a broadcast.
+	maxWaitingBytes = 64 << 20
+)
 
 // broadcast records that this session has sent all shards a renewal or a close of a snapshot.
 type broadcast struct {
-	method    wire.Method
-	timestamp uint64
-	startTime time.Duration
+	method              wire.Method
+	timestamp           uint64
+	startTime, deadline time.Duration
+	// waiters run once all shards have answered, or at deadline. It is nil from then on.
+	waiters []func()
 }
 
-// recordBroadcast returns false if an equal broadcast has started within renewInterval.
-func (r *Reader) recordBroadcast(method wire.Method, timestamp uint64) (isNew bool) {
+// respondAfterBroadcast passes done the response of a read from readShard, once request has been sent to all shards within
+// renewInterval. The read waits for a broadcast in progress, unless that could outlast its own timeout for leaders.
+func (r *Reader) respondAfterBroadcast(scope exchange.Scope, request wire.Request, readShard keyspace.ShardID, response *wire.Response, done func(*wire.Response)) {
 	now := r.router.GetTime()
-	r.broadcasts = slices.DeleteFunc(r.broadcasts, func(b broadcast) bool { return now >= b.startTime+renewInterval })
-	if slices.ContainsFunc(r.broadcasts, func(b broadcast) bool { return b.method == method && b.timestamp == timestamp }) {
-		return false
+	deadline := now + r.computeLeaderTimeout(scope)
+	r.broadcasts = slices.DeleteFunc(r.broadcasts, func(b *broadcast) bool { return now >= b.startTime+renewInterval })
+	hasStarted, isInProgress := false, false
+	for _, b := range r.broadcasts {
+		if b.method != request.Method || b.timestamp != request.CutTimestamp {
+			continue
+		}
+		if hasStarted = true; b.waiters == nil || r.waitingBytes >= maxWaitingBytes {
+			continue
+		}
+		if isInProgress = true; b.deadline <= deadline {
+			r.addWaiter(b, response, done)
+			return
+		}
+	}
+	if hasStarted && !isInProgress {
+		done(response)
+		return
 	}
 	if len(r.broadcasts) == maxBroadcastCount {
 		r.broadcasts = slices.Delete(r.broadcasts, 0, 1)
 	}
-	r.broadcasts = append(r.broadcasts, broadcast{method, timestamp, now})
-	return true
+	b := &broadcast{method: request.Method, timestamp: request.CutTimestamp, startTime: now, deadline: deadline}
+	r.broadcasts = append(r.broadcasts, b)
+	r.addWaiter(b, response, done)
+	r.broadcastRequest(request, readShard, deadline, b.runWaiters)
 }
 
-// broadcastRequest sends request to the leaders of all shards, and calls done once they have answered or timeout has passed.
+// addWaiter copies response, because the router reuses it and its slices.
+func (r *Reader) addWaiter(b *broadcast, response *wire.Response, done func(*wire.Response)) {
+	retained, byteCount := *response, 0
+	retained.Fetched, retained.StoredRows = slices.Clone(response.Fetched), slices.Clone(response.StoredRows)
+	for index := range retained.Fetched {
+		byteCount += len(retained.Fetched[index].Row.Value)
+	}
+	for _, row := range retained.StoredRows {
+		byteCount += len(row.Key) + len(row.Value)
+	}
+	r.waitingBytes += byteCount
+	b.waiters = append(b.waiters, func() {
+		r.waitingBytes -= byteCount
+		done(&retained)
+	})
+}
+
+func (b *broadcast) runWaiters() {
+	waiters := b.waiters
+	b.waiters = nil
+	for _, waiter := range waiters {
+		waiter()
+	}
+}
+
+// broadcastRequest sends request to the leaders of all shards, and calls done once they have answered or deadline has passed.
 // A renewal does not wait for readShard, which the read has just renewed. Refused requests continue in the background.
-func (r *Reader) broadcastRequest(request wire.Request, readShard keyspace.ShardID, timeout time.Duration, done func()) {
+func (r *Reader) broadcastRequest(request wire.Request, readShard keyspace.ShardID, deadline time.Duration, done func()) {
 	scope, remainingCount := r.router.NewScope(exchange.Options{}), r.router.GetShardCount()
-	scope.Deadline = r.router.GetTime() + timeout
+	scope.Deadline = deadline
 	finishShard := func(shard keyspace.ShardID, isAnswered bool) {
 		if !isAnswered {
 			r.sendInBackground(shard, request)

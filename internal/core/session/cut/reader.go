@@ -26,7 +26,9 @@ type Reader struct {
 	router        *exchange.Router
 	// silentReplicas has, for each shard, a bit for each replica whose last read timed out.
 	silentReplicas []uint8
-	broadcasts     []broadcast
+	broadcasts     []*broadcast
+	// waitingBytes is the size of the responses that wait for broadcasts.
+	waitingBytes int
 }
 
 // NewReader returns a Reader that sends its requests through router.
@@ -153,14 +155,11 @@ func (r *Reader) CallSnapshot(scope exchange.Scope, shard keyspace.ShardID, requ
 		if isExpired {
 			method, response.Code = wire.MethodCutClose, wire.CodeCutClosed
 		}
-		if !isExpired && response.Code != wire.CodeOK || !r.recordBroadcast(method, request.CutTimestamp) {
+		if !isExpired && response.Code != wire.CodeOK {
 			done(response)
 			return
 		}
-		// The router reuses response and its slices.
-		retained := *response
-		retained.Fetched, retained.StoredRows = slices.Clone(response.Fetched), slices.Clone(response.StoredRows)
-		r.broadcastRequest(wire.Request{Method: method, CutTimestamp: request.CutTimestamp}, shard, r.computeLeaderTimeout(scope), func() { done(&retained) })
+		r.respondAfterBroadcast(scope, wire.Request{Method: method, CutTimestamp: request.CutTimestamp}, shard, response, done)
 	})
 }
 
