@@ -68,6 +68,7 @@ const (
 	// MethodCutRenew restarts the cut's idle timeout. CodeCutClosed means that the shard has no such open cut.
 	MethodCutRenew
 	// MethodCutClose discards the cut. With an Owner, it does so only if that owner armed it.
+	// A follower sends it to its leader for an expired snapshot, and gets no response.
 	MethodCutClose
 	// MethodBarrierArm begins Owner's barrier on all keys, and returns a threshold above the shard's clock in
 	// Timestamp. The leader defers its decisions above that for up to DeferralTimeout. A barrier takes three

@@ -22,6 +22,16 @@ var snapshotMutations = []mutation{
 		replacement: "true",
 	},
 	{
+		name: "snapshot-read-ignores-renewal-in-progress", promise: 1, path: "internal/core/session/cut/broadcast.go",
+		original:    "b.waiters == nil || r.waitingBytes >= maxWaitingBytes",
+		replacement: "true",
+	},
+	{
+		name: "follower-reports-no-expired-snapshot", promise: 1, path: "internal/core/txn/engine.go",
+		original:    "e.views.ReportExpiredViews(from)",
+		replacement: "",
+	},
+	{
 		name: "snapshot-omits-active-holds", promise: 2, path: "internal/core/txn/cut/view.go", needsOnlySimulator: true,
 		original:    "selection.EndKey = keyspace.EndedHoldPrefix",
 		replacement: "",

@@ -62,8 +62,21 @@ func TestSnapshotAgeLimitHoldsUnderALeaderWithoutAView(t *testing.T) {
 	})
 }
 
-func TestKnownIssueReplayedOpeningRestartsTheSnapshotAge(t *testing.T) {
+func TestSnapshotAgeLimitHoldsUnderALeaderThatReplayedTheOpening(t *testing.T) {
 	runScenario(t, newDefaultConfig(1), func(f *fixture) {
-		knownbug.ExpectFailure(f.t, "A snapshot can last longer than an hour", f.checkSnapshotAgeLimit(10*time.Second, f.restartPreferredLeader))
+		violation := f.checkSnapshotAgeLimit(10*time.Second, f.restartPreferredLeader)
+		f.requireTrue(violation == nil, "%v", violation)
+	})
+}
+
+func TestKnownIssueReplayOnAllReplicasRestartsTheSnapshotAge(t *testing.T) {
+	runOnce(t, newDefaultConfig(1), func(f *fixture) {
+		knownbug.ExpectFailure(f.t, "A snapshot can last longer than an hour", f.checkSnapshotAgeLimit(10*time.Second, func() {
+			for _, node := range f.GetGroup(0) {
+				node.Crash()
+				node.Start()
+			}
+			f.AwaitReadiness()
+		}))
 	})
 }

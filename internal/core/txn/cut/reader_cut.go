@@ -74,3 +74,21 @@ func (t *ViewTable) DiscardReaderView(request *env.Request) {
 		t.closeView(request.CutTimestamp)
 	}
 }
+
+// ReportExpiredViews sends leader a close request for each cut that has reached kv.MaxSnapshotAge on this replica.
+// A leader that applied the open record late, or has no view, underestimates the age. No replica overestimates it.
+func (t *ViewTable) ReportExpiredViews(leader wire.Address) {
+	for _, timestamp := range *t.open {
+		if view := t.views[timestamp]; view != nil && t.Now >= computeFinalDeadline(timestamp, view.openTime) {
+			request := wire.Request{Method: wire.MethodCutClose, CutTimestamp: timestamp}
+			t.Sender.Send(leader, request.Append(nil))
+		}
+	}
+}
+
+// CloseExpiredCut handles a request of ReportExpiredViews, which has no response.
+func (t *Table) CloseExpiredCut(timestamp uint64) {
+	if index := t.findOpenCut(timestamp); index >= 0 {
+		t.closeCut(index)
+	}
+}
