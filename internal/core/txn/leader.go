@@ -87,6 +87,9 @@ func newLeader(engine *Engine) *leader {
 }
 
 func (l *leader) handleRequest(request *env.Request) {
+	if request.Method == wire.MethodBarrierAdvance && l.cuts.MoveCut(request) {
+		return
+	}
 	if request.MinTimestamp > l.log.GetClock() && !l.applyHint(request) {
 		return
 	}

@@ -1,7 +1,6 @@
 package txn
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/txn/batchlog"
 	"github.com/puckett-rail/puckett/internal/core/txn/cut"
 	"github.com/puckett-rail/puckett/internal/core/wire"
-	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -114,16 +112,6 @@ func TestReaderCutOpensAlthoughTheClockBudgetIsSpent(t *testing.T) {
 		t.Fatalf("min_timestamp %d without an armed cut: response %+v, expected a refusal", timestamp, response)
 	}
 	h.expectCutCodes(timestamp, wire.CodeOK, wire.MethodCutArm, wire.MethodBarrierAdvance, wire.MethodBarrierRelease, wire.MethodCutCapture, wire.MethodCutRead)
-}
-
-func TestKnownIssueReaderAdvancesTheClockPastAnUnarmedCut(t *testing.T) {
-	h, timestamp := newStockedHarness(t, 5), getReaderTimestamp(0)
-	h.waitForResponse(h.sendRequest(1, wire.Request{Method: wire.MethodProbe, MinTimestamp: timestamp}))
-	var violation error
-	if response := h.callCut(wire.MethodCutArm, timestamp); response.Code != wire.CodeOK {
-		violation = fmt.Errorf("cut %d was refused as %v after a min_timestamp that no shard had returned", timestamp, response.Outcome.Refusal)
-	}
-	knownbug.ExpectFailure(t, "A read token can delay other readers' snapshots", violation)
 }
 
 func TestReaderThatChoosesTheSameTimestampClosesNothing(t *testing.T) {

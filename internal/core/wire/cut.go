@@ -8,6 +8,10 @@ const ReaderCutFlag = BarrierAlignment
 // budget for client timestamps.
 const MaxReaderCutDistance = 1 << 24
 
+// ReaderCutStep divides the distance by which a leader moves a reader's cut. The timestamp keeps its lower bits:
+// ReaderCutFlag, and the random ones that distinguish concurrent cuts.
+const ReaderCutStep = MaxReaderCutDistance / 4
+
 // IsReaderCut reports whether the cut with this timestamp is a reader's.
 func IsReaderCut(timestamp uint64) bool { return timestamp&ReaderCutFlag != 0 }
 

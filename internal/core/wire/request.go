@@ -53,6 +53,8 @@ const (
 	// MethodCutArm is MethodBarrierArm with the threshold CutTimestamp, which must be above the shard's clock. It also
 	// makes the leader preserve the rows as of that timestamp. A cut reads the clocks, runs a barrier at one value far
 	// above them all, and ends with MethodCutCapture. After a refusal the cut must be closed and begun again.
+	// A reader's cut with an AbortCount is movable: a leader whose clock has passed CutTimestamp returns a higher threshold,
+	// and the cut takes the timestamp of MethodBarrierAdvance.
 	MethodCutArm
 	// MethodCutCapture opens the cut on all replicas once every transaction that can commit at or below it
 	// has been applied.

@@ -32,6 +32,11 @@ var snapshotMutations = []mutation{
 		replacement: "",
 	},
 	{
+		name: "moved-cut-keeps-its-timestamp", promise: 1, path: "internal/core/txn/cut/movable_cut.go",
+		original:    "cut.preservedBytes = timestamp,",
+		replacement: "cut.preservedBytes = cut.timestamp,",
+	},
+	{
 		name: "snapshot-omits-active-holds", promise: 2, path: "internal/core/txn/cut/view.go", needsOnlySimulator: true,
 		original:    "selection.EndKey = keyspace.EndedHoldPrefix",
 		replacement: "",

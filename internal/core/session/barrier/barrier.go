@@ -39,6 +39,8 @@ type barrierCall struct {
 	// deferralTimeout is the longest that a shard has reported.
 	deferralTimeout time.Duration
 	hasFailed       bool
+	// timestamp is 0 until the advance round.
+	timestamp uint64
 }
 
 func (c *barrierCall) armShards() {
@@ -52,6 +54,7 @@ func (c *barrierCall) armShards() {
 }
 
 func (c *barrierCall) advanceShards(timestamp uint64) {
+	c.timestamp = timestamp
 	request := wire.Request{Method: wire.MethodBarrierAdvance, CutTimestamp: timestamp}
 	if c.armRequest.GetRequiredRole() == wire.RoleRead {
 		request.MinTimestamp = timestamp
@@ -97,11 +100,12 @@ func (c *barrierCall) failBarrier(err error) {
 	for shard := range keyspace.ShardID(c.router.GetShardCount()) {
 		c.router.SendRelease(shard, c.armRequest.Owner)
 	}
-	c.done(0, err)
+	c.done(c.timestamp, err)
 }
 
 // RunOnAllKeys makes one attempt at a barrier on all keys. A first round finds the leaders, and measures the round
 // trip and the highest clock. Each of failedAttemptCount earlier failures lengthens the deferral timeout.
+// With an error, done receives the timestamp of the advance round, or 0 if that has not begun.
 func RunOnAllKeys(router *exchange.Router, scope exchange.Scope, failedAttemptCount int, newArmRequest func(highestClock uint64) wire.Request, done func(timestamp uint64, err error)) {
 	startTime := router.GetTime()
 	router.ReadClocks(scope, func(highestClock uint64, err error) {

@@ -21,7 +21,7 @@ const (
 	// cutJitter keeps the cuts of concurrent clients apart.
 	cutJitter = 1 << 30
 	// A reader's cut has these instead, which leave a quarter of the limit for the difference between the shards' clocks.
-	readerCutDistance, readerCutJitter = wire.MaxReaderCutDistance / 2, wire.MaxReaderCutDistance / 4
+	readerCutDistance, readerCutJitter = wire.MaxReaderCutDistance / 2, wire.ReaderCutStep
 	// renewInterval is well below the time after which a shard closes an unused cut.
 	renewInterval = 5 * time.Second
 	// CloseTimeout limits the wait for shards to close a cut, which they also do after a timeout.
@@ -68,7 +68,7 @@ func (o *Opener) attemptCut(scope exchange.Scope, isReaderCut bool, failedAttemp
 		} else {
 			cut.Timestamp = (highestClock + cutDistance + o.router.GetRandom().Uint64N(cutJitter)) &^ lowBits
 		}
-		return wire.Request{Method: wire.MethodCutArm, CutTimestamp: cut.Timestamp, Owner: owner}
+		return wire.Request{Method: wire.MethodCutArm, CutTimestamp: cut.Timestamp, Owner: owner, AbortCount: failedAttemptCount}
 	}
 	finishAttempt := func(_ uint64, err error) {
 		switch {
@@ -81,7 +81,8 @@ func (o *Opener) attemptCut(scope exchange.Scope, isReaderCut bool, failedAttemp
 		}
 	}
 	barrier.RunOnAllKeys(o.router, scope, failedAttemptCount, newArmRequest, func(timestamp uint64, err error) {
-		if err != nil {
+		// The leaders can move a reader's cut. After a failure, the cuts at other timestamps end with their barriers.
+		if cut.Timestamp = max(cut.Timestamp, timestamp); err != nil {
 			finishAttempt(0, err)
 		} else {
 			o.router.CallAllShards(scope, wire.Request{Method: wire.MethodCutCapture, CutTimestamp: timestamp}, finishAttempt)
@@ -127,5 +128,10 @@ func (c *Cut) ReadPage(options exchange.Options, shard keyspace.ShardID, rowLimi
 func (o *Opener) TakeRestorePoint(options exchange.Options, failedAttemptCount int, done func(timestamp uint64, err error)) {
 	barrier.RunOnAllKeys(o.router, o.router.NewScope(options), failedAttemptCount, func(uint64) wire.Request {
 		return wire.Request{Method: wire.MethodBarrierArm, Owner: o.router.NewOwner()}
-	}, done)
+	}, func(timestamp uint64, err error) {
+		if err != nil {
+			timestamp = 0
+		}
+		done(timestamp, err)
+	})
 }

@@ -104,7 +104,8 @@ func (b *Barrier) IsAbandoned() bool { return b.state == barrierAbandoned }
 // GetDeferralDuration returns the time for which a barrier that has ended deferred decisions.
 func (b *Barrier) GetDeferralDuration() time.Duration { return b.deferralDuration }
 
-func (b *Barrier) isOwnedBy(request *env.Request) bool {
+// IsOwnedBy reports whether request has the owner and the client of the arm request.
+func (b *Barrier) IsOwnedBy(request *env.Request) bool {
 	return b.owner == request.Owner && b.client == request.ReplyTo.Client
 }
 
@@ -124,7 +125,7 @@ func (b *Barrier) coversDecision(operations []kv.Operation) bool {
 }
 
 func (table *Table) findBarrier(request *env.Request) *Barrier {
-	if index := slices.IndexFunc(table.barriers, func(b *Barrier) bool { return b.isOwnedBy(request) }); index >= 0 {
+	if index := slices.IndexFunc(table.barriers, func(b *Barrier) bool { return b.IsOwnedBy(request) }); index >= 0 {
 		return table.barriers[index]
 	}
 	return nil

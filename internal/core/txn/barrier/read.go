@@ -77,7 +77,7 @@ type undoRecord struct {
 }
 
 func (r *Reader) findRead(request *env.Request) *barrierRead {
-	if index := slices.IndexFunc(r.reads, func(read *barrierRead) bool { return read.barrier.isOwnedBy(request) }); index >= 0 {
+	if index := slices.IndexFunc(r.reads, func(read *barrierRead) bool { return read.barrier.IsOwnedBy(request) }); index >= 0 {
 		return r.reads[index]
 	}
 	return nil

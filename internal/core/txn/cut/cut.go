@@ -81,6 +81,11 @@ type armedCut struct {
 	// load, unless it is nil, reads the rows of the transactions that began before the cut was armed.
 	// The arm request waits for it.
 	load *cutLoad
+	// isMovable is true while MoveCut may raise timestamp. advanceRequest, unless it is nil, then waits for the clock.
+	isMovable      bool
+	advanceRequest *env.Request
+	// highestUsedTimestamp is the highest of the writes and of the captured cuts since this cut was armed.
+	highestUsedTimestamp uint64
 	// isCapturing is set by the capture request, which waits for writers.
 	isCapturing bool
 	// replyTo names the request that waits.
@@ -94,7 +99,9 @@ type armedCut struct {
 	hasLostRow bool
 }
 
-func (c *armedCut) hasWaitingRequest() bool { return c.isCapturing || c.load != nil }
+func (c *armedCut) hasWaitingRequest() bool {
+	return c.isCapturing || c.load != nil || c.advanceRequest != nil
+}
 
 // cutLoad is polled by AdvanceCuts.
 type cutLoad struct {
@@ -138,6 +145,9 @@ func (t *Table) findOpenCut(timestamp uint64) (index int) {
 
 // HandleArm arms a cut and its barrier.
 func (t *Table) HandleArm(request *env.Request) {
+	if clock := t.log.GetClock(); isMovableCut(request) && request.CutTimestamp <= clock {
+		request.CutTimestamp += ((clock-request.CutTimestamp)/wire.ReaderCutStep + 1) * wire.ReaderCutStep
+	}
 	switch timestamp := request.CutTimestamp; {
 	case !barrier.IsValidTimestamp(timestamp):
 		t.SendInvalid(request.ReplyTo, fmt.Errorf("cut timestamp is %d, expected a multiple of %d up to %d", timestamp, wire.BarrierAlignment, barrier.MaxTimestamp))
@@ -181,6 +191,7 @@ func (t *Table) armCut(request *env.Request) {
 	}
 	t.armedCuts = append(t.armedCuts, &armedCut{
 		timestamp: request.CutTimestamp, barrier: b, deadline: t.Now + armedCutTimeout, preserved: map[string][]byte{}, load: load, replyTo: request.ReplyTo,
+		isMovable: isMovableCut(request),
 	})
 	t.updateHooks()
 }
@@ -264,6 +275,7 @@ func (t *Table) updateHooks() {
 // ObserveWrite preserves the row of entry for the armed cuts below timestamp.
 func (t *Table) ObserveWrite(entry *lock.Entry, write lock.Write, timestamp uint64) {
 	for _, cut := range t.armedCuts {
+		cut.highestUsedTimestamp = max(cut.highestUsedTimestamp, timestamp)
 		value, isPreserved := cut.preserved[entry.Key]
 		switch {
 		case timestamp > cut.timestamp && !isPreserved:
@@ -299,6 +311,8 @@ func (t *Table) AdvanceCuts() {
 		case cut.load != nil && cut.load.isDone:
 			t.endLoad(cut)
 			t.barriers.SendArmResponse(cut.replyTo, cut.barrier)
+		case cut.advanceRequest != nil:
+			t.continueAdvance(cut)
 		case cut.isCapturing && len(cut.writers) == 0:
 			t.captureCut(cut)
 		}
@@ -323,6 +337,9 @@ func (t *Table) captureCut(cut *armedCut) {
 	t.addOpenCut(cut.timestamp, cut.barrier.GetOwner(), t.Now)
 	t.log.RespondAfterBatch(cut.replyTo, &wire.Response{})
 	t.disarmCut(cut)
+	for _, other := range t.armedCuts {
+		other.highestUsedTimestamp = max(other.highestUsedTimestamp, cut.timestamp)
+	}
 }
 
 // StepDown sends the clients of waiting requests to the next leader.

@@ -49,7 +49,11 @@ func (t *Table) armReaderCut(request *env.Request) {
 // IsExemptAdvance reports whether the clock may advance to timestamp, which is above it, outside the budget for client
 // timestamps. That holds for an armed cut within wire.MaxReaderCutDistance, because readerBudget limits the rate of cuts.
 func (t *Table) IsExemptAdvance(timestamp uint64) bool {
-	return timestamp-t.log.GetClock() <= wire.MaxReaderCutDistance && t.findArmedCut(timestamp) != nil
+	return t.isNearClock(timestamp) && t.findArmedCut(timestamp) != nil
+}
+
+func (t *Table) isNearClock(timestamp uint64) bool {
+	return timestamp <= t.log.GetClock()+wire.MaxReaderCutDistance
 }
 
 // computeFinalDeadline returns the time at which the cut at timestamp, opened at openTime, expires despite renewals.

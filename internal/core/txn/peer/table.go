@@ -331,11 +331,15 @@ func (t *Table) SendPing(to wire.Address) {
 	t.SendMessage(to, codec.AppendUint(append(t.Scratch[:0], byte(protocol.KindPing)), uint64(t.Now)))
 }
 
-// PingAllLeaders asks every other shard for its clock.
+// PingAllLeaders is PingAllLeadersNow, at most once in slowProbeInterval.
 func (t *Table) PingAllLeaders() {
-	if t.Now < t.nextPingAllTime {
-		return
+	if t.Now >= t.nextPingAllTime {
+		t.PingAllLeadersNow()
 	}
+}
+
+// PingAllLeadersNow asks every other shard for its clock.
+func (t *Table) PingAllLeadersNow() {
 	t.nextPingAllTime = t.Now + slowProbeInterval
 	for index := range t.peers {
 		if keyspace.ShardID(index) != t.Shard {
