@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -52,6 +54,10 @@ type exportResult struct {
 func (f *exportFlags) exportRows(command *cobra.Command, c *client.Client, output io.Writer, options bulk.ExportOptions) (result exportResult, err error) {
 	ctx, cancel := context.WithCancel(command.Context())
 	defer cancel()
+	// Without a subscriber, SIGPIPE ends the process before it has closed the snapshot and removed its temporary files.
+	pipeSignals := make(chan os.Signal, 1)
+	signal.Notify(pipeSignals, syscall.SIGPIPE)
+	defer signal.Stop(pipeSignals)
 	var snapshot *client.Snapshot
 	switch flag := command.Flags().Lookup(snapshotFlag); {
 	case f.skipsSnapshot && flag.Changed:
@@ -136,6 +142,9 @@ func newExportCommand() *cobra.Command {
 			result, err := flags.exportRows(command, c, command.OutOrStdout(), bulk.ExportOptions{Writer: writer, Prefix: flags.prefix})
 			if err == nil {
 				flags.reportHolds(command.ErrOrStderr(), result.ActiveHoldCount)
+			} else if errors.Is(err, syscall.EPIPE) {
+				// This write ends the process with SIGPIPE and no message, as the reader of a pipe expects.
+				fmt.Fprintln(command.OutOrStdout())
 			}
 			return err
 		})
