@@ -8,6 +8,8 @@
 
 **Fix and cost.** A read first asks the leader whether the snapshot is open, which adds a round trip. Without a leader it waits for up to 1 s, or a quarter of its timeout. A close waits for its batch.
 
-**Open.** A close that reaches no leader within 1 s still succeeds, and that shard lets the snapshot expire. A read that reaches no leader, or a deposed one, is served by any replica that has the snapshot. That replica cannot tell a missed close from none, so refusing would stop every export in an outage, to withhold correct rows.
+**Open.** A read that reaches no leader, or a deposed one, is served by a replica that missed the close. [An unconfirmed close now fails](unconfirmed-close-succeeded.md).
 
-**Test.** `TestFollowerThatMissedTheCloseServesNoSnapshot`; `testSnapshot` closes once. `TestSnapshotClosedDuringAnOutageIsExpired` is expected to fail.
+No complete fix keeps the other promises. Take a reader that reaches only replica X, which is cut off from its peers. In one run the peers have died, and the manual promises that X serves the snapshot. In another they have logged a close. X and the reader receive the same messages in both. So either exports stop in the first run, or every close fails while any one replica is down. Both cost more than the correct rows that they would withhold. Asking all reachable replicas would narrow the case, and was not built.
+
+**Test.** `TestFollowerThatMissedTheCloseServesNoSnapshot`; `testSnapshot` closes once. `TestKnownIssueIsolatedReplicaServesAClosedSnapshot` is expected to fail.

@@ -8,6 +8,6 @@
 
 **Fix.** An advance of at most 2^24 to the timestamp of an armed cut needs no budget. Readers arm at most two cuts a second, so a clock still lasts thousands of years. Under the same load, three of three exports succeeded within 0.22 s.
 
-**Still open.** While the budget lasts, such a client can advance a clock past a cut that is not yet armed, which fails that attempt. [Exports took 5 s](../suspected-limits.md#what-a-read-token-can-delay). A fix needs the leader to [check each timestamp with the other leaders](../min-timestamp.md), and was not attempted.
+Advancing a clock past a cut that is not yet armed has [its own fix](clock-passed-unarmed-snapshots.md).
 
-**Tests.** `TestReaderCutOpensAlthoughTheClockBudgetIsSpent`, and the expected failure `TestKnownIssueReaderAdvancesTheClockPastAnUnarmedCut`.
+**Test.** `TestReaderCutOpensAlthoughTheClockBudgetIsSpent`.

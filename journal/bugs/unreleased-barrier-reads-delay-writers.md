@@ -6,6 +6,18 @@
 
 **Cause.** Each barrier defers a decision until its timeout of 20 ms to 1 s. Unlike snapshots, barrier reads have no budget for that time.
 
-**Open.** No fix was attempted. With a shared budget, one client could make all exact reads take locks, which delays the same writers more. A budget for each token needs the token's identity in the transaction layer.
+**The promise holds.** The manual allows a failed reader to delay the writers of its keys by 20 ms to 1 s. Overlapping barriers do not add up, because a deferred decision keeps its timestamp.
 
-**Test.** The expected failure `TestKnownIssueUnreleasedBarrierReadsDeferEveryCommit`.
+**Open: the attempt failed.** Each leader got a token bucket, with a burst of 1 s, for the time for which barrier reads defer decisions. It refused further barriers, and the expected failure passed. But honest distant readers spend that bucket too, and then take locks. One simulation each, of 10 s on three shards: 1,000 purchases and 100 exact reads a second of two hot rows, from eight readers with 16 ms added to their round trip.
+
+| Limit on deferrals | p99 of purchases | p99 of reads |
+|---|--:|--:|
+| None | 24 ms | 116 ms |
+| 50% of the time | 34 ms | 288 ms |
+| 2% | 29 ms | 173 ms |
+
+So the budget slows both without any misuse, and one client could keep it spent for all readers. Readers without the added delay were unaffected.
+
+Charging only unreleased barriers is no fix: a client that releases just before the timeout causes the same delay, and sends the same messages as those honest readers. A budget for each connection is evaded by more connections, and one for each token is the shared budget for all services that use `read.token`.
+
+**Tests.** `TestOverlappingUnreleasedBarrierReadsDeferACommitOnce`, and the expected failure `TestKnownIssueUnreleasedBarrierReadsDeferEveryCommit`.

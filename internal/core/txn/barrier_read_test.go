@@ -110,6 +110,26 @@ func TestBarrierReadAfterAnAbortWaitsForABatch(t *testing.T) {
 	}
 }
 
+func TestOverlappingUnreleasedBarrierReadsDeferACommitOnce(t *testing.T) {
+	const deferralTimeout, armInterval = 20 * time.Millisecond, time.Millisecond
+	h := newStockedHarness(t, 5)
+	armAndPassBarrier := func() {
+		response := h.waitForResponse(h.sendRequest(1, wire.Request{Method: wire.MethodBarrierReadArm, KeyHashes: []uint64{wire.HashKey(stockKey)}}))
+		h.waitForResponse(h.sendRequest(1, wire.Request{Method: wire.MethodProbe, MinTimestamp: response.Timestamp}))
+	}
+	armAndPassBarrier()
+	counters := &h.engines[1].env.Counters
+	committedCount, startTime := counters.Committed, h.now
+	h.sendCommit(getKey("addition", 1), kv.Add(stockKey, 1))
+	for h.now <= startTime+deferralTimeout+tickInterval {
+		armAndPassBarrier()
+		h.runFor(armInterval)
+	}
+	if counters.DeferredDecisions == 0 || counters.Committed != committedCount+1 {
+		t.Errorf("%d deferrals and %d commits after %v, expected one deferred commit", counters.DeferredDecisions, counters.Committed-committedCount, h.now-startTime)
+	}
+}
+
 func TestKnownIssueUnreleasedBarrierReadsDeferEveryCommit(t *testing.T) {
 	const commitCount = 200
 	h := newStockedHarness(t, 5)
