@@ -55,7 +55,7 @@ These runs are later than d52351d: each is one run on two shards with TLS, after
 | Control: advance the clock by 1 | 200 sequential puts committed, with a median of 1.8 ms and a maximum of 10 ms. Three exports took 0.06 to 0.08 s. |
 | Arm a barrier read of the key, advance the clock to its threshold, and never release it | All 200 committed, with a median of 23 ms and a maximum of 35 ms. [Open](bugs/unreleased-barrier-reads-delay-writers.md). |
 | Keep the clock budget spent | Three exports took 0.06 to 0.22 s. Without the fix, all three failed. |
-| Advance the clock by 2^24 | Three exports took 4.8 to 5.5 s. Open. |
+| Advance the clock by 2^24 | Three exports took 4.8 to 5.5 s. [Now fixed](bugs/clock-passed-unarmed-snapshots.md). |
 
 One process with the read token opened a snapshot, and another closed it by its ID. The next read failed with `snapshot expired`, and returned no row. The manual says that any reader can close a snapshot, and `snapshot close` depends on that. Nothing changed.
 
