@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/puckett-rail/puckett/internal/base/fileutil"
 	"github.com/puckett-rail/puckett/internal/base/logfile"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/node"
@@ -93,8 +94,9 @@ func newLogger(command *cobra.Command, isJSON bool) *slog.Logger {
 }
 
 func newLogHandler(output io.Writer, isJSON bool) slog.Handler {
+	options := &slog.HandlerOptions{ReplaceAttr: fileutil.ResolveAttributePaths}
 	if isJSON {
-		return slog.NewJSONHandler(output, nil)
+		return slog.NewJSONHandler(output, options)
 	}
-	return slog.NewTextHandler(output, nil)
+	return slog.NewTextHandler(output, options)
 }

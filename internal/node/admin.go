@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/base/fileutil"
 	"github.com/puckett-rail/puckett/internal/base/wallclock"
 	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/core/wire"
@@ -47,6 +48,7 @@ func (n *node) GetStatus(ctx context.Context) (admin.Status, error) {
 	if status.Process.IsDiskFull {
 		status.IsReady, status.Reason = false, "the disk is full"
 	}
+	status.Reason = fileutil.ResolveDescriptorPaths(status.Reason)
 	if status.Credentials = n.credentials.GetStatus(); n.destination != nil {
 		n.destination.describeProgress(&status)
 	}

@@ -64,8 +64,10 @@ func initializeUnusedDirectory(cluster *clusterfile.Config, self wire.Address, l
 // dataDirectory is a data directory that this process has locked.
 type dataDirectory struct {
 	file *os.File
-	// root stays the locked directory if a mount or a rename changes the target of its path.
-	root *os.Root
+	// root and descriptorPath stay the locked directory if a mount or a rename changes the target of its path.
+	root           *os.Root
+	descriptorPath string
+	unpin          func() error
 	// realPath and fileSystemID identify the target at the time of the lock.
 	realPath     string
 	fileSystemID [2]int32
@@ -104,12 +106,17 @@ func lockExistingDirectory(path string) (dataDirectory, error) {
 	if err != nil {
 		return dataDirectory{}, errors.Join(fmt.Errorf("open data directory: %w", err), file.Close())
 	}
-	return dataDirectory{file: file, root: root, realPath: findRealPath(path), fileSystemID: readFileSystemID(path)}, nil
+	descriptorPath, unpin, err := fileutil.PinDirectory(file)
+	if err != nil {
+		return dataDirectory{}, errors.Join(fmt.Errorf("open data directory: %w", err), root.Close(), file.Close())
+	}
+	return dataDirectory{file: file, root: root, descriptorPath: descriptorPath, unpin: unpin, realPath: findRealPath(path), fileSystemID: readFileSystemID(path)}, nil
 }
 
-// getPath uses realPath, so that a change of a symbolic link cannot split the files between two directories.
+// getPath uses descriptorPath, so that no mount, rename or symbolic link can split the files between two directories.
+// Text with the result must pass through fileutil.ResolveDescriptorPaths before it leaves the process.
 func (d dataDirectory) getPath(names ...string) string {
-	return filepath.Join(cmp.Or(d.realPath, d.file.Name()), filepath.Join(names...))
+	return filepath.Join(cmp.Or(d.descriptorPath, d.realPath, d.file.Name()), filepath.Join(names...))
 }
 
 // checkNotReplaced fails if path now resolves to another directory than the locked one.
@@ -148,7 +155,7 @@ func (d dataDirectory) quarantineFiles(renameDirectory func(oldPath, newPath str
 	return nil
 }
 
-func (d dataDirectory) close() error { return errors.Join(d.root.Close(), d.file.Close()) }
+func (d dataDirectory) close() error { return errors.Join(d.unpin(), d.root.Close(), d.file.Close()) }
 
 // isDirectoryLocked reports whether a node has the result of lockDirectory for path.
 func isDirectoryLocked(path string) bool {

@@ -169,6 +169,9 @@ func (n *node) recordHost() error {
 
 // prepareDirectory checks the identity of the data directory, and migrates one of an earlier format.
 func (n *node) prepareDirectory(ctx context.Context) error {
+	if err := n.directory.checkNotReplaced(n.getHolder().DataDirectory); err != nil {
+		return err
+	}
 	version, err := inspectDirectory(n.Cluster, n.Self)
 	if err != nil {
 		return err

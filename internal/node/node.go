@@ -18,6 +18,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/puckett-rail/puckett/internal/base/fileutil"
 	"github.com/puckett-rail/puckett/internal/base/hostmemory"
 	"github.com/puckett-rail/puckett/internal/base/retry"
 	"github.com/puckett-rail/puckett/internal/core/replica"
@@ -105,7 +106,7 @@ type node struct {
 // DrainTime plus 13 s even if the disk is stalled, and changes settings of the Go runtime, so it must be all that
 // the process does.
 func Run(ctx context.Context, config Config) error {
-	err := runNode(ctx, config)
+	err := fileutil.ResolveErrorPaths(runNode(ctx, config))
 	if errors.Is(err, ErrMoved) {
 		// The machine may have no other node.
 		EraseUnusedDirectories(ctx, config.Cluster.Reload(), config.Logger)
@@ -205,6 +206,9 @@ func newNode(config Config) (*node, error) {
 	if n.directory, err = lockDirectory(holder.DataDirectory); err != nil {
 		return nil, err
 	}
+	if n.directory.descriptorPath == "" {
+		n.Logger.Warn("/proc is not mounted; stop the node before a rename of its data directory or a mount over it", "directory", holder.DataDirectory)
+	}
 	if n.marker, err = openMarker(getMarkerLocation(n.Cluster, n.Self), n.Logger); err != nil {
 		return nil, errors.Join(err, n.directory.close())
 	}
@@ -215,7 +219,8 @@ func newNode(config Config) (*node, error) {
 	return n, nil
 }
 
-// close releases the locks. directory.root stays open, because syncStopToken runs afterwards.
+// close releases the locks. directory.root stays open, because syncStopToken runs afterwards. The directory stays
+// pinned until the process exits, because an abandoned job of the store could otherwise follow a reused descriptor.
 func (n *node) close() error { return errors.Join(n.marker.close(), n.directory.file.Close()) }
 
 func (n *node) openListener(portName, address string) (net.Listener, error) {

@@ -39,7 +39,7 @@ func (n *node) shutDown(httpServer *server.Server, stopLoop context.CancelFunc, 
 	redirectEnd := time.Now().Add(redirectPeriod)
 	runShutdownStep(n.Logger, "finish HTTP calls", drainTimeout, httpServer.Shutdown)
 	runShutdownStep(n.Logger, "write a checkpoint", checkpointTimeout, func(ctx context.Context) error {
-		// The open manifest would otherwise list a table that is written to the other directory.
+		// Without a descriptorPath, the open manifest would list a table that is written to the other directory.
 		if err := n.directory.checkNotReplaced(n.directory.getPath()); err != nil {
 			return err
 		}

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 
+	"github.com/puckett-rail/puckett/internal/base/fileutil"
 	"github.com/puckett-rail/puckett/internal/disk/diskfault"
 )
 
@@ -119,5 +120,5 @@ func writeError(writer http.ResponseWriter, err error) {
 	if errors.Is(err, ErrFaultInjectionDisabled) {
 		statusCode = http.StatusNotImplemented
 	}
-	http.Error(writer, err.Error(), statusCode)
+	http.Error(writer, fileutil.ResolveDescriptorPaths(err.Error()), statusCode)
 }

@@ -297,3 +297,10 @@ func TestNodeExitsIfItCannotRecordAHistory(t *testing.T) {
 	}
 	i.waitUntil("node 0.1 has exited", func() bool { return i.processes.CheckListening(t.Context(), 1) != nil })
 }
+
+func TestExitErrorNamesTheRealPathOfTheDataDirectory(t *testing.T) {
+	t.Parallel()
+	i := newInstallation(t, 1, 1)
+	requireNoError(t, os.WriteFile(filepath.Join(i.config.Nodes[1].DataDirectory, node.StoreDirectoryName), nil, 0o600))
+	i.expectNodeExit(1, "/data/0.1/store: not a directory", "--id", "0.1")
+}

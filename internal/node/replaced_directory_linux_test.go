@@ -2,18 +2,16 @@ package node
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
 	"github.com/puckett-rail/puckett/internal/disk/storage"
-	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 )
 
 // The test uses a rename, because a mount needs privileges.
-func TestKnownIssueStoreWritesTablesToAReplacementOfTheLockedDirectory(t *testing.T) {
+func TestStoreWritesTablesToTheLockedDirectoryAfterItsReplacement(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "data")
 	directory, err := lockDirectory(path)
 	if err != nil {
@@ -30,9 +28,7 @@ func TestKnownIssueStoreWritesTablesToAReplacementOfTheLockedDirectory(t *testin
 		store.WriteRow("seat", []byte("sold")), store.Finish(t.Context(), rowstore.Checkpoint{Index: 1, Term: 1})); err != nil {
 		t.Fatal(err)
 	}
-	var violation error
 	if !storage.HasTables(filepath.Join(originalPath, StoreDirectoryName)) {
-		violation = fmt.Errorf("the locked directory %s lacks the table of its checkpoint", originalPath)
+		t.Errorf("the locked directory %s lacks the table of its checkpoint", originalPath)
 	}
-	knownbug.ExpectFailure(t, "A mount over the data directory of a running node splits its files", violation)
 }
