@@ -25,6 +25,7 @@ Each record has a number, which is also in its directory. Files with a lower one
 An unused directory also yields to one with the replica's name under the cluster's `data_directory`, which covers earlier releases and a read-only cluster directory.
 A used directory that is not in the record is a copy that the operator has made, or was left behind under an earlier release. It is accepted only if no recorded one has a later frame of its log, and the latest has no other log.
 While the latest is absent, a copy needs a [stop token](bugs/outdated-copy-beside-absent-original.md).
+At any path, files without the [last recorded write](bugs/outdated-copy-at-same-path.md) count as a lost disk.
 
 The node could use the directory that it finds. But an operator who has removed a `data_directory` on purpose would then unmount a disk in use.
 Instead, the commands that write the file ask the moved nodes for their settings, so that the documented steps do not end in the refusal.

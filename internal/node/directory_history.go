@@ -124,7 +124,16 @@ func (n *node) adoptLatestNumber() error {
 	return raiseDirectoryNumber(n.directory.getPath(), latest.Number)
 }
 
-// saveJoin is replica.Config.SaveJoin. It blocks the event loop for two syncs, and for two writes if the directory is new to the history.
+// saveJoinOnLog is replica.Config.SaveJoin. It blocks the event loop for three syncs, and for two writes if the directory is new to the history.
+func (n *node) saveJoinOnLog(log *wal.Log) error {
+	// The write record is first, because a new history would make one that the operator has overridden valid again.
+	if err := n.saveMachineRecord("its last write", func() error { return n.writeRecorder.recordJoin(log) }); err != nil {
+		return err
+	}
+	return n.saveJoin()
+}
+
+// saveJoin makes the data directory the holder's only current one. It syncs the directory of the history.
 func (n *node) saveJoin() error {
 	return n.saveMachineRecord("its data directory", func() error {
 		if err := n.directory.checkNotReplaced(n.getHolder().DataDirectory); err != nil {
@@ -236,7 +245,7 @@ func checkNoOtherDirectory(cluster *clusterfile.Config, holder *clusterfile.Node
 func checkDiskIsCurrent(cluster *clusterfile.Config, holder *clusterfile.Node, latest directoryRecord) error {
 	directory := holder.DataDirectory
 	if !latest.isLocationOf(cluster, directory) || latest.isTargetOf(directory) ||
-		!contradictsTokenLog(cluster, holder) || findLastFrame(directory).Number == 0 {
+		!contradictsTokenLog(cluster, holder) && !lacksRecordedFrame(cluster, holder) || findLastFrame(directory).Number == 0 {
 		return nil
 	}
 	return fmt.Errorf("%s is an outdated copy: node %v has since run on another file system or link target, in %s; %s",

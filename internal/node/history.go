@@ -20,10 +20,14 @@ func (n *node) saveHistory(history format.History) error {
 func (n *node) saveMachineRecord(subject string, save func() error) error {
 	switch err := n.fs.retryOperation(save); {
 	case err == nil:
-	case (errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS)) && !n.hasDirectoryHistory():
+	case isReadOnlyError(err) && !n.hasDirectoryHistory():
 		n.Logger.Warn("the cluster directory is read-only, so later starts lack a record", "record", subject, "error", err)
 	default:
 		return fmt.Errorf("node %v cannot continue without recording %s in %s: %w", n.Self, subject, n.Cluster.GetDirectory(), err)
 	}
 	return nil
+}
+
+func isReadOnlyError(err error) bool {
+	return errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS)
 }

@@ -78,11 +78,24 @@ func checkStart(cluster *clusterfile.Config, nodes []wire.Address, isDestination
 	return nil
 }
 
+// CheckRunningDirectory fails if the data directory of holder, whose node is running, has a used log but is not the one
+// that the node has locked. The stop of the node would make such a copy outdated.
+func CheckRunningDirectory(holder *clusterfile.Node) error {
+	if isDirectoryLocked(holder.DataDirectory) || findLastFrame(holder.DataDirectory).Number == 0 {
+		return nil
+	}
+	return fmt.Errorf("%s is not the directory on which node %v runs; restore the symbolic link, mount or name, and stop the node before you copy its directory",
+		holder.DataDirectory, holder.Address)
+}
+
 // checkWritable fails unless this user can write to the directory at path, or can create it.
 func checkWritable(path string) error {
 	info, err := os.Stat(path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
+		if target, linkErr := os.Readlink(path); linkErr == nil {
+			return fmt.Errorf("data directory: %s is a symbolic link to %s, which is absent", path, target)
+		}
 		return checkWritable(filepath.Dir(path))
 	case err != nil:
 		return fmt.Errorf("data directory: %w", err)

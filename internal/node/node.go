@@ -73,6 +73,8 @@ type node struct {
 	directory dataDirectory
 	marker    *marker
 	fs        *retryingFS
+
+	writeRecorder *writeRecorder
 	// injector is nil unless EnableFaultInjection is set.
 	injector            *diskfault.Injector
 	continueSignalCount atomic.Uint64
@@ -138,6 +140,7 @@ func runNode(ctx context.Context, config Config) error {
 	go func() { serverResult <- httpServer.Serve(listener) }()
 	go func() { loopResult <- errors.Join(n.runHolder(loopContext), n.close()) }()
 	go n.runMaintenance(loopContext)
+	go n.recordWritesPeriodically(loopContext)
 	go n.eraseDirectoriesPeriodically(loopContext)
 	go n.credentials.WatchFiles(loopContext)
 
@@ -176,6 +179,7 @@ func newNode(config Config) (*node, error) {
 			return nil, err
 		}
 	}
+	n.writeRecorder = &writeRecorder{path: getWriteRecordPath(n.Cluster, holder), replicaNumber: n.Self.GetReplica()}
 	n.fs = &retryingFS{FS: vfs.Default, logger: config.Logger}
 	if config.EnableFaultInjection {
 		n.injector = diskfault.NewInjector(vfs.Default)
@@ -274,6 +278,7 @@ func (n *node) runLoop(ctx context.Context) error {
 		n.Logger.Info("node started", "cluster", n.Cluster.ClusterID.String(), "started_empty", n.startedEmpty.Load(), "uptime", n.getUptime())
 		err = loop.runIterations(ctx)
 		n.saveStopToken()
+		n.logWriteRecordError(n.writeRecorder.updateRecord(false))
 	}
 	if err = errors.Join(err, n.publishLoop(nil), loop.close()); err == nil {
 		n.closedLogFileNames = loop.log.ListFiles()

@@ -59,10 +59,11 @@ func (n *node) shutDown(httpServer *server.Server, stopLoop context.CancelFunc, 
 	}
 }
 
-// awaitTokenSync runs syncStopToken, and abandons it when ctx ends.
+// awaitTokenSync syncs the write record and the stop token, and abandons both when ctx ends.
 func (n *node) awaitTokenSync(ctx context.Context) error {
 	done := make(chan struct{})
 	go func() {
+		n.logWriteRecordError(n.writeRecorder.updateRecord(true))
 		n.syncStopToken()
 		close(done)
 	}()

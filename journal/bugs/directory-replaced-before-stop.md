@@ -8,10 +8,8 @@
 
 **Fix.** The token is written and synced relative to a descriptor of the locked directory. Other files use the real path from the time of the lock. If that path has been replaced, the stop omits its checkpoint. A node exits instead of recording a join on another directory than the locked one.
 
-**Cost.** One more descriptor. The target of a symbolic link cannot be renamed while its node runs.
+**Cost.** One more descriptor.
 
-**Open.** After a mount or a rename over the real path, a running node creates tables and log segments in the replacement. A fix needs descriptor-relative paths throughout the store and the log, and was not attempted.
+**Test.** `TestSwitchToACopyBeforeTheStopRefusesItAndKeepsTheOriginal` and `TestNodeExitsIfTheLinkChangedBeforeItsJoin` in `internal/ops/cluster`. The case was rerun with real mounts.
 
-**Test.** `TestSwitchToACopyBeforeTheStopRefusesItAndKeepsTheOriginal` and `TestNodeExitsIfTheLinkChangedBeforeItsJoin` in `internal/ops/cluster`; `TestKnownIssueStoreWritesTablesToAReplacementOfTheLockedDirectory` in `internal/node`. The case was rerun with real mounts.
-
-**A regression that stays.** An independent test of this fix renamed the target of the `data` link under running nodes, and updated the link. They now exit at their next checkpoint, and lose nothing. Following the link again would bring back the loss above.
+**A regression.** An independent test of this fix renamed the target of the `data` link under running nodes, and updated the link. They exited at their next checkpoint. [Descriptor paths](mount-over-running-node.md) have since fixed that, and a mount or rename over the real path.

@@ -10,6 +10,6 @@
 
 **Cost.** One more sync at each join, two at each clean stop, and 69 bytes for each restart.
 
-**Open.** A copy passes if it has no token and the original did not stop cleanly, or if a power loss took the unsynced lines of the log. Evidence there needs synced writes at each join, which a full disk would block. It also passes at the same real path on a file system with the same ID, where one replica may be restored from an older copy.
+**Limit.** The tokens miss a copy between two crashes, and one at the same real path on a file system with the same ID. The [write record](outdated-copy-at-same-path.md) has since covered those.
 
-**Test.** `TestNodeRefusesAnOutdatedCopyAtTheMountPointOfItsOriginal`, `TestNodeRefusesAnOutdatedCopyBehindAChangedSymbolicLink`, `TestCurrentFilesPassWithAnotherFileSystemID` and `TestKnownIssueCopyBetweenTwoKillsPassesAtTheSameMountPoint` in `internal/ops/cluster`. The case was rerun with real mounts.
+**Test.** `TestNodeRefusesAnOutdatedCopyAtTheMountPointOfItsOriginal`, `TestNodeRefusesAnOutdatedCopyBehindAChangedSymbolicLink` and `TestCurrentFilesPassWithAnotherFileSystemID` in `internal/ops/cluster`. The case was rerun with real mounts.

@@ -119,7 +119,7 @@ func (r *rejoin) sendRequests() (next time.Duration) {
 	handshake := r.handshake
 	if r.now >= handshake.retryTime {
 		for _, peer := range r.getPeers() {
-			if !r.hasUsableReply(peer) || !handshake.replies[peer].isInitialized {
+			if !r.hasUsableReply(peer) || !handshake.replies[peer].isInitialized || r.needsCurrentDisks() {
 				r.sender.sendPayload(peer, r.encodeHandshake(handshakeMessage{isRequest: true}))
 			}
 		}
@@ -268,7 +268,7 @@ func (r *rejoin) completeHandshakeIfProven() (isComplete bool) {
 	peers := r.getPeers()
 	hasBothReplies := r.hasUsableReply(peers[0]) && r.hasUsableReply(peers[1])
 	hasSufficientReply := !r.isHistoryUnknown && (r.hasSufficientReply(peers[0]) || r.hasSufficientReply(peers[1]))
-	if (hasBothReplies || hasSufficientReply && r.now >= r.handshake.singleReplyTime) && r.isGroupInitialized() {
+	if (hasBothReplies || hasSufficientReply && r.now >= r.handshake.singleReplyTime) && r.isGroupInitialized() && !r.needsCurrentDisks() {
 		hasTwoLosses := r.hasLostData() && slices.ContainsFunc(r.handshake.replies[:], func(reply *handshakeMessage) bool { return reply != nil && reply.hasLostData })
 		if r.completeHandshake(); hasTwoLosses {
 			r.enterHistory(r.getNextHistory())
@@ -309,6 +309,24 @@ func (r *rejoin) isGroupInitialized() bool {
 		}
 	}
 	return r.state.isInitialized
+}
+
+// needsCurrentDisks reports whether this disk and a peer's are known to be outdated, or this replica and each peer that has replied
+// have lost data. The usual cause is a wrong mount or directory, so the handshake waits unless an operator has accepted the loss.
+func (r *rejoin) needsCurrentDisks() bool {
+	var hasIntactPeer, hasOutdatedPeer, isLossAccepted bool
+	for peer, reply := range r.handshake.replies {
+		if reply == nil {
+			continue
+		}
+		hasIntactPeer = hasIntactPeer || !reply.hasLostData
+		hasOutdatedPeer = hasOutdatedPeer || reply.hasLostData && reply.isInitialized
+		// An override, or a replacement that accepts a loss, leaves its replica in a history that has no entry yet.
+		isReplacement := !reply.isInitialized && reply.incarnations[peer].getGeneration() > 0
+		isNewHistory := format.GetHistory(reply.term) > format.GetHistory(max(reply.last.term, r.log.getLastPosition().term))
+		isLossAccepted = isLossAccepted || isNewHistory && (!reply.hasLostData || isReplacement)
+	}
+	return r.hasLostData() && !isLossAccepted && (!hasIntactPeer || r.state.isInitialized && hasOutdatedPeer)
 }
 
 func (r *rejoin) completeHandshake() {
@@ -400,6 +418,9 @@ func (r *rejoin) explainHandshake() string {
 		if !r.hasUsableReply(peer) {
 			missing = append(missing, r.getPeerAddress(peer).String())
 		}
+	}
+	if len(missing) == 0 && r.isGroupInitialized() {
+		return "at least two replicas of this shard have outdated or empty data directories; restore the current ones, or run force-rejoin"
 	}
 	if len(missing) == 0 {
 		return "no replica of this shard has an initialized data directory"

@@ -3,6 +3,7 @@ package replica
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -148,6 +149,11 @@ func (m restartMarker) appendTo(buffer []byte) []byte {
 	start := len(buffer)
 	buffer = codec.AppendUint(codec.AppendUint(m.incarnation.appendTo(buffer), m.sequence), m.startCount)
 	return codec.AppendFixed(buffer, xxhash.Sum64(buffer[start:]))
+}
+
+// EncodeOutdatedDiskMarker returns the Recovered.Marker for a disk that its machine knows to lack writes. It is ahead of every log.
+func EncodeOutdatedDiskMarker() []byte {
+	return restartMarker{incarnation: incarnation{number: math.MaxUint64}}.appendTo(nil)
 }
 
 // decodeMarker returns the zero marker if data is missing or torn.

@@ -2,7 +2,7 @@ package replica
 
 import "github.com/puckett-rail/puckett/internal/core/format"
 
-// StateInfo describes a state record, for the simulator's checks and faults.
+// StateInfo describes a state record, for a node's write record, and the simulator's checks and faults.
 type StateInfo struct{ state durableState }
 
 // DescribeState decodes an argument of Log.SaveState.
@@ -16,6 +16,11 @@ func (i StateInfo) IsExclusionConfirmed() bool { return i.state.exclusion.getPha
 
 // GetHistory returns the history of the record's term.
 func (i StateInfo) GetHistory() format.History { return format.GetHistory(i.state.term) }
+
+// GetIncarnationNumber returns the number of the latest incarnation of replica in the record.
+func (i StateInfo) GetIncarnationNumber(replica int) uint64 {
+	return i.state.incarnations[replica].number
+}
 
 // HasEvidenceAgainst reports whether the record shows that peer has synced more than peerRecord.
 func (i StateInfo) HasEvidenceAgainst(peer int, peerRecord StateInfo) bool {

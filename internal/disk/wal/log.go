@@ -15,6 +15,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -102,6 +103,7 @@ type Log struct {
 	pending, inFlight frameBuffer
 	idleBuffer        []byte
 	submitTime        time.Time
+	syncedFrameNumber atomic.Uint64
 
 	segments   *segmentSet
 	writer     *writer
@@ -129,6 +131,11 @@ func (l *Log) GetIndexRange() (first, end uint64) {
 
 // GetState returns what SaveState last stored. The caller must not modify it.
 func (l *Log) GetState() []byte { return l.state }
+
+// GetSyncedFrame returns the last frame that Open recovered or Poll reported. Any goroutine may call it, even after Close.
+func (l *Log) GetSyncedFrame() FrameID {
+	return FrameID{LogID: l.header.logID, Number: l.syncedFrameNumber.Load()}
+}
 
 // GetStatistics returns the counters.
 func (l *Log) GetStatistics() Statistics {
@@ -214,6 +221,7 @@ func (l *Log) Poll() (sequence uint64, err error) {
 	}
 	written := l.inFlight
 	l.inFlight = frameBuffer{}
+	l.syncedFrameNumber.Store(written.number)
 	l.statistics.Syncs++
 	l.statistics.SyncTime += time.Since(l.submitTime)
 	l.statistics.BytesWritten += uint64(len(written.data))

@@ -33,6 +33,7 @@ func Open(config Config) (*Log, error) {
 	if err := errors.Join(log.loadFiles(config.Identity, config.CheckpointIndex), log.reader.close()); err != nil {
 		return nil, fmt.Errorf("open log %s: %w", config.Directory, errors.Join(err, segments.close()))
 	}
+	log.syncedFrameNumber.Store(log.pending.number)
 	log.startNextFrame()
 	log.writer = newWriter(config)
 	return log, nil

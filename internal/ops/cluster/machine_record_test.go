@@ -12,7 +12,6 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/node"
 	"github.com/puckett-rail/puckett/internal/node/admin"
-	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 )
 
 // copyData copies the data directories of the stopped nodes to disk2.
@@ -52,6 +51,11 @@ func TestNodeRefusesAnOutdatedCopyWhileTheOriginalIsAbsent(t *testing.T) {
 			}
 			// The error names this override.
 			requireNoError(t, os.RemoveAll(filepath.Join(i.directory, "directories")))
+			// The restart markers of killed nodes still prove the loss.
+			if name == "killed" {
+				requireNoError(t, i.checkOutdatedShardWaits())
+				requireNoError(t, i.processes.GetClient(1).ForceRejoin(newContext(t)))
+			}
 			i.runAndStop()
 		})
 	}
@@ -191,18 +195,14 @@ func TestCurrentCopyPassesAfterAStartWithoutAJoinOnAnEmptyDirectory(t *testing.T
 	requireNoError(t, node.CheckStart(i.loadConfig(), []wire.Address{1}))
 }
 
-func TestKnownIssueCopyBetweenTwoKillsPassesAtTheSameMountPoint(t *testing.T) {
+func TestNodeRefusesACopyBetweenTwoKillsAtTheSameMountPoint(t *testing.T) {
 	t.Parallel()
 	i := newInstallation(t, 1, 1)
 	i.runAndKill()
 	i.copyData()
 	i.runAndKill()
 	i.mountCopy()
-	var violation error
-	if node.CheckStart(i.loadConfig(), []wire.Address{1}) == nil {
-		violation = errors.New("node 0.1 may start on an outdated copy")
-	}
-	knownbug.ExpectFailure(t, "An outdated copy can pass at the path of its original", violation)
+	i.expectStartRefusal(1, "is an outdated copy")
 }
 
 // On XFS and in a container, a reboot can change the ID of the file system.
@@ -303,4 +303,19 @@ func TestExitErrorNamesTheRealPathOfTheDataDirectory(t *testing.T) {
 	i := newInstallation(t, 1, 1)
 	requireNoError(t, os.WriteFile(filepath.Join(i.config.Nodes[1].DataDirectory, node.StoreDirectoryName), nil, 0o600))
 	i.expectNodeExit(1, "/data/0.1/store: not a directory", "--id", "0.1")
+}
+
+func TestRestartStopsNoNodeWhoseLinkHasChanged(t *testing.T) {
+	t.Parallel()
+	i := newInstallation(t, 1, 1)
+	i.hideOriginalData()
+	i.setDataLink("unmounted")
+	i.copyRunningNodes()
+	// Without records, the copy looks as current as one from after the last write.
+	requireNoError(t, os.Rename(filepath.Join(i.directory, "directories"), filepath.Join(i.directory, "former-directories")))
+	for target, expectedText := range map[string]string{"disk2": "is not the directory on which node", "absent": "is a symbolic link to absent"} {
+		i.setDataLink(target)
+		i.expectFailure("no node was stopped", "restart")
+		i.expectFailure(expectedText, "restart")
+	}
 }

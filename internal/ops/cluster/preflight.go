@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/node"
 )
 
 // checkCanStart verifies what a start of nodes needs: the binary, the tuning, the credentials, the
@@ -53,6 +54,17 @@ func (s *Supervisor) checkPorts(node wire.Address) error {
 
 func (s *Supervisor) getListenAddresses(node wire.Address) []string {
 	return []string{s.config.Nodes[node].HTTPListenAddress, s.config.Nodes[node].BinaryListenAddress}
+}
+
+// checkRunningDirectories applies node.CheckRunningDirectory to those of nodes that have open files.
+func (s *Supervisor) checkRunningDirectories(ctx context.Context, nodes []wire.Address) error {
+	return forEachNode(s.FilterRunning(nodes, true), func(address wire.Address) error {
+		// A process that has just started has not locked its directory yet.
+		if status, err := s.GetStatus(ctx, address); err == nil && status.HasOpenedFiles {
+			return node.CheckRunningDirectory(&s.config.Nodes[address])
+		}
+		return nil
+	})
 }
 
 // checkRunningNodes fails if a running replica of the shards of nodes answers that it could not

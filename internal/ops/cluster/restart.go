@@ -59,7 +59,10 @@ func (s *Supervisor) checkCanRestart(ctx context.Context, nodes []wire.Address) 
 	if err := s.checkRunningNodes(ctx, nodes); err != nil {
 		return err
 	}
-	return s.checkCanStart(nodes)
+	if err := s.checkCanStart(nodes); err != nil {
+		return err
+	}
+	return s.checkRunningDirectories(ctx, nodes)
 }
 
 func (s *Supervisor) restartBatch(ctx context.Context, batch []wire.Address, timeout time.Duration) error {

@@ -13,6 +13,11 @@ var lossMutations = []mutation{
 		replacement: "r.completeHandshake(); hasTwoLosses && false {",
 	},
 	{
+		name: "outdated-disks-serve", promise: 1, path: "internal/core/replica/rejoin.go", needsLossTests: true,
+		original:    " && !r.needsCurrentDisks() {",
+		replacement: " {",
+	},
+	{
 		name: "lowered-floor-keeps-history", promise: 1, path: "internal/core/replica/fencing.go", needsLossTests: true,
 		original:    "if r.rejoin.hasLostSource(from, &message) {",
 		replacement: "if false {",

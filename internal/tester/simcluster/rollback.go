@@ -67,3 +67,10 @@ func (f *faultInjector) rollBackMachine() func() {
 	})
 	return nil
 }
+
+// RestoreOutdatedDisk is RestoreDisk and a power loss, on a machine whose write record shows that disk is outdated.
+func (n *Node) RestoreOutdatedDisk(disk Disk) {
+	n.LosePower()
+	n.RestoreDisk(disk)
+	n.marker = replica.EncodeOutdatedDiskMarker()
+}

@@ -1,0 +1,67 @@
+package replica_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/tester/simcluster"
+)
+
+// startOnOutdatedCopies commits keys after a copy of each disk of nodes, and expects that the copies then elect no leader.
+func (g *group) startOnOutdatedCopies(nodes ...*simcluster.Node) (originals []simcluster.Disk) {
+	g.t.Helper()
+	var copies []simcluster.Disk
+	for _, node := range nodes {
+		copies = append(copies, node.CopyDisk())
+	}
+	g.commitKeys(5)
+	for index, node := range nodes {
+		originals = append(originals, node.CopyDisk())
+		node.RestoreOutdatedDisk(copies[index])
+	}
+	// At the second start, only the state record has the evidence.
+	for range 2 {
+		for _, node := range nodes {
+			node.Start()
+		}
+		g.expectNoLeader(5 * time.Second)
+		for _, node := range nodes {
+			node.LosePower()
+		}
+	}
+	return originals
+}
+
+func TestOutdatedDisksKeepTheHistoryUntilTheOriginalsReturn(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		outdatedCount int
+		excludesThird bool
+	}{"three replicas": {3, false}, "two replicas": {2, false}, "beside an excluded replica": {2, true}} {
+		t.Run(name, func(t *testing.T) {
+			g := startGroup(t, simcluster.Config{})
+			if testCase.excludesThird {
+				g.excludeNode(g.nodes[2])
+			}
+			for index, original := range g.startOnOutdatedCopies(g.nodes[:testCase.outdatedCount]...) {
+				g.nodes[index].RestoreDisk(original)
+			}
+			if g.expectConvergence(); g.GetHistory(0) != 0 {
+				t.Errorf("the shard is in history %d, expected 0", g.GetHistory(0))
+			}
+		})
+	}
+}
+
+func TestOneOverrideOnOutdatedDisksBeginsNewHistory(t *testing.T) {
+	g := startGroup(t, simcluster.Config{})
+	g.startOnOutdatedCopies(g.nodes...)
+	g.HealFaults()
+	g.expectNoLeader(time.Second)
+	g.expectWait(g.nodes[1], "have outdated or empty data directories")
+	g.overrideRejoin(g.nodes[1])
+	g.acceptLoss()
+	g.commitKeys(5)
+	if g.expectEqualStores(); g.GetHistory(0) == 0 {
+		t.Error("the shard is in history 0, expected a new one")
+	}
+}

@@ -1,0 +1,170 @@
+package cluster_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/disk/wal"
+	"github.com/puckett-rail/puckett/internal/node"
+	"github.com/puckett-rail/puckett/internal/node/admin"
+	"github.com/puckett-rail/puckett/internal/tester/knownbug"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+func (i *installation) getWriteRecordName(address wire.Address) string {
+	return fmt.Sprintf("directories/%v-%v.last-write", i.config.ClusterID, address)
+}
+
+func (i *installation) killAndRemoveMarkers() {
+	requireNoError(i.t, i.processes.Kill(0, 1, 2))
+	for _, address := range i.config.GetAllNodes() {
+		requireNoError(i.t, node.RemoveMarker(i.config, address))
+	}
+}
+
+// exchangeData exchanges the names of data and disk2, which changes neither the real path nor the file system.
+func (i *installation) exchangeData() {
+	i.hideOriginalData()
+	requireNoError(i.t, os.Rename(filepath.Join(i.directory, "disk2"), filepath.Join(i.directory, "data")))
+	requireNoError(i.t, os.Rename(filepath.Join(i.directory, "unmounted"), filepath.Join(i.directory, "disk2")))
+}
+
+func (i *installation) sellSeat() {
+	client, ctx := openClient(i.t, i.config), newContext(i.t)
+	waitUntil(ctx, i.t, func() bool {
+		_, err := client.Commit(ctx, "sale", kv.Put("seat", []byte("sold")))
+		return err == nil
+	})
+}
+
+// checkOutdatedShardWaits starts the nodes, and fails if they rejoin.
+func (i *installation) checkOutdatedShardWaits() (violation error) {
+	requireNoError(i.t, i.processes.Start(0, 1, 2))
+	i.waitForNode(1, func(status admin.Status) bool {
+		if status.HasRejoined {
+			violation = errors.New("node 0.1 has rejoined a shard of outdated copies")
+		}
+		return status.HasRejoined || strings.Contains(status.Reason, "outdated or empty data directories")
+	})
+	return violation
+}
+
+// copyRunningNodes leaves the nodes running, with a copy from after their joins in disk2.
+func (i *installation) copyRunningNodes() {
+	i.startAndAwaitJoins()
+	// A copy fails if a node deletes a file meanwhile.
+	i.waitUntil("the copy is complete", func() bool {
+		copyPath := filepath.Join(i.directory, "disk2")
+		return errors.Join(os.RemoveAll(copyPath), os.CopyFS(copyPath, os.DirFS(filepath.Join(i.directory, "data")))) == nil
+	})
+}
+
+func (i *installation) waitUntilRecordsExceedCopy() {
+	for _, address := range i.config.GetAllNodes() {
+		copied := wal.FindLastFrame(filepath.Join(i.directory, "disk2", address.String(), node.LogDirectoryName))
+		i.waitUntil("the write record has a later frame than the copy", func() bool {
+			const frameFieldIndex = 3
+			return strings.Fields(i.readFile(i.getWriteRecordName(address)))[frameFieldIndex] > fmt.Sprintf("%016x", copied.Number)
+		})
+	}
+}
+
+func TestOutdatedCopiesAtTheSamePathWaitForTheirOriginals(t *testing.T) {
+	t.Parallel()
+	for name, copyAndCommit := range map[string]func(*installation){
+		"copy of killed nodes": func(i *installation) {
+			i.runAndKill()
+			i.copyData()
+			i.startAndAwaitJoins()
+			i.sellSeat()
+		},
+		"copy of running nodes": func(i *installation) {
+			i.copyRunningNodes()
+			i.sellSeat()
+			i.waitUntilRecordsExceedCopy()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			i := newInstallation(t, 1, 1)
+			copyAndCommit(i)
+			i.killAndRemoveMarkers()
+			i.exchangeData()
+			// Each start adds frames to the copies.
+			for range 3 {
+				requireNoError(t, i.checkOutdatedShardWaits())
+				i.requireCommand("down")
+			}
+			i.exchangeData()
+			i.startAndAwaitJoins()
+			client := openClient(t, i.config)
+			i.waitUntil("the originals serve the sold seat", func() bool {
+				result, err := client.Read(newContext(t), "seat")
+				return err == nil && string(result.Rows[0].Value) == "sold"
+			})
+		})
+	}
+}
+
+func TestOverrideOnOutdatedCopiesMakesTheOriginalsOutdated(t *testing.T) {
+	t.Parallel()
+	i := newInstallation(t, 1, 1)
+	i.runAndStop()
+	i.copyData()
+	// The originals get more incarnations and frames than the copies will have.
+	for range 3 {
+		i.runAndStop()
+	}
+	i.exchangeData()
+	requireNoError(t, i.checkOutdatedShardWaits())
+	requireNoError(t, i.processes.GetClient(1).ForceRejoin(newContext(t)))
+	i.startAndAwaitJoins()
+	i.expectLaterHistory(1)
+	i.sellSeat()
+	i.killAndRemoveMarkers()
+	i.exchangeData()
+	requireNoError(t, i.checkOutdatedShardWaits())
+}
+
+func TestCurrentFilesPassWithAnEarlierOrTornWriteRecord(t *testing.T) {
+	t.Parallel()
+	i := newInstallation(t, 1, 1)
+	i.runAndKill()
+	contents := []string{i.readFile(i.getWriteRecordName(0)), "f" + i.readFile(i.getWriteRecordName(1))[1:], ""}
+	i.runAndStop()
+	i.replaceWriteRecords(contents)
+	i.runAndStop()
+	for _, address := range i.config.GetAllNodes() {
+		if strings.Contains(i.readFile(fmt.Sprintf("logs/%v.log", address)), "counts as a lost disk") {
+			t.Errorf("node %v counted its current files as a lost disk", address)
+		}
+	}
+}
+
+func (i *installation) replaceWriteRecords(contents []string) {
+	for index, content := range contents {
+		requireNoError(i.t, os.WriteFile(filepath.Join(i.directory, i.getWriteRecordName(wire.Address(index))), []byte(content), 0o600))
+	}
+}
+
+func TestKnownIssueCopyOfRunningNodesPassesAfterAnImmediatePowerLoss(t *testing.T) {
+	t.Parallel()
+	i := newInstallation(t, 1, 1)
+	i.startAndAwaitJoins()
+	var contents []string
+	for _, address := range i.config.GetAllNodes() {
+		contents = append(contents, i.readFile(i.getWriteRecordName(address)))
+	}
+	i.copyRunningNodes()
+	i.sellSeat()
+	i.killAndRemoveMarkers()
+	// The power loss precedes the next update of the records.
+	i.replaceWriteRecords(contents)
+	i.exchangeData()
+	knownbug.ExpectFailure(t, "A copy of a running node can pass after a crash", i.checkOutdatedShardWaits())
+}

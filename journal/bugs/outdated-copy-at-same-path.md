@@ -1,0 +1,17 @@
+# An outdated copy passed at the path of its original
+
+**Found by** independent tests of the operator's tools.
+
+**Symptom.** Copies of all replicas of a shard served an overwritten value. They had the real path and file system ID of their originals, or were taken between two crashes, or a power loss had taken the end of the token log.
+
+**Cause.** The stop token says nothing about a node that was killed. And a start on an older copy in the same directory cannot be refused, because one such replica must catch up without an operator.
+
+**Fix.** Each machine has a *write record*: the history, incarnation and frame number of a write that is durable in the log. It is synced after the first write of each start and before any Raft message, then once a second, and at a stop. It is a lower bound, so no crash makes current files contradict it.
+
+Files without that write count as a lost disk, and keep that in their own state, because later starts add frames. One such replica catches up as before. Two of them, or one beside empty disks, complete no handshake until the originals return or the operator accepts the loss. The same now holds if the restart markers are the evidence. On another file system or link target, the start is refused.
+
+**Cost.** One `fdatasync` of 85 bytes in the cluster directory at each join, and one a second on a goroutine while the log grows. It overwrites in place, so only the first needs free space, except on a copy-on-write file system. A deliberate restore of two or three replicas from file copies needs `force-rejoin`. No encoding changed.
+
+**Open.** A copy of a running node passes if it lacks only writes since the record's last update, the node then crashes, and its restart marker is gone. The machine then has exactly the files that a power loss at the time of the copy would have left, after which the shard must serve. So a rule needs the record to be synced before each acknowledgement, which makes the cluster directory a second log, and fails again when both are on the restored volume. The birth time of the directory would expose a copy of files but no snapshot of a volume, and would also declare a current copy lost. A read-only cluster directory has no record at all.
+
+**Test.** `TestOutdatedCopiesAtTheSamePathWaitForTheirOriginals`, `TestOverrideOnOutdatedCopiesMakesTheOriginalsOutdated`, `TestNodeRefusesACopyBetweenTwoKillsAtTheSameMountPoint` and `TestCurrentFilesPassWithAnEarlierOrTornWriteRecord` in `internal/ops/cluster`; `TestOutdatedDisksKeepTheHistoryUntilTheOriginalsReturn` in `internal/core/replica`, with the mutation `outdated-disks-serve`. `TestKnownIssueCopyOfRunningNodesPassesAfterAnImmediatePowerLoss` is expected to fail. The cases were rerun on ext4 and XFS on loop devices, including a clone of the device and a renumbered one.
