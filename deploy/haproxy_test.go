@@ -86,10 +86,12 @@ func (c *plainCallers) expectNoFailure(t *testing.T) {
 }
 
 // startHAProxy runs haproxy.cfg in front of two servers, without the retries that would conceal their errors.
+// The short connect timeout relies on those retries: without them, a handshake that a busy machine delays would fail its call.
 func startHAProxy(t *testing.T, config *clusterfile.Config, protocol string, addresses [2]string) (callers *plainCallers, waitUntilBothUp func()) {
 	readCredential := func(name string) string { return readFile(t, filepath.Join(config.CredentialsDirectory, name)) }
 	address, statisticsAddress := reserveAddress(t), reserveAddress(t)
 	content := adaptFile(t, "haproxy.cfg", ":7398", address, "gateway1:7399", addresses[0], "gateway2:7399", addresses[1], "option redispatch 1", "retries 0",
+		"timeout connect 1s", "timeout connect 70s",
 		"/etc/haproxy/puckett.pem", writeTemporaryFile(t, "puckett.pem", readCredential("node.pem")+readCredential("node-key.pem")),
 		"/etc/haproxy/puckett-ca.pem alpn h2,http/1.1", filepath.Join(config.CredentialsDirectory, "ca.pem")+" alpn "+protocol)
 	content += fmt.Sprintf("frontend statistics\n    bind %s\n    stats uri /\n", statisticsAddress)
