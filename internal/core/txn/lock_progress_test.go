@@ -123,3 +123,33 @@ func TestLargeWaitersDoNotDelayOtherLargeTransactions(t *testing.T) {
 		h.expectIdle()
 	}
 }
+
+func TestLargeWritersOfAnUnblockedKeyPassThoseOfABlockedKey(t *testing.T) {
+	h, otherKey := newStockedHarness(t, 100), getKey("seat-map", 0)
+	h.waitForResponse(h.sendRerunFetch(5, stockKey))
+	runWithSmallCommits := func(duration time.Duration) {
+		for endTime := h.now + duration; h.now < endTime; h.runFor(10 * time.Millisecond) {
+			h.sendCommit(getKey(fmt.Sprint("small", h.lastID, "-"), 0), kv.Put(getKey("row", 0), nil))
+		}
+	}
+	// The first waits for the lock, and the second for admission.
+	var waiterIDs, writerIDs []uint64
+	for index := range 2 {
+		name := getKey(fmt.Sprint("waiter", index, "-"), 0)
+		waiterIDs = append(waiterIDs, h.sendCommit(name, kv.Add(stockKey, -1), kv.Put(name, make([]byte, 200_000))))
+		runWithSmallCommits(100 * time.Millisecond)
+	}
+	for index := range 12 {
+		name := fmt.Sprint("writer", index, "-")
+		writerIDs = append(writerIDs, h.sendCommit(getKey(name, 0), kv.Put(otherKey, make([]byte, 20_000)), kv.Put(getKey(name, 1), nil)))
+	}
+	runWithSmallCommits(500 * time.Millisecond)
+	if actual := h.engines[0].leader.admission.GetQueuedCount(); actual != 1 {
+		t.Errorf("%d transactions are queued, expected only the second writer of the locked key", actual)
+	}
+	h.sendRequest(1, wire.Request{Method: wire.MethodRelease, Owner: lock.Owner{Priority: -1}})
+	for _, id := range append(writerIDs, waiterIDs...) {
+		h.expectStatus(id, kv.StatusCommitted)
+	}
+	h.expectIdle()
+}

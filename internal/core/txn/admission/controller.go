@@ -74,6 +74,8 @@ type Controller struct {
 	// contended has the transactions that would probably add to the lock waiters, which are at their limit.
 	// contendedBulk has such bulk transactions.
 	contended, contendedBulk transactionQueue
+	// mayHaveUnblockedBulk is true if a bulk waiter has ended since promoteUnblockedBulk last found nothing.
+	mayHaveUnblockedBulk bool
 	// peerQueues has a queue for each shard, and blockedShards lists those that are not empty.
 	peerQueues    []transactionQueue
 	blockedShards []keyspace.ShardID
@@ -243,15 +245,19 @@ func (a *Controller) refuseTransaction(t Candidate, queue *transactionQueue, ret
 	t.HandleRefusal()
 }
 
+func (a *Controller) isExpired(ticket *Ticket) bool {
+	// A transaction that expires after it has prepared wastes the work of all its shards.
+	usefulTimeout := min(a.limit.GetLatency(), a.GetTarget()) * 3 / 2
+	return a.Now > min(ticket.GetLatestStart(), ticket.deadline-usefulTimeout)
+}
+
 // takeTransaction refuses the expired transactions at the head of queue. If hasCapacity, it removes and
 // returns the next one.
 func (a *Controller) takeTransaction(queue *transactionQueue, hasCapacity bool) Candidate {
-	// A transaction that expires after it has prepared wastes the work of all its shards.
-	usefulTimeout := min(a.limit.GetLatency(), a.GetTarget()) * 3 / 2
 	for len(queue.waiting) > 0 {
 		t := queue.waiting[0]
 		ticket := t.GetTicket()
-		isExpired := a.Now > min(ticket.GetLatestStart(), ticket.deadline-usefulTimeout)
+		isExpired := a.isExpired(ticket)
 		if !isExpired && !hasCapacity {
 			break
 		}
@@ -272,7 +278,7 @@ func (a *Controller) AdmitNext() bool {
 		a.StartTransaction(t)
 		return true
 	}
-	if t := a.takeTransaction(&a.contendedBulk, a.hasBulkCapacity(0)); t != nil {
+	if t := a.takeTransaction(&a.contendedBulk, a.hasBulkCapacity(0) || a.promoteUnblockedBulk()); t != nil {
 		a.StartTransaction(t)
 		return true
 	}

@@ -34,9 +34,11 @@ func (w lockWaitTracker) removeTicket(ticket *Ticket) {
 	ticket.keyHashes = nil
 }
 
-func (w lockWaitTracker) sharesKey(t Candidate) bool {
+// markSharedKey reports whether t needs a key that blocks a waiter, and records its hash in the ticket.
+func (w lockWaitTracker) markSharedKey(t Candidate) (isShared bool) {
 	for key := range t.ListKeys() {
-		if w[xxhash.Sum64String(key)] > 0 {
+		if hash := xxhash.Sum64String(key); w[hash] > 0 {
+			t.GetTicket().blockingHash = hash
 			return true
 		}
 	}
@@ -50,7 +52,7 @@ func (a *Controller) reachesLockWaitLimit(divisor int) bool {
 
 // passLockWaitLimit queues t if the lock waiters are at their limit and it shares a key with one. Transactions on other keys pass it.
 func (a *Controller) passLockWaitLimit(t Candidate) {
-	if (a.reachesLockWaitLimit(1) || len(a.contended.waiting) > 0) && a.lockWaits.sharesKey(t) {
+	if (a.reachesLockWaitLimit(1) || len(a.contended.waiting) > 0) && a.lockWaits.markSharedKey(t) {
 		a.queueTransaction(t, &a.contended)
 	} else {
 		a.passPeerLimits(t)
@@ -69,6 +71,7 @@ func (a *Controller) endLockWait(ticket *Ticket) {
 	if ticket.isBulkWaiter {
 		ticket.isBulkWaiter, a.bulkWaitBytes = false, a.bulkWaitBytes-int(ticket.bulkBytes)
 		a.bulkWaits.removeTicket(ticket)
+		a.mayHaveUnblockedBulk = true
 	} else {
 		a.lockWaits.removeTicket(ticket)
 	}
@@ -79,9 +82,27 @@ func (a *Controller) getIgnoredBulkBytes() int { return min(a.bulkWaitBytes, max
 
 // passBulkWaiters starts t, for which there is capacity without the waiters. If it needs the key that blocks one of them, they count too.
 func (a *Controller) passBulkWaiters(t Candidate) {
-	if len(a.bulkWaits) > 0 && a.bulkWaits.sharesKey(t) {
+	if len(a.bulkWaits) > 0 && a.bulkWaits.markSharedKey(t) {
 		a.startOrQueue(t, &a.contendedBulk, a.hasBulkCapacity(0))
 	} else {
 		a.StartTransaction(t)
 	}
+}
+
+// promoteUnblockedBulk moves the oldest transaction of contendedBulk that passBulkWaiters would now start to the
+// head of that queue. It returns false if there is none.
+func (a *Controller) promoteUnblockedBulk() bool {
+	if !a.mayHaveUnblockedBulk || !a.hasBulkCapacity(a.getIgnoredBulkBytes()) {
+		return false
+	}
+	waiting := a.contendedBulk.waiting
+	for index, t := range waiting {
+		if ticket := t.GetTicket(); a.bulkWaits[ticket.blockingHash] == 0 && !a.isExpired(ticket) && !a.bulkWaits.markSharedKey(t) {
+			copy(waiting[1:], waiting[:index])
+			waiting[0] = t
+			return true
+		}
+	}
+	a.mayHaveUnblockedBulk = false
+	return false
 }

@@ -33,6 +33,8 @@ type Ticket struct {
 	candidate Candidate
 	// keyHashes are those that lockWaitTracker counts for the transaction.
 	keyHashes []uint64
+	// blockingHash is that of the key for which the transaction is in Controller.contendedBulk.
+	blockingHash uint64
 	// payloadBytes is the memory of the request.
 	payloadBytes int32
 	// bulkBytes is the size of a transaction of ClassBulk.

@@ -1,0 +1,13 @@
+# One large lock waiter delayed large writers of another row
+
+**Found by:** independent test of [an earlier fix](lock-waiters-blocked-unrelated-rows.md).
+
+**Symptom.** Beside small commits, a transaction of 200 kB waited for an abandoned lock. Twelve concurrent writes of 20 kB to another row took 3 s.
+
+**Cause.** They briefly waited for each other, so they joined the queue for contended keys. That queue advanced only with capacity for all waiters, even when their own key had none left.
+
+**Fix and cost.** After a waiter has ended, a queued transaction that needs no blocking key passes the others, under the limits for a new arrival. That takes a scan of the queue, with one map lookup for each entry.
+
+**Open.** A session has at most 8 MiB of unanswered large commits at a shard. If they all wait for a lock, its other large commits to that shard wait too. The session cannot know which of its commits will wait, and a larger window only moves the stall to a larger burst. A fix needs the leader to return the waiters with their blocking key, which is a new protocol version. It was not attempted.
+
+**Tests.** `TestLargeWritersOfAnUnblockedKeyPassThoseOfABlockedKey`, and the expected failure `TestKnownIssueLargeWaitersFillTheirClientsWindow`.
