@@ -135,6 +135,11 @@ func openMarker(location markerLocation, logger *slog.Logger) (*marker, error) {
 	if err == nil {
 		err = opened.mapFile(markerPath)
 	}
+	if err == nil {
+		if err = opened.discardIfRestored(); err != nil {
+			opened, err = &marker{}, errors.Join(err, opened.close())
+		}
+	}
 	if err != nil {
 		logger.Warn("running without a restart marker; every start needs a handshake", "error", err)
 		if err := removeMarkers(append(format1Paths, paths...)); err != nil {

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -63,6 +64,15 @@ func TestOnlyOnePrivateMarkerIsTrusted(t *testing.T) {
 				return err
 			}
 			return os.Symlink(target, directory)
+		},
+		"restored copy": func(_ *testing.T, directory string) error {
+			return errors.Join(os.Mkdir(directory+"0", 0o700), os.CopyFS(directory+"0", os.DirFS(directory)), os.RemoveAll(directory), os.Rename(directory+"0", directory))
+		},
+		"earlier boot": func(_ *testing.T, directory string) error {
+			path := filepath.Join(directory, markerOriginFileName)
+			origin, err := os.ReadFile(path)
+			_, inodeNumber, _ := strings.Cut(string(origin), " ")
+			return errors.Join(err, os.WriteFile(path, []byte("earlier-boot-id "+inodeNumber), 0o600))
 		},
 		"one of two": func(_ *testing.T, directory string) error { return os.Mkdir(directory+"0", 0o700) },
 	}

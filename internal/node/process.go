@@ -51,7 +51,7 @@ func (n *node) describeProcess() admin.Process {
 	usage := readResourceUsage()
 	samples := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}}
 	metrics.Read(samples)
-	diskUsage, _ := vfs.Default.GetDiskUsage(n.getHolder().DataDirectory) // It is zero after an error.
+	diskUsage, _ := vfs.Default.GetDiskUsage(n.directory.getPath()) // It is zero after an error.
 	uptime, replicaStartUptime := n.getUptime(), time.Duration(0)
 	if n.destination != nil {
 		replicaStartUptime = time.Duration(n.destination.replicaStartUptime.Load())

@@ -46,7 +46,7 @@ func TestZonesRebootWhileThirdIsDead(t *testing.T) {
 
 func TestDiskRolledBackWithItsMarkerRejoins(t *testing.T) {
 	f := startFixture(t)
-	paths, err := filepath.Glob(f.getMarkerPrefix(1) + "*/*")
+	paths, err := filepath.Glob(f.getMarkerPrefix(1) + "*/marker")
 	if f.requireSuccess(err); len(paths) != 1 {
 		t.Fatalf("marker paths are %q, expected one", paths)
 	}
@@ -64,6 +64,8 @@ func TestDiskRolledBackWithItsMarkerRejoins(t *testing.T) {
 	f.requireSuccess(os.RemoveAll(directory))
 	f.requireSuccess(os.CopyFS(directory, os.DirFS(copyDirectory)))
 	f.requireSuccess(os.WriteFile(paths[0], marker, 0o600))
+	// Without the write record, only the peers have evidence of the rollback.
+	f.requireSuccess(os.Remove(fmt.Sprintf("%s/directories/%v-0.1.last-write", f.GetConfig().GetDirectory(), f.GetConfig().ClusterID)))
 	f.requireSuccess(f.Start(1))
 	if actual := f.waitUntilReady(1).Incarnation; actual <= incarnation {
 		t.Errorf("incarnation %d, expected a handshake to raise it above %d", actual, incarnation)

@@ -75,6 +75,8 @@ func lacksRecordedFrame(cluster *clusterfile.Config, holder *clusterfile.Node) b
 type writeRecorder struct {
 	path          string
 	replicaNumber int
+	// loggedIncarnationNumber is the result of readLoggedIncarnationNumber from an upgrade until the join. Only the event loop uses it.
+	loggedIncarnationNumber uint64
 
 	// mutex guards the fields below, and orders the writes of the file. It is not held during a sync.
 	mutex sync.Mutex
@@ -92,14 +94,17 @@ func (r *writeRecorder) describeLastWrite(log *wal.Log) logWrite {
 	return logWrite{history: state.GetHistory(), incarnationNumber: state.GetIncarnationNumber(r.replicaNumber), frame: log.GetSyncedFrame()}
 }
 
-// isOutdatedLog reports whether log, which has just been opened, lacks the recorded write.
-func (r *writeRecorder) isOutdatedLog(log *wal.Log) bool {
-	return r.describeLastWrite(log).isBefore(readWriteRecord(r.path))
+// isOutdatedLog reports whether log, which has just been opened, lacks the recorded write or the logged incarnation.
+// An operator who deletes the directory history overrides the write record too.
+func (r *writeRecorder) isOutdatedLog(log *wal.Log, hasDirectoryHistory bool) bool {
+	last := r.describeLastWrite(log)
+	return last.incarnationNumber < r.loggedIncarnationNumber || hasDirectoryHistory && last.isBefore(readWriteRecord(r.path))
 }
 
 // recordJoin runs on the event loop, after the first write of a start. So every copy from before that start is outdated.
 // A read-only record is no error, because an earlier lower bound stays true.
 func (r *writeRecorder) recordJoin(log *wal.Log) error {
+	r.loggedIncarnationNumber = 0
 	r.mutex.Lock()
 	r.log, r.join = log, r.describeLastWrite(log)
 	r.mutex.Unlock()

@@ -4,7 +4,9 @@
 
 **Symptom.** A replica on an old disk and a lagging peer elect a leader without commits that the third replica has. The old disk comes with a matching restart marker, with the memory of its VM, or on a machine without the record of a later move or accepted loss.
 
-**Why it is open.** The two machines have exactly a state in which they had to serve earlier, and reach nobody who knows more. A marker cannot reject a later copy either, since a crash between a sync and the marker leaves the same pair. A fix needs a counter outside the machines, or both peers at every restart, with which one dead node would stop the shard. Requiring both peers for any disk without a record would do that to every node with a read-only cluster directory, and would still miss a restored record.
+**What is fixed.** A marker that is a [copy or from an earlier boot](restored-marker-was-trusted.md) proves nothing, and the [write record](outdated-copy-at-same-path.md) exposes an old disk unless the cluster directory is rolled back with it.
+
+**Why the rest is open.** The two machines have exactly a state in which they had to serve earlier, and reach nobody who knows more. A marker cannot reject a later copy either, since a crash between a sync and the marker leaves the same pair. A fix needs a counter outside the machines, or both peers at every restart, with which one dead node would stop the shard. Requiring both peers for any disk without a record would do that to every node with a read-only cluster directory, and would still miss a restored record.
 
 **Test.** `TestKnownIssueRollbackWithoutEvidenceLosesCommits` has the schedule that the random faults omit since that seed. It and `TestKnownIssueRollbackOfTheRecordOfALoss` are expected to fail, as are the tests of these variants:
 

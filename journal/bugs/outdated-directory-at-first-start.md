@@ -1,9 +1,15 @@
-# A directory that an earlier release left passes the first start (open)
+# A directory that an earlier release left passes the first start (partly open)
 
 **Found by** a review of the start checks.
 
-**Symptom.** The data was copied to another disk under an earlier release. The first start after the upgrade has a cluster file that names the originals, and is not refused.
+**Symptom.** The data was copied to another disk under an earlier release. The first start after the upgrade has a cluster file that names the originals, and their shard serves without the later commits.
 
-**Why it is open.** Earlier releases wrote nothing about the later path into the original or the cluster directory. Those files are the same as in a cluster that was stopped at the time of the copy, which must start. A peer on its current directory still supplies the commits.
+**Cause.** Earlier releases wrote nothing about the later path into the original, and kept no record of directories.
 
-**Test.** `TestKnownIssueOutdatedDirectoryAtTheFirstStartAfterAnUpgrade` is expected to fail.
+**Fix.** They did leave two kinds of evidence, and either now makes the shard [wait](outdated-copy-at-same-path.md). One is the restart marker, which survives a stop by systemd. The other is the output that `cluster up` saves in `logs/`: the start that upgrades a directory compares its incarnation with the last one there. An entry counts only if the node then knew a leader, because a handshake is logged before its sync.
+
+**Cost.** That start reads up to 32 MiB of output.
+
+**Why the rest is open.** With neither, as after a reboot under systemd or in a new container, the machine has exactly the files of a cluster that was stopped at the time of the copy, which must start. Only a search of all disks could find the later directory, and it may be unmounted. A peer on its current directory still supplies the commits.
+
+**Test.** `TestUpgradeRecognizesOutdatedDirectoriesByTheSavedOutput` in `internal/ops/cluster`. `TestKnownIssueOutdatedDirectoryAtTheFirstStartAfterAnUpgrade` is expected to fail. Both kinds of evidence were rerun with the binaries of formats 1 to 3.

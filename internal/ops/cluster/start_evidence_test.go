@@ -389,9 +389,8 @@ func TestKnownIssueOutdatedDirectoryAtTheFirstStartAfterAnUpgrade(t *testing.T) 
 	requireNoError(t, os.Rename(i.switchDirectories(), filepath.Join(i.directory, "data")))
 	// An earlier release has left no history.
 	requireNoError(t, os.RemoveAll(filepath.Join(i.directory, "directories")))
-	var violation error
-	if node.CheckStart(i.config, i.config.GetAllNodes()) == nil {
-		violation = errors.New("all nodes may start on the directories that they have left")
-	}
-	knownbug.ExpectFailure(t, "A directory that an earlier release left passes the first start", violation)
+	// Under systemd or in a container, the output of a node is not in the cluster directory.
+	requireNoError(t, os.RemoveAll(filepath.Join(i.directory, "logs")))
+	i.setFormat3Identities()
+	knownbug.ExpectFailure(t, "A directory that an earlier release left passes the first start", i.checkOutdatedShardWaits())
 }

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/disk/wal"
 	"github.com/puckett-rail/puckett/internal/node"
@@ -150,6 +152,33 @@ func (i *installation) replaceWriteRecords(contents []string) {
 	for index, content := range contents {
 		requireNoError(i.t, os.WriteFile(filepath.Join(i.directory, i.getWriteRecordName(wire.Address(index))), []byte(content), 0o600))
 	}
+}
+
+// setFormat3Identities makes the next start of each node an upgrade.
+func (i *installation) setFormat3Identities() {
+	for _, holder := range i.config.Nodes {
+		logDirectory := filepath.Join(holder.DataDirectory, node.LogDirectoryName)
+		identity, _, err := wal.ReadIdentity(logDirectory)
+		format3Identity, _, _ := strings.Cut(identity, ", and by format 4")
+		requireNoError(i.t, errors.Join(err, wal.ReplaceIdentity(vfs.Default, logDirectory, format3Identity)))
+	}
+}
+
+func TestUpgradeRecognizesOutdatedDirectoriesByTheSavedOutput(t *testing.T) {
+	t.Parallel()
+	i := newInstallation(t, 1, 1)
+	i.runAndStop()
+	i.copyData()
+	i.runAndStop()
+	// An earlier release has left no history.
+	requireNoError(t, os.RemoveAll(filepath.Join(i.directory, "directories")))
+	i.exchangeData()
+	i.setFormat3Identities()
+	requireNoError(t, i.checkOutdatedShardWaits())
+	i.requireCommand("down")
+	i.exchangeData()
+	i.setFormat3Identities()
+	i.runAndStop()
 }
 
 func TestKnownIssueCopyOfRunningNodesPassesAfterAnImmediatePowerLoss(t *testing.T) {
