@@ -140,14 +140,18 @@ func (s *storeService) Subscribe(ctx context.Context, request *puckettv1.Subscri
 	}
 }
 
+// limitWait returns a context that ends after maxWait, or after half of the time to the deadline of ctx.
+func limitWait(ctx context.Context, maxWait time.Duration) (context.Context, context.CancelFunc) {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		maxWait = min(maxWait, time.Until(deadline)/2)
+	}
+	return context.WithTimeout(ctx, maxWait)
+}
+
 // readBatch returns an empty batch at the previous cursor if no checkpoint arrives in time. A batch at or
 // above the timestamp present has ReachedPresent.
 func readBatch(ctx context.Context, subscription *client.Subscription, present uint64) (*puckettv1.FeedBatch, error) {
-	wait := maxBatchWait
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		wait = min(wait, time.Until(deadline)/2)
-	}
-	waiting, cancel := context.WithTimeout(ctx, wait)
+	waiting, cancel := limitWait(ctx, maxBatchWait)
 	defer cancel()
 	batch, err := subscription.Next(waiting)
 	if err != nil && !errors.Is(err, context.DeadlineExceeded) {

@@ -18,8 +18,13 @@ const (
 	suspensionTimeout = 30 * time.Second
 	// maxSubscriberCount is the number of Subscribe streams above which one that yields its subscription ends.
 	maxSubscriberCount = 2 * maxSubscriptionCount
-	// maxSubscriptionWait limits a new caller's wait for a stream to yield.
+	// maxSubscriptionWait limits a new caller's wait for a ReadFeed to return, or a stream to yield.
 	maxSubscriptionWait = 5 * maxBatchWait
+	// maxWaiterCount callers get a subscription within maxSubscriptionWait if each uses it for maxBatchWait.
+	maxWaiterCount = 4 * maxSubscriptionCount
+	// extraBacklogCount suspended subscriptions that have not reached the present may exceed maxSubscriptionCount. Waiting
+	// callers would otherwise evict each at once, and a scan for late entries that exceeds maxBatchWait would never end.
+	extraBacklogCount = 2
 )
 
 // subscriptionTable limits the subscriptions of a server, and keeps those of ReadFeed between its calls.
@@ -43,6 +48,8 @@ type suspendedSubscription struct {
 	position     client.FeedPosition
 	subscription *client.Subscription
 	timer        *time.Timer
+	// hasBacklog is true if subscription has not reached its present.
+	hasBacklog bool
 }
 
 // acquireSubscription returns the suspended subscription of continuation, or a new one. Unless it fails,
@@ -100,22 +107,20 @@ func (t *subscriptionTable) resumeSubscription(ctx context.Context, store *clien
 	present = min(present, subscription.GetPresentTimestamp())
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if index := slices.IndexFunc(t.suspended, func(s *suspendedSubscription) bool {
-		return s.position == position && !s.subscription.HasReachedPresent()
-	}); index >= 0 {
+	if index := slices.IndexFunc(t.suspended, func(s *suspendedSubscription) bool { return s.position == position && s.hasBacklog }); index >= 0 {
 		subscription = t.suspended[index].subscription
 		t.removeSuspended(index)
 	}
 	return subscription, present, nil
 }
 
-// reserveSubscription adds the caller to activeCount. At the limit it waits only if a stream can yield to it.
+// reserveSubscription adds the caller to activeCount. At the limit, up to maxWaiterCount callers wait in order of arrival.
 func (t *subscriptionTable) reserveSubscription(ctx context.Context) error {
 	granted, err := t.reserveOrEnqueue()
 	if granted == nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, maxSubscriptionWait)
+	ctx, cancel := limitWait(ctx, maxSubscriptionWait)
 	defer cancel()
 	return t.waitForGrant(ctx, granted)
 }
@@ -127,7 +132,7 @@ func (t *subscriptionTable) reserveOrEnqueue() (granted chan struct{}, _ error) 
 	switch {
 	case t.activeCount < maxSubscriptionCount:
 		t.activeCount++
-	case int64(len(t.waiters)) < t.subscriberCount.Load():
+	case len(t.waiters) < maxWaiterCount:
 		granted = t.addWaiter()
 	default:
 		return nil, session.ErrOverloaded
@@ -163,8 +168,11 @@ func (t *subscriptionTable) takeSuspended(position client.FeedPosition, continua
 	if index := slices.IndexFunc(t.suspended, func(s *suspendedSubscription) bool { return s.continuation == continuation && s.position == position }); index >= 0 {
 		subscription = t.suspended[index].subscription
 		t.removeSuspended(index)
-	} else if t.activeCount+len(t.suspended) > maxSubscriptionCount {
-		t.removeSuspended(0)
+	} else if excessCount := t.activeCount + len(t.suspended) - maxSubscriptionCount; excessCount > 0 {
+		index := slices.IndexFunc(t.suspended, func(s *suspendedSubscription) bool { return !s.hasBacklog })
+		if index >= 0 || excessCount > extraBacklogCount {
+			t.removeSuspended(max(index, 0))
+		}
 	}
 	return subscription
 }
@@ -194,7 +202,7 @@ func (t *subscriptionTable) releaseReservation() {
 func (t *subscriptionTable) suspendSubscription(subscription *client.Subscription, position client.FeedPosition, continuation string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	s := &suspendedSubscription{continuation: continuation, position: position, subscription: subscription}
+	s := &suspendedSubscription{continuation: continuation, position: position, subscription: subscription, hasBacklog: !subscription.HasReachedPresent()}
 	s.timer = time.AfterFunc(suspensionTimeout, func() {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()

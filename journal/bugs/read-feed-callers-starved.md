@@ -1,0 +1,14 @@
+# Node.js and Python subscriptions above 16 starved
+
+**Found by** an independent test of the clients: 24 `subscribe` iterators of one client, on a quiet cluster.
+
+**Symptom.** About 6 of them failed as `overloaded` after 10 s.
+
+**Cause.** Both clients loop over `ReadFeed`, which keeps one of a server's 16 subscriptions for a second. A further caller could wait only for a `Subscribe` stream, so its retry had to arrive between two calls of another.
+
+**Fix.** Up to 64 callers wait in order of arrival, for 5 s or half of their timeout. The same script has no failure.
+Waiters evict suspended subscriptions at once, and a [scan for late entries](feed-reader-buffers-backlog.md) can take several calls. So those that have reached the present are evicted first, and two others may exceed the limit.
+
+**Cost.** Memory for 18 subscriptions instead of 16. Above 16 consumers, most calls open a new subscription, which asks every shard, and on a quiet feed each further 16 add a second of latency.
+
+**Tests.** `TestReadFeedCallersAboveTheLimitWaitForASubscription` and `TestNewSubscriptionsRetainSuspendedBacklogs`.
