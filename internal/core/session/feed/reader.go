@@ -59,25 +59,41 @@ type feedShard struct {
 	lookahead lookahead
 }
 
-// OpenFeed returns a reader. It needs an answer from every shard.
+// OpenFeed returns a reader. It asks every shard, but with a cursor it needs only the answers of that partition's shards.
 func (c *Client) OpenFeed(options exchange.Options, position Position, done func(*Reader, error)) {
 	if err := kv.ValidateFeedName(position.Name); err != nil {
 		done(nil, err)
 		return
 	}
-	c.DescribeFeeds(options, func(catalog Catalog, err error) {
-		var cursor feedCursor
-		if err == nil {
-			cursor, err = c.findCursor(position, catalog.findFeed(position.Name))
+	c.DescribeFeeds(options, func(catalog Catalog, listErr error) {
+		summary := catalog.findFeed(position.Name)
+		if listErr != nil {
+			if exchange.GetRefusal(listErr) == kv.RefusalNone || !c.coversPartition(summary, position.Cursor) {
+				done(nil, listErr)
+				return
+			}
+			// A coordinator's answer covers its acknowledged commits, so catalog.present is valid for the partition.
+			// Each read verifies the feed's start and expiry on its shard.
+			summary.State = kv.FeedActive
 		}
+		cursor, err := c.findCursor(position, summary)
 		if err == nil && position.Cursor != "" && cursor.checkpoint.Timestamp > catalog.present+exchange.ClockMargin {
-			err = fmt.Errorf("%w: the cursor's timestamp %d is above the highest clock %d, expected a cursor that this cluster returned", kv.ErrInvalid, cursor.checkpoint.Timestamp, catalog.present)
+			// A shard that has not answered may have a higher clock.
+			err = cmp.Or(listErr, fmt.Errorf("%w: the cursor's timestamp %d is above the highest clock %d, expected a cursor that this cluster returned", kv.ErrInvalid, cursor.checkpoint.Timestamp, catalog.present))
 		}
 		if err != nil {
 			done(nil, err)
 			return
 		}
 		done(c.newFeedReader(cursor, position.HasOutcomes, catalog.present), nil)
+	})
+}
+
+// coversPartition reports whether cursorText is valid, and summary, which may be nil, includes all shards of its partition.
+func (c *Client) coversPartition(summary *Summary, cursorText string) bool {
+	cursor, err := c.parseOwnCursor(cursorText)
+	return err == nil && summary != nil && !slices.ContainsFunc(c.listPartitionShards(cursor.partition, cursor.partitionCount), func(shard keyspace.ShardID) bool {
+		return !slices.Contains(summary.shards, shard)
 	})
 }
 
