@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -41,6 +42,24 @@ type drainState struct {
 	http2ConnectionCount  atomic.Int64
 	// listener is nil before Serve.
 	listener atomic.Pointer[net.Listener]
+	// unusedConnections has a key for each *clientConnection in http.StateNew.
+	unusedConnections sync.Map
+}
+
+func (s *Server) recordConnectionState(connection net.Conn, state http.ConnState) {
+	if updateGracePeriod(connection, state); state == http.StateNew {
+		s.drain.unusedConnections.Store(getClientConnection(connection), nil)
+	} else {
+		s.drain.unusedConnections.Delete(getClientConnection(connection))
+	}
+}
+
+// closeUnusedConnections closes the connections without a request or an HTTP/2 preface, which clients' pools often have.
+// http.Server.Shutdown waits for them for 5 s, although it serves no further HTTP/1 request.
+func (d *drainState) closeUnusedConnections() {
+	for connection := range d.unusedConnections.Range {
+		_ = connection.(*clientConnection).Close() // The descriptor is released even after an error.
+	}
 }
 
 // drainingNode is a node that is not ready from the start of its drain, so that no command relies on a replica that is about to stop.

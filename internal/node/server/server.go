@@ -110,7 +110,7 @@ func (s *Server) newHTTPServer(protocols http.Protocols) *http.Server {
 		IdleTimeout:    idleTimeout,
 		MaxHeaderBytes: maxHeaderBytes,
 		ConnContext:    attachConnection,
-		ConnState:      updateGracePeriod,
+		ConnState:      s.recordConnectionState,
 		ErrorLog:       slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelWarn),
 	}
 }
@@ -136,6 +136,7 @@ func (s *Server) Serve(listener net.Listener) error {
 // Shutdown closes the listener, waits for the requests in progress until ctx ends, and closes all
 // connections. A stream ends once it has sent the results of the requests that it has started. A node should keep running meanwhile.
 func (s *Server) Shutdown(ctx context.Context) error {
+	defer time.AfterFunc(quietPeriod, s.drain.closeUnusedConnections).Stop()
 	err := s.waitForRequests(ctx)
 	// This ends the remaining calls as refused or unknown, and their responses need a moment.
 	s.service.closeClient()
