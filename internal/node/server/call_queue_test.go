@@ -122,7 +122,7 @@ func TestListNodesSkipsTheQueuesAndMemoryOfCommits(t *testing.T) {
 		calls := &blockedCalls{callMemory: newCallMemory(1, nil)}
 		ctx, cancel := context.WithCancel(t.Context())
 		calls.sendCalls(ctx, puckettv1connect.StoreServiceCommitProcedure, ordinaryPoolBytes/callOverheadBytes)
-		calls.sendCalls(ctx, puckettv1connect.StoreServiceResolveOutcomeProcedure, 2*unpacedCallCount)
+		calls.sendCalls(ctx, puckettv1connect.StoreServiceResolveOutcomeProcedure, outcomePoolBytes/callOverheadBytes)
 		calls.expectCounts(t, 2*unpacedCallCount, 0)
 		calls.sendCalls(ctx, puckettv1connect.StoreServiceListNodesProcedure, 1)
 		calls.expectCounts(t, 2*unpacedCallCount+1, 0)

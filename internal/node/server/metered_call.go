@@ -24,12 +24,12 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-// The memory of the API calls in progress is in six pools, so that large messages, batches and bounds
-// reads cannot exclude purchases, nor purchases the outcome queries. See journal/client-isolation.md.
+// The memory of the API calls in progress is in seven pools, so that large messages, batches and bounds
+// reads cannot exclude purchases, nor purchases the outcome queries, nor those the handshakes. See journal/client-isolation.md.
 const (
-	// Each call reserves callOverheadBytes in the ordinary or the outcome pool.
-	ordinaryPoolBytes, outcomePoolBytes = 64 << 20, 16 << 20
-	callOverheadBytes                   = 8 << 10
+	// Each call reserves callOverheadBytes in the ordinary, the outcome or the handshake pool.
+	ordinaryPoolBytes, outcomePoolBytes, handshakePoolBytes = 64 << 20, 16 << 20, 16 << 20
+	callOverheadBytes                                       = 8 << 10
 	// That reservation includes a request and a response of includedMessageBytes each.
 	includedMessageBytes = 1 << 10
 	// A larger message counts messageCopyCount times, for its encoded and decoded copies. From
@@ -65,7 +65,8 @@ var errRequestTooLarge = fmt.Errorf("the request is larger than the limit of %d 
 type callMemory struct {
 	ordinaryPool, outcomePool, largePool *memoryPool
 	ordinaryQueue, outcomeQueue          *callQueue
-	// handshakeQueue has ListNodes. A client abandons a server that does not answer it within 3 s.
+	// handshakePool and handshakeQueue have ListNodes. A client abandons a server that does not answer it within 3 s.
+	handshakePool  *memoryPool
 	handshakeQueue *callQueue
 	// streamPool has only the overhead of the open streams, so that their number leaves capacity for their requests.
 	streamPool     *memoryPool
@@ -83,7 +84,7 @@ func newCallMemory(maxStreamCount int, reserveProcessors func(workerCount int)) 
 	return &callMemory{
 		reserveProcessors: reserveProcessors,
 		ordinaryPool:      newMemoryPool(ordinaryPoolBytes), outcomePool: newMemoryPool(outcomePoolBytes),
-		largePool:  newMemoryPool(largePoolBytes),
+		largePool: newMemoryPool(largePoolBytes), handshakePool: newMemoryPool(handshakePoolBytes),
 		streamPool: newMemoryPool(int64(maxStreamCount) * streamOverheadBytes), maxStreamCount: maxStreamCount,
 		ordinaryQueue: newCallQueue(), outcomeQueue: newCallQueue(), handshakeQueue: newCallQueue(),
 	}
@@ -129,7 +130,7 @@ func (m *callMemory) meterCalls(handler http.Handler) http.Handler {
 			puckettv1connect.StoreServiceReleaseProcedure:
 			call.basePool, call.queue = m.outcomePool, m.outcomeQueue
 		case puckettv1connect.StoreServiceListNodesProcedure:
-			call.basePool, call.queue = m.outcomePool, m.handshakeQueue
+			call.basePool, call.queue = m.handshakePool, m.handshakeQueue
 		}
 		call.request = request.WithContext(context.WithValue(request.Context(), meteredCallKey{}, call))
 		call.request.Body = io.NopCloser(&call.received)
