@@ -50,6 +50,14 @@ func (w *Window) BeginRequest() { w.count++ }
 // EndRequest undoes one BeginRequest.
 func (w *Window) EndRequest() { w.count-- }
 
+// RecordLateResponse counts an unmarked response that follows a resend of its commit. It lets a reduced window return
+// to its initial size while all commits take longer than the resend delay. It is no latency sample, as it may follow a stall.
+func (w *Window) RecordLateResponse() {
+	if w.offset < 0 {
+		w.offset = min(w.offset+windowStep, 0)
+	}
+}
+
 // RecordResponse adjusts the window for a commit that has yet to call EndRequest.
 func (w *Window) RecordResponse(isCongested bool, latency time.Duration) {
 	w.latency += (latency - w.latency) / smoothingWeight

@@ -272,6 +272,8 @@ func (r *Router) handleResponse(route *route, replica int, response *wire.Respon
 	// A quick refusal is no sign of spare capacity.
 	if isLatestCopy && e.holdsWindow && (response.Code == wire.CodeOK || response.IsCongested) {
 		route.recordResponse(r.config.Clock(), e.sendTime, response.IsCongested)
+	} else if !isLatestCopy && e.isNewCommit() && response.Code == wire.CodeOK && !response.IsCongested {
+		route.window.RecordLateResponse()
 	}
 	switch {
 	case e.IsDirect, response.Code == wire.CodeMismatch, response.Code == wire.CodeOK && !isPending:

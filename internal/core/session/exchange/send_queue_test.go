@@ -100,3 +100,25 @@ func TestEndOfHoldPassesAFullWindow(t *testing.T) {
 		t.Errorf("%d requests were sent for a confirmation, expected 1", len(h.Requests)-sentCount)
 	}
 }
+
+func TestWindowRecoversWhileResponsesFollowTheResend(t *testing.T) {
+	h := sessiontest.NewHarness(t, session.Config{})
+	window := h.Router.GetWindow(0)
+	initialSize := window.GetFreeCount()
+	if completeSlowCommits(h, 400*time.Millisecond, true); window.GetFreeCount() > initialSize/2 {
+		t.Fatalf("the window is %d after congestion, expected at most %d", window.GetFreeCount(), initialSize/2)
+	}
+	for range 30 {
+		for h.Requests = nil; window.HasCapacity(); {
+			h.StartCommit(0, session.Options{})
+		}
+		firstCopies := h.Requests
+		h.AdvanceTime(exchange.DefaultResendDelay)
+		for _, request := range firstCopies {
+			h.SendResponse(request, sessiontest.NewOutcomeResponse(kv.StatusCommitted))
+		}
+	}
+	if size := window.GetFreeCount(); size != initialSize {
+		t.Errorf("the window is %d, expected %d", size, initialSize)
+	}
+}
