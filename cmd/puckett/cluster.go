@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -173,16 +174,26 @@ func newClusterUpCommand() *cobra.Command {
 }
 
 func startHolders(ctx context.Context, output io.Writer, supervisor *cluster.Supervisor, nodes []wire.Address) error {
+	initialConfig, initialCount := supervisor.GetConfig(), len(nodes)
 	absentHosts, err := supervisor.StartHostNodes(ctx, nodes)
 	if err != nil {
 		return err
+	}
+	config := supervisor.GetConfig()
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(address wire.Address) bool {
+		return config.Nodes[address].Location != initialConfig.Nodes[address].Location
+	})
+	if movedCount := initialCount - len(nodes); movedCount > 0 {
+		fmt.Fprintf(output, "%d nodes have moved to other hosts or been replaced, and no longer run here.\n", movedCount)
+	}
+	if len(nodes) == 0 {
+		return nil
 	}
 	if len(absentHosts) > 0 {
 		fmt.Fprintf(output, "%d nodes are running, and will serve once these hosts are up: %s\n", len(nodes), strings.Join(absentHosts, ", "))
 	} else {
 		fmt.Fprintf(output, "%d nodes are serving.\n", len(nodes))
 	}
-	config := supervisor.GetConfig()
 	fmt.Fprintf(output, "API and dashboard: %s\n", config.FormatURL(config.FindSeed(config.Nodes[nodes[0]].Host).HTTPAddress))
 	fmt.Fprintf(output, "For client commands: export %s=%s\n", clusterfile.PathVariable, config.Path)
 	return nil

@@ -311,8 +311,11 @@ func hasReplicaOf(cluster *clusterfile.Config, holder *clusterfile.Node, directo
 // checkDirectoryChoice fails if this machine has evidence that the data directory of self is the wrong one.
 func checkDirectoryChoice(cluster *clusterfile.Config, self wire.Address, isDestination bool) error {
 	holder := &cluster.Nodes[self]
-	if err := checkNoOtherDirectory(cluster, holder, isDestination); err != nil || isDestination || isUsedDirectory(cluster, holder) {
+	if err := checkNoOtherDirectory(cluster, holder, isDestination); err != nil || isDestination || hasEntry(holder.DataDirectory, hostFileName) {
 		return err
+	}
+	if isUsedFormat1Directory(cluster, holder) {
+		return checkMachineIsNotAnotherHost(cluster, self)
 	}
 	return cmp.Or(checkMachineIsNotAnotherHost(cluster, self), checkNoForeignFiles(holder))
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/disk/wal"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
@@ -81,8 +82,28 @@ func isFirstHolderOnThisMachine(cluster *clusterfile.Config, holder *clusterfile
 	})
 }
 
+// hasOnlyOutdatedPeerCopies reports whether the used directories of holder's peers, of which there is at least one, are of
+// format 1 and lack an entry that holder has committed. The peers then run elsewhere. A restore of format 1 leaves
+// such copies on every machine, because it runs nodes on the directories.
+func hasOnlyOutdatedPeerCopies(cluster *clusterfile.Config, holder *clusterfile.Node) bool {
+	var logDirectories []string
+	for _, address := range holder.Address.ListPeers() {
+		if peer := &cluster.Nodes[address]; isUsedFormat1Directory(cluster, peer) {
+			logDirectories = append(logDirectories, filepath.Join(peer.DataDirectory, LogDirectoryName))
+		}
+	}
+	if len(logDirectories) == 0 {
+		return false
+	}
+	state, err := replica.DescribeState(wal.FindLastState(filepath.Join(holder.DataDirectory, LogDirectoryName)))
+	hasCommit := func(directory string) bool { return wal.HasIndexAbove(directory, state.GetCommitIndex()-1) }
+	hasHostFile := func(peer wire.Address) bool { return hasEntry(cluster.Nodes[peer].DataDirectory, hostFileName) }
+	// hasHostFile is last, because a peer on a shared volume may start meanwhile. It writes that file before it changes its log.
+	return err == nil && state.GetCommitIndex() > 0 && !slices.ContainsFunc(logDirectories, hasCommit) && !slices.ContainsFunc(holder.Address.ListPeers(), hasHostFile)
+}
+
 // checkMachineIsNotAnotherHost guards the first use of the data directory of self, which is an unused copy from the
-// installation or absent. It fails if this machine has the data of another host, as it does after machines have
+// installation, of format 1, or absent. It fails if this machine has the data of another host, as it does after machines have
 // exchanged addresses or disks. Hosts may share a cluster directory if one machine has the addresses of both, or
 // if the replicas of a shard do, as on the volume of several containers.
 func checkMachineIsNotAnotherHost(cluster *clusterfile.Config, self wire.Address) error {
@@ -93,7 +114,8 @@ func checkMachineIsNotAnotherHost(cluster *clusterfile.Config, self wire.Address
 	for _, other := range cluster.Nodes {
 		switch {
 		case other.Host == own.Host, readRecordedHost(other.DataDirectory) != other.Host:
-		case slices.ContainsFunc(other.Address.ListPeers(), isUsedHere), IsLocalHost(own.Host) && IsLocalHost(other.Host):
+		case (isUsedHere(self) || slices.ContainsFunc(other.Address.ListPeers(), isUsedHere)) && !hasOnlyOutdatedPeerCopies(cluster, &other):
+		case IsLocalHost(own.Host) && IsLocalHost(other.Host):
 		case wal.HasIndexAbove(filepath.Join(other.DataDirectory, LogDirectoryName), lastEmptyIndex):
 			return fmt.Errorf("node %v of host %s has never used %s, and %s has the data of host %s; if hosts are swapped, correct the addresses, "+
 				"the disks or --host, and if this machine is no longer %[5]s, delete the data directories of both hosts from it",

@@ -2,7 +2,7 @@ package replica
 
 import "github.com/puckett-rail/puckett/internal/core/format"
 
-// StateInfo describes a state record, for a node's write record, and the simulator's checks and faults.
+// StateInfo describes a state record, for a node's write record and start checks, and the simulator's checks and faults.
 type StateInfo struct{ state durableState }
 
 // DescribeState decodes an argument of Log.SaveState.
@@ -13,6 +13,9 @@ func DescribeState(data []byte) (StateInfo, error) {
 
 // IsExclusionConfirmed is Status.IsExclusionConfirmed as of the record.
 func (i StateInfo) IsExclusionConfirmed() bool { return i.state.exclusion.getPhase() == phaseConfirmed }
+
+// GetCommitIndex returns an index up to which two replicas have synced the log.
+func (i StateInfo) GetCommitIndex() uint64 { return i.state.commit }
 
 // GetHistory returns the history of the record's term.
 func (i StateInfo) GetHistory() format.History { return format.GetHistory(i.state.term) }

@@ -56,6 +56,17 @@ func FindLastFrame(directory string) (last FrameID) {
 	return last
 }
 
+// FindLastState returns the state in the last intact frame of the log in directory, or nil if it has none.
+func FindLastState(directory string) (state []byte) {
+	var lastNumber uint64
+	for _, found := range readIntactFrames(directory) {
+		if found.number > lastNumber {
+			lastNumber, state = found.number, found.state
+		}
+	}
+	return state
+}
+
 // CheckSegmentNames returns the error with which Open would refuse the name of a file in directory.
 func CheckSegmentNames(directory string) error {
 	entries, _ := os.ReadDir(directory) // An absent directory has no entries.

@@ -1,0 +1,73 @@
+package cluster_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/disk/wal"
+	"github.com/puckett-rail/puckett/internal/node"
+	"github.com/puckett-rail/puckett/internal/node/format1"
+	"github.com/puckett-rail/puckett/internal/tester/clienttest"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// markAsFormat1 gives the used directories of nodes the identity of format 1, which records no host.
+func (i *installation) markAsFormat1(nodes ...wire.Address) {
+	requireNoError(i.t, os.RemoveAll(filepath.Join(i.directory, "directories")))
+	for _, address := range nodes {
+		directory := i.config.Nodes[address].DataDirectory
+		requireNoError(i.t, os.Remove(filepath.Join(directory, "host")))
+		requireNoError(i.t, wal.ReplaceIdentity(vfs.Default, filepath.Join(directory, node.LogDirectoryName), format1.FormatIdentity(i.config, address)))
+	}
+}
+
+func TestRestoredCopyOfFormat1IsRefusedBesideTheDataOfAnotherHost(t *testing.T) {
+	t.Parallel()
+	sharedVolume := newInstallation(t, 1, 3, "--tls")
+	sharedVolume.requireCommand("up")
+	sharedVolume.requireCommand("down")
+	machine := sharedVolume.installMachines()[0]
+	sharedVolume.requireCommand("up")
+	store := openClient(t, sharedVolume.loadConfig())
+	// A replica saves its commit index with its next entry.
+	for range 2 {
+		clienttest.Commit(t, store, kv.Put("key", nil))
+		var commitIndex uint64
+		for _, address := range []wire.Address{1, 2, 0} {
+			waitUntil(newContext(t), t, func() bool {
+				status, err := sharedVolume.processes.GetStatus(t.Context(), address)
+				commitIndex = max(commitIndex, status.CommitIndex)
+				return err == nil && status.AppliedIndex >= commitIndex
+			})
+		}
+	}
+	sharedVolume.requireCommand("down")
+	requireNoError(t, os.RemoveAll(machine.config.Nodes[0].DataDirectory))
+	requireNoError(t, os.CopyFS(machine.config.Nodes[0].DataDirectory, os.DirFS(sharedVolume.config.Nodes[0].DataDirectory)))
+	for _, i := range []*installation{sharedVolume, machine} {
+		i.markAsFormat1(1, 2)
+		i.renameHosts()
+	}
+	machine.expectStartRefusal(1, "has the data of host 203.0.113.1")
+	requireNoError(t, node.CheckStart(sharedVolume.loadConfig(), []wire.Address{1, 2}))
+}
+
+func TestUpOnAReplacedMachineReportsTheMove(t *testing.T) {
+	t.Parallel()
+	i := newInstallation(t, 1, 3)
+	i.requireCommand("up")
+	i.requireCommand("down", "--host", "127.0.0.3")
+	replaced := i.copyInstallation()
+	requireNoError(t, os.CopyFS(replaced.config.Nodes[2].DataDirectory, os.DirFS(i.config.Nodes[2].DataDirectory)))
+	i.requireCommand("replace-host", "127.0.0.3", "127.0.0.4")
+	i.requireCommand("up", "--host", "127.0.0.4")
+	output, err := replaced.runCommand("up", "--host", "127.0.0.3")
+	if err != nil || !strings.Contains(output, "1 nodes have moved") || strings.Contains(output, "nodes are") {
+		t.Errorf("cluster up ended with %v and %q, expected only the report of the move", err, output)
+	}
+}
