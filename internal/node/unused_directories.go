@@ -228,7 +228,7 @@ func (u unusedDirectory) eraseFiles(cluster *clusterfile.Config, logger *slog.Lo
 
 func (u unusedDirectory) removeFiles(directory dataDirectory) error {
 	if u.move.Phase == "" {
-		realPath := directory.getPath()
+		realPath := resolveLinks(u.path)
 		if err := errors.Join(os.Rename(realPath, realPath+erasedDirectorySuffix), fileutil.SyncDirectory(filepath.Dir(realPath))); err != nil {
 			return err
 		}
