@@ -72,7 +72,9 @@ func MigrateDirectory(ctx context.Context, c Config) error {
 	if err != nil {
 		return err
 	}
-	if os.Getenv(ShardCountVariable) != strconv.Itoa(c.Cluster.ShardCount) {
+	// A replacement without rows has no evidence of the count. Like one on an empty directory, it copies the data from its peers.
+	isEmptyReplacement := c.Cluster.Nodes[c.Self].Generation > 0 && len(slots) == 0
+	if !isEmptyReplacement && os.Getenv(ShardCountVariable) != strconv.Itoa(c.Cluster.ShardCount) {
 		err := cmp.Or(c.checkSiblingDirectories(), checkUsedSlots(slots, c.Self.GetShard(), c.Cluster.ShardCount))
 		if err == nil {
 			err = c.waitForLastShard(ctx)

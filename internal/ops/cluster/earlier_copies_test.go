@@ -71,3 +71,17 @@ func TestUpOnAReplacedMachineReportsTheMove(t *testing.T) {
 		t.Errorf("cluster up ended with %v and %q, expected only the report of the move", err, output)
 	}
 }
+
+func TestReplacementStartsOnAnInstallationCopyOfFormat1(t *testing.T) {
+	t.Parallel()
+	i := newInstallation(t, 1, 3)
+	spare := i.installMachines()[0]
+	logDirectory := filepath.Join(spare.config.Nodes[2].DataDirectory, node.LogDirectoryName)
+	requireNoError(t, wal.ReplaceIdentity(vfs.Default, logDirectory, format1.FormatIdentity(i.config, 2)))
+	i.requireCommand("up")
+	i.commitRow()
+	i.requireCommand("down", "--host", "127.0.0.3")
+	i.requireCommand("replace-host", "127.0.0.3", "127.0.0.4")
+	i.copyClusterFile(spare.directory)
+	spare.requireCommand("up", "--host", "127.0.0.4")
+}
