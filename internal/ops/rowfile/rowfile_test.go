@@ -130,9 +130,10 @@ func TestTotalsAreFoundByValue(t *testing.T) {
 }
 
 func TestStaleTotalWithNonEnglishLabelIsRefused(t *testing.T) {
-	for _, label := range []string{"Summe", "Итого", "合計", "Összesen:", "Σύνολο 2027", "المجموع", "कुल", "Tổng cộng"} {
+	for _, label := range []string{"Summe", "Итого", "合計", "Összesen:", "Σύνολο 2027", "المجموع", "कुल", "Tổng cộng", "SUMA", "(Total)", "Total*", "Ges.-Summe"} {
 		for _, layout := range []string{
 			"w/a,1000\nw/b,2500\nw/c,700\nLABEL,3500\n",
+			"w/a,1000\nw/b,2500\nw/c,700\nw/d,90\nLABEL,4200\nLiczba,3\n",
 			"LABEL,5000\n1001,1000\n1002,2500\n",
 			"ann@example.org,10\nbo@example.org,25\n\nLABEL,36\nrevenue,0\n",
 			"n1,10\nn2,20\nLABEL,31\ns1,10\ns2,30\nSouth LABEL,42\n",
@@ -155,6 +156,8 @@ func TestTextKeysThatAreDataAreAccepted(t *testing.T) {
 		"w/a,100\nw/b,250\nalice,300\nbob,310\n",
 		"w/a,1\nw/b,2\nw/c,3\nw/d,4\nTrain 1,6\nTrain 2,7\n",
 		"X4B7QP,100\n9KD2LM,250\nQWZRTP,300\n",
+		"QWZRTP,300\nX4B7QP,100\n9KD2LM,250\n",
+		"ann1,10\nbo7,10\ncy3,10\ndee5,10\nalice,15\nbob,5\n",
 		"john.doe,100\njohn.roe,250\nmary.poe,300\n",
 	} {
 		if _, err := parseAll("key,counter\n"+text, Options{Format: FormatCSV}); err != nil {

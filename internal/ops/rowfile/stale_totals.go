@@ -3,17 +3,24 @@ package rowfile
 import "regexp"
 
 // maxStaleTotalRatio is the multiple of the sum above which an amount is taken for data, such as the balance of a treasury account.
+// An amount within this factor of the sum is suspected whatever the other text keys have.
 const maxStaleTotalRatio = 2
 
 var (
 	// textKeyPattern matches a key whose first word has only letters, as in "Summe:", "Sous-total" and "Итого 2027".
-	textKeyPattern = regexp.MustCompile(`^\pL[\pL\pM/-]*[:：.]?($|[\s\p{Zs}(（])`)
+	textKeyPattern = regexp.MustCompile(`^[(*]*\pL([\pL\pM/-]|\.-)*[:：.)*]*($|[\s\p{Zs}(（])`)
 	// codePattern matches a random code that has no digit by chance, such as a booking reference.
 	codePattern = regexp.MustCompile(`^([A-Z]+|[a-f]+)$`)
+	// neighborCodePattern matches any such code that has a letter.
+	neighborCodePattern = regexp.MustCompile(`^[0-9]*([A-Z][A-Z0-9]*|[a-f][a-f0-9]*)$`)
 )
 
+func isCodeLike(key, neighborKey string) bool {
+	return len(key) == len(neighborKey) && codePattern.MatchString(key) && neighborCodePattern.MatchString(neighborKey)
+}
+
 // staleTotalDetector finds totals whose amount is not the exact sum, in any language, by the form of their keys: they are
-// text in a file of identifiers. It reports them only if each text key has 0 or the magnitude of a total.
+// text in a file of identifiers. It reports them only if one is near the sum, or if each text key has 0 or the magnitude of a total.
 type staleTotalDetector struct {
 	textRows rowRange
 	// nonzeroCount is the number of textRows with an amount other than 0.
@@ -22,10 +29,10 @@ type staleTotalDetector struct {
 	lowest, highest amountRow
 }
 
-// addGroup must receive each complete sequence of rows with one key prefix.
-func (d *staleTotalDetector) addGroup(group *rowRange) {
+// addGroup must receive each complete sequence of rows with one key prefix, and the key after it or "".
+func (d *staleTotalDetector) addGroup(group *rowRange, nextKey string) {
 	row := &group.first
-	if group.rowCount != 1 || !row.mayBeLabel || !textKeyPattern.MatchString(row.key) || codePattern.MatchString(row.key) {
+	if group.rowCount != 1 || !row.mayBeLabel || !textKeyPattern.MatchString(row.key) || isCodeLike(row.key, group.preceding.key) || isCodeLike(row.key, nextKey) {
 		return
 	}
 	if d.textRows.appendRow(row); row.amount == 0 {
@@ -46,11 +53,14 @@ func (d *staleTotalDetector) checkFile(file *rowRange) error {
 	if sum == 0 || identifierCount < 2*d.nonzeroCount {
 		return nil
 	}
-	for _, amount := range []int64{d.lowest.amount, d.highest.amount} {
-		ratio := float64(amount) / float64(sum)
-		if isAboveMean := ratio > 1/float64(identifierCount); !isAboveMean || ratio > maxStaleTotalRatio {
-			return nil
-		}
+	smallest, largest := &d.lowest, &d.highest
+	if sum < 0 {
+		smallest, largest = largest, smallest
 	}
-	return &LineError{Line: d.highest.line, Err: &TotalError{Key: d.highest.key, Amount: d.highest.amount, ActualSum: sum}}
+	minRatio, maxRatio := float64(smallest.amount)/float64(sum), float64(largest.amount)/float64(sum)
+	isNearSum, areAllAboveMean := maxRatio*maxStaleTotalRatio > 1, minRatio > 1/float64(identifierCount)
+	if maxRatio > maxStaleTotalRatio || !isNearSum && !areAllAboveMean {
+		return nil
+	}
+	return &LineError{Line: largest.line, Err: &TotalError{Key: largest.key, Amount: largest.amount, ActualSum: sum}}
 }

@@ -138,7 +138,7 @@ func (d *TotalDetector) CheckRecord(record *Record) error {
 	}
 	if row.prefix == "" || row.prefix != d.group.last.prefix {
 		err = cmp.Or(d.checkRowAboveGroup(), err)
-		d.stale.addGroup(&d.group)
+		d.stale.addGroup(&d.group, row.key)
 		d.group = rowRange{preceding: d.file.last}
 	}
 	if d.file.rowCount > 0 {
@@ -152,7 +152,7 @@ func (d *TotalDetector) CheckRecord(record *Record) error {
 
 // CheckEnd is called once after the last record, to find a stale total or one above its rows.
 func (d *TotalDetector) CheckEnd() error {
-	d.stale.addGroup(&d.group)
+	d.stale.addGroup(&d.group, "")
 	return cmp.Or(d.afterFirst.checkRow(&d.file.first, &d.afterFirst.first, 2), d.checkRowAboveGroup(), d.stale.checkFile(&d.file))
 }
 
