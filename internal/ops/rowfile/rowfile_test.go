@@ -158,6 +158,8 @@ func TestTextKeysThatAreDataAreAccepted(t *testing.T) {
 		"X4B7QP,100\n9KD2LM,250\nQWZRTP,300\n",
 		"QWZRTP,300\nX4B7QP,100\n9KD2LM,250\n",
 		"ann1,10\nbo7,10\ncy3,10\ndee5,10\nalice,15\nbob,5\n",
+		"AMS,100\nBER,100\nHAM,100\nMUC,100\nKOLN,101\n",
+		"w/a,100\nw/b,100\nw/c,100\nbank,101\n",
 		"john.doe,100\njohn.roe,250\nmary.poe,300\n",
 	} {
 		if _, err := parseAll("key,counter\n"+text, Options{Format: FormatCSV}); err != nil {

@@ -2,8 +2,7 @@ package rowfile
 
 import "regexp"
 
-// maxStaleTotalRatio is the multiple of the sum above which an amount is taken for data, such as the balance of a treasury account.
-// An amount within this factor of the sum is suspected whatever the other text keys have.
+// maxStaleTotalRatio is the factor by which a stale total may differ from the sum. Any other amount is taken for data.
 const maxStaleTotalRatio = 2
 
 var (
@@ -20,11 +19,14 @@ func isCodeLike(key, neighborKey string) bool {
 }
 
 // staleTotalDetector finds totals whose amount is not the exact sum, in any language, by the form of their keys: they are
-// text in a file of identifiers. It reports them only if one is near the sum, or if each text key has 0 or the magnitude of a total.
+// text in a file of identifiers. It reports them only if one is near the sum, or if they are subtotals: each exceeds
+// every other row, and together they are near the sum.
 type staleTotalDetector struct {
 	textRows rowRange
 	// nonzeroCount is the number of textRows with an amount other than 0.
 	nonzeroCount int
+	// maxIdentifierMagnitude is the highest absolute amount outside of textRows.
+	maxIdentifierMagnitude int64
 	// lowest and highest have the extreme amounts of textRows other than 0, or are the zero value.
 	lowest, highest amountRow
 }
@@ -33,6 +35,7 @@ type staleTotalDetector struct {
 func (d *staleTotalDetector) addGroup(group *rowRange, nextKey string) {
 	row := &group.first
 	if group.rowCount != 1 || !row.mayBeLabel || !textKeyPattern.MatchString(row.key) || isCodeLike(row.key, group.preceding.key) || isCodeLike(row.key, nextKey) {
+		d.maxIdentifierMagnitude = max(d.maxIdentifierMagnitude, group.maxMagnitude)
 		return
 	}
 	if d.textRows.appendRow(row); row.amount == 0 {
@@ -57,9 +60,12 @@ func (d *staleTotalDetector) checkFile(file *rowRange) error {
 	if sum < 0 {
 		smallest, largest = largest, smallest
 	}
-	minRatio, maxRatio := float64(smallest.amount)/float64(sum), float64(largest.amount)/float64(sum)
-	isNearSum, areAllAboveMean := maxRatio*maxStaleTotalRatio > 1, minRatio > 1/float64(identifierCount)
-	if maxRatio > maxStaleTotalRatio || !isNearSum && !areAllAboveMean {
+	isNearSum := func(amount int64) bool {
+		ratio := float64(amount) / float64(sum)
+		return ratio*maxStaleTotalRatio > 1 && ratio <= maxStaleTotalRatio
+	}
+	areSubtotals := isNearSum(d.textRows.sum) && max(smallest.amount, -smallest.amount) > d.maxIdentifierMagnitude
+	if !isNearSum(largest.amount) && !areSubtotals {
 		return nil
 	}
 	return &LineError{Line: largest.line, Err: &TotalError{Key: largest.key, Amount: largest.amount, ActualSum: sum}}

@@ -89,6 +89,8 @@ type rowRange struct {
 	first, last amountRow
 	rowCount    int
 	sum         int64
+	// maxMagnitude is the highest absolute amount.
+	maxMagnitude int64
 }
 
 func (r *rowRange) appendRow(row *amountRow) {
@@ -96,6 +98,7 @@ func (r *rowRange) appendRow(row *amountRow) {
 		r.first = *row
 	}
 	r.last, r.rowCount, r.sum = *row, r.rowCount+1, r.sum+row.amount
+	r.maxMagnitude = max(r.maxMagnitude, row.amount, -row.amount)
 }
 
 // checkRow fails if row has the sum of the range, unless its key is related to that of neighbor,
