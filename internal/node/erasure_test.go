@@ -118,6 +118,7 @@ func TestDeletedDataLeavesTheLogBesideAStoppedReplica(t *testing.T) {
 	c, deletedValue := clienttest.Open(t, config.Path), rand.Text()
 	requireSuccess(t, processes.Kill(2))
 	clienttest.Commit(t, c, kv.Put("deleted", []byte(deletedValue)))
+	waitForFiles(t, config, deletedValue, "at least one file", func(paths []string) bool { return len(paths) > 0 })
 	clienttest.Commit(t, c, kv.Delete("deleted"))
 	waitForFiles(t, config, deletedValue, "no file", func(paths []string) bool { return len(paths) == 0 })
 }

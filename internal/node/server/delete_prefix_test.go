@@ -39,6 +39,24 @@ func TestRepeatedDeletePrefixRequestsKeepNewerRows(t *testing.T) {
 	}
 }
 
+func TestRepeatedDeletionsFillOnlyTheDeletionFileOfANode(t *testing.T) {
+	const requestCount = 200
+	config := clustertest.Start(t, 1).GetConfig()
+	e := newEndpoint(t, config)
+	for range requestCount {
+		e.beginDeletion("absent/")
+	}
+	countEntries := func(fileName string) int {
+		log, err := os.ReadFile(filepath.Join(config.GetDirectory(), "logs", fileName))
+		requireNoError(t, err)
+		return strings.Count(string(log), "delete-prefix absent/")
+	}
+	mainLogCount, deletionFileCount := countEntries("0.0.log"), countEntries("0.0.log.audit.deletions")
+	if mainLogCount >= requestCount || deletionFileCount < requestCount {
+		t.Errorf("the main log has %d entries and the deletion file %d, expected only the latter to reach %d", mainLogCount, deletionFileCount, requestCount)
+	}
+}
+
 func TestRepeatedDeletionsWithoutRowsDoNotFloodTheLog(t *testing.T) {
 	const requestCount = 200
 	testCluster, logDirectory := clustertest.Start(t, 1), t.TempDir()
