@@ -68,7 +68,7 @@ nothing after a completed one. To import them again, pass an --id that is new.`
 	command.Flags().StringVar(&flags.options.ID, "id", "", "name of this import; the same rows are imported once for each name")
 	command.Flags().BoolVar(&flags.options.Overwrite, "overwrite", false, "replace existing rows, and with --id also counters that have had additions (default: keep them)")
 	command.Flags().BoolVar(&flags.options.Redefine, "redefine", false, "with --overwrite: also replace the kind of a row, and reset the bounds that the file omits")
-	command.Flags().BoolVar(&flags.allowsTotals, "allow-totals", false, "store rows that are named like a total, or equal the sum of the rows beside them")
+	command.Flags().BoolVar(&flags.allowsTotals, "allow-totals", false, "store rows whose key or amount suggests a total")
 	command.Flags().BoolVar(&flags.options.IsDryRun, "dry-run", false, "only check the file, and say whether the import is new, a resume or a repeat")
 	return command
 }

@@ -70,7 +70,7 @@ status 3 if its replica is on another host.`,
 	flags.BoolVar(&config.EnableFaultInjection, "enable-fault-injection", false,
 		"let an administrator inject network, disk and clock faults (test clusters only)")
 	flags.StringToStringVar(&config.TestOptions, "test-option", nil, "option that reproduces a failure, as name=value (test clusters only)")
-	flags.StringVar(&logPath, "log-file", "", "append standard error to `FILE` and the audit log also to FILE.audit, and rotate them")
+	flags.StringVar(&logPath, "log-file", "", "append standard error to `FILE` and the audit log to FILE.audit*, and rotate them")
 	addDrainTimeFlag(command, &config.DrainTime)
 	flags.BoolVar(&isJSON, "log-json", false, logJSONUsage)
 	return command
