@@ -192,9 +192,6 @@ func (n *node) prepareDirectory(ctx context.Context) error {
 	if err := n.recordHost(); err != nil || version == format.CurrentVersion {
 		return err
 	}
-	if !n.hasDirectoryHistory() {
-		n.writeRecorder.loggedIncarnationNumber = readLoggedIncarnationNumber(n.Cluster, n.getHolder())
-	}
 	if version == format.Version1 {
 		defer n.migrationReason.Store(nil)
 		return format1.MigrateDirectory(ctx, format1.Config{

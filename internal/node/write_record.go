@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,8 +39,11 @@ type logWrite struct {
 	frame             wal.FrameID
 }
 
+// isBefore reports whether a log that ends with w lacks other. Each field counts by itself, because a replica can enter
+// a history or an incarnation after its join.
 func (w logWrite) isBefore(other logWrite) bool {
-	return cmp.Or(cmp.Compare(w.history, other.history), cmp.Compare(w.incarnationNumber, other.incarnationNumber), cmp.Compare(w.frame.Number, other.frame.Number)) < 0
+	return w.history < other.history || w.incarnationNumber < other.incarnationNumber ||
+		w.frame.LogID == other.frame.LogID && w.frame.Number < other.frame.Number
 }
 
 func (w logWrite) encodeRecord() []byte {
@@ -75,8 +77,6 @@ func lacksRecordedFrame(cluster *clusterfile.Config, holder *clusterfile.Node) b
 type writeRecorder struct {
 	path          string
 	replicaNumber int
-	// loggedIncarnationNumber is the result of readLoggedIncarnationNumber from an upgrade until the join. Only the event loop uses it.
-	loggedIncarnationNumber uint64
 
 	// mutex guards the fields below, and orders the writes of the file. It is not held during a sync.
 	mutex sync.Mutex
@@ -94,17 +94,24 @@ func (r *writeRecorder) describeLastWrite(log *wal.Log) logWrite {
 	return logWrite{history: state.GetHistory(), incarnationNumber: state.GetIncarnationNumber(r.replicaNumber), frame: log.GetSyncedFrame()}
 }
 
-// isOutdatedLog reports whether log, which has just been opened, lacks the recorded write or the logged incarnation.
-// An operator who deletes the directory history overrides the write record too.
-func (r *writeRecorder) isOutdatedLog(log *wal.Log, hasDirectoryHistory bool) bool {
-	last := r.describeLastWrite(log)
-	return last.incarnationNumber < r.loggedIncarnationNumber || hasDirectoryHistory && last.isBefore(readWriteRecord(r.path))
+// isOutdatedLog reports whether this machine has evidence of a later write than log, which has just been opened.
+func (n *node) isOutdatedLog(log *wal.Log) bool {
+	last, recorded := n.writeRecorder.describeLastWrite(log), readWriteRecord(n.writeRecorder.path)
+	switch {
+	case n.hasDirectoryHistory():
+		return last.isBefore(recorded)
+	case recorded != logWrite{}:
+		// The operator has deleted the directory history to continue on these files.
+		return false
+	}
+	term, incarnationNumber := readLoggedElection(n.Cluster, n.getHolder())
+	state, _ := replica.DescribeState(log.GetState()) // replica.New reports a corrupt state.
+	return state.GetTerm() < term || last.incarnationNumber < incarnationNumber
 }
 
 // recordJoin runs on the event loop, after the first write of a start. So every copy from before that start is outdated.
 // A read-only record is no error, because an earlier lower bound stays true.
 func (r *writeRecorder) recordJoin(log *wal.Log) error {
-	r.loggedIncarnationNumber = 0
 	r.mutex.Lock()
 	r.log, r.join = log, r.describeLastWrite(log)
 	r.mutex.Unlock()

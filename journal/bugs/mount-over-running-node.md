@@ -8,6 +8,8 @@
 
 **Fix.** Every path of a running node begins with `/proc/self/fd/N`, for a descriptor of the locked directory. That covers Pebble, direct I/O, the fault injector and the copier of a move alike; a `vfs.FS` on `os.Root` would have covered only the first. Logs, statuses and errors replace that prefix with the directory's current path. The next start [recognizes the replacement as outdated](outdated-copy-at-same-path.md).
 
+A first version replaced the prefix in every attribute of a log entry. An independent test found that this changed a client's key in the audit log, which `TestMessagesNameTheCurrentPathOfAPinnedDirectory` now checks.
+
 **Cost.** One descriptor, which stays open until the process exits. Without `/proc`, a node warns and uses the real path. A mount over `log/` or `store/` alone is a change inside the directory, and is not covered.
 
 **Test.** `TestRunningNodesWriteNothingToReplacementsOfTheirDirectories` and `TestStoreWritesTablesToTheLockedDirectoryAfterItsReplacement` in `internal/node`; `TestExitErrorNamesTheRealPathOfTheDataDirectory` in `internal/ops/cluster`. The case was rerun with mounts of ext4 and XFS on loop devices.

@@ -55,11 +55,14 @@ func ResolveErrorPaths(err error) error {
 	return &resolvedError{cause: err, text: ResolveDescriptorPaths(err.Error())}
 }
 
-// ResolveAttributePaths is a slog.HandlerOptions.ReplaceAttr that applies ResolveDescriptorPaths to strings and errors.
+// ResolveAttributePaths is a slog.HandlerOptions.ReplaceAttr that applies ResolveDescriptorPaths to errors, and to the
+// attributes "directory" and "message". Other strings may have a client's text, which must stay unchanged.
 func ResolveAttributePaths(_ []string, attribute slog.Attr) slog.Attr {
 	switch value := attribute.Value.Any().(type) {
 	case string:
-		return slog.String(attribute.Key, ResolveDescriptorPaths(value))
+		if attribute.Key == "directory" || attribute.Key == "message" {
+			return slog.String(attribute.Key, ResolveDescriptorPaths(value))
+		}
 	case error:
 		return slog.Any(attribute.Key, ResolveErrorPaths(value))
 	}

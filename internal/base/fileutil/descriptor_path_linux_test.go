@@ -29,8 +29,8 @@ func TestMessagesNameTheCurrentPathOfAPinnedDirectory(t *testing.T) {
 		t.Errorf("the error is %v, expected os.ErrNotExist with %q", err, expectedText)
 	}
 	var output strings.Builder
-	slog.New(slog.NewTextHandler(&output, &slog.HandlerOptions{ReplaceAttr: fileutil.ResolveAttributePaths})).Info("stat", "path", absentPath, "error", statErr)
-	if strings.Count(output.String(), expectedText) != 2 {
-		t.Errorf("the log entry is %q, expected %q in both attributes", output.String(), expectedText)
+	slog.New(slog.NewTextHandler(&output, &slog.HandlerOptions{ReplaceAttr: fileutil.ResolveAttributePaths})).Info("stat", "directory", absentPath, "error", statErr, "action", absentPath)
+	if strings.Count(output.String(), expectedText) != 2 || !strings.Contains(output.String(), "action="+absentPath) {
+		t.Errorf("the log entry is %q, expected %q in directory and error, and an unchanged action", output.String(), expectedText)
 	}
 }

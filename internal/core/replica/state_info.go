@@ -17,6 +17,9 @@ func (i StateInfo) IsExclusionConfirmed() bool { return i.state.exclusion.getPha
 // GetCommitIndex returns an index up to which two replicas have synced the log.
 func (i StateInfo) GetCommitIndex() uint64 { return i.state.commit }
 
+// GetTerm returns the Raft term of the record.
+func (i StateInfo) GetTerm() uint64 { return i.state.term }
+
 // GetHistory returns the history of the record's term.
 func (i StateInfo) GetHistory() format.History { return format.GetHistory(i.state.term) }
 

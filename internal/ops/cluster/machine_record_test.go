@@ -50,7 +50,9 @@ func TestNodeRefusesAnOutdatedCopyWhileTheOriginalIsAbsent(t *testing.T) {
 				i.expectStartRefusal(address, "may be an outdated copy")
 			}
 			// The error names this override.
-			requireNoError(t, os.RemoveAll(filepath.Join(i.directory, "directories")))
+			for _, address := range i.config.GetAllNodes() {
+				requireNoError(t, os.Remove(fmt.Sprintf("%s/directories/%v-%v.json", i.directory, i.config.ClusterID, address)))
+			}
 			// The restart markers of killed nodes still prove the loss.
 			if name == "killed" {
 				requireNoError(t, i.checkOutdatedShardWaits())

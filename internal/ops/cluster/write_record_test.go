@@ -166,19 +166,36 @@ func (i *installation) setFormat3Identities() {
 
 func TestUpgradeRecognizesOutdatedDirectoriesByTheSavedOutput(t *testing.T) {
 	t.Parallel()
-	i := newInstallation(t, 1, 1)
-	i.runAndStop()
-	i.copyData()
-	i.runAndStop()
-	// An earlier release has left no history.
-	requireNoError(t, os.RemoveAll(filepath.Join(i.directory, "directories")))
-	i.exchangeData()
-	i.setFormat3Identities()
-	requireNoError(t, i.checkOutdatedShardWaits())
-	i.requireCommand("down")
-	i.exchangeData()
-	i.setFormat3Identities()
-	i.runAndStop()
+	for name, testCase := range map[string]struct {
+		runBeforeCopy func(*installation)
+		isMigrated    bool
+	}{
+		"later handshake":         {runBeforeCopy: (*installation).runAndStop},
+		"only a later election":   {runBeforeCopy: (*installation).runAndKill},
+		"interrupted first start": {runBeforeCopy: (*installation).runAndStop, isMigrated: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			i := newInstallation(t, 1, 1)
+			testCase.runBeforeCopy(i)
+			i.copyData()
+			// A copy may have the term of the next election already, but not that of the second.
+			i.startAndAwaitJoins()
+			i.waitUntilAllReady()
+			requireNoError(t, i.processes.Kill(0, 1, 2))
+			i.runAndStop()
+			// An earlier release has left no history.
+			requireNoError(t, os.RemoveAll(filepath.Join(i.directory, "directories")))
+			if i.exchangeData(); !testCase.isMigrated {
+				i.setFormat3Identities()
+			}
+			requireNoError(t, i.checkOutdatedShardWaits())
+			i.requireCommand("down")
+			i.exchangeData()
+			i.setFormat3Identities()
+			i.runAndStop()
+		})
+	}
 }
 
 func TestKnownIssueCopyOfRunningNodesPassesAfterAnImmediatePowerLoss(t *testing.T) {
