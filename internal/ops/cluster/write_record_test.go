@@ -46,6 +46,8 @@ func (i *installation) sellSeat() {
 
 // checkOutdatedShardWaits starts the nodes, and fails if they rejoin.
 func (i *installation) checkOutdatedShardWaits() (violation error) {
+	// 'cluster down' can return before i.processes has reaped its children, which Start would then skip.
+	i.waitUntil("no node is running", func() bool { return len(i.processes.FilterRunning(i.config.GetAllNodes(), true)) == 0 })
 	requireNoError(i.t, i.processes.Start(0, 1, 2))
 	i.waitForNode(1, func(status admin.Status) bool {
 		if status.HasRejoined {
