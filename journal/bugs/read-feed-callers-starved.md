@@ -7,8 +7,10 @@
 **Cause.** Both clients loop over `ReadFeed`, which keeps one of a server's 16 subscriptions for a second. A further caller could wait only for a `Subscribe` stream, so its retry had to arrive between two calls of another.
 
 **Fix.** Up to 64 callers wait in order of arrival, for 5 s or half of their timeout. The same script has no failure.
-Waiters evict suspended subscriptions at once, and a [scan for late entries](feed-reader-buffers-backlog.md) can take several calls. So those that have reached the present are evicted first, and two others may exceed the limit.
 
-**Cost.** Memory for 18 subscriptions instead of 16. Above 16 consumers, most calls open a new subscription, which asks every shard, and on a quiet feed each further 16 add a second of latency.
+**Regression.** Waiters evict suspended subscriptions at once, and a [scan for late entries](feed-reader-buffers-backlog.md) can take several calls. The first fix exempted two, and a review found that 20 consumers of such a backlog then evicted each other forever.
+Now a subscription that is behind its present keeps its reservation for 1 s, and its next call passes the waiters. That excludes a new one that has returned transactions, because its caller may alternate between servers.
 
-**Tests.** `TestReadFeedCallersAboveTheLimitWaitForASubscription` and `TestNewSubscriptionsRetainSuspendedBacklogs`.
+**Cost.** 16 consumers of backlogs exclude others until one reaches its present, as streams do. Above 16 consumers, most calls open a new subscription, which asks every shard, and on a quiet feed each further 16 add a second of latency.
+
+**Tests.** `TestReadFeedCallersAboveTheLimitWaitForASubscription` and `TestReservedSubscriptionPassesTheWaitersUntilItsTimeout`.

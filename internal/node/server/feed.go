@@ -84,7 +84,7 @@ func (s *storeService) ListFeeds(ctx context.Context, _ *puckettv1.ListFeedsRequ
 func (s *storeService) ReadFeed(ctx context.Context, request *puckettv1.ReadFeedRequest) (*puckettv1.FeedBatch, error) {
 	return forwardCall(ctx, s, 0, func(store *client.Client) (*puckettv1.FeedBatch, error) {
 		position := client.FeedPosition{Name: request.Name, Partition: int(request.Partition), Cursor: request.Cursor, Snapshot: request.Snapshot}
-		subscription, present, err := s.subscriptions.resumeSubscription(ctx, store, position, request.Continuation)
+		subscription, present, isNew, err := s.subscriptions.resumeSubscription(ctx, store, position, request.Continuation)
 		if err != nil {
 			return nil, err
 		}
@@ -99,7 +99,10 @@ func (s *storeService) ReadFeed(ctx context.Context, request *puckettv1.ReadFeed
 			// An older subscription does not advance the clocks of idle shards to present.
 			s.subscriptions.releaseSubscription()
 		} else {
-			s.subscriptions.suspendSubscription(subscription, position, batch.Continuation)
+			// An eviction would restart the scan for late entries, which can take several calls. A caller that got
+			// transactions from a new subscription may continue at another server, so it reserves nothing.
+			isReserved := !subscription.HasReachedPresent() && (!isNew || len(batch.Transactions) == 0)
+			s.subscriptions.suspendSubscription(subscription, position, batch.Continuation, isReserved)
 		}
 		return batch, nil
 	})

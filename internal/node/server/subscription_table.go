@@ -1,7 +1,9 @@
 package server
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,9 +24,10 @@ const (
 	maxSubscriptionWait = 5 * maxBatchWait
 	// maxWaiterCount callers get a subscription within maxSubscriptionWait if each uses it for maxBatchWait.
 	maxWaiterCount = 4 * maxSubscriptionCount
-	// extraBacklogCount suspended subscriptions that have not reached the present may exceed maxSubscriptionCount. Waiting
-	// callers would otherwise evict each at once, and a scan for late entries that exceeds maxBatchWait would never end.
-	extraBacklogCount = 2
+	// reservationTimeout is how long a suspended subscription can count in activeCount.
+	reservationTimeout = maxBatchWait
+	// resumeTimeout limits the wait of a subscription with a cursor for the shards of other partitions.
+	resumeTimeout = 250 * time.Millisecond
 )
 
 // subscriptionTable limits the subscriptions of a server, and keeps those of ReadFeed between its calls.
@@ -50,11 +53,16 @@ type suspendedSubscription struct {
 	timer        *time.Timer
 	// hasBacklog is true if subscription has not reached its present.
 	hasBacklog bool
+	// isReserved is true while it counts in activeCount, and so cannot be evicted.
+	isReserved bool
 }
 
 // acquireSubscription returns the suspended subscription of continuation, or a new one. Unless it fails,
 // releaseSubscription or suspendSubscription must follow.
 func (t *subscriptionTable) acquireSubscription(ctx context.Context, store *client.Client, position client.FeedPosition, continuation string) (_ *client.Subscription, isNew bool, _ error) {
+	if subscription := t.takeReserved(position, continuation); subscription != nil {
+		return subscription, false, nil
+	}
 	if err := t.reserveSubscription(ctx); err != nil {
 		return nil, false, err
 	}
@@ -66,11 +74,25 @@ func (t *subscriptionTable) openSubscription(ctx context.Context, store *client.
 	if subscription := t.takeSuspended(position, continuation); subscription != nil {
 		return subscription, false, nil
 	}
-	subscription, err := store.Subscribe(ctx, position)
+	subscription, err := subscribeWithShortAttempt(position, func(timeout time.Duration) (*client.Subscription, error) {
+		return store.WithOptions(client.CallOptions{Timeout: cmp.Or(timeout, computeCallTimeout(ctx))}).Subscribe(ctx, position)
+	})
 	if err != nil {
 		t.releaseSubscription()
 	}
 	return subscription, true, err
+}
+
+// subscribeWithShortAttempt first calls subscribe with resumeTimeout if position has a cursor. That succeeds without
+// the shards of other partitions, but a shard without a leader delays it until its timeout. A timeout of 0 is the call's.
+func subscribeWithShortAttempt(position client.FeedPosition, subscribe func(timeout time.Duration) (*client.Subscription, error)) (*client.Subscription, error) {
+	if position.Cursor != "" {
+		subscription, err := subscribe(resumeTimeout)
+		if _, isRefused := errors.AsType[*session.RefusedError](err); !isRefused {
+			return subscription, err
+		}
+	}
+	return subscribe(0)
 }
 
 func (t *subscriptionTable) hasWaiters() bool {
@@ -99,10 +121,10 @@ func (t *subscriptionTable) yieldSubscription(ctx context.Context, store *client
 // resumeSubscription is acquireSubscription for ReadFeed, and also returns the caller's present timestamp. Without a
 // known continuation it prefers a suspended subscription that reads a backlog at position, because a new one would
 // repeat the scan for late entries in each call.
-func (t *subscriptionTable) resumeSubscription(ctx context.Context, store *client.Client, position client.FeedPosition, continuation string) (_ *client.Subscription, present uint64, _ error) {
+func (t *subscriptionTable) resumeSubscription(ctx context.Context, store *client.Client, position client.FeedPosition, continuation string) (_ *client.Subscription, present uint64, isNew bool, _ error) {
 	subscription, isNew, err := t.acquireSubscription(ctx, store, position, continuation)
 	if present = decodePresent(continuation, position.Cursor); err != nil || !isNew {
-		return subscription, present, err
+		return subscription, present, isNew, err
 	}
 	present = min(present, subscription.GetPresentTimestamp())
 	t.mutex.Lock()
@@ -111,7 +133,7 @@ func (t *subscriptionTable) resumeSubscription(ctx context.Context, store *clien
 		subscription = t.suspended[index].subscription
 		t.removeSuspended(index)
 	}
-	return subscription, present, nil
+	return subscription, present, true, nil
 }
 
 // reserveSubscription adds the caller to activeCount. At the limit, up to maxWaiterCount callers wait in order of arrival.
@@ -165,20 +187,41 @@ func (t *subscriptionTable) waitForGrant(ctx context.Context, granted chan struc
 func (t *subscriptionTable) takeSuspended(position client.FeedPosition, continuation string) (subscription *client.Subscription) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if index := slices.IndexFunc(t.suspended, func(s *suspendedSubscription) bool { return s.continuation == continuation && s.position == position }); index >= 0 {
+	if index := t.findSuspended(position, continuation); index >= 0 {
 		subscription = t.suspended[index].subscription
 		t.removeSuspended(index)
-	} else if excessCount := t.activeCount + len(t.suspended) - maxSubscriptionCount; excessCount > 0 {
-		index := slices.IndexFunc(t.suspended, func(s *suspendedSubscription) bool { return !s.hasBacklog })
-		if index >= 0 || excessCount > extraBacklogCount {
-			t.removeSuspended(max(index, 0))
-		}
+	} else if evictable := slices.DeleteFunc(slices.Clone(t.suspended), func(s *suspendedSubscription) bool { return s.isReserved }); t.activeCount+len(evictable) > maxSubscriptionCount {
+		t.removeSuspended(slices.Index(t.suspended, evictable[0]))
 	}
 	return subscription
 }
 
+// takeReserved returns the suspended subscription of continuation together with its unit of activeCount, or nil if it has none.
+func (t *subscriptionTable) takeReserved(position client.FeedPosition, continuation string) (subscription *client.Subscription) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if index := t.findSuspended(position, continuation); index >= 0 && t.suspended[index].isReserved {
+		subscription, t.suspended[index].isReserved = t.suspended[index].subscription, false
+		t.removeSuspended(index)
+	}
+	return subscription
+}
+
+func (t *subscriptionTable) findSuspended(position client.FeedPosition, continuation string) (index int) {
+	return slices.IndexFunc(t.suspended, func(s *suspendedSubscription) bool { return s.continuation == continuation && s.position == position })
+}
+
+// endReservation requires t.mutex.
+func (t *subscriptionTable) endReservation(s *suspendedSubscription) {
+	if s.isReserved {
+		s.isReserved = false
+		t.releaseReservation()
+	}
+}
+
 func (t *subscriptionTable) removeSuspended(index int) {
 	t.suspended[index].timer.Stop()
+	t.endReservation(t.suspended[index])
 	t.suspended = slices.Delete(t.suspended, index, index+1)
 }
 
@@ -198,11 +241,15 @@ func (t *subscriptionTable) releaseReservation() {
 	t.waiters = slices.Delete(t.waiters, 0, 1)
 }
 
-// suspendSubscription keeps a subscription that is at position for the call with continuation.
-func (t *subscriptionTable) suspendSubscription(subscription *client.Subscription, position client.FeedPosition, continuation string) {
+// suspendSubscription keeps a subscription that is at position for the call with continuation. With isReserved,
+// it keeps its unit of activeCount for reservationTimeout, and that call passes the waiters.
+func (t *subscriptionTable) suspendSubscription(subscription *client.Subscription, position client.FeedPosition, continuation string, isReserved bool) {
+	t.addSuspended(&suspendedSubscription{continuation: continuation, position: position, subscription: subscription, hasBacklog: !subscription.HasReachedPresent(), isReserved: isReserved})
+}
+
+func (t *subscriptionTable) addSuspended(s *suspendedSubscription) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	s := &suspendedSubscription{continuation: continuation, position: position, subscription: subscription, hasBacklog: !subscription.HasReachedPresent()}
 	s.timer = time.AfterFunc(suspensionTimeout, func() {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
@@ -211,5 +258,13 @@ func (t *subscriptionTable) suspendSubscription(subscription *client.Subscriptio
 		}
 	})
 	t.suspended = append(t.suspended, s)
-	t.releaseReservation()
+	if !s.isReserved {
+		t.releaseReservation()
+		return
+	}
+	time.AfterFunc(reservationTimeout, func() {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		t.endReservation(s)
+	})
 }

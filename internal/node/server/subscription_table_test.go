@@ -37,19 +37,47 @@ func TestReadFeedCallersAboveTheLimitWaitForASubscription(t *testing.T) {
 	})
 }
 
-func TestNewSubscriptionsRetainSuspendedBacklogs(t *testing.T) {
-	table := subscriptionTable{activeCount: maxSubscriptionCount}
-	for _, continuation := range []string{"first", "present", "second", "third"} {
-		table.suspended = append(table.suspended, &suspendedSubscription{continuation: continuation, hasBacklog: continuation != "present", timer: time.NewTimer(suspensionTimeout)})
-	}
-	for _, expected := range [][]string{{"first", "second", "third"}, {"second", "third"}, {"second", "third"}} {
-		table.takeSuspended(client.FeedPosition{}, "")
-		var actual []string
-		for _, suspended := range table.suspended {
-			actual = append(actual, suspended.continuation)
+func TestReservedSubscriptionPassesTheWaitersUntilItsTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table, subscription := subscriptionTable{activeCount: maxSubscriptionCount}, &client.Subscription{}
+		table.addWaiter()
+		table.addSuspended(&suspendedSubscription{continuation: "first", subscription: subscription, isReserved: true})
+		table.takeSuspended(client.FeedPosition{}, "unknown")
+		if actual := table.takeReserved(client.FeedPosition{}, "first"); actual != subscription {
+			t.Fatalf("the subscription is %p, expected %p", actual, subscription)
 		}
-		if !slices.Equal(actual, expected) {
-			t.Fatalf("the suspended subscriptions are %q, expected %q", actual, expected)
+		if time.Sleep(2 * reservationTimeout); !table.hasWaiters() {
+			t.Fatal("the waiter has a subscription, expected none while the resumed call runs")
+		}
+		table.addSuspended(&suspendedSubscription{continuation: "second", subscription: subscription, isReserved: true})
+		if time.Sleep(2 * reservationTimeout); table.hasWaiters() || table.takeReserved(client.FeedPosition{}, "second") != nil {
+			t.Errorf("the reservation remains, expected its end after %v", reservationTimeout)
+		}
+		time.Sleep(suspensionTimeout)
+		if synctest.Wait(); table.activeCount != maxSubscriptionCount {
+			t.Errorf("activeCount is %d, expected %d", table.activeCount, maxSubscriptionCount)
+		}
+	})
+}
+
+func TestOnlyASubscriptionWithACursorHasAShortAttempt(t *testing.T) {
+	for _, c := range []struct {
+		cursor           string
+		err              error
+		expectedTimeouts []time.Duration
+	}{
+		{"", nil, []time.Duration{0}},
+		{"cursor", nil, []time.Duration{resumeTimeout}},
+		{"cursor", client.ErrClosed, []time.Duration{resumeTimeout}},
+		{"cursor", session.ErrOverloaded, []time.Duration{resumeTimeout, 0}},
+	} {
+		var timeouts []time.Duration
+		_, err := subscribeWithShortAttempt(client.FeedPosition{Cursor: c.cursor}, func(timeout time.Duration) (*client.Subscription, error) {
+			timeouts = append(timeouts, timeout)
+			return nil, c.err
+		})
+		if !errors.Is(err, c.err) || !slices.Equal(timeouts, c.expectedTimeouts) {
+			t.Errorf("cursor %q has the timeouts %v and the error %v, expected %v and %v", c.cursor, timeouts, err, c.expectedTimeouts, c.err)
 		}
 	}
 }
