@@ -31,7 +31,7 @@ Every purchase committed. Transfers repeat while the link carries less than the 
 | No fault, load average 330 | 1.1 s | 2.0 s |
 | Four kills of leaders and three partitions of a zone | 0.5 s | 1.2 s |
 
-The lags of 16 to 109 s on [saturated separate machines](independent-check.md) did not recur. Those machines and rates were not tried again.
+The lags of 16 to 109 s on [saturated separate machines](independent-check.md) did not recur. [Saturated cores](#saturated-cores-and-resizes) were tried later, but not those machines and rates.
 
 ## Elections, refusals and slow links
 
@@ -44,7 +44,40 @@ The lags of 16 to 109 s on [saturated separate machines](independent-check.md) d
 | The same with a killed leader | 37% committed, and 56% were refused as `overloaded`. The shard stalled for 7.2 s. |
 | That at 20 a second | 95% committed, and none was refused. The others were `unknown`, and resolved within 3.9 s. |
 
-At that round trip the store has little capacity, but no run had a refusal as `unreachable`, and each outcome resolved within 10 s. The elections at 1,002 nodes and at 500,000 purchases a second, and the refusals during a resize, were not tried again.
+At that round trip the store has little capacity, but no run had a refusal as `unreachable`, and each outcome resolved within 10 s. The elections at 1,002 nodes and at 500,000 purchases a second were not tried again.
+
+The refusals at 600 ms were false, as the cluster used 0.2 cores. A build that printed the limits showed two causes:
+
+- The leaders had measured their base latency before the delay began, so they took the distance for queueing. A leader's concurrency limit fell from 262 to 37, and its limits of prepares to about 10, before they measured it again and grew. That is unchanged: a leader can tell the two apart only at a low concurrency.
+- The client's windows then never grew again, which is [fixed](bugs/window-stayed-small-on-slow-links.md). The whole load now commits from about 36 s after the change of the round trip.
+
+## Saturated cores and resizes
+
+Each row is one run, on a build between d240d7d and f25f6f2. `taskset` pinned the nodes to cores that other processes could use too, and left the generator, the consumers and the backup unpinned. Every run passed.
+
+| Nodes, cores | Purchases a second offered, committed | Leader changes | Longest stall | Longest feed lag | Longest backup lag |
+|---|---|---|--:|--:|--:|
+| 18, 2 | 60,000 and 43,059, for 40 s | None | 0.3 s | 9.5 s | 2.8 s |
+| 18, 2 | 120,000 and 41,213, for 70 s | None | 0.3 s | 9.1 s | 2.8 s |
+| 18, 2 | 60,000 and 39,287, for 80 s | A handover because the store was full, and its return | 1.0 s | 4.0 s | |
+| 36, unpinned, four resizes | 3,000, all, for 60 s | 48 | 0.05 s | 0.2 s | 1.2 s |
+| 36, 3, one resize and the start of another | 20,000, all, for 90 s | 12 | 0.2 s | 1.0 s | 1.9 s |
+
+The excess was refused as `overloaded`, and no outcome was `unknown`. A feed's lag includes the commit's own latency. The third row's consumer was `feed read --follow`, and the maximum of each 10 s stayed between 2.8 and 4.0 s.
+The tester's consumers subscribe again every 5 s; the cause of their higher lag was not isolated. A resize was `add-hosts` or `remove-hosts` between 3 and 6 loopback hosts, which moves leaders. None caused a refusal. Nothing changed.
+
+## A paused gateway behind HAProxy
+
+One of two gateways was paused for 15 s under 20 calls a second, each on a new connection. Each row is one run.
+
+| `deploy/haproxy.cfg` | Delayed calls began until | Longest call | Failed calls |
+|---|--:|--:|--:|
+| Unchanged | 5.1 s | 1.0 s | 0 |
+| With `fastinter 200ms` | 3.5 s | 15.1 s | 0 |
+| With `on-marked-down shutdown-sessions` | 4.2 s | 5.2 s | 13 |
+
+A new connection goes to the other gateway after 1 s. A call that has already reached the paused one waits for it, as one did in the second run. Closing those sessions also failed calls that
+would have been redispatched, and would end the calls of a draining gateway. The manual promises no bound for a pause. Nothing changed.
 
 ## What a read token can delay
 
