@@ -102,5 +102,9 @@ func (s *Subscription) GetCursor() string { return s.stream.GetCursor() }
 // GetPresentTimestamp returns the batch timestamp from which HasReachedPresent is true.
 func (s *Subscription) GetPresentTimestamp() uint64 { return s.stream.GetPresent() }
 
+// IsCaughtUp reports whether the last read of the shards reached the end of their records. Transactions
+// can still be buffered, or wait for one that is in doubt.
+func (s *Subscription) IsCaughtUp() bool { return s.stream.IsCaughtUp() }
+
 // HasReachedPresent reports whether Next has returned every commit that was acknowledged before Subscribe.
 func (s *Subscription) HasReachedPresent() bool { return s.stream.HasReachedPresent() }

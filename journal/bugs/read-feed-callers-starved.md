@@ -10,7 +10,8 @@
 
 **Regression.** Waiters evict suspended subscriptions at once, and a [scan for late entries](feed-reader-buffers-backlog.md) can take several calls. The first fix exempted two, and a review found that 20 consumers of such a backlog then evicted each other forever.
 Now a subscription that is behind its present keeps its reservation for 1 s, and its next call passes the waiters. That excludes a new one that has returned transactions, because its caller may alternate between servers.
+It also excludes one that has read all records: a second review found that 16 consumers behind an in-doubt transaction renewed their reservations for the whole outage.
 
 **Cost.** 16 consumers of backlogs exclude others until one reaches its present, as streams do. Above 16 consumers, most calls open a new subscription, which asks every shard, and on a quiet feed each further 16 add a second of latency.
 
-**Tests.** `TestReadFeedCallersAboveTheLimitWaitForASubscription` and `TestReservedSubscriptionPassesTheWaitersUntilItsTimeout`.
+**Tests.** `TestReadFeedCallersAboveTheLimitWaitForASubscription`, `TestSubscriptionIsCaughtUpOnlyAtTheEndOfItsBacklog` and `TestReservedSubscriptionPassesTheWaitersUntilItsTimeout`.

@@ -22,6 +22,8 @@ type FeedStream struct {
 	// fetchResult is nil unless a fetch has started whose result Poll has not returned.
 	fetchResult   chan error
 	lastFetchTime time.Time
+	// isCaughtUp is true if the last fetch that Poll has finished left no entries on a shard.
+	isCaughtUp bool
 }
 
 // OpenFeed is session.Session.OpenFeed.
@@ -60,9 +62,13 @@ func (f *FeedStream) Poll(ctx context.Context, options session.Options, byteLimi
 			return nil, false, err
 		}
 	}
+	f.isCaughtUp = !f.IsBehind()
 	entries, hasAdvanced = f.TakeEntries(byteLimit)
 	return entries, hasAdvanced, nil
 }
+
+// IsCaughtUp is false before the first fetch has finished. Unlike IsBehind, it may be called during a fetch.
+func (f *FeedStream) IsCaughtUp() bool { return f.isCaughtUp }
 
 func (f *FeedStream) startFetch(ctx context.Context, options session.Options) error {
 	if !f.IsBehind() {

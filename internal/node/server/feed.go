@@ -101,7 +101,7 @@ func (s *storeService) ReadFeed(ctx context.Context, request *puckettv1.ReadFeed
 		} else {
 			// An eviction would restart the scan for late entries, which can take several calls. A caller that got
 			// transactions from a new subscription may continue at another server, so it reserves nothing.
-			isReserved := !subscription.HasReachedPresent() && (!isNew || len(batch.Transactions) == 0)
+			isReserved := !subscription.HasReachedPresent() && !subscription.IsCaughtUp() && (!isNew || len(batch.Transactions) == 0)
 			s.subscriptions.suspendSubscription(subscription, position, batch.Continuation, isReserved)
 		}
 		return batch, nil
