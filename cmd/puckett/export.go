@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -71,7 +72,10 @@ func (f *exportFlags) exportRows(command *cobra.Command, c *client.Client, outpu
 		snapshot, err = c.AttachSnapshot(flag.Value.String())
 	default:
 		if snapshot, err = c.OpenSnapshot(ctx); err == nil {
-			defer snapshot.Close()
+			// A signal does not interrupt a write to a full pipe, and SIGKILL may follow it.
+			closeSnapshot := sync.OnceFunc(snapshot.Close)
+			context.AfterFunc(ctx, closeSnapshot)
+			defer closeSnapshot()
 		}
 	}
 	if err != nil {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"os/exec"
@@ -36,6 +37,27 @@ func TestExportToAClosedPipeClosesItsSnapshot(t *testing.T) {
 		err := command.Run()
 		if exit, isExit := errors.AsType[*exec.ExitError](err); !isExit || exit.Sys().(syscall.WaitStatus).Signal() != syscall.SIGPIPE {
 			t.Fatalf("export %d ended with %v and %q, expected SIGPIPE", index, err, errorOutput.String())
+		}
+	}
+}
+
+func TestInterruptedExportToAFullPipeClosesItsSnapshot(t *testing.T) {
+	path := clustertest.Start(t, 1).GetConfig().Path
+	// The values exceed the capacity of a pipe, even with pages of 64 KiB.
+	value := bytes.Repeat([]byte("x"), 250<<10)
+	clienttest.Commit(t, clienttest.Open(t, path), kv.Put("a", value), kv.Put("b", value), kv.Put("c", value), kv.Put("d", value), kv.Put("e", value))
+	for index := range cut.MaxCutCount + 1 {
+		command := exec.CommandContext(t.Context(), clustertest.GetExecutable(t), "export", "--cluster", path, "--timeout", "40s")
+		output, err := command.StdoutPipe()
+		if err = errors.Join(err, command.Start()); err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = command.Wait() }) // The end of t.Context has killed the process.
+		if _, err := output.Read(make([]byte, 1)); err != nil {
+			t.Fatalf("export %d wrote no row: %v", index, err)
+		}
+		if err := command.Process.Signal(syscall.SIGTERM); err != nil {
+			t.Fatal(err)
 		}
 	}
 }

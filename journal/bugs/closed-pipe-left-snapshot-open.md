@@ -4,8 +4,8 @@
 
 **Symptom.** After four such commands, every new snapshot was refused for a minute.
 
-**Cause.** SIGPIPE ended the process before its deferred close.
+**Cause.** SIGPIPE ended the process before its deferred close. An independent test of the fix found a second case: SIGTERM does not interrupt a write to a full pipe, so a supervisor then sent SIGKILL.
 
-**Fix.** `export` subscribes to SIGPIPE while it has a snapshot, so the write fails instead. After the cleanup it ends by that signal, as before. Cost: none.
+**Fix.** `export` subscribes to SIGPIPE while it has a snapshot, so the write fails instead. After the cleanup it ends by that signal, as before. SIGTERM closes the snapshot even during a blocked write, although the process then needs a second signal. Cost: none.
 
-**Test.** `TestExportToAClosedPipeClosesItsSnapshot`.
+**Tests.** `TestExportToAClosedPipeClosesItsSnapshot`, `TestInterruptedExportToAFullPipeClosesItsSnapshot`.
