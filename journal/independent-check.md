@@ -246,4 +246,5 @@ We had defined flat memory as at most 15% growth of anonymous resident memory fr
 | Node 1.0 | 126 | 138 | 139 | 102 to 170 |
 | Node 2.0 | 129 | 160 | 155 | 97 to 198 |
 
-Node 0.0 still fell to 139 MiB in minute 28, so the samples may only follow its garbage collector and leadership. An earlier run had 1.03 to 1.07. The live heap was not recorded, so a slow leak is not excluded.
+Node 0.0 still fell to 139 MiB in minute 28, so the samples may only follow its garbage collector and leadership. An earlier run had 1.03 to 1.07. The live heap was not recorded then.
+A later run of 30 minutes, with format 4, nine nodes and 143 faults, passed. In it, three series of the live heap rose from 11.5 to 13.3, from 8.9 to 10.1 and from 8.8 to 11.9 MiB, which bounds a leak but does not exclude one.
