@@ -10,4 +10,4 @@
 
 **Open.** `Alice,1000`, `Bob,2500`, `Carol,700`, `Suma,3500` is both a clean file of four riders and a Polish sheet with a stale total. No function of the file can accept the one and refuse the other. The same holds for a total with the amount of an ordinary row, or a label in the form of an identifier, such as `TOTAL_EUR`.
 
-**Tests.** `TestTotalsAreFoundByValue`, in which the case `total;7` had required the bug, `TestStaleTotalWithNonEnglishLabelIsRefused` and `TestTextKeysThatAreDataAreAccepted`. Expected to fail: `TestStaleTotalAmongNamesIsRefused`.
+**Tests.** `TestTotalsAreFoundByValue`, in which the case `total;7` had required the bug, `TestStaleTotalWithNonEnglishLabelIsRefused`, `TestTextKeysThatAreDataAreAccepted` and `TestRandomKeysAreNoStaleTotals`. Expected to fail: `TestStaleTotalAmongNamesIsRefused`.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"math/rand/v2"
 	"reflect"
 	"strings"
 	"testing"
@@ -164,6 +165,25 @@ func TestTextKeysThatAreDataAreAccepted(t *testing.T) {
 	} {
 		if _, err := parseAll("key,counter\n"+text, Options{Format: FormatCSV}); err != nil {
 			t.Errorf("%q: %v", text, err)
+		}
+	}
+}
+
+func TestRandomKeysAreNoStaleTotals(t *testing.T) {
+	const upperCase, lowerCase, digits = "ABCDEFGHIJKLMNOPQRSTUVWXYZ", "abcdefghijklmnopqrstuvwxyz", "0123456789"
+	random := rand.New(rand.NewPCG(1, 1))
+	for _, alphabet := range []string{upperCase + lowerCase + digits, upperCase, lowerCase + digits} {
+		for range 300 {
+			var text strings.Builder
+			for range 20 {
+				for range 3 + random.IntN(6) {
+					text.WriteByte(alphabet[random.IntN(len(alphabet))])
+				}
+				fmt.Fprintf(&text, ",%d\n", random.IntN(100000))
+			}
+			if _, err := parseAll("key,counter\n"+text.String(), Options{Format: FormatCSV}); err != nil {
+				t.Errorf("%q: %v", text.String(), err)
+			}
 		}
 	}
 }
