@@ -34,6 +34,19 @@ export class Call {
     this.#requestTimeoutMs = Math.min(Math.max(timeoutMs / 3, MIN_REQUEST_TIMEOUT_MS), MAX_REQUEST_TIMEOUT_MS);
   }
 
+  /** Retries only a handshake that is refused as overloaded, until the deadline. Any other AttemptError escapes at once. */
+  async connectPool(): Promise<void> {
+    for (;;) {
+      try {
+        await this.pool.connect();
+        return;
+      } catch (error) {
+        if (!(error instanceof AttemptError) || error.details.refusal !== "overloaded") throw error;
+        await this.#waitBeforeRetry(error);
+      }
+    }
+  }
+
   /**
    * Repeats request until it has a result. Throws an UnavailableError at the deadline. An
    * AttemptError escapes only if it has a retryToken, after its retry delay.

@@ -97,7 +97,7 @@ export class Client {
     const pool = new NodePool(urls, new CredentialSource(options));
     const client = new Client(pool, checkPositive("timeoutMs", timeoutMs));
     try {
-      await pool.connect();
+      await new Call(pool, client.#timeoutMs).connectPool();
     } catch (error) {
       throw error instanceof AttemptError ? new UnavailableError(`${error.message} (${CONNECT_HINT})`, "unreachable") : error;
     }

@@ -141,7 +141,12 @@ export class NodePool {
     this.#checkOpen();
     for (const error of errors) if (error instanceof DeniedError) throw error;
     const messages = errors.slice(0, CONCURRENT_DIAL_COUNT).map((error) => error.message);
-    throw new AttemptError(`cannot connect: ${messages.join("; ")}`, { refusal: "unreachable" });
+    const retryAfterMs = Math.max(
+      0,
+      ...errors.map((error) => (error instanceof AttemptError ? (error.details.retryAfterMs ?? 0) : 0)),
+    );
+    const refusal = retryAfterMs > 0 ? "overloaded" : "unreachable";
+    throw new AttemptError(`cannot connect: ${messages.join("; ")}`, { refusal, retryAfterMs });
   }
 
   #setCurrent(connection: Connection): Connection {

@@ -6,6 +6,7 @@ import type { AddressInfo } from "node:net";
 import type { TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { MessageInitShape } from "@bufbuild/protobuf";
+import { durationFromMs, DurationSchema } from "@bufbuild/protobuf/wkt";
 import { Code, ConnectError, type ConnectRouter, type HandlerContext } from "@connectrpc/connect";
 import { connectNodeAdapter } from "@connectrpc/connect-node";
 import * as api from "../src/generated/puckett/v1/store_pb.js";
@@ -36,6 +37,8 @@ export class FakeNode {
   url = "";
   readonly nodeList = { clusterId: 1n, sourceClusterIds: [] as bigint[], fromGateway: false, nodes: [] as { address: string }[] };
   handshakeDelayMs = 0;
+  /** Each ListNodes removes the first delay, and fails as unavailable with it. 0 omits the delay. */
+  handshakeRetryDelaysMs: number[] = [];
   /** The header grpc-timeout of each ResolveOutcome. */
   readonly resolveTimeouts: (string | null)[] = [];
   resolvedStatus = api.Status.aborted;
@@ -79,7 +82,10 @@ export class FakeNode {
     router.service(api.StoreService, {
       listNodes: async () => {
         if (this.handshakeDelayMs > 0) await sleep(this.handshakeDelayMs, undefined, { ref: false });
-        return this.nodeList;
+        const delayMs = this.handshakeRetryDelaysMs.shift();
+        if (delayMs === undefined) return this.nodeList;
+        const details = delayMs > 0 ? [{ desc: DurationSchema, value: durationFromMs(delayMs) }] : [];
+        throw new ConnectError("the handshake is refused", Code.Unavailable, undefined, details);
       },
       commitStream: (batches, context) => this.#answerCommits(batches, context),
       fetch: ({ keys, token }) => {

@@ -308,3 +308,24 @@ test("a call directly after the GOAWAY of an idle connection raises no uncaught 
   await goaway;
   assert.equal((await client.commit("order", OPERATIONS, { timeoutMs: LONG_TIMEOUT_MS })).status, "committed");
 });
+
+test("connect retries an overloaded handshake, also if another seed fails", async (context) => {
+  const [failing, overloaded] = [await FakeNode.startServer(context), await FakeNode.startServer(context)];
+  failing.handshakeRetryDelaysMs = [0, 0, 0, 0];
+  overloaded.handshakeRetryDelaysMs = [1, 1, 1];
+  const client = await Client.connect([failing.url, overloaded.url], { timeoutMs: LONG_TIMEOUT_MS });
+  client.close();
+  assert.deepEqual(overloaded.handshakeRetryDelaysMs, []);
+});
+
+for (const [retryAfterMs, refusal] of [
+  [2 * LONG_TIMEOUT_MS, "overloaded"],
+  [0, "unreachable"],
+] as const) {
+  test(`connect fails as ${refusal} after one handshake with the retry delay ${retryAfterMs} ms`, async (context) => {
+    const node = await FakeNode.startServer(context);
+    // A second handshake would succeed.
+    node.handshakeRetryDelaysMs = [retryAfterMs];
+    await assert.rejects(Client.connect(node.url, { timeoutMs: LONG_TIMEOUT_MS }), { refusal, retryAfterMs });
+  });
+}

@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 import grpc
+from google.protobuf.duration_pb2 import Duration
 from google.rpc import status_pb2  # type: ignore[import-untyped]
 from grpc_status import rpc_status
 
@@ -32,6 +33,8 @@ class FakeNode:
         self.script: list[Step] = [COMMITTED]
         self.node_list = api.ListNodesResponse(cluster_id=1)
         self.handshake_delay = 0.0
+        self.handshake_retry_delays: list[float] = []
+        """Each ListNodes removes the first delay, and fails as unavailable with it. 0 omits the delay."""
         self.resolved_status = api.aborted
         self.is_resolved_id_reused = False
         """Validate answers already_exists for a resolved ID."""
@@ -65,8 +68,13 @@ class FakeNode:
         if cluster_id is not None and int(cluster_id, 16) != self.node_list.cluster_id:
             context.abort(grpc.StatusCode.FAILED_PRECONDITION, "cluster ID mismatch")
 
-    def _handle_list_nodes(self, _encoded: bytes, _: grpc.ServicerContext) -> bytes:
+    def _handle_list_nodes(self, _encoded: bytes, context: grpc.ServicerContext) -> bytes:
         self._stop_event.wait(self.handshake_delay)
+        if self.handshake_retry_delays:
+            status = status_pb2.Status(code=grpc.StatusCode.UNAVAILABLE.value[0], message="the handshake is refused")
+            if delay := self.handshake_retry_delays.pop(0):
+                status.details.add().Pack(Duration(seconds=int(delay), nanos=int(delay % 1 * 1e9)))
+            context.abort_with_status(rpc_status.to_status(status))
         return self.node_list.SerializeToString()
 
     def _handle_validate(self, encoded: bytes, context: grpc.ServicerContext) -> bytes:

@@ -404,3 +404,21 @@ def test_proxy_is_dialed_again_before_most_of_the_silent_nodes(start_node: Start
         proxy.node_list.nodes.add(address=node.address)
     with Client.connect(proxy.url) as client:
         assert client.commit("order", OPERATIONS, timeout=30).status == "committed"
+
+
+def test_connect_retries_an_overloaded_handshake_also_if_another_seed_fails(start_node: StartNode) -> None:
+    failing, overloaded = start_node(), start_node()
+    failing.handshake_retry_delays = [0] * 4
+    overloaded.handshake_retry_delays = [0.001] * 3
+    Client.connect([failing.url, overloaded.url], timeout=LONG_TIMEOUT).close()
+    assert overloaded.handshake_retry_delays == []
+
+
+@pytest.mark.parametrize(("retry_after", "refusal"), [(2 * LONG_TIMEOUT, "overloaded"), (0, "unreachable")])
+def test_connect_fails_after_one_handshake(start_node: StartNode, retry_after: float, refusal: str) -> None:
+    node = start_node()
+    # A second handshake would succeed.
+    node.handshake_retry_delays = [retry_after]
+    with pytest.raises(puckett.UnavailableError) as raised:
+        Client.connect(node.url, timeout=LONG_TIMEOUT)
+    assert (raised.value.refusal, raised.value.retry_after) == (refusal, retry_after)

@@ -288,7 +288,7 @@ async def connect_pool(
         raise_invalid("seeds", seeds, "at least one URL")
     pool = NodePool(urls, CredentialSource(token, token_file, ca_file), scheduler)
     try:
-        await pool.connect(check_timeout(timeout))
+        await Call(pool, check_timeout(timeout), was_unknown=False).connect_pool()
     except BaseException as error:
         pool.close()
         if isinstance(error, AttemptError):

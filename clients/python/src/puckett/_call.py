@@ -40,6 +40,19 @@ class Call:
         self.was_unknown = was_unknown
         """A request with the call's transaction ID may have had an effect, or may still have one."""
 
+    async def connect_pool(self) -> None:
+        """Retries only a handshake that is refused as overloaded, until the deadline.
+
+        Any other AttemptError escapes at once.
+        """
+        while True:
+            try:
+                return await self._pool.connect(self._deadline - time.monotonic())
+            except AttemptError as error:
+                if error.refusal != "overloaded":
+                    raise
+                await self._wait_before_retry(error)
+
     async def retry_request(self, send: Callable[[Connection, float], Awaitable[T]], is_write: bool = False) -> T:
         """Repeats `send` until it has a result. Raises UnavailableError at the deadline.
 

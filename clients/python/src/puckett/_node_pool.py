@@ -189,7 +189,10 @@ class NodePool:
             if isinstance(failure, DeniedError):
                 raise DeniedError(f"{url}: {failure}")
         messages = [f"{url}: {failure}" for url, failure in errors[:_CONCURRENT_DIAL_COUNT]]
-        raise AttemptError(f"cannot connect: {'; '.join(messages)}", "unreachable")
+        retry_delays = [failure.retry_after for _, failure in errors if isinstance(failure, AttemptError)]
+        retry_after = max(retry_delays, default=0)
+        message = f"cannot connect: {'; '.join(messages)}"
+        raise AttemptError(message, "overloaded" if retry_after else "unreachable", retry_after=retry_after)
 
     def _adopt_connection(self, connection: Connection, response: api.ListNodesResponse | Exception) -> None:
         if isinstance(response, Exception):
