@@ -1,8 +1,12 @@
 package scenarios
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
+	"github.com/puckett-rail/puckett/internal/tester/knownbug"
+	"github.com/puckett-rail/puckett/internal/tester/simcluster"
 	"github.com/puckett-rail/puckett/internal/tester/simulator"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -35,6 +39,39 @@ func TestFeedResumesAtItsCursorDuringAnOutageOfAnotherPartition(t *testing.T) {
 		// Shard 3 answers for the second partition, but shard 1 may have later commits.
 		f.AwaitStep(affected.Poll)
 		f.requireTrue(affected.Err != nil, "the partition of the isolated shard has a reader, expected a refusal")
+		f.HealFaults()
+	})
+}
+
+func TestKnownIssueResumedFeedWaitsForALeaderlessShardOfAnotherPartition(t *testing.T) {
+	// maxOpenTime is half of the timeout of Consumer.Poll, in simulated time.
+	const maxOpenTime = 500 * time.Millisecond
+	runOnce(t, newDefaultConfig(2), func(f *fixture) {
+		feed := f.CreateFeed(kv.Feed{Name: "all", PartitionCount: 2}, false, nil)
+		f.waitUntil("the feed is created", func() bool { return feed.Consumers != nil })
+		f.commitOperations(0, kv.Put(f.NewKey("order/", 0), nil))
+		healthy := feed.Consumers[0]
+		f.pollToPresent(healthy)
+		measureOpenTime := func() time.Duration {
+			healthy.Restart(true)
+			startTime := f.GetTime()
+			f.AwaitStep(healthy.Poll)
+			f.requireTrue(healthy.Err == nil, "OpenFeed returned %v, expected a reader", healthy.Err)
+			return f.GetTime() - startTime
+		}
+		openTime := measureOpenTime()
+		f.requireTrue(openTime <= maxOpenTime, "OpenFeed took %v without a fault, expected at most %v", openTime, maxOpenTime)
+
+		// The replicas of shard 1 still answer clients, but cannot elect a leader.
+		replicas := getAddresses(f.GetGroup(1)...)
+		f.DropMessages(simcluster.MatchBetween(replicas, replicas))
+		f.RunFor(5 * time.Second)
+		var violation error
+		if openTime = measureOpenTime(); openTime > maxOpenTime {
+			violation = fmt.Errorf("OpenFeed of the healthy partition took %v, expected at most %v", openTime, maxOpenTime)
+		}
+		knownbug.ExpectFailure(t, "A resumed Go subscription waits for another partition's shard", violation)
+		f.pollToPresent(healthy)
 		f.HealFaults()
 	})
 }
