@@ -44,7 +44,7 @@ The lags of 16 to 109 s on [saturated separate machines](independent-check.md) d
 | The same with a killed leader | 37% committed, and 56% were refused as `overloaded`. The shard stalled for 7.2 s. |
 | That at 20 a second | 95% committed, and none was refused. The others were `unknown`, and resolved within 3.9 s. |
 
-At that round trip the store has little capacity, but no run had a refusal as `unreachable`, and each outcome resolved within 10 s. The elections at 1,002 nodes and at 500,000 purchases a second were not tried again.
+At that round trip the store has little capacity, but no run had a refusal as `unreachable`, and each outcome resolved within 10 s.
 
 The refusals at 600 ms were false, as the cluster used 0.2 cores. A build that printed the limits showed two causes:
 
@@ -65,6 +65,8 @@ Each row is one run, on a build between d240d7d and f25f6f2. `taskset` pinned th
 
 The excess was refused as `overloaded`, and no outcome was `unknown`. A feed's lag includes the commit's own latency. The third row's consumer was `feed read --follow`, and the maximum of each 10 s stayed between 2.8 and 4.0 s.
 The tester's consumers subscribe again every 5 s; the cause of their higher lag was not isolated. A resize was `add-hosts` or `remove-hosts` between 3 and 6 loopback hosts, which moves leaders. None caused a refusal. Nothing changed.
+
+On an otherwise idle machine, `crush` of 6ce7947 had no leader change with 1,002 nodes for 10 s, or at 500,000 purchases a second for 40 s, of which it refused 17%. Each ran once, and the host stole 1.3 and 2.0 cores.
 
 ## A paused gateway behind HAProxy
 
