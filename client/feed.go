@@ -106,5 +106,9 @@ func (s *Subscription) GetPresentTimestamp() uint64 { return s.stream.GetPresent
 // can still be buffered, or wait for one that is in doubt.
 func (s *Subscription) IsCaughtUp() bool { return s.stream.IsCaughtUp() }
 
+// IsScanning reports whether the subscription reads a backlog that an in-doubt transaction has left.
+// A new subscription at its cursor would repeat the scan of that backlog.
+func (s *Subscription) IsScanning() bool { return s.stream.IsScanning() }
+
 // HasReachedPresent reports whether Next has returned every commit that was acknowledged before Subscribe.
 func (s *Subscription) HasReachedPresent() bool { return s.stream.HasReachedPresent() }

@@ -24,6 +24,7 @@ type FeedStream struct {
 	lastFetchTime time.Time
 	// isCaughtUp is true if the last fetch that Poll has finished left no entries on a shard.
 	isCaughtUp bool
+	isScanning bool
 }
 
 // OpenFeed is session.Session.OpenFeed.
@@ -62,13 +63,16 @@ func (f *FeedStream) Poll(ctx context.Context, options session.Options, byteLimi
 			return nil, false, err
 		}
 	}
-	f.isCaughtUp = !f.IsBehind()
+	f.isCaughtUp, f.isScanning = !f.IsBehind(), f.FeedReader.IsScanning()
 	entries, hasAdvanced = f.TakeEntries(byteLimit)
 	return entries, hasAdvanced, nil
 }
 
 // IsCaughtUp is false before the first fetch has finished. Unlike IsBehind, it may be called during a fetch.
 func (f *FeedStream) IsCaughtUp() bool { return f.isCaughtUp }
+
+// IsScanning is FeedReader.IsScanning after the last fetch that Poll has finished. It may be called during a fetch.
+func (f *FeedStream) IsScanning() bool { return f.isScanning }
 
 func (f *FeedStream) startFetch(ctx context.Context, options session.Options) error {
 	if !f.IsBehind() {

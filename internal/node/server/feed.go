@@ -88,6 +88,7 @@ func (s *storeService) ReadFeed(ctx context.Context, request *puckettv1.ReadFeed
 		if err != nil {
 			return nil, err
 		}
+		previousCursor := subscription.GetCursor()
 		batch, err := readBatch(ctx, subscription, present)
 		if err != nil {
 			s.subscriptions.releaseSubscription()
@@ -99,13 +100,27 @@ func (s *storeService) ReadFeed(ctx context.Context, request *puckettv1.ReadFeed
 			// An older subscription does not advance the clocks of idle shards to present.
 			s.subscriptions.releaseSubscription()
 		} else {
-			// An eviction would restart the scan for late entries, which can take several calls. A caller that got
-			// transactions from a new subscription may continue at another server, so it reserves nothing.
-			isReserved := !subscription.HasReachedPresent() && !subscription.IsCaughtUp() && (!isNew || len(batch.Transactions) == 0)
+			isReserved := needsReservation(subscription, isNew, previousCursor, batch)
 			s.subscriptions.suspendSubscription(subscription, position, batch.Continuation, isReserved)
 		}
 		return batch, nil
 	})
+}
+
+// feedProgress is the state of a client.Subscription that decides its reservation.
+type feedProgress interface {
+	HasReachedPresent() bool
+	IsCaughtUp() bool
+	IsScanning() bool
+}
+
+// needsReservation reports whether an eviction after batch would discard progress that the cursor does not record.
+func needsReservation(progress feedProgress, isNew bool, previousCursor string, batch *puckettv1.FeedBatch) bool {
+	if progress.HasReachedPresent() || progress.IsCaughtUp() {
+		return false
+	}
+	// A caller that got transactions from a new subscription may continue at another server.
+	return batch.Cursor == previousCursor || progress.IsScanning() && (!isNew || len(batch.Transactions) == 0)
 }
 
 func (s *storeService) Subscribe(ctx context.Context, request *puckettv1.SubscribeRequest, stream *connect.ServerStream[puckettv1.FeedBatch]) error {

@@ -51,6 +51,14 @@ func (l *lookahead) getResolved(sequence uint64) uint64 {
 	return resolved
 }
 
+// IsScanning reports whether a shard scans for late entries, or has not reread the pages that its scan skipped.
+func (r *Reader) IsScanning() bool {
+	return slices.ContainsFunc(r.shards, func(s feedShard) bool {
+		bounds := s.lookahead.bounds
+		return s.lookahead.ceiling != 0 || len(bounds) > 0 && s.nextSequence < bounds[len(bounds)-1].endSequence
+	})
+}
+
 // finishPage advances the shard past a page whose entries have been passed to acceptEntry.
 func (s *feedShard) finishPage(response *wire.FeedResponse) {
 	l := &s.lookahead

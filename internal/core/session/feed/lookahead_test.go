@@ -67,6 +67,33 @@ func TestLateEntriesAreDeliveredInOrderWithBoundedBuffer(t *testing.T) {
 	}
 }
 
+func TestReaderIsScanningOnlyInTheBacklogOfALateEntry(t *testing.T) {
+	const entryCount, pageLength = 1000, 16
+	for _, lateCount := range []uint64{0, 1} {
+		var timestamps []uint64
+		for index := range uint64(entryCount) {
+			timestamps = append(timestamps, (index+lateCount)%entryCount+1)
+		}
+		reader := &Reader{shards: make([]feedShard, 1), shardIDs: []keyspace.ShardID{0}}
+		var states []bool
+		for reader.GetTimestamp() < entryCount {
+			start := int(reader.shards[0].nextSequence)
+			response := buildPage(timestamps, start, min(start+pageLength, entryCount), reader.readyCheckpoint.Timestamp)
+			if err := reader.addPage(0, &response); err != nil {
+				t.Fatal(err)
+			}
+			reader.TakeEntries(1 << 30)
+			states = append(states, reader.IsScanning())
+		}
+		// The scan begins within the first 8 pages (2 MiB), and ends with the last page.
+		for index := 8; index < len(states); index++ {
+			if expected := lateCount > 0 && index < len(states)-1; states[index] != expected {
+				t.Fatalf("%d late entries: IsScanning is %t after page %d of %d, expected %t", lateCount, states[index], index+1, len(states), expected)
+			}
+		}
+	}
+}
+
 // countBacklogPasses returns the transferred bytes divided by the size of a backlog whose first entry is logged last.
 // With reopensReader, each batch comes from a new reader, as on a server that did not return the previous batch.
 func countBacklogPasses(t *testing.T, reopensReader bool) int {
