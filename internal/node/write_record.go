@@ -97,12 +97,9 @@ func (r *writeRecorder) describeLastWrite(log *wal.Log) logWrite {
 // isOutdatedLog reports whether this machine has evidence of a later write than log, which has just been opened.
 func (n *node) isOutdatedLog(log *wal.Log) bool {
 	last, recorded := n.writeRecorder.describeLastWrite(log), readWriteRecord(n.writeRecorder.path)
-	switch {
-	case n.hasDirectoryHistory():
-		return last.isBefore(recorded)
-	case recorded != logWrite{}:
-		// The operator has deleted the directory history to continue on these files.
-		return false
+	if recorded != (logWrite{}) {
+		// The operator can delete the directory history to continue on these files.
+		return n.hasDirectoryHistory() && last.isBefore(recorded)
 	}
 	term, incarnationNumber := readLoggedElection(n.Cluster, n.getHolder())
 	state, _ := replica.DescribeState(log.GetState()) // replica.New reports a corrupt state.

@@ -171,10 +171,12 @@ func TestUpgradeRecognizesOutdatedDirectoriesByTheSavedOutput(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		runBeforeCopy func(*installation)
 		isMigrated    bool
+		hasHistory    bool
 	}{
 		"later handshake":         {runBeforeCopy: (*installation).runAndStop},
 		"only a later election":   {runBeforeCopy: (*installation).runAndKill},
 		"interrupted first start": {runBeforeCopy: (*installation).runAndStop, isMigrated: true},
+		"no write record":         {runBeforeCopy: (*installation).runAndStop, isMigrated: true, hasHistory: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -186,8 +188,13 @@ func TestUpgradeRecognizesOutdatedDirectoriesByTheSavedOutput(t *testing.T) {
 			i.waitUntilAllReady()
 			requireNoError(t, i.processes.Kill(0, 1, 2))
 			i.runAndStop()
-			// An earlier release has left no history.
-			requireNoError(t, os.RemoveAll(filepath.Join(i.directory, "directories")))
+			// An earlier release has left no write record, and before format 4 no directory history.
+			for _, address := range i.config.GetAllNodes() {
+				requireNoError(t, os.Remove(filepath.Join(i.directory, i.getWriteRecordName(address))))
+			}
+			if !testCase.hasHistory {
+				requireNoError(t, os.RemoveAll(filepath.Join(i.directory, "directories")))
+			}
 			if i.exchangeData(); !testCase.isMigrated {
 				i.setFormat3Identities()
 			}
