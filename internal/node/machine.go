@@ -82,18 +82,19 @@ func isFirstHolderOnThisMachine(cluster *clusterfile.Config, holder *clusterfile
 	})
 }
 
-// hasOnlyOutdatedPeerCopies reports whether the used directories of holder's peers, of which there is at least one, are of
+// hasOnlyOutdatedPeerCopies reports whether both peers of holder have used directories here that are of
 // format 1 and lack an entry that holder has committed. The peers then run elsewhere. A restore of format 1 leaves
 // such copies on every machine, because it runs nodes on the directories.
 func hasOnlyOutdatedPeerCopies(cluster *clusterfile.Config, holder *clusterfile.Node) bool {
 	var logDirectories []string
 	for _, address := range holder.Address.ListPeers() {
-		if peer := &cluster.Nodes[address]; isUsedFormat1Directory(cluster, peer) {
-			logDirectories = append(logDirectories, filepath.Join(peer.DataDirectory, LogDirectoryName))
+		peer := &cluster.Nodes[address]
+		logDirectory := filepath.Join(peer.DataDirectory, LogDirectoryName)
+		// A restore initializes every log. A peer whose log is absent or recreated may have lost the entry.
+		if _, isInitialized, err := wal.ReadIdentity(logDirectory); err != nil || !isInitialized || !isUsedFormat1Directory(cluster, peer) {
+			return false
 		}
-	}
-	if len(logDirectories) == 0 {
-		return false
+		logDirectories = append(logDirectories, logDirectory)
 	}
 	state, err := replica.DescribeState(wal.FindLastState(filepath.Join(holder.DataDirectory, LogDirectoryName)))
 	hasCommit := func(directory string) bool { return wal.HasIndexAbove(directory, state.GetCommitIndex()-1) }

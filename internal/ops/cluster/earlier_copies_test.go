@@ -55,6 +55,22 @@ func TestRestoredCopyOfFormat1IsRefusedBesideTheDataOfAnotherHost(t *testing.T) 
 	}
 	machine.expectStartRefusal(1, "has the data of host 203.0.113.1")
 	requireNoError(t, node.CheckStart(sharedVolume.loadConfig(), []wire.Address{1, 2}))
+
+	// Without the directory of node 0.2, these are the files of a shared volume on which 0.1 lags and 0.2 has lost the commit.
+	lostDirectory := machine.config.Nodes[2].DataDirectory
+	requireNoError(t, os.RemoveAll(lostDirectory))
+	if err := node.CheckStart(machine.loadConfig(), []wire.Address{1, 2}); err != nil {
+		t.Errorf("CheckStart with an absent directory of node 0.2: %v", err)
+	}
+	requireNoError(t, os.MkdirAll(filepath.Join(lostDirectory, node.StoreDirectoryName), 0o700))
+	log, err := wal.Open(wal.Config{
+		FS: vfs.Default, Directory: filepath.Join(lostDirectory, node.LogDirectoryName), Identity: format1.FormatIdentity(machine.config, 2), Wake: func() {},
+	})
+	requireNoError(t, err)
+	requireNoError(t, log.Close())
+	if err := node.CheckStart(machine.loadConfig(), []wire.Address{1, 2}); err != nil {
+		t.Errorf("CheckStart with a recreated directory of node 0.2: %v", err)
+	}
 }
 
 func TestUpOnAReplacedMachineReportsTheMove(t *testing.T) {
