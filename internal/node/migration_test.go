@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/puckett-rail/puckett/client"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/disk/wal"
@@ -118,6 +120,29 @@ func TestMigrationRefusesRaisedShardCountByLastShard(t *testing.T) {
 		f.requireSuccess(wal.Initialize(filepath.Join(f.getDataDirectory(node), "log"), identity))
 	}
 	f.expectRefusal(0, "has shard_count 3", "shard_count of at most 2")
+}
+
+func TestMigrationRefusesAnInitializedLastShardWithoutRows(t *testing.T) {
+	f := createMigrationFixture(t, 2, 1)
+	f.requireSuccess(os.MkdirAll(f.getDataDirectory(5), 0o700))
+	f.requireSuccess(wal.Initialize(filepath.Join(f.getDataDirectory(5), node.LogDirectoryName), format1.FormatIdentity(f.GetConfig(), 5)))
+	f.expectRefusal(5, "has no row that shows it to be the last one")
+}
+
+func TestMigrationAcceptsANewDiskThatHasNotCaughtUp(t *testing.T) {
+	const address wire.Address = 5
+	f := createMigrationFixture(t, 2, 2)
+	directory := f.getDataDirectory(address)
+	f.requireSuccess(errors.Join(os.RemoveAll(directory), os.MkdirAll(filepath.Join(directory, node.StoreDirectoryName), 0o700)))
+	log, err := wal.Open(wal.Config{
+		FS: vfs.Default, Directory: filepath.Join(directory, node.LogDirectoryName), Identity: format1.FormatIdentity(f.GetConfig(), address), Wake: func() {},
+	})
+	f.requireSuccess(err)
+	f.requireSuccess(log.Close())
+	f.startAllNodes()
+	if f.waitUntilReady(address); !f.isMigrated(address) {
+		t.Errorf("node %v was not migrated", address)
+	}
 }
 
 func TestConfirmedShardCountMigratesWithoutTheLastShard(t *testing.T) {

@@ -72,8 +72,8 @@ func MigrateDirectory(ctx context.Context, c Config) error {
 	if err != nil {
 		return err
 	}
-	// A replacement without rows has no evidence of the count. Like one on an empty directory, it copies the data from its peers.
-	isEmptyReplacement := c.Cluster.Nodes[c.Self].Generation > 0 && len(slots) == 0
+	// A replacement host or disk without rows has no evidence of the count. Like one on an empty directory, it copies the data from its peers.
+	isEmptyReplacement := len(slots) == 0 && (c.Cluster.Nodes[c.Self].Generation > 0 || c.hasEmptyRecreatedLog())
 	if !isEmptyReplacement && os.Getenv(ShardCountVariable) != strconv.Itoa(c.Cluster.ShardCount) {
 		err := cmp.Or(c.checkSiblingDirectories(), checkUsedSlots(slots, c.Self.GetShard(), c.Cluster.ShardCount))
 		if err == nil {
@@ -91,6 +91,12 @@ func MigrateDirectory(ctx context.Context, c Config) error {
 	}
 	c.Logger.Info("migrated the data directory from format 1", "shard_count", c.Cluster.ShardCount, "verified_slot_count", len(slots))
 	return nil
+}
+
+// hasEmptyRecreatedLog reports whether a node created the log on an empty disk, and has received no entry since.
+func (c *Config) hasEmptyRecreatedLog() bool {
+	_, isInitialized, err := wal.ReadIdentity(c.LogDirectory)
+	return err == nil && !isInitialized && !wal.HasIndexAbove(c.LogDirectory, 0)
 }
 
 // hasFormat1Files reports false for a directory without a log, if its store is empty or has another identity than
