@@ -129,9 +129,8 @@ func TestMigrationRefusesAnInitializedLastShardWithoutRows(t *testing.T) {
 	f.expectRefusal(5, "has no row that shows it to be the last one")
 }
 
-func TestMigrationAcceptsANewDiskThatHasNotCaughtUp(t *testing.T) {
-	const address wire.Address = 5
-	f := createMigrationFixture(t, 2, 2)
+// recreateEmptyLog leaves the files of a format 1 node that has started on a new disk.
+func (f *fixture) recreateEmptyLog(address wire.Address) {
 	directory := f.getDataDirectory(address)
 	f.requireSuccess(errors.Join(os.RemoveAll(directory), os.MkdirAll(filepath.Join(directory, node.StoreDirectoryName), 0o700)))
 	log, err := wal.Open(wal.Config{
@@ -139,6 +138,18 @@ func TestMigrationAcceptsANewDiskThatHasNotCaughtUp(t *testing.T) {
 	})
 	f.requireSuccess(err)
 	f.requireSuccess(log.Close())
+}
+
+func TestMigrationOfANewDiskRefusesALoweredShardCount(t *testing.T) {
+	f := createMigrationFixture(t, 1, 2)
+	f.recreateEmptyLog(2)
+	f.expectRefusal(2, "has shard_count 1", "shard_count of at least 2")
+}
+
+func TestMigrationAcceptsANewDiskThatHasNotCaughtUp(t *testing.T) {
+	const address wire.Address = 5
+	f := createMigrationFixture(t, 2, 2)
+	f.recreateEmptyLog(address)
 	f.startAllNodes()
 	if f.waitUntilReady(address); !f.isMigrated(address) {
 		t.Errorf("node %v was not migrated", address)

@@ -6,6 +6,6 @@
 
 **Cause.** Only a [replacement host](replacement-refused-on-format-1-copy.md) without rows skipped the check of the shard count.
 
-**Fix.** A directory without rows whose log is uninitialized and has no entry skips it too, as an empty directory does. An initialized directory is still checked, and so is one with entries but no row, which could make its shard ready under a wrong count.
+**Fix.** A directory without rows whose log is uninitialized and has no entry skips the check of its rows too. A first version also skipped those of its siblings and of the last shard. An independent test showed that it then recorded a wrong count, and refused the corrected file. Both checks now apply to a replacement host as well. An initialized directory is still checked, and so is one with entries but no row, which could make its shard ready under a wrong count.
 
-**Tests.** `TestMigrationAcceptsANewDiskThatHasNotCaughtUp` and `TestMigrationRefusesAnInitializedLastShardWithoutRows`.
+**Tests.** `TestMigrationAcceptsANewDiskThatHasNotCaughtUp`, `TestMigrationOfANewDiskRefusesALoweredShardCount` and `TestMigrationRefusesAnInitializedLastShardWithoutRows`.

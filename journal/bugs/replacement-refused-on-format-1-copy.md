@@ -6,6 +6,6 @@
 
 **Cause.** The host still had the unused directory from the installation, so the node ran the migration's check of the count without rows.
 
-**Fix.** A replacement without rows skips that check, as it does on an empty directory. The first holder of a replica still runs it.
+**Fix.** A replacement without rows skips the check of its rows. The first holder of a replica still runs it.
 
 **Test.** `TestReplacementStartsOnAnInstallationCopyOfFormat1`.

@@ -72,10 +72,13 @@ func MigrateDirectory(ctx context.Context, c Config) error {
 	if err != nil {
 		return err
 	}
-	// A replacement host or disk without rows has no evidence of the count. Like one on an empty directory, it copies the data from its peers.
+	// The lack of rows on a replacement host or disk is no evidence of the count, because it copies the data from its peers.
 	isEmptyReplacement := len(slots) == 0 && (c.Cluster.Nodes[c.Self].Generation > 0 || c.hasEmptyRecreatedLog())
-	if !isEmptyReplacement && os.Getenv(ShardCountVariable) != strconv.Itoa(c.Cluster.ShardCount) {
-		err := cmp.Or(c.checkSiblingDirectories(), checkUsedSlots(slots, c.Self.GetShard(), c.Cluster.ShardCount))
+	if os.Getenv(ShardCountVariable) != strconv.Itoa(c.Cluster.ShardCount) {
+		err := c.checkSiblingDirectories()
+		if !isEmptyReplacement {
+			err = cmp.Or(err, checkUsedSlots(slots, c.Self.GetShard(), c.Cluster.ShardCount))
+		}
 		if err == nil {
 			err = c.waitForLastShard(ctx)
 		}
