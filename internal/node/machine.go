@@ -82,19 +82,18 @@ func isFirstHolderOnThisMachine(cluster *clusterfile.Config, holder *clusterfile
 	})
 }
 
-// hasOnlyOutdatedPeerCopies reports whether both peers of holder have used directories here that are of
+// hasOnlyOutdatedPeerCopies reports whether the used directories of holder's peers, of which there is at least one, are of
 // format 1 and lack an entry that holder has committed. The peers then run elsewhere. A restore of format 1 leaves
 // such copies on every machine, because it runs nodes on the directories.
 func hasOnlyOutdatedPeerCopies(cluster *clusterfile.Config, holder *clusterfile.Node) bool {
 	var logDirectories []string
 	for _, address := range holder.Address.ListPeers() {
-		peer := &cluster.Nodes[address]
-		logDirectory := filepath.Join(peer.DataDirectory, LogDirectoryName)
-		// A restore initializes every log. A peer whose log is absent or recreated may have lost the entry.
-		if _, isInitialized, err := wal.ReadIdentity(logDirectory); err != nil || !isInitialized || !isUsedFormat1Directory(cluster, peer) {
-			return false
+		if peer := &cluster.Nodes[address]; isUsedFormat1Directory(cluster, peer) {
+			logDirectories = append(logDirectories, filepath.Join(peer.DataDirectory, LogDirectoryName))
 		}
-		logDirectories = append(logDirectories, logDirectory)
+	}
+	if len(logDirectories) == 0 {
+		return false
 	}
 	state, err := replica.DescribeState(wal.FindLastState(filepath.Join(holder.DataDirectory, LogDirectoryName)))
 	hasCommit := func(directory string) bool { return wal.HasIndexAbove(directory, state.GetCommitIndex()-1) }
@@ -119,7 +118,7 @@ func checkMachineIsNotAnotherHost(cluster *clusterfile.Config, self wire.Address
 		case IsLocalHost(own.Host) && IsLocalHost(other.Host):
 		case wal.HasIndexAbove(filepath.Join(other.DataDirectory, LogDirectoryName), lastEmptyIndex):
 			return fmt.Errorf("node %v of host %s has never used %s, and %s has the data of host %s; if hosts are swapped, correct the addresses, "+
-				"the disks or --host, and if this machine is no longer %[5]s, delete the data directories of both hosts from it",
+				"the disks or --host, and if this machine is no longer %[5]s, move the data directories of both hosts away",
 				self, own.Host, own.DataDirectory, other.DataDirectory, other.Host)
 		}
 	}
