@@ -119,11 +119,10 @@ func runSteps(t *testing.T, steps []commandStep) {
 	for _, step := range steps {
 		var output bytes.Buffer
 		root := newRootCommand()
-		root.SetArgs(strings.Split(step.arguments, " "))
 		root.SetIn(strings.NewReader(step.input))
 		root.SetOut(&output)
 		root.SetErr(&output)
-		if err := root.ExecuteContext(t.Context()); err != nil {
+		if err := executeCommand(t.Context(), root, strings.Split(step.arguments, " ")); err != nil {
 			output.WriteString("error: " + err.Error())
 		}
 		if !regexp.MustCompile(step.expected).Match(output.Bytes()) {

@@ -49,7 +49,7 @@ func newClientCommand(use, summary string, checkArguments cobra.PositionalArgs, 
 			return command.FlagErrorFunc()(command, err)
 		}
 		if command.Flags().Changed("help") {
-			return command.Help()
+			return cmp.Or(command.Help(), checkHelpArguments(command, arguments))
 		}
 		if checkArguments(command, arguments) != nil {
 			return fmt.Errorf("%d arguments, expected '%s %s'", len(arguments), command.Parent().CommandPath(), use)
@@ -88,7 +88,7 @@ func parseFlags(command *cobra.Command, tokens []string) (arguments []string, er
 		case token == "-" || !strings.HasPrefix(token, "-") || numberErr == nil:
 			arguments = append(arguments, token)
 		default:
-			if flag := command.Flags().Lookup(strings.TrimPrefix(token, "--")); flag != nil && flag.NoOptDefVal == "" {
+			if isFlagWithValue(command, token) {
 				tokenCount = min(2, len(tokens))
 			}
 			err = command.Flags().Parse(tokens[:tokenCount])

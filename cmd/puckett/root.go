@@ -1,8 +1,10 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"runtime/debug"
+	"strings"
 
 	"github.com/spf13/cobra"
 )
@@ -48,6 +50,59 @@ func newRootCommand() *cobra.Command {
 	)
 	requireDecimalIntegers(root)
 	return root
+}
+
+// separatorHint ends the error for a flag that may have been meant as an argument.
+const separatorHint = "an argument that begins with '-' must follow '--'"
+
+// executeCommand runs the command that tokens select. Unlike cobra, it fails if one of the arguments is ignored.
+func executeCommand(ctx context.Context, root *cobra.Command, tokens []string) error {
+	if command, commandTokens, err := root.Find(tokens); err == nil {
+		if err := checkNoGoTestFlag(command, commandTokens); err != nil {
+			return err
+		}
+	}
+	root.SetArgs(tokens)
+	command, err := root.ExecuteContextC(ctx)
+	if err != nil {
+		return err
+	}
+	arguments := command.Flags().Args()
+	if command.Flags().Changed("help") {
+		return checkHelpArguments(command, arguments)
+	}
+	if !command.Runnable() && len(arguments) > 0 {
+		return fmt.Errorf("unexpected argument %q, expected a subcommand of '%s'", arguments[0], command.CommandPath())
+	}
+	return nil
+}
+
+// checkNoGoTestFlag fails for a flag with the prefix of those of 'go test', which pflag skips without an error.
+func checkNoGoTestFlag(command *cobra.Command, tokens []string) error {
+	for index := 0; index < len(tokens) && tokens[index] != "--"; index++ {
+		if strings.HasPrefix(tokens[index], "-test.") {
+			return fmt.Errorf("unknown flag %q; %s", tokens[index], separatorHint)
+		}
+		if isFlagWithValue(command, tokens[index]) {
+			index++
+		}
+	}
+	return nil
+}
+
+// isFlagWithValue reports whether token is a flag of command whose value is the next token.
+func isFlagWithValue(command *cobra.Command, token string) bool {
+	name, isLongFlag := strings.CutPrefix(token, "--")
+	flag := command.Flags().Lookup(name)
+	return isLongFlag && flag != nil && flag.NoOptDefVal == ""
+}
+
+// checkHelpArguments fails if the help flag accompanies arguments. It may then be a value, and exit status 0 would report a write.
+func checkHelpArguments(command *cobra.Command, arguments []string) error {
+	if len(arguments) == 0 || command.HasSubCommands() {
+		return nil
+	}
+	return fmt.Errorf("'%s' did not run, because -h or --help is given; %s", command.CommandPath(), separatorHint)
 }
 
 // getVersion returns the release version, or else the module version that the Go tool recorded.

@@ -61,20 +61,23 @@ func (i *importer) loadFormat1Kind(ctx context.Context, source *Source, shardCou
 // checkFormat1Batches returns errOtherRows if the first attempt of a batch had other operations than source gives.
 func (i *importer) checkFormat1Batches(ctx context.Context, source *Source, shardCount int, batchPrefix string) error {
 	return visitBatches(ctx, source, shardCount, batchPrefix, func(ctx context.Context, b *importBatch) error {
-		var operations []kv.Operation
-		for index := range b.records {
-			put := b.records[index].Operation
-			if !i.options.Overwrite {
-				operations = append(operations, kv.CheckAbsent(put.Key))
-			}
-			operations = append(operations, put)
-		}
-		_, isMismatch, err := i.compareRequest(ctx, findTag(shardCount, b.shard)+b.formatAttemptName(0), operations)
+		_, isMismatch, err := i.compareRequest(ctx, findTag(shardCount, b.shard)+b.formatAttemptName(0), i.buildFormat1Operations(b.records))
 		if isMismatch {
 			return errOtherRows
 		}
 		return err
 	})
+}
+
+func (i *importer) buildFormat1Operations(records []rowfile.Record) (operations []kv.Operation) {
+	for index := range records {
+		put := records[index].Operation
+		if !i.options.Overwrite {
+			operations = append(operations, kv.CheckAbsent(put.Key))
+		}
+		operations = append(operations, put)
+	}
+	return operations
 }
 
 // findRestoredFormat1Import looks for the markers of format 1 under every shard count, because the
