@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"regexp"
-	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -116,44 +114,6 @@ func (i *importer) findRestoredFormat1Import(ctx context.Context, source *Source
 		}
 	}
 	return result, nil
-}
-
-// checkNoFormat1Overwrite fails if format 1 ran an overwrite of any file with options.ID.
-func (i *importer) checkNoFormat1Overwrite(ctx context.Context) error {
-	if hasImport, err := i.hasFormat1Import(ctx); err != nil || !hasImport {
-		return err
-	}
-	return fmt.Errorf("%w: format 1 ran an overwrite, and did not record which rows its file had", ErrPossibleRepeat)
-}
-
-// checkNoFormat1Rows fails if format 1 ran an import with options.ID and a row of source exists. The
-// absent rows may then have been deleted since that import.
-func (i *importer) checkNoFormat1Rows(ctx context.Context, source *Source) error {
-	if hasImport, err := i.hasFormat1Import(ctx); err != nil || !hasImport {
-		return err
-	}
-	return i.checkExistingRows(ctx, source, func(existing *kv.Row, record *rowfile.Record) error {
-		if !existing.Exists() {
-			return nil
-		}
-		return fmt.Errorf("%w: key %q exists, and format 1 did not record which rows it imported", ErrPossibleRepeat, record.Operation.Key)
-	})
-}
-
-// hasFormat1Import reports whether format 1 imported any file with options.ID and options.Overwrite. Its markers have only a
-// hash of the file's bytes, so that file may have had the same rows in another form.
-func (i *importer) hasFormat1Import(ctx context.Context) (bool, error) {
-	markerPattern := regexp.MustCompile(fmt.Sprintf(`}import-[0-9a-f]+-[0-9]+-%t-%x-(start|end)$`, i.options.Overwrite, hashImportID(i.options.ID)))
-	for _, tag := range slices.Compact(listFormat1MarkerTags()) {
-		transactionIDs, err := readUntilAnswered(ctx, func(ctx context.Context) ([]string, error) { return i.client.ListImportIDs(ctx, tag) })
-		if err != nil {
-			return false, err
-		}
-		if slices.ContainsFunc(transactionIDs, markerPattern.MatchString) {
-			return true, nil
-		}
-	}
-	return false, nil
 }
 
 // listFormat1MarkerTags returns the tag of shard 0 for each shard count from 1.

@@ -63,6 +63,10 @@ type importBatch struct {
 	records []rowfile.Record
 }
 
+func formatBatchName(batchPrefix string, chunkIndex, startIndex int) string {
+	return fmt.Sprintf("%s-%d-%d", batchPrefix, chunkIndex, startIndex)
+}
+
 func (b *importBatch) formatAttemptName(attempt int) string {
 	return fmt.Sprintf("%s-%d", b.name, attempt)
 }
@@ -179,7 +183,7 @@ func visitChunkBatches(ctx context.Context, reader *rowfile.Reader, chunk rowfil
 		shards.Go(func() error {
 			for start := 0; start < len(records); {
 				end := start + getBatchLength(records[start:])
-				name := fmt.Sprintf("%s-%d-%d", batchPrefix, chunk.Index, start)
+				name := formatBatchName(batchPrefix, chunk.Index, start)
 				if err := visit(ctx, &importBatch{shard: keyspace.ShardID(shard), name: name, records: records[start:end]}); err != nil {
 					return err
 				}

@@ -22,14 +22,25 @@ const (
 	format3EndMarker = "import-b212226c541dd45d-true-0-end"
 )
 
-func overwriteRows(t *testing.T, c *client.Client, text string, options bulk.ImportOptions) (bulk.ImportKind, error) {
+func importCSV(t *testing.T, c *client.Client, text string, options bulk.ImportOptions) (bulk.ImportResult, error) {
 	t.Helper()
 	source, err := bulk.Inspect(t.Context(), strings.NewReader(text), rowfile.Options{Format: rowfile.FormatCSV})
 	if err != nil {
 		t.Fatal(err)
 	}
+	return bulk.Import(t.Context(), c, source, options)
+}
+
+func importRows(t *testing.T, c *client.Client, text, importID string) (writtenCount int, _ error) {
+	t.Helper()
+	result, err := importCSV(t, c, text, bulk.ImportOptions{ID: importID})
+	return result.WrittenCount, err
+}
+
+func overwriteRows(t *testing.T, c *client.Client, text string, options bulk.ImportOptions) (bulk.ImportKind, error) {
+	t.Helper()
 	options.Overwrite = true
-	result, err := bulk.Import(t.Context(), c, source, options)
+	result, err := importCSV(t, c, text, options)
 	return result.Kind, err
 }
 
@@ -68,28 +79,44 @@ func TestResavedImportOfFormat1UndoesNoPayment(t *testing.T) {
 func TestResavedImportOfFormat1RecreatesNoDeletedRow(t *testing.T) {
 	const resaved = "key,counter\r\nold/1,100\r\nredeemed/1,50\r\n"
 	c := startWithMarker(t, strings.Replace(format1EndMarker, "-true-", "-false-", 1))
-	importText := func(text, importID string) (writtenCount int, _ error) {
-		source, err := bulk.Inspect(t.Context(), strings.NewReader(text), rowfile.Options{Format: rowfile.FormatCSV})
-		if err != nil {
-			t.Fatal(err)
-		}
-		result, err := bulk.Import(t.Context(), c, source, bulk.ImportOptions{ID: importID})
-		return result.WrittenCount, err
-	}
-	if writtenCount, err := importText(resaved, ""); writtenCount != 0 || !errors.Is(err, bulk.ErrPossibleRepeat) {
+	if writtenCount, err := importRows(t, c, resaved, ""); writtenCount != 0 || !errors.Is(err, bulk.ErrPossibleRepeat) {
 		t.Errorf("%d rows written with error %v, expected ErrPossibleRepeat", writtenCount, err)
 	}
 	for text, importID := range map[string]string{resaved: "again", "key,counter\nnew/1,5\n": ""} {
-		if writtenCount, err := importText(text, importID); writtenCount != 1 || err != nil {
+		if writtenCount, err := importRows(t, c, text, importID); writtenCount != 1 || err != nil {
 			t.Errorf("%q with ID %q: %d rows written with error %v, expected 1", text, importID, writtenCount, err)
 		}
 	}
-	clienttest.Commit(t, c, kv.Delete("old/1"))
-	var violation error
-	if writtenCount, _ := importText("key,counter\r\nold/1,100\r\n", ""); writtenCount > 0 {
-		violation = errors.New("the import created the deleted row old/1 again")
+}
+
+func TestResavedImportOfFormat1IsRecognizedByItsFirstBatch(t *testing.T) {
+	// Format 1 imported old/2 and a second row of its shard on three shards, and both have been deleted.
+	const runPrefix = "import-12e0a028e28c6313e7ffa62a-3-false-0"
+	const header, firstLine, secondLine = "key,counter\r\n", "old/2,100\r\n", "{old/2}b,50\r\n"
+	for _, shardCount := range []int{3, 1} {
+		c := clienttest.Open(t, clustertest.Start(t, shardCount).GetConfig().Path)
+		commitWithID(t, c, "{bulk4}"+runPrefix+"-start")
+		commitWithID(t, c, "{bulk2}"+runPrefix+"-0-0-0", kv.CheckAbsent("old/2"), kv.PutCounter("old/2", 100, 0, math.MaxInt64),
+			kv.CheckAbsent("{old/2}b"), kv.PutCounter("{old/2}b", 50, 0, math.MaxInt64))
+		commitWithID(t, c, "{bulk4}"+runPrefix+"-end")
+		clienttest.Commit(t, c, kv.Delete("old/2"), kv.Delete("{old/2}b"))
+		for _, text := range []string{header + firstLine + secondLine, header + firstLine + secondLine + "{old/2}c,1\r\n"} {
+			if writtenCount, err := importRows(t, c, text, ""); writtenCount != 0 || !errors.Is(err, bulk.ErrPossibleRepeat) {
+				t.Errorf("%q on %d shards: %d rows written with error %v, expected ErrPossibleRepeat", text, shardCount, writtenCount, err)
+			}
+		}
+		for text, importID := range map[string]string{header + firstLine + secondLine: "again", header + firstLine + "{old/2}b,51\r\n": ""} {
+			if writtenCount, err := importRows(t, c, text, importID); writtenCount != 2 || err != nil {
+				t.Errorf("%q with ID %q: %d rows written with error %v, expected 2", text, importID, writtenCount, err)
+			}
+			clienttest.Commit(t, c, kv.Delete("old/2"), kv.Delete("{old/2}b"))
+		}
+		var violation error
+		if writtenCount, _ := importRows(t, c, header+secondLine+firstLine, ""); writtenCount > 0 {
+			violation = errors.New("the import of the reordered file created the deleted rows again")
+		}
+		knownbug.ExpectFailure(t, "An import of format 1 can repeat once all its rows are deleted", violation)
 	}
-	knownbug.ExpectFailure(t, "An import of format 1 can repeat once all its rows are deleted", violation)
 }
 
 func TestOverwriteWithoutAnIDUndoesNoPayment(t *testing.T) {
