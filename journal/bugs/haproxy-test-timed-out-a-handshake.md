@@ -8,6 +8,6 @@
 
 **Fix and cost.** The test's connect timeout equals its other timeouts. With the same pauses, 4 of 4 runs passed. A refused or closed connection still fails it, but a slow handshake does not. The product and `haproxy.cfg` did not change.
 
-**Open.** With six copies of the test on four shared cores, 1 of 54 runs failed in another way. A stopping leader could not hand over within 1.5 s, and seven calls were refused as `unreachable`.
+With six copies of the test on four shared cores, 1 of 54 runs failed [for another reason](late-candidate-stalled-shard.md).
 
 **Test.** `TestGatewaysRestartBehindHAProxyWithoutAnError`.

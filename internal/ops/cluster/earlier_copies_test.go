@@ -59,7 +59,11 @@ func TestRestoredCopyOfFormat1IsRefusedBesideTheDataOfAnotherHost(t *testing.T) 
 
 	// Without the directory of node 0.2, these are the files of a shared volume on which 0.1 lags and 0.2 has lost the commit.
 	requireNoError(t, os.RemoveAll(machine.config.Nodes[2].DataDirectory))
-	knownbug.ExpectFailure(t, "A degraded shared volume of format 1 is refused after the upgrade", node.CheckStart(machine.loadConfig(), []wire.Address{1, 2}))
+	err := node.CheckStart(machine.loadConfig(), []wire.Address{1, 2})
+	if err != nil && !strings.Contains(err.Error(), "has the data of host 203.0.113.1") {
+		t.Fatalf("CheckStart returned %v, expected success or the refusal of swapped hosts", err)
+	}
+	knownbug.ExpectFailure(t, "A degraded shared volume of format 1 is refused after the upgrade", err)
 }
 
 func TestUpOnAReplacedMachineReportsTheMove(t *testing.T) {

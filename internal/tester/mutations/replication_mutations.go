@@ -12,6 +12,11 @@ var replicationMutations = []mutation{
 		replacement: "if false {",
 	},
 	{
+		name: "lease-ignores-vote-request", promise: 6, path: "internal/core/replica/raft.go", needsRejoinTests: true,
+		original:    "request.GetType() == raftpb.MsgVote || from == r.leader",
+		replacement: "from == r.leader",
+	},
+	{
 		name: "trust-old-disk", promise: 1, path: "internal/core/replica/rejoin.go",
 		original:    "marker.isSatisfiedBy(r.state, r.self) &&",
 		replacement: "r.state.term > 0 &&",
