@@ -57,4 +57,4 @@ passed, and it runs 100 by default. The `TestAcceptedLoss` scenarios run it with
 
 `TestSeedsPassWithAnAcceptedLossDuringTheWorkload` runs the random workload through the loss, and requires that its IDs resolve and its locks end. A second workload, on other keys, starts when the shard resumes, and must pass the checker.
 In 35 of 2,000 seeds, the absent replica discarded its files before the further lost disk had caught up. Two replicas then lack data, so another history begins, although the third has every commit.
-The checker's replay does not model that jump of the delta counts, so such runs ignore `serializability` and `atomicity`. Their outcomes must still be unchanged. `-custom-runs N` sets the number of seeds.
+The checker's replay does not model that jump of the delta counts, so such runs ignore the violations of `serializability` and `atomicity` that show a jumped count. Their outcomes must still be unchanged. `-custom-runs N` sets the number of seeds.

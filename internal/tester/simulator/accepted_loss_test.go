@@ -3,6 +3,7 @@ package simulator
 import (
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"testing"
 	"time"
@@ -83,6 +84,9 @@ func runLossDuringWorkload(config Config, random *rand.Rand) error {
 	return checked.checkHistory()
 }
 
+// jumpedDeltaCountPattern matches a version whose delta count no workload reaches by additions.
+var jumpedDeltaCountPattern = regexp.MustCompile(`\d\+\d{10,}`)
+
 // checkHistoryWithoutReplay is for a run in which the absent replica discarded its files before the further disk had caught up.
 // That begins another history, whose jump of the delta counts the checker's replay does not model.
 func (r *run) checkHistoryWithoutReplay() error {
@@ -91,7 +95,8 @@ func (r *run) checkHistoryWithoutReplay() error {
 	}
 	result := checker.Check(r.history, checker.Options{WorkerCount: 1})
 	if result.Verdict == checker.VerdictFail && !slices.ContainsFunc(result.Violations, func(violation checker.Violation) bool {
-		return violation.Property != checker.PropertySerializability && violation.Property != checker.PropertyAtomicity
+		return violation.Property != checker.PropertySerializability && violation.Property != checker.PropertyAtomicity ||
+			!jumpedDeltaCountPattern.MatchString(violation.String())
 	}) {
 		return nil
 	}
