@@ -15,6 +15,8 @@ import (
 	"github.com/puckett-rail/puckett/client"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/net/transport"
+	"github.com/puckett-rail/puckett/internal/node/admin"
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
 	"github.com/puckett-rail/puckett/internal/tester/clienttest"
 	"github.com/puckett-rail/puckett/internal/tester/knownbug"
@@ -120,5 +122,29 @@ func TestDeletedDataLeavesTheLogBesideAStoppedReplica(t *testing.T) {
 	clienttest.Commit(t, c, kv.Put("deleted", []byte(deletedValue)))
 	waitForFiles(t, config, deletedValue, "at least one file", func(paths []string) bool { return len(paths) > 0 })
 	clienttest.Commit(t, c, kv.Delete("deleted"))
+	waitForFiles(t, config, deletedValue, "no file", func(paths []string) bool { return len(paths) == 0 })
+}
+
+func TestDeletedDataLeavesTheFilesOfAReplicaWithoutALeader(t *testing.T) {
+	t.Parallel()
+	// No substring of deletedValue repeats, so compression leaves it unchanged.
+	const isolatedNode, deletedValue = 2, "QZ7XK2WVJ5RB3NHM6TDY4FGLPC"
+	processes := clustertest.StartLayout(t, clusterfile.Layout{ShardCount: 1, Tuning: map[string]string{"erasure_time": "3s"}})
+	config := processes.GetConfig()
+	c, isolatedDirectory, peers := clienttest.Open(t, config.Path), config.Nodes[isolatedNode].DataDirectory, []wire.Address{0, 1}
+	isOnPeer := func(path string) bool { return !strings.HasPrefix(path, isolatedDirectory) }
+	clienttest.Commit(t, c, kv.Put("deleted", []byte(deletedValue)))
+	hasIsolatedCopy := func(paths []string) bool { return len(slices.DeleteFunc(paths, isOnPeer)) > 0 }
+	waitForFiles(t, config, deletedValue, "a file of node 2", hasIsolatedCopy)
+	requireSuccess(t, processes.GetClient(isolatedNode).SetFaults(t.Context(), admin.Faults{Network: transport.Faults{DropInbound: peers, DropOutbound: peers}}))
+	clienttest.Commit(t, c, kv.Delete("deleted"))
+	// A scan can miss a table that is being rewritten, so the violation is that of a scan which has found the value.
+	var violation error
+	waitForFiles(t, config, deletedValue, "only files of node 2", func(paths []string) bool {
+		violation = fmt.Errorf("the deleted value is in %q after its erasure on the peers, expected no file", paths)
+		return len(paths) > 0 && !slices.ContainsFunc(paths, isOnPeer)
+	})
+	knownbug.ExpectFailure(t, "Erasure waits for a leader and for a state transfer", violation)
+	requireSuccess(t, processes.GetClient(isolatedNode).SetFaults(t.Context(), admin.Faults{}))
 	waitForFiles(t, config, deletedValue, "no file", func(paths []string) bool { return len(paths) == 0 })
 }

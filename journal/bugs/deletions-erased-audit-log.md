@@ -10,4 +10,11 @@
 
 **Open.** Standard error is one stream. To bound a token's share of it, a server must omit entries or limit the rate of valid deletions. The first breaks the promise that every deletion is logged, and the second breaks programs that delete a prefix for each rider. Merging identical entries does not help, because the prefixes can differ.
 
+Two fixes were tried on a real gateway, with 200 deletions of an empty prefix, 200 of a row that the same caller had written, and then one of `wallets/`:
+
+| Attempt | Result |
+|---|---|
+| Log only a page that deletes a row | The 200 deletions of the caller's own row were still logged. |
+| Limit standard error as the main log is | The deletion of `wallets/` was not logged, so a flood would hide it at once. |
+
 **Tests.** `TestDeletionsDoNotFillTheAuditFile`, `TestDeletionsDoNotDisplaceTheAuditEntryOfAnotherToken`, `TestEveryDeletionIsInTheFileOfItsTokenOrInTheMainLog`. Expected to fail: `TestRepeatedDeletionsWithoutRowsDoNotFloodTheLog`.

@@ -59,6 +59,8 @@ type logRetention struct {
 	isFollowerCatchingUp                   bool
 	// stateTransferBytes is the size so far of a state transfer on which a follower depends.
 	stateTransferBytes int
+	// catchUpIndex is the index above which the entries are exempt from Options.MaxRetainedLogAge.
+	catchUpIndex uint64
 }
 
 // trimLog releases the memory and the disk space of the entries that no replica needs, and of the
@@ -82,9 +84,9 @@ func (c *checkpointer) trimLog(retention logRetention) {
 		// findIndexWithin does not count the padding of small entries.
 		unneededIndex = max(unneededIndex, checkpointIndex-maxEntryCount)
 	}
-	// An age limit during a state transfer would repeat indefinitely any transfer that outlasts it.
-	if maxAge := c.options.MaxRetainedLogAge; maxAge > 0 && !retention.isFollowerCatchingUp {
-		unneededIndex = max(unneededIndex, log.findIndexAppendedBy(c.now-maxAge))
+	// An age limit above catchUpIndex would repeat indefinitely any state transfer that outlasts it.
+	if maxAge := c.options.MaxRetainedLogAge; maxAge > 0 {
+		unneededIndex = max(unneededIndex, min(log.findIndexAppendedBy(c.now-maxAge), retention.catchUpIndex))
 	}
 	log.truncatePrefix(min(unneededIndex, checkpointIndex, retention.syncedIndex))
 }

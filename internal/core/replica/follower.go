@@ -25,6 +25,7 @@ type follower struct {
 	stateTransfers stateTransferSender
 	fragments      fragmentSender
 	gate           catchUpGate
+	stall          stallDetector
 }
 
 // sendRequest sends a Raft message of any size. Fragments do not count as requests, so heartbeats continue between them.

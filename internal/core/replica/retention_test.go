@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -48,4 +49,36 @@ func TestStateTransferThatOutlastsMaxRetainedLogAgeIsNotRepeated(t *testing.T) {
 		t.Errorf("%d state transfers, expected 1", actualCount)
 	}
 	g.expectConvergence()
+}
+
+func TestStalledStateTransferRetainsNoOldEntries(t *testing.T) {
+	const maxAge, largeChunkBytes = 20 * time.Second, 2000
+	// The follower acknowledges each chunk after the lost one, so the transfer times out only if that is the last.
+	for name, laterKeyCount := range map[string]int{"acknowledged without progress": 100, "repeated after timeouts": 0} {
+		t.Run(name, func(t *testing.T) {
+			g := startGroup(t, simcluster.Config{Options: replica.Options{MaxRetainedLogAge: maxAge, CheckpointInterval: maxAge / 2, MessageBytes: 100}})
+			leader, follower := g.nodes[0], g.nodes[2]
+			follower.Crash()
+			g.keySuffix = strings.Repeat("x", largeChunkBytes)
+			g.commitKeys(1)
+			if laterKeyCount > 0 {
+				g.keySuffix = ""
+				g.commitKeys(laterKeyCount)
+			}
+			g.startLoad(time.Second)
+			g.RunFor(2 * maxAge)
+			g.DropMessages(simcluster.MatchName("state-transfer-chunk"), func(m *simcluster.Message) bool { return len(m.Payload) >= largeChunkBytes })
+			follower.Start()
+			g.waitUntil("a state transfer begins", maxAge, func() bool { return leader.GetStatus().StateTransferSendCount > 0 })
+			for range 3 {
+				before := leader.GetStatus()
+				g.RunFor(2 * maxAge)
+				if after := leader.GetStatus(); after.FirstIndex <= before.LastIndex || after.StateTransferSendCount == before.StateTransferSendCount {
+					t.Fatalf("FirstIndex is %d after %d state transfers, expected above %d and above %d",
+						after.FirstIndex, after.StateTransferSendCount, before.LastIndex, before.StateTransferSendCount)
+				}
+			}
+			g.expectConvergence()
+		})
+	}
 }

@@ -74,6 +74,9 @@ type stateTransferSender struct {
 	isCatchingUp bool
 	// sentBytes is the size of the chunks of the last state transfer so far. It is 0 unless isCatchingUp.
 	sentBytes int
+	// lastID and lastIndex are those of the last state transfer, even after its end.
+	lastID    stateTransferID
+	lastIndex uint64
 }
 
 // startStateTransfer replaces the transfer in progress. It fails at once unless canReceive.
@@ -92,6 +95,7 @@ func (s *stateTransferSender) startStateTransfer(term uint64, canReceive bool) {
 		unsentMetadata: checkpoint.Metadata,
 	}
 	s.current, s.isCatchingUp, s.sentBytes = stream, true, 0
+	s.lastID, s.lastIndex = stream.id, stream.index
 	chunk := position{checkpoint.Term, checkpoint.Index}.appendTo(stream.beginChunk())
 	s.addChunk(codec.AppendCount(chunk, len(checkpoint.Metadata)))
 }
