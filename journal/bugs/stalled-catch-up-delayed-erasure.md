@@ -12,4 +12,4 @@
 
 **Open.** A transfer that progresses must keep the leader's tables and log, or one that outlasts `erasure_time` would never end. A replica without a leader receives the same messages whether or not a row has been deleted, and must keep the row. It also keeps a value whose deletion it has received shortly before: that was in its log after 30 s with `erasure_time=6s`, and gone 6 s after its peers returned. The segment with the value also has the last entries, which an election needs. Copying those to a new segment would narrow the case. It was not built, because it rewrites what may be the only copy of a commit.
 
-**Tests.** `TestStalledStateTransferRetainsNoOldEntries`. `TestDeletedDataLeavesTheFilesOfAReplicaWithoutALeader` expects the failure until the partition ends.
+**Tests.** `TestStalledStateTransferRetainsNoOldEntries`, and the mutation `stalled-state-transfer-continues`. `TestDeletedDataLeavesTheFilesOfAReplicaWithoutALeader` expects the failure until the partition ends.

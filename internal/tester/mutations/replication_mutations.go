@@ -37,6 +37,11 @@ var replicationMutations = []mutation{
 		replacement: "if false {",
 	},
 	{
+		name: "stalled-state-transfer-continues", promise: 1, path: "internal/core/replica/catch_up_stall.go", needsRejoinTests: true,
+		original:    "if f.stall.isStalled && transfers.current != nil {",
+		replacement: "if false {",
+	},
+	{
 		name: "ready-behind-leader", promise: 1, path: "internal/core/replica/status.go", needsRejoinTests: true,
 		original:    "case r.isBehindLeader():",
 		replacement: "case false:",
