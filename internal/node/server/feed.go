@@ -84,11 +84,12 @@ func (s *storeService) ListFeeds(ctx context.Context, _ *puckettv1.ListFeedsRequ
 func (s *storeService) ReadFeed(ctx context.Context, request *puckettv1.ReadFeedRequest) (*puckettv1.FeedBatch, error) {
 	return forwardCall(ctx, s, 0, func(store *client.Client) (*puckettv1.FeedBatch, error) {
 		position := client.FeedPosition{Name: request.Name, Partition: int(request.Partition), Cursor: request.Cursor, Snapshot: request.Snapshot}
+		slice := s.subscriptions.findTimeSlice(position, request.Continuation)
 		subscription, present, isNew, err := s.subscriptions.resumeSubscription(ctx, store, position, request.Continuation)
 		if err != nil {
 			return nil, err
 		}
-		previousCursor := subscription.GetCursor()
+		previousCursor, readStartTime := subscription.GetCursor(), time.Now()
 		batch, err := readBatch(ctx, subscription, present)
 		if err != nil {
 			s.subscriptions.releaseSubscription()
@@ -99,10 +100,18 @@ func (s *storeService) ReadFeed(ctx context.Context, request *puckettv1.ReadFeed
 		if subscription.HasReachedPresent() && !batch.ReachedPresent {
 			// An older subscription does not advance the clocks of idle shards to present.
 			s.subscriptions.releaseSubscription()
-		} else {
-			isReserved := needsReservation(subscription, isNew, previousCursor, batch)
-			s.subscriptions.suspendSubscription(subscription, position, batch.Continuation, isReserved)
+			return batch, nil
 		}
+		if isNew {
+			slice = startTimeSlice(time.Since(readStartTime))
+		}
+		var reservationTime time.Duration
+		if needsReservation(subscription, isNew, previousCursor, batch) {
+			reservationTime = reservationTimeout
+		} else if !subscription.HasReachedPresent() && batch.Cursor != previousCursor {
+			reservationTime = s.subscriptions.computeReservationTime(slice)
+		}
+		s.subscriptions.suspendSubscription(subscription, position, batch.Continuation, slice, reservationTime)
 		return batch, nil
 	})
 }

@@ -55,6 +55,7 @@ type suspendedSubscription struct {
 	hasBacklog bool
 	// isReserved is true while it counts in activeCount, and so cannot be evicted.
 	isReserved bool
+	slice      timeSlice
 }
 
 // acquireSubscription returns the suspended subscription of continuation, or a new one. Unless it fails,
@@ -241,13 +242,13 @@ func (t *subscriptionTable) releaseReservation() {
 	t.waiters = slices.Delete(t.waiters, 0, 1)
 }
 
-// suspendSubscription keeps a subscription that is at position for the call with continuation. With isReserved,
-// it keeps its unit of activeCount for reservationTimeout, and that call passes the waiters.
-func (t *subscriptionTable) suspendSubscription(subscription *client.Subscription, position client.FeedPosition, continuation string, isReserved bool) {
-	t.addSuspended(&suspendedSubscription{continuation: continuation, position: position, subscription: subscription, hasBacklog: !subscription.HasReachedPresent(), isReserved: isReserved})
+// suspendSubscription keeps a subscription that is at position for the call with continuation. For reservationTime,
+// which may be 0, it keeps its unit of activeCount, and that call passes the waiters.
+func (t *subscriptionTable) suspendSubscription(subscription *client.Subscription, position client.FeedPosition, continuation string, slice timeSlice, reservationTime time.Duration) {
+	t.addSuspended(&suspendedSubscription{continuation: continuation, position: position, subscription: subscription, hasBacklog: !subscription.HasReachedPresent(), slice: slice}, reservationTime)
 }
 
-func (t *subscriptionTable) addSuspended(s *suspendedSubscription) {
+func (t *subscriptionTable) addSuspended(s *suspendedSubscription, reservationTime time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	s.timer = time.AfterFunc(suspensionTimeout, func() {
@@ -258,11 +259,11 @@ func (t *subscriptionTable) addSuspended(s *suspendedSubscription) {
 		}
 	})
 	t.suspended = append(t.suspended, s)
-	if !s.isReserved {
+	if s.isReserved = reservationTime > 0; !s.isReserved {
 		t.releaseReservation()
 		return
 	}
-	time.AfterFunc(reservationTimeout, func() {
+	time.AfterFunc(reservationTime, func() {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		t.endReservation(s)

@@ -41,7 +41,7 @@ func TestReservedSubscriptionPassesTheWaitersUntilItsTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		table, subscription := subscriptionTable{activeCount: maxSubscriptionCount}, &client.Subscription{}
 		table.addWaiter()
-		table.addSuspended(&suspendedSubscription{continuation: "first", subscription: subscription, isReserved: true})
+		table.addSuspended(&suspendedSubscription{continuation: "first", subscription: subscription}, reservationTimeout)
 		table.takeSuspended(client.FeedPosition{}, "unknown")
 		if actual := table.takeReserved(client.FeedPosition{}, "first"); actual != subscription {
 			t.Fatalf("the subscription is %p, expected %p", actual, subscription)
@@ -49,7 +49,7 @@ func TestReservedSubscriptionPassesTheWaitersUntilItsTimeout(t *testing.T) {
 		if time.Sleep(2 * reservationTimeout); !table.hasWaiters() {
 			t.Fatal("the waiter has a subscription, expected none while the resumed call runs")
 		}
-		table.addSuspended(&suspendedSubscription{continuation: "second", subscription: subscription, isReserved: true})
+		table.addSuspended(&suspendedSubscription{continuation: "second", subscription: subscription}, reservationTimeout)
 		if time.Sleep(2 * reservationTimeout); table.hasWaiters() || table.takeReserved(client.FeedPosition{}, "second") != nil {
 			t.Errorf("the reservation remains, expected its end after %v", reservationTimeout)
 		}
