@@ -11,7 +11,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -72,10 +71,7 @@ func (f *exportFlags) exportRows(command *cobra.Command, c *client.Client, outpu
 		snapshot, err = c.AttachSnapshot(flag.Value.String())
 	default:
 		if snapshot, err = c.OpenSnapshot(ctx); err == nil {
-			// A signal does not interrupt a write to a full pipe, and SIGKILL may follow it.
-			closeSnapshot := sync.OnceFunc(snapshot.Close)
-			context.AfterFunc(ctx, closeSnapshot)
-			defer closeSnapshot()
+			defer snapshot.Close()
 		}
 	}
 	if err != nil {
@@ -143,7 +139,8 @@ func newExportCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			result, err := flags.exportRows(command, c, command.OutOrStdout(), bulk.ExportOptions{Writer: writer, Prefix: flags.prefix})
+			output := interruptibleWriter{ctx: command.Context(), output: command.OutOrStdout()}
+			result, err := flags.exportRows(command, c, output, bulk.ExportOptions{Writer: writer, Prefix: flags.prefix})
 			if err == nil {
 				flags.reportHolds(command.ErrOrStderr(), result.ActiveHoldCount)
 			} else if errors.Is(err, syscall.EPIPE) {

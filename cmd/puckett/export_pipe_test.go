@@ -59,5 +59,8 @@ func TestInterruptedExportToAFullPipeClosesItsSnapshot(t *testing.T) {
 		if err := command.Process.Signal(syscall.SIGTERM); err != nil {
 			t.Fatal(err)
 		}
+		if err := command.Wait(); command.ProcessState.ExitCode() != 1 {
+			t.Fatalf("export %d ended with %v, expected exit status 1", index, err)
+		}
 	}
 }
