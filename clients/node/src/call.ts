@@ -36,9 +36,10 @@ export class Call {
 
   /** Retries only a handshake that is refused as overloaded, until the deadline. Any other AttemptError escapes at once. */
   async connectPool(): Promise<void> {
-    for (;;) {
+    for (let isRetry = false; ; isRetry = true) {
       try {
-        await this.pool.connect();
+        // The first dial has only the handshake's timeout, because a timeout chosen for calls can be too short for it.
+        await this.pool.connect(isRetry ? this.#getRemainingMs() : undefined);
         return;
       } catch (error) {
         if (!(error instanceof AttemptError) || error.details.refusal !== "overloaded") throw error;

@@ -99,6 +99,7 @@ export class Client {
     try {
       await new Call(pool, client.#timeoutMs).connectPool();
     } catch (error) {
+      pool.close();
       throw error instanceof AttemptError ? new UnavailableError(`${error.message} (${CONNECT_HINT})`, "unreachable") : error;
     }
     return client;

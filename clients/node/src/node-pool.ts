@@ -34,8 +34,8 @@ export class NodePool {
   ) {}
 
   /** Connects to a seed, and then moves to a follower in the background, which spreads the clients. */
-  async connect(): Promise<void> {
-    await this.#replaceConnection();
+  async connect(timeoutMs?: number): Promise<void> {
+    await (timeoutMs === undefined ? this.#replaceConnection() : this.waitForConnection(timeoutMs));
     if (this.#nodes.length > 0) void this.#replaceConnection();
     this.#refreshTimer = setTimeout(() => void this.#refreshNodes(), REFRESH_INTERVAL_MS).unref();
   }

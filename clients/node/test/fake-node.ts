@@ -81,9 +81,11 @@ export class FakeNode {
   #addRoutes(router: ConnectRouter): void {
     router.service(api.StoreService, {
       listNodes: async () => {
-        if (this.handshakeDelayMs > 0) await sleep(this.handshakeDelayMs, undefined, { ref: false });
         const delayMs = this.handshakeRetryDelaysMs.shift();
-        if (delayMs === undefined) return this.nodeList;
+        if (delayMs === undefined) {
+          if (this.handshakeDelayMs > 0) await sleep(this.handshakeDelayMs, undefined, { ref: false });
+          return this.nodeList;
+        }
         const details = delayMs > 0 ? [{ desc: DurationSchema, value: durationFromMs(delayMs) }] : [];
         throw new ConnectError("the handshake is refused", Code.Unavailable, undefined, details);
       },

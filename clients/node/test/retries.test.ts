@@ -329,3 +329,11 @@ for (const [retryAfterMs, refusal] of [
     await assert.rejects(Client.connect(node.url, { timeoutMs: LONG_TIMEOUT_MS }), { refusal, retryAfterMs });
   });
 }
+
+test("connect fails at its deadline during a retried handshake", async (context) => {
+  const node = await FakeNode.startServer(context);
+  node.handshakeRetryDelaysMs = [1];
+  // The second handshake would succeed within its own timeout.
+  node.handshakeDelayMs = 2000;
+  await assert.rejects(Client.connect(node.url, { timeoutMs: 500 }), { name: "UnavailableError" });
+});
