@@ -1,9 +1,7 @@
 package server
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -26,8 +24,6 @@ const (
 	maxWaiterCount = 4 * maxSubscriptionCount
 	// reservationTimeout is how long a suspended subscription can count in activeCount.
 	reservationTimeout = maxBatchWait
-	// resumeTimeout limits the wait of a subscription with a cursor for the shards of other partitions.
-	resumeTimeout = 250 * time.Millisecond
 )
 
 // subscriptionTable limits the subscriptions of a server, and keeps those of ReadFeed between its calls.
@@ -75,25 +71,11 @@ func (t *subscriptionTable) openSubscription(ctx context.Context, store *client.
 	if subscription := t.takeSuspended(position, continuation); subscription != nil {
 		return subscription, false, nil
 	}
-	subscription, err := subscribeWithShortAttempt(position, func(timeout time.Duration) (*client.Subscription, error) {
-		return store.WithOptions(client.CallOptions{Timeout: cmp.Or(timeout, computeCallTimeout(ctx))}).Subscribe(ctx, position)
-	})
+	subscription, err := store.WithOptions(client.CallOptions{Timeout: computeCallTimeout(ctx)}).Subscribe(ctx, position)
 	if err != nil {
 		t.releaseSubscription()
 	}
 	return subscription, true, err
-}
-
-// subscribeWithShortAttempt first calls subscribe with resumeTimeout if position has a cursor. That succeeds without
-// the shards of other partitions, but a shard without a leader delays it until its timeout. A timeout of 0 is the call's.
-func subscribeWithShortAttempt(position client.FeedPosition, subscribe func(timeout time.Duration) (*client.Subscription, error)) (*client.Subscription, error) {
-	if position.Cursor != "" {
-		subscription, err := subscribe(resumeTimeout)
-		if _, isRefused := errors.AsType[*session.RefusedError](err); !isRefused {
-			return subscription, err
-		}
-	}
-	return subscribe(0)
 }
 
 func (t *subscriptionTable) hasWaiters() bool {

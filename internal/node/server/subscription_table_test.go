@@ -2,7 +2,6 @@ package server
 
 import (
 	"errors"
-	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -58,26 +57,4 @@ func TestReservedSubscriptionPassesTheWaitersUntilItsTimeout(t *testing.T) {
 			t.Errorf("activeCount is %d, expected %d", table.activeCount, maxSubscriptionCount)
 		}
 	})
-}
-
-func TestOnlyASubscriptionWithACursorHasAShortAttempt(t *testing.T) {
-	for _, c := range []struct {
-		cursor           string
-		err              error
-		expectedTimeouts []time.Duration
-	}{
-		{"", nil, []time.Duration{0}},
-		{"cursor", nil, []time.Duration{resumeTimeout}},
-		{"cursor", client.ErrClosed, []time.Duration{resumeTimeout}},
-		{"cursor", session.ErrOverloaded, []time.Duration{resumeTimeout, 0}},
-	} {
-		var timeouts []time.Duration
-		_, err := subscribeWithShortAttempt(client.FeedPosition{Cursor: c.cursor}, func(timeout time.Duration) (*client.Subscription, error) {
-			timeouts = append(timeouts, timeout)
-			return nil, c.err
-		})
-		if !errors.Is(err, c.err) || !slices.Equal(timeouts, c.expectedTimeouts) {
-			t.Errorf("cursor %q has the timeouts %v and the error %v, expected %v and %v", c.cursor, timeouts, err, c.expectedTimeouts, c.err)
-		}
-	}
 }

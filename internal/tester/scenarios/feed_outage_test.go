@@ -1,11 +1,11 @@
 package scenarios
 
 import (
-	"fmt"
+	"errors"
 	"testing"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/tester/knownbug"
+	"github.com/puckett-rail/puckett/internal/core/session"
 	"github.com/puckett-rail/puckett/internal/tester/simcluster"
 	"github.com/puckett-rail/puckett/internal/tester/simulator"
 	"github.com/puckett-rail/puckett/kv"
@@ -43,7 +43,7 @@ func TestFeedResumesAtItsCursorDuringAnOutageOfAnotherPartition(t *testing.T) {
 	})
 }
 
-func TestKnownIssueResumedFeedWaitsForALeaderlessShardOfAnotherPartition(t *testing.T) {
+func TestResumedFeedDoesNotWaitForALeaderlessShardOfAnotherPartition(t *testing.T) {
 	// maxOpenTime is half of the timeout of Consumer.Poll, in simulated time.
 	const maxOpenTime = 500 * time.Millisecond
 	runOnce(t, newDefaultConfig(2), func(f *fixture) {
@@ -66,12 +66,40 @@ func TestKnownIssueResumedFeedWaitsForALeaderlessShardOfAnotherPartition(t *test
 		replicas := getAddresses(f.GetGroup(1)...)
 		f.DropMessages(simcluster.MatchBetween(replicas, replicas))
 		f.RunFor(5 * time.Second)
-		var violation error
-		if openTime = measureOpenTime(); openTime > maxOpenTime {
-			violation = fmt.Errorf("OpenFeed of the healthy partition took %v, expected at most %v", openTime, maxOpenTime)
-		}
-		knownbug.ExpectFailure(t, "A resumed Go subscription waits for another partition's shard", violation)
+		openTime = measureOpenTime()
+		f.requireTrue(openTime <= maxOpenTime, "OpenFeed of the healthy partition took %v, expected at most %v", openTime, maxOpenTime)
 		f.pollToPresent(healthy)
 		f.HealFaults()
+	})
+}
+
+func TestResumedFeedWaitsForASlowShardToReportADeletion(t *testing.T) {
+	runOnce(t, newDefaultConfig(2), func(f *fixture) {
+		s, options := f.client.GetSession(), session.Options{Timeout: waitTimeout / 2}
+		position := session.FeedPosition{Name: "all", Partition: 1}
+		requireResult := func(expected error, start func(done func(error))) {
+			var actual error
+			isDone := false
+			start(func(err error) { isDone, actual = true, err })
+			f.waitUntil("the call returns", func() bool { return isDone })
+			f.requireTrue(errors.Is(actual, expected), "the call returned %v, expected %v", actual, expected)
+		}
+		openFeed := func(done func(error)) {
+			s.OpenFeed(options, position, func(reader *session.FeedReader, err error) {
+				if err == nil {
+					position.Cursor = reader.GetCursor()
+				}
+				done(err)
+			})
+		}
+		requireResult(nil, func(done func(error)) { s.CreateFeed(options, kv.Feed{Name: "all", PartitionCount: 2}, false, done) })
+		f.commitOperations(0, kv.Put("key", nil))
+		requireResult(nil, openFeed)
+		requireResult(nil, func(done func(error)) { s.DeleteFeed(options, "all", 0, done) })
+		// The round trip exceeds the timeout for the shard of the other partition.
+		delay := f.DelayMessages(150 * time.Millisecond)
+		requireResult(kv.ErrFeedNotFound, openFeed)
+		delay.Remove()
+		f.AwaitDelayedMessages()
 	})
 }

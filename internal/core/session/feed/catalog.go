@@ -40,12 +40,13 @@ type Summary struct {
 
 // DescribeFeeds needs an answer from every shard.
 func (c *Client) DescribeFeeds(options exchange.Options, done func(Catalog, error)) {
-	c.describeFeeds(c.router.NewScope(options), done)
+	c.describeFeeds(c.router.NewScope(options), nil, done)
 }
 
-func (c *Client) describeFeeds(scope exchange.Scope, done func(Catalog, error)) {
+func (c *Client) describeFeeds(scope exchange.Scope, requiredShards []keyspace.ShardID, done func(Catalog, error)) {
 	catalog := Catalog{Histories: map[keyspace.ShardID]format.History{}}
 	round := c.newFeedRound(wire.MethodFeedList, wire.FeedRequest{})
+	round.requiredShards = requiredShards
 	round.visit = func(shard keyspace.ShardID, response *wire.FeedResponse) {
 		catalog.present = max(catalog.present, response.Timestamp)
 		catalog.addRetention(response.Retention)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
@@ -13,6 +14,9 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/kv"
 )
+
+// optionalShardTimeout limits the wait for a shard whose answer a call may not need.
+const optionalShardTimeout = 250 * time.Millisecond
 
 // errCreationSuperseded restarts the creation of a feed.
 var errCreationSuperseded = errors.New("a feed was deleted, or a leader changed, during the creation")
@@ -31,16 +35,25 @@ type feedRound struct {
 	getRequest   func(keyspace.ShardID) wire.FeedRequest
 	// visit, which may be nil, receives each successful response, and may keep it.
 	visit func(keyspace.ShardID, *wire.FeedResponse)
+	// If requiredShards is not empty, all other shards get at most optionalShardTimeout.
+	requiredShards []keyspace.ShardID
 }
 
-// runFeedRound calls done once every exchange has ended. An error that a retry cannot resolve takes precedence.
+// runFeedRound calls done once every exchange has ended. An error that a retry cannot resolve takes precedence,
+// and then the refusal of a required shard.
 func (c *Client) runFeedRound(scope exchange.Scope, round feedRound, done func(error)) {
-	var finalErr, refusal error
+	var finalErr, refusal, optionalRefusal error
 	remainingCount := len(round.shards)
 	for _, shard := range round.shards {
-		arguments := round.getRequest(shard)
+		arguments, shardScope := round.getRequest(shard), scope
+		isOptional := len(round.requiredShards) > 0 && !slices.Contains(round.requiredShards, shard)
+		if isOptional {
+			shardScope.Deadline = min(scope.Deadline, c.router.GetTime()+optionalShardTimeout)
+		}
 		handler := exchange.HandlerFunc(func(_ int, response *wire.Response, _ bool) {
 			switch err := exchange.GetError(response); {
+			case exchange.GetRefusal(err) != kv.RefusalNone && isOptional:
+				optionalRefusal = cmp.Or(optionalRefusal, c.router.WrapShardError(shard, err))
 			case exchange.GetRefusal(err) != kv.RefusalNone:
 				refusal = cmp.Or(refusal, c.router.WrapShardError(shard, err))
 			case err != nil || response.Feed.Failure != wire.FeedFailureNone:
@@ -49,10 +62,10 @@ func (c *Client) runFeedRound(scope exchange.Scope, round feedRound, done func(e
 				round.visit(shard, response.Feed)
 			}
 			if remainingCount--; remainingCount == 0 {
-				done(cmp.Or(finalErr, refusal))
+				done(cmp.Or(finalErr, refusal, optionalRefusal))
 			}
 		})
-		c.router.StartExchange(exchange.Spec{Scope: scope, Shard: shard, Handler: handler}, &wire.Request{Method: round.method, MinTimestamp: round.minTimestamp, Feed: &arguments})
+		c.router.StartExchange(exchange.Spec{Scope: shardScope, Shard: shard, Handler: handler}, &wire.Request{Method: round.method, MinTimestamp: round.minTimestamp, Feed: &arguments})
 	}
 }
 
@@ -161,7 +174,7 @@ func (c *Client) DeleteFeed(options exchange.Options, name string, feedID uint64
 
 // deleteListedFeed lists the feeds, and deletes the one with name up to its listed ID, or up to a lower feedID that is not 0.
 func (c *Client) deleteListedFeed(scope exchange.Scope, name string, feedID uint64, done func(error)) {
-	c.describeFeeds(scope, func(catalog Catalog, err error) {
+	c.describeFeeds(scope, nil, func(catalog Catalog, err error) {
 		if err != nil {
 			done(err)
 			return

@@ -65,7 +65,24 @@ func (c *Client) OpenFeed(options exchange.Options, position Position, done func
 		done(nil, err)
 		return
 	}
-	c.DescribeFeeds(options, func(catalog Catalog, listErr error) {
+	var requiredShards []keyspace.ShardID
+	if cursor, err := c.parseOwnCursor(position.Cursor); err == nil {
+		requiredShards = c.listPartitionShards(cursor.partition, cursor.partitionCount)
+	}
+	scope := c.router.NewScope(options)
+	c.openReader(scope, position, requiredShards, func(reader *Reader, err error) {
+		// An optional shard that is merely slow may be needed to validate the cursor.
+		hasOptionalShards := len(requiredShards) > 0 && len(requiredShards) < c.router.GetShardCount()
+		if hasOptionalShards && exchange.GetRefusal(err) != kv.RefusalNone && c.router.GetTime() < scope.Deadline {
+			c.openReader(scope, position, nil, done)
+		} else {
+			done(reader, err)
+		}
+	})
+}
+
+func (c *Client) openReader(scope exchange.Scope, position Position, requiredShards []keyspace.ShardID, done func(*Reader, error)) {
+	c.describeFeeds(scope, requiredShards, func(catalog Catalog, listErr error) {
 		summary := catalog.findFeed(position.Name)
 		if listErr != nil {
 			if exchange.GetRefusal(listErr) == kv.RefusalNone || !c.coversPartition(summary, position.Cursor) {
