@@ -43,7 +43,7 @@ type Cut struct {
 	Timestamp uint64
 	reader    *Reader
 	shards    []cutShard
-	// owner is set for a reader's cut, whose timestamp another reader may choose too.
+	// owner is set for a reader's cut until its barrier is complete, because another reader may choose the same timestamp.
 	owner lock.Owner
 }
 
@@ -85,6 +85,8 @@ func (o *Opener) attemptCut(scope exchange.Scope, isReaderCut bool, failedAttemp
 		if cut.Timestamp = max(cut.Timestamp, timestamp); err != nil {
 			finishAttempt(0, err)
 		} else {
+			// Only one attempt can complete a barrier at timestamp. So a close needs no owner, which a new leader would not know.
+			cut.owner = lock.Owner{}
 			o.router.CallAllShards(scope, wire.Request{Method: wire.MethodCutCapture, CutTimestamp: timestamp}, finishAttempt)
 		}
 	})
