@@ -6,6 +6,6 @@
 
 **Cause.** SIGPIPE ended the process before its deferred close. An independent test of the fix found a second case: SIGTERM does not interrupt a write to a full pipe, so a supervisor then sent SIGKILL.
 
-**Fix.** `export` subscribes to SIGPIPE while it has a snapshot, so the write fails instead. After the cleanup it ends by that signal, as before. SIGTERM closes the snapshot even during a blocked write, although the process then needs a second signal. Cost: none.
+**Fix.** `export` subscribes to SIGPIPE while it has a snapshot, so the write fails instead. After the cleanup it ends by that signal, as before. SIGTERM [ends a blocked write](export-to-full-pipe-ignored-signal.md). Cost: none.
 
 **Tests.** `TestExportToAClosedPipeClosesItsSnapshot`, `TestInterruptedExportToAFullPipeClosesItsSnapshot`.

@@ -9,8 +9,8 @@
 **Fix.** `OpenFeed` still asks every shard. With a cursor it succeeds if those of the cursor's partition have answered. A partition has the transactions that its shards coordinate,
 and a coordinator's answer is at or above each commit that it has acknowledged, so `reached_present` stays true. The same script delivers 20 of 20.
 
-A review found that a reachable shard without a leader still delayed each opening until its timeout. So a server first tries with a timeout of 250 ms.
+A review found that a reachable shard without a leader still delayed each opening until its timeout. So [such a shard gets 250 ms](resumed-subscription-waits-for-other-partition.md).
 
-**Limit.** `Subscribe` of the Go SDK and `feed read` wait for that shard once, for up to their timeout. Without a cursor a subscription needs every shard.
+**Limit.** Without a cursor a subscription needs every shard.
 
-**Test.** `TestFeedResumesAtItsCursorDuringAnOutageOfAnotherPartition` and `TestOnlyASubscriptionWithACursorHasAShortAttempt`.
+**Test.** `TestFeedResumesAtItsCursorDuringAnOutageOfAnotherPartition`.

@@ -14,6 +14,6 @@ It also excludes one that has read all records: a second review found that 16 co
 A third review found that 16 slow consumers of an ordinary backlog excluded all others, and that four consumers of a prefix that alternated between servers took 49 s for 400 calls, since each empty batch left a reservation.
 So a reservation also requires progress that the cursor does not record: a scan for late entries, up to the end of its skipped pages, or a call that did not advance the cursor. The excluded consumer then has no error, and the 400 calls take 7 s on a loaded machine.
 
-**Cost.** 16 consumers of an in-doubt transaction's backlog exclude others until one has passed it. Above 16 consumers, most calls open a new subscription, which asks every shard, and on a quiet feed each further 16 add a second of latency. With a round trip of 60 ms, 24 consumers needed 35 s for a backlog instead of 9 s; with 10 ms or less there was no difference. Evicting the most recently suspended subscription while callers wait was not tried.
+**Cost.** 16 consumers of an in-doubt transaction's backlog exclude others until one has passed it. Above 16 consumers, most calls [outside a backlog](read-feed-backlog-evicted-after-each-call.md) open a new subscription, which asks every shard, and on a quiet feed each further 16 add a second of latency.
 
 **Tests.** `TestOnlyProgressBeyondTheCursorNeedsAReservation`, `TestReaderIsScanningOnlyInTheBacklogOfALateEntry`, `TestReadFeedCallersAboveTheLimitWaitForASubscription`, `TestSubscriptionIsCaughtUpOnlyAtTheEndOfItsBacklog` and `TestReservedSubscriptionPassesTheWaitersUntilItsTimeout`.

@@ -1,4 +1,4 @@
-# A resumed Go subscription waits for another partition's shard (open)
+# A resumed Go subscription waits for another partition's shard
 
 **Found by** a review of [the fix for healthy partitions](healthy-partition-stopped-in-outage.md).
 
@@ -6,6 +6,9 @@
 
 **Cause.** `OpenFeed` waits for an answer or a failure of every shard before it checks that the cursor's partition has answered.
 
-**Not fixed.** No fix was tried. An early return would always skip two checks that use the other shards: that the feed is on all of them, and that the cursor is not above the highest clock. The servers' first attempt of 250 ms would, in the SDK, add a failed attempt for each distant client, and skip those checks for a shard that is merely slow.
+**Fix.** With a cursor, `OpenFeed` gives the shards of other partitions 250 ms, and its own the whole timeout. If the answers do not suffice, it asks all shards again for the remaining time, so a slow shard still yields the error for a deleted feed or an invalid cursor.
+This replaces the servers' first attempt of 250 ms. On real processes `feed read --cursor` takes 0.3 s instead of 10 s.
 
-**Test.** `TestKnownIssueResumedFeedWaitsForALeaderlessShardOfAnotherPartition` is expected to fail.
+**Cost.** If another partition's shard is slower than that, the opening does not notice that it lacks the feed. Each read still verifies the feed on the partition's own shards.
+
+**Tests.** `TestResumedFeedDoesNotWaitForALeaderlessShardOfAnotherPartition` and `TestResumedFeedWaitsForASlowShardToReportADeletion`.

@@ -6,6 +6,13 @@
 
 **Cause.** The leaders' base latency predates the jump, so they count the added delay as queueing, and reduce their limits until they have measured it again. The clients' windows shrink with them, and [recover](window-stayed-small-on-slow-links.md) by a quarter in each round.
 
-**Not fixed.** No fix was tried. A leader can distinguish network delay from queueing only at a low concurrency, so a faster measurement changes the control of real overload. That risk exceeds a temporary loss of availability.
+**Attempts.** The test has 2,277 refusals. Two changes of `flow.Limit` reduced them, but neither ended them, and both failed `TestLimitFollowsTheCapacity`:
+
+| Change | Refusals | Limit of an overloaded server for which 175 is right |
+|---|---|---|
+| The base latency moves toward the latency in every round | 1,114 | 16,640 |
+| The base latency is measured up to a concurrency of 256 instead of 64 | 713 | 450 |
+
+**Not fixed.** A leader can distinguish network delay from queueing only at a low concurrency, so a faster measurement changes the control of real overload. That risk exceeds a temporary loss of availability.
 
 **Test.** `TestKnownIssueRoundTripJumpIsRefusedAsOverload` is expected to fail.
