@@ -10,4 +10,6 @@
 
 **Open.** A history can have timestamps from a clock that was ahead of the one that numbered it: its leader's, or that of another shard after a loss of its own. If it is lost whole, neither the log nor the number bounds them. Only the other shards may know them, and a shard that waited for all of those would not recover during their outage. Timestamps that only clients have seen are known to no node.
 
+**A failed attempt.** The first timestamp was derived from the history's number alone. That passed the expected failure below in 18 of 18 simulations. But two shards that accept a loss in the same minute can choose the same number, and the second may have lost timestamps that it had from the first. With correct clocks, 2 of 18 such simulations then repeated a timestamp, and none without the change.
+
 **Test.** `TestAcceptedLossOfAWholeHistoryRepeatsNoTimestamp`. `TestKnownIssueCorrectedClockLowersTimestampsAfterALoss` is expected to fail.

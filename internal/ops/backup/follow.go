@@ -103,11 +103,12 @@ func Follow(ctx context.Context, cluster *clusterfile.Config, directory string, 
 		f.OnStart(f.head.FeedName)
 	}
 	f.reportRestorePoint()
-	for {
-		// A feed that expires during its first copy would do so again.
-		if err = f.followFeed(ctx); f.head.Cursor == "" {
+	for isRepeatedCopy := false; ; {
+		// An expiry during the first copy, or during two in a row, means that MaxBytes is too low. An outage can prolong any one.
+		if err = f.followFeed(ctx); f.head.Cursor == "" && (f.generation.number == 0 || isRepeatedCopy) {
 			return err
 		}
+		isRepeatedCopy = f.head.Cursor == ""
 		if err := f.checkFeedIsDiscarded(ctx, err); err != nil {
 			return err
 		}

@@ -263,6 +263,28 @@ func TestContinuousBackupTakesAFullCopyAfterItsFeedHasExpired(t *testing.T) {
 	requireRestoredState(t, waitForPoint(t, directory), 1, describeState(t, c))
 }
 
+func TestContinuousBackupRepeatsAFullCopyDuringWhichItsFeedExpired(t *testing.T) {
+	t.Parallel()
+	const maxBytes = 100
+	source, directory := clustertest.Start(t, 1).GetConfig(), filepath.Join(t.TempDir(), "backup")
+	c, put := clienttest.Open(t, source.Path), kv.Put("large", make([]byte, 2*maxBytes))
+	killFollower := startFollower(t, source, directory, "--max-bytes", fmt.Sprint(maxBytes))
+	waitForPoint(t, directory)
+	killFollower()
+	clienttest.Commit(t, c, put)
+	copyCount, result := 0, make(chan error, 1)
+	go func() {
+		result <- backup.Follow(t.Context(), source, directory, backup.FollowOptions{MaxBytes: maxBytes, OnNewCopy: func(string) { copyCount++ }})
+	}()
+	// Each commit expires the feed.
+	for len(result) == 0 {
+		clienttest.Commit(t, c, put)
+	}
+	if err := <-result; !errors.Is(err, kv.ErrFeedExpired) || copyCount < 2 {
+		t.Errorf("error %v after %d new copies, expected kv.ErrFeedExpired after at least 2", err, copyCount)
+	}
+}
+
 func testLogDamage(t *testing.T, directory string) {
 	changes := map[string]func(path string, content []byte) error{
 		"removed":   func(path string, _ []byte) error { return os.Remove(path) },
