@@ -338,12 +338,15 @@ func (t *Table) PingAllLeaders() {
 	}
 }
 
-// PingAllLeadersNow asks every other shard for its clock.
+// PingAllLeadersNow asks every other shard for its clock. It pings all replicas, because the known
+// leader may be dead, and without unfinished work no probe finds its successor.
 func (t *Table) PingAllLeadersNow() {
 	t.nextPingAllTime = t.Now + slowProbeInterval
 	for index := range t.peers {
 		if keyspace.ShardID(index) != t.Shard {
-			t.SendPing(t.peers[index].leader)
+			for replica := range keyspace.ReplicaCount {
+				t.SendPing(wire.GetNodeAddress(keyspace.ShardID(index), replica))
+			}
 		}
 	}
 }
