@@ -181,7 +181,7 @@ func startHolders(ctx context.Context, output io.Writer, supervisor *cluster.Sup
 	}
 	config := supervisor.GetConfig()
 	nodes = slices.DeleteFunc(slices.Clone(nodes), func(address wire.Address) bool {
-		return config.Nodes[address].Location != initialConfig.Nodes[address].Location
+		return supervisor.HasMoved(address) || config.Nodes[address].Location != initialConfig.Nodes[address].Location
 	})
 	if movedCount := initialCount - len(nodes); movedCount > 0 {
 		fmt.Fprintf(output, "%d nodes have moved to other hosts or been replaced, and no longer run here.\n", movedCount)

@@ -6,6 +6,6 @@
 
 **Cause.** The wait follows a moved node to its new host, and the report counted all nodes of the initial file.
 
-**Fix.** `up` reports moved nodes separately. Its status stays 0, because the source of an interrupted move ends in the same way. The finder also twice saw `up` wait for its timeout, which has not been examined.
+**Fix.** `up` reports moved nodes separately. Its status stays 0, because the source of an interrupted move ends in the same way. [Its wait for the timeout](up-waited-for-replaced-nodes.md) was a separate bug.
 
 **Test.** `TestUpOnAReplacedMachineReportsTheMove`.

@@ -68,6 +68,12 @@ func TestRestoredCopyOfFormat1IsRefusedBesideTheDataOfAnotherHost(t *testing.T) 
 
 func TestUpOnAReplacedMachineReportsTheMove(t *testing.T) {
 	t.Parallel()
+	t.Run("replacement runs", func(t *testing.T) { testUpOnReplacedMachine(t, false) })
+	t.Run("replacement is stopped", func(t *testing.T) { testUpOnReplacedMachine(t, true) })
+}
+
+func testUpOnReplacedMachine(t *testing.T, stopsReplacement bool) {
+	t.Parallel()
 	i := newInstallation(t, 1, 3)
 	i.requireCommand("up")
 	i.requireCommand("down", "--host", "127.0.0.3")
@@ -75,6 +81,9 @@ func TestUpOnAReplacedMachineReportsTheMove(t *testing.T) {
 	requireNoError(t, os.CopyFS(replaced.config.Nodes[2].DataDirectory, os.DirFS(i.config.Nodes[2].DataDirectory)))
 	i.requireCommand("replace-host", "127.0.0.3", "127.0.0.4")
 	i.requireCommand("up", "--host", "127.0.0.4")
+	if stopsReplacement {
+		i.requireCommand("down", "--host", "127.0.0.4")
+	}
 	output, err := replaced.runCommand("up", "--host", "127.0.0.3")
 	if err != nil || !strings.Contains(output, "1 nodes have moved") || strings.Contains(output, "nodes are") {
 		t.Errorf("cluster up ended with %v and %q, expected only the report of the move", err, output)

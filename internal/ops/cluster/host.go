@@ -172,8 +172,21 @@ func excludeNodes(nodes, excluded []wire.Address) []wire.Address {
 	return slices.DeleteFunc(slices.Clone(nodes), func(node wire.Address) bool { return slices.Contains(excluded, node) })
 }
 
+// HasMoved reports whether the process that this supervisor started for node has exited because its replica is elsewhere.
+func (s *Supervisor) HasMoved(node wire.Address) bool {
+	process := s.getChild(node)
+	return process != nil && process.hasMoved()
+}
+
+// waitUntilStarted waits for a node that has moved for at most peerStartTimeout, because its new host may be down or unknown.
 func (s *Supervisor) waitUntilStarted(ctx context.Context, nodes []wire.Address) (absentHosts []string, err error) {
-	if err := s.WaitUntilListening(ctx, nodes...); err != nil {
+	err = s.waitForNodes(ctx, nodes, func(ctx context.Context, node wire.Address) error {
+		if s.HasMoved(node) {
+			return nil
+		}
+		return s.CheckListening(ctx, node)
+	})
+	if err != nil {
 		return nil, err
 	}
 	for {
@@ -183,6 +196,7 @@ func (s *Supervisor) waitUntilStarted(ctx context.Context, nodes []wire.Address)
 		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
 			return nil, err
 		}
+		nodes = slices.DeleteFunc(slices.Clone(nodes), s.HasMoved)
 		if err := s.checkRunningNodes(ctx, nodes); err != nil {
 			return nil, err
 		}
