@@ -26,7 +26,7 @@ const (
 	finalRoundBytes   = 20 << 20
 	maxCopyRoundCount = 5
 	// Before the seal, a copy leaves reservedBytesPerNode free for a checkpoint and a compaction of each node
-	// of its host, or else half of the disk, in which all tables can be rewritten at once.
+	// on its disk, or else half of the disk, in which all tables can be rewritten at once.
 	reservedBytesPerNode = 256 << 20
 	// sourceCallTimeout limits one call of the source.
 	sourceCallTimeout = 10 * time.Second
@@ -205,18 +205,13 @@ func (d *moveDestination) copyRunningSource(ctx context.Context) error {
 	return d.checkPeers(ctx, checkPeerIsReady)
 }
 
-// getSpareBytes limits the copy before the seal. The remaining space is for the host's other nodes, and for the last round.
+// getSpareBytes limits the copy before the seal. The remaining space is for the disk's other nodes, and for the last round.
 func (d *moveDestination) getSpareBytes() int64 {
 	usage, err := d.fs.GetDiskUsage(d.directory.getPath())
 	if err != nil || usage.TotalBytes == 0 {
 		return math.MaxInt64
 	}
-	var reservedBytes uint64
-	for _, other := range slices.Concat(d.Cluster.Nodes, d.Cluster.Incoming) {
-		if other.Host == d.getHolder().Host {
-			reservedBytes += reservedBytesPerNode
-		}
-	}
+	reservedBytes := reservedBytesPerNode * countNodesOnDisk(slices.Concat(d.Cluster.Nodes, d.Cluster.Incoming), d.getHolder().Host, d.directory.getPath())
 	return int64(usage.AvailBytes) - int64(min(usage.TotalBytes/2, reservedBytes))
 }
 
