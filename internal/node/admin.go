@@ -41,6 +41,9 @@ func (n *node) GetStatus(ctx context.Context) (admin.Status, error) {
 	if reason := n.migrationReason.Load(); reason != nil {
 		status.IsMigrating, status.Reason = true, *reason
 	}
+	if reason := n.replacementReason.Load(); reason != nil {
+		status.Reason = *reason
+	}
 	status.Generation, status.Move, status.SharingNodeCount = n.getHolder().Generation, n.getMove(), int(n.sharingNodeCount.Load())
 	if reason := n.explainMove(); reason != "" {
 		status.IsReady, status.Reason = false, reason

@@ -96,6 +96,8 @@ type node struct {
 	storeAbandonments chan error
 	// migrationReason is nil unless the node is migrating its data directory, or waits to.
 	migrationReason atomic.Pointer[string]
+	// replacementReason is nil unless the node waits for the directory of its log or store to return.
+	replacementReason atomic.Pointer[string]
 
 	// mutex guards the fields below. It is never held during I/O.
 	mutex sync.Mutex
@@ -238,7 +240,7 @@ func (n *node) openListener(portName, address string) (net.Listener, error) {
 // runReplica runs the event loop until ctx ends. After corruption it starts again without data.
 func (n *node) runReplica(ctx context.Context) error {
 	for {
-		err := n.runLoop(ctx)
+		err := n.runGuardedLoop(ctx)
 		if errors.Is(err, errReopen) {
 			if err = n.applyMemoryShare(); err == nil {
 				n.Logger.Info("reopening the files with less memory", "memory_bytes", n.tuning.Storage.MemoryBytes)
@@ -259,7 +261,7 @@ func (n *node) runReplica(ctx context.Context) error {
 	}
 }
 
-func (n *node) runLoop(ctx context.Context) error {
+func (n *node) runLoop(ctx context.Context, guard *guardedFS) error {
 	n.closedLogFileNames = nil
 	if err := n.prepareDirectory(ctx); errors.Is(err, context.Canceled) {
 		return nil
@@ -269,11 +271,12 @@ func (n *node) runLoop(ctx context.Context) error {
 	if n.startedEmpty.Load() {
 		n.newRecoveryPacer().waitForStartSlot(ctx)
 	}
-	loop, err := retryWithResult(n.fs, func() (*eventLoop, error) { return n.openLoop(ctx) })
+	loop, err := retryWithResult(n.fs, func() (*eventLoop, error) { return n.openLoop(ctx, guard) })
 	if err != nil {
 		return err
 	}
 	loop.abandonments.Store(&n.storeAbandonments)
+	go guard.stopLoopOnReplacement(loop)
 	if err = n.publishLoop(loop); err == nil {
 		n.Logger.Info("node started", "cluster", n.Cluster.ClusterID.String(), "started_empty", n.startedEmpty.Load(), "uptime", n.getUptime())
 		err = loop.runIterations(ctx)

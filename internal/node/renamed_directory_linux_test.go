@@ -5,8 +5,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
+	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/node"
 )
 
@@ -51,4 +55,36 @@ func TestRunningNodesWriteNothingToReplacementsOfTheirDirectories(t *testing.T) 
 			t.Errorf("node %v found %d corruptions, expected 0", address, corruptionCount)
 		}
 	}
+}
+
+// The test exchanges two names, because a mount needs privileges.
+func TestNodeWaitsUntilItsReplacedSubdirectoryReturns(t *testing.T) {
+	f := startFixture(t)
+	const address = 1
+	hasExited := func() bool { return len(f.FilterRunning([]wire.Address{address}, true)) == 0 }
+	for _, name := range []string{node.LogDirectoryName, node.StoreDirectoryName} {
+		f.waitUntilReady(address)
+		path := filepath.Join(f.getDataDirectory(address), name)
+		exchangeDirectories := func() error {
+			return unix.Renameat2(unix.AT_FDCWD, path, unix.AT_FDCWD, path+".other", unix.RENAME_EXCHANGE)
+		}
+		f.requireSuccess(errors.Join(os.Mkdir(path+".other", 0o700), exchangeDirectories()))
+		// The node exits instead if the replacement interrupts Pebble's creation of a manifest.
+		f.waitUntil("the node reports the replacement of "+name+", or exits", func() bool {
+			status, _ := f.GetStatus(f.ctx, address) // A failed call has no reason.
+			return hasExited() || strings.Contains(status.Reason, "a mount or a rename has replaced")
+		})
+		f.requireSuccess(exchangeDirectories())
+		f.waitUntil("the node is ready on the original", func() bool {
+			if hasExited() {
+				f.requireSuccess(f.Start(address))
+			}
+			status, err := f.GetStatus(f.ctx, address)
+			return err == nil && status.IsReady
+		})
+		if _, err := os.Stat(filepath.Join(f.getDataDirectory(address), node.CorruptDirectoryName)); !errors.Is(err, os.ErrNotExist) {
+			t.Fatalf("after the replacement of %s, stat of the quarantine directory returned %v, expected os.ErrNotExist", name, err)
+		}
+	}
+	f.verifyBalances()
 }

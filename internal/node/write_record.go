@@ -86,6 +86,8 @@ type writeRecorder struct {
 	join logWrite
 	// synced is the content of the file at its last sync.
 	synced logWrite
+	// file is the record as last opened, or nil if it has never been writable. It stays open until the process exits.
+	file *os.File
 }
 
 // describeLastWrite runs on the event loop.
@@ -144,17 +146,49 @@ func (r *writeRecorder) updateRecord(needsSync bool) error {
 func (r *writeRecorder) writeRecord() (file vfs.File, write logWrite, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if write = r.join; r.log != nil {
-		write.frame = r.log.GetSyncedFrame()
-	}
-	if write == r.synced {
+	if write = r.getLastWrite(); write == r.synced {
 		return nil, write, nil
 	}
 	if file, err = vfs.Default.OpenReadWrite(r.path, vfs.WriteCategoryUnspecified); err != nil {
 		return nil, write, err
 	}
-	_, err = file.WriteAt(write.encodeRecord(), 0)
+	if _, err = file.WriteAt(write.encodeRecord(), 0); err == nil {
+		err = r.reopenFile()
+	}
 	return file, write, err
+}
+
+// getLastWrite requires r.mutex.
+func (r *writeRecorder) getLastWrite() logWrite {
+	write := r.join
+	if r.log != nil {
+		write.frame = r.log.GetSyncedFrame()
+	}
+	return write
+}
+
+// reopenFile makes r.file follow a record that has been deleted or replaced. It requires r.mutex.
+func (r *writeRecorder) reopenFile() error {
+	file, err := os.OpenFile(r.path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	if r.file != nil {
+		err = r.file.Close()
+	}
+	r.file = file
+	return err
+}
+
+// recordSyncedFrame is updateRecord for each acknowledgement. It does not sync, and resolves no path.
+func (r *writeRecorder) recordSyncedFrame() error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.file == nil {
+		return nil
+	}
+	_, err := r.file.WriteAt(r.getLastWrite().encodeRecord(), 0)
+	return err
 }
 
 // recordWritesPeriodically makes a copy of the running node's directory outdated. It returns when ctx ends.

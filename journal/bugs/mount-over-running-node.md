@@ -10,6 +10,6 @@
 
 A first version replaced the prefix in every attribute of a log entry. An independent test found that this changed a client's key in the audit log, which `TestMessagesNameTheCurrentPathOfAPinnedDirectory` now checks.
 
-**Cost.** One descriptor, which stays open until the process exits. Without `/proc`, a node warns and uses the real path. A mount over `log/` or `store/` alone is a change inside the directory, and is not covered.
+**Cost.** One descriptor, which stays open until the process exits. Without `/proc`, a node warns and uses the real path. A mount over `log/` or `store/` alone has [another fix](mount-over-log-or-store.md).
 
 **Test.** `TestRunningNodesWriteNothingToReplacementsOfTheirDirectories` and `TestStoreWritesTablesToTheLockedDirectoryAfterItsReplacement` in `internal/node`; `TestExitErrorNamesTheRealPathOfTheDataDirectory` in `internal/ops/cluster`. The case was rerun with mounts of ext4 and XFS on loop devices.

@@ -14,6 +14,6 @@ An independent test broke a first version, which compared the three fields in le
 
 **Cost.** One `fdatasync` of 85 bytes in the cluster directory at each join, and one a second on a goroutine while the log grows. It overwrites in place, so only the first needs free space, except on a copy-on-write file system. A deliberate restore of two or three replicas from file copies needs `force-rejoin`, and may need it even if an earlier build has run on them since. No encoding changed.
 
-**Open.** A copy of a running node passes if it lacks only writes since the record's last update, the node then crashes, and its restart marker is gone. The machine then has exactly the files that a power loss at the time of the copy would have left, after which the shard must serve. So a rule needs the record to be synced before each acknowledgement, which makes the cluster directory a second log, and fails again when both are on the restored volume. The birth time of the directory would expose a copy of files but no snapshot of a volume, and would also declare a current copy lost. A read-only cluster directory has no record at all.
+**Limit.** A copy that lacked only the last second before a crash still passed. The record has since been [written before each acknowledgement](copy-passed-after-crash.md), which leaves a power loss and a read-only cluster directory.
 
 **Test.** `TestOutdatedCopiesAtTheSamePathWaitForTheirOriginals`, `TestOverrideOnOutdatedCopiesMakesTheOriginalsOutdated`, `TestNodeRefusesACopyBetweenTwoKillsAtTheSameMountPoint` and `TestCurrentFilesPassWithAnEarlierOrTornWriteRecord` in `internal/ops/cluster`; `TestOutdatedDisksKeepTheHistoryUntilTheOriginalsReturn` in `internal/core/replica`, with the mutation `outdated-disks-serve`. `TestKnownIssueCopyOfRunningNodesPassesAfterAnImmediatePowerLoss` is expected to fail. The cases were rerun on ext4 and XFS on loop devices, including a clone of the device and a renumbered one.

@@ -11,13 +11,18 @@ import (
 
 // HasTables reports whether the store in directory has any checkpoint. It does not open the store.
 func HasTables(directory string) bool {
-	entries, _ := os.ReadDir(filepath.Join(directory, databaseDirectoryName)) // An absent store has no tables.
+	entries, _ := os.ReadDir(GetTableDirectory(directory)) // An absent store has no tables.
 	return slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return filepath.Ext(entry.Name()) == ".sst" })
+}
+
+// GetTableDirectory returns the subdirectory with the tables and the manifest of the store in directory.
+func GetTableDirectory(directory string) string {
+	return filepath.Join(directory, databaseDirectoryName)
 }
 
 // HasDatabase reports whether a store has been created in directory.
 func HasDatabase(directory string) bool {
-	paths, _ := os.ReadDir(filepath.Join(directory, databaseDirectoryName)) // An absent store has no files.
+	paths, _ := os.ReadDir(GetTableDirectory(directory)) // An absent store has no files.
 	return slices.ContainsFunc(paths, func(entry os.DirEntry) bool { return entry.Name() == "LOCK" })
 }
 

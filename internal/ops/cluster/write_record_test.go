@@ -69,13 +69,7 @@ func (i *installation) copyRunningNodes() {
 }
 
 func (i *installation) waitUntilRecordsExceedCopy() {
-	for _, address := range i.config.GetAllNodes() {
-		copied := wal.FindLastFrame(filepath.Join(i.directory, "disk2", address.String(), node.LogDirectoryName))
-		i.waitUntil("the write record has a later frame than the copy", func() bool {
-			const frameFieldIndex = 3
-			return strings.Fields(i.readFile(i.getWriteRecordName(address)))[frameFieldIndex] > fmt.Sprintf("%016x", copied.Number)
-		})
-	}
+	i.waitUntil("each write record has a later frame than the copy", func() bool { return i.countRecordsAboveCopy() == len(i.config.Nodes) })
 }
 
 func TestOutdatedCopiesAtTheSamePathWaitForTheirOriginals(t *testing.T) {
@@ -112,6 +106,29 @@ func TestOutdatedCopiesAtTheSamePathWaitForTheirOriginals(t *testing.T) {
 				return err == nil && string(result.Rows[0].Value) == "sold"
 			})
 		})
+	}
+}
+
+// countRecordsAboveCopy returns the number of nodes whose write record has a later frame than their copy in disk2.
+func (i *installation) countRecordsAboveCopy() (nodeCount int) {
+	const frameFieldIndex = 3
+	for _, address := range i.config.GetAllNodes() {
+		copied := wal.FindLastFrame(filepath.Join(i.directory, "disk2", address.String(), node.LogDirectoryName))
+		if strings.Fields(i.readFile(i.getWriteRecordName(address)))[frameFieldIndex] > fmt.Sprintf("%016x", copied.Number) {
+			nodeCount++
+		}
+	}
+	return nodeCount
+}
+
+func TestCopiesThatLackOnlyTheLastCommitBeforeAKillAreOutdated(t *testing.T) {
+	t.Parallel()
+	i := newInstallation(t, 1, 1)
+	i.copyRunningNodes()
+	i.sellSeat()
+	i.killAndRemoveMarkers()
+	if nodeCount := i.countRecordsAboveCopy(); nodeCount < 2 {
+		t.Fatalf("%d write records have a later frame than the copy, expected those of at least the 2 nodes that acknowledged the commit", nodeCount)
 	}
 }
 
@@ -221,5 +238,5 @@ func TestKnownIssueCopyOfRunningNodesPassesAfterAnImmediatePowerLoss(t *testing.
 	// The power loss precedes the next update of the records.
 	i.replaceWriteRecords(contents)
 	i.exchangeData()
-	knownbug.ExpectFailure(t, "A copy of a running node can pass after a crash", i.checkOutdatedShardWaits())
+	knownbug.ExpectFailure(t, "A copy of a running node can pass after a power loss", i.checkOutdatedShardWaits())
 }
