@@ -91,7 +91,7 @@ func Import(ctx context.Context, c *client.Client, source *Source, options Impor
 	i.result.Kind = kind
 	switch {
 	case kind == ImportNew && options.Overwrite && (!options.Redefine || !i.hasNewID()):
-		err = i.checkExistingRows(ctx, source, i.checkOverwrite)
+		err = i.checkExistingRows(ctx, source, i.newOverwriteCheck(ctx))
 	case kind == ImportNew && !options.Overwrite:
 		err = i.checkNoFormat1Rows(ctx, source)
 	case kind == ImportResume && i.keepsDefinitions():

@@ -1,0 +1,21 @@
+package bulk_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/ops/bulk"
+	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
+	"github.com/puckett-rail/puckett/internal/tester/clienttest"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+func TestOverwriteOfAnUnchangedCounterNeedsAnIDOnlyWithAnActiveHold(t *testing.T) {
+	c := clienttest.Open(t, clustertest.Start(t, 1).GetConfig().Path)
+	clienttest.Commit(t, c, kv.PutCounter("held", 10, 0, 10), kv.PutCounter("sold", 10, 0, 10))
+	clienttest.Commit(t, c, kv.Add("held", -4), kv.Hold(time.Hour))
+	clienttest.Commit(t, c, kv.Add("sold", -4))
+	requireOverwrite(t, c, "key,counter\nsold,6\n", bulk.ImportOptions{}, bulk.ImportNew, nil)
+	requireOverwrite(t, c, "key,counter\nheld,6\n", bulk.ImportOptions{}, bulk.ImportNew, bulk.ErrPossibleRepeat)
+	requireOverwrite(t, c, "key,counter\nheld,6\n", bulk.ImportOptions{ID: "reset"}, bulk.ImportNew, nil)
+}
