@@ -65,3 +65,45 @@ func TestOneOverrideOnOutdatedDisksBeginsNewHistory(t *testing.T) {
 		t.Error("the shard is in history 0, expected a new one")
 	}
 }
+
+func TestAcceptedLossOfAReplacementCoversNoLaterLoss(t *testing.T) {
+	for name, endWait := range map[string]func(g *group, originals []simcluster.Disk){
+		"originals": func(g *group, originals []simcluster.Disk) {
+			for index, original := range originals {
+				g.nodes[index].RestoreDisk(original)
+			}
+			g.expectConvergence()
+		},
+		"override": func(g *group, _ []simcluster.Disk) {
+			g.overrideRejoin(g.nodes[1])
+			g.acceptLoss()
+		},
+		"another replacement": func(g *group, _ []simcluster.Disk) {
+			g.nodes[0].ReplaceAcceptingLoss()
+			g.HealFaults()
+			g.acceptLoss()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := startGroup(t, simcluster.Config{})
+			copies := []simcluster.Disk{g.nodes[0].CopyDisk(), g.nodes[1].CopyDisk()}
+			g.nodes[2].ReplaceAcceptingLoss()
+			g.expectConvergence()
+			g.commitKeys(5)
+			originals := []simcluster.Disk{g.nodes[0].CopyDisk(), g.nodes[1].CopyDisk()}
+			for index, copied := range copies {
+				g.nodes[index].RestoreOutdatedDisk(copied)
+			}
+			g.nodes[2].WipeDisk()
+			g.nodes[2].LosePower()
+			g.HealFaults()
+			g.expectNoLeader(5 * time.Second)
+			for _, node := range g.nodes {
+				g.expectWait(node, "have outdated or empty data directories")
+			}
+			endWait(g, originals)
+			g.commitKeys(5)
+			g.expectEqualStores()
+		})
+	}
+}

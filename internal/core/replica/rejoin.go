@@ -34,6 +34,8 @@ type rejoin struct {
 	// isHistoryUnknown is true until the first handshake of a new or reinstalled machine completes. The replica may have
 	// overridden the exclusion that a peer reports, so it needs both replies.
 	isHistoryUnknown bool
+	// hasEmptiedDisk is true if the replica started with an unused disk, although this holder had joined before.
+	hasEmptiedDisk bool
 	// handshake is nil once the disk is trusted. While it is not nil, the marker proves nothing.
 	handshake *handshake
 	// isRetired is true once a later holder of the replica is known. The handshake then never
@@ -150,7 +152,9 @@ func (r *rejoin) handleMessage(from int, message *handshakeMessage) (isComplete 
 		if isCurrent {
 			r.revokeInsufficientExclusion(from, message.exclusion)
 		}
-		r.answerRequest(from)
+		if !r.wouldRepeatAcceptance(message) {
+			r.answerRequest(from)
+		}
 	case message.isReply:
 		// A reply from a superseded incarnation is discarded: its successor may have lost the
 		// fence, and may acknowledge this replica's older messages.
@@ -180,6 +184,13 @@ func (r *rejoin) revokeInsufficientExclusion(from int, requested exclusionState)
 	if own := r.state.exclusion; own.bindsReplica(from) && !isPairSufficient(own, requested, r.getThirdReplica(from)) {
 		r.state.exclusion, r.writer.isDirty = own.withPhase(phaseRevoked), true
 	}
+}
+
+// wouldRepeatAcceptance reports whether the sender of request would mistake a reply for that of a replacement that accepts
+// a loss, although this holder has lost its data since it joined. The reply then waits for as long as this replica does.
+func (r *rejoin) wouldRepeatAcceptance(request *handshakeMessage) bool {
+	resemblesReplacement := !r.state.isInitialized && r.generation > 0 && r.isOfEarlierHistory(request.last.term)
+	return resemblesReplacement && request.hasLostData && (r.hasEmptiedDisk || r.state.hasLostWrites) && r.handshake != nil && r.needsCurrentDisks()
 }
 
 func (r *rejoin) answerRequest(from int) {
@@ -419,13 +430,18 @@ func (r *rejoin) explainHandshake() string {
 			missing = append(missing, r.getPeerAddress(peer).String())
 		}
 	}
+	const outdatedReason = "at least two replicas of this shard have outdated or empty data directories; restore the current ones, or run force-rejoin"
 	if len(missing) == 0 && r.isGroupInitialized() {
-		return "at least two replicas of this shard have outdated or empty data directories; restore the current ones, or run force-rejoin"
+		return outdatedReason
 	}
 	if len(missing) == 0 {
 		return "no replica of this shard has an initialized data directory"
 	}
-	return "no restart marker proves that the disk is current, and a handshake reply is missing from " + strings.Join(missing, " and ")
+	reason := "no restart marker proves that the disk is current, and a handshake reply is missing from " + strings.Join(missing, " and ")
+	if len(missing) == 1 && r.isGroupInitialized() && r.needsCurrentDisks() {
+		reason += "; " + outdatedReason
+	}
+	return reason
 }
 
 func (r *rejoin) explainFloor() string {

@@ -18,6 +18,11 @@ var lossMutations = []mutation{
 		replacement: " {",
 	},
 	{
+		name: "replacement-accepts-later-loss", promise: 1, path: "internal/core/replica/rejoin.go", needsLossTests: true,
+		original:    "if !r.wouldRepeatAcceptance(message) {",
+		replacement: "if true {",
+	},
+	{
 		name: "lowered-floor-keeps-history", promise: 1, path: "internal/core/replica/fencing.go", needsLossTests: true,
 		original:    "if r.rejoin.hasLostSource(from, &message) {",
 		replacement: "if false {",
