@@ -112,6 +112,9 @@ type segmentSet struct {
 	// previousUsedBytes is the size of the frames of the last segment that was completed since Open.
 	previousUsedBytes int64
 
+	// unremovedPaths has the files whose removal failed. Only tasks use it.
+	unremovedPaths []string
+
 	isTaskRunning bool
 	taskResults   chan *segment
 	closed        chan struct{}
@@ -225,6 +228,7 @@ func (s *segmentSet) removeOldSegments() {
 		return isOld
 	})
 	s.runTask(func() *segment {
+		s.unremovedPaths = slices.DeleteFunc(s.unremovedPaths, s.removeFile)
 		for _, unused := range oldSegments {
 			s.removeSegment(unused)
 		}
@@ -301,10 +305,17 @@ func (s *segmentSet) fillSegment(prepared *segment, size int64) error {
 	return nil
 }
 
-// removeSegment ignores errors: a file that remains is a spare segment after the next Open.
+// removeSegment leaves a failed removal to the next removeOldSegments. A file that remains is a spare segment after the next Open.
 func (s *segmentSet) removeSegment(unused *segment) {
 	_ = unused.close()
-	_ = s.fs.Remove(unused.path)
+	if !s.removeFile(unused.path) && s.maxAge > 0 && !unused.isUnused {
+		s.unremovedPaths = append(s.unremovedPaths, unused.path)
+	}
+}
+
+func (s *segmentSet) removeFile(path string) (isAbsent bool) {
+	err := s.fs.Remove(path)
+	return err == nil || errors.Is(err, os.ErrNotExist)
 }
 
 func (s *segmentSet) close() error {

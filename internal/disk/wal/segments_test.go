@@ -1,11 +1,14 @@
 package wal
 
 import (
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
 // The spare segment is twice as large as the current one, so its fill is faster than the log.
@@ -55,4 +58,31 @@ func TestSegmentSizeFollowsTheWritesWithMaxSegmentAge(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestFailedRemovalOfAnOldSegmentIsRepeated(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var failedPath atomic.Pointer[string]
+		fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpRemove && operation.Path != "" && failedPath.CompareAndSwap(nil, &operation.Path) {
+				return syscall.EIO
+			}
+			return nil
+		}))
+		s := &segmentSet{
+			fs: fs, segmentBytes: 256 << 10, maxAge: time.Hour, live: []*segment{{boundaries: []int64{0}}},
+			taskResults: make(chan *segment, 1), closed: make(chan struct{}),
+		}
+		for frameNumber := range uint64(40) {
+			time.Sleep(s.maxAge / 4)
+			s.allocateFrame(frameNumber, make([]byte, blockSize))
+			s.recycleSegments(frameNumber)
+		}
+		if err := s.close(); err != nil || failedPath.Load() == nil {
+			t.Fatalf("close returned %v and the failed path is %v, expected no error and a path", err, failedPath.Load())
+		}
+		if _, err := fs.Stat(*failedPath.Load()); err == nil {
+			t.Errorf("%s remains after one failed removal", *failedPath.Load())
+		}
+	})
 }
