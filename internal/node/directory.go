@@ -175,29 +175,43 @@ func isLogOfNode(cluster *clusterfile.Config, address wire.Address, directory st
 	return err == nil && strings.HasPrefix(identity, format1.FormatIdentity(cluster, address)), err
 }
 
-// findRealPath returns the absolute form of path without symbolic links, or "" if path is absent.
+// findRealPath is readRealPath without its error.
 func findRealPath(path string) string {
-	path, err := filepath.Abs(path)
-	if err == nil {
-		path, err = filepath.EvalSymlinks(path)
-	}
-	if err != nil {
-		return ""
-	}
-	return path
+	realPath, _ := readRealPath(path) // An absent path has the real path "".
+	return realPath
 }
 
-// findMountPoint returns the highest ancestor of path on the same device, or "" if path is absent.
+// readRealPath returns the absolute form of path without symbolic links, or "" and an error.
+func readRealPath(path string) (string, error) {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return "", err
+	}
+	return filepath.EvalSymlinks(path)
+}
+
+// findMountPoint is readMountPoint without its error.
 func findMountPoint(path string) string {
-	path = findRealPath(path)
+	mountPoint, _ := readMountPoint(path, unix.Stat) // An unknown mount point is "".
+	return mountPoint
+}
+
+// readMountPoint returns the highest ancestor of path on the same device, or "" if path is absent or this user cannot resolve it.
+func readMountPoint(path string, readStatus func(string, *unix.Stat_t) error) (string, error) {
+	mountPoint, err := readRealPath(path)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
+		return "", nil
+	}
 	var own, parent unix.Stat_t
-	if unix.Stat(path, &own) != nil {
-		return ""
+	if err == nil {
+		err = readStatus(mountPoint, &own)
 	}
-	for path != filepath.Dir(path) && unix.Stat(filepath.Dir(path), &parent) == nil && parent.Dev == own.Dev {
-		path = filepath.Dir(path)
+	for ; err == nil; mountPoint = filepath.Dir(mountPoint) {
+		if err = readStatus(filepath.Dir(mountPoint), &parent); err == nil && (parent.Dev != own.Dev || mountPoint == filepath.Dir(mountPoint)) {
+			return mountPoint, nil
+		}
 	}
-	return path
+	return "", fmt.Errorf("find the mount point of %s: %w", path, err)
 }
 
 // readFileSystemID returns the f_fsid of path, or the zero value if its file system reports none.

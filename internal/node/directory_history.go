@@ -12,6 +12,8 @@ import (
 	"strconv"
 	"strings"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/puckett-rail/puckett/internal/base/fileutil"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/disk/storage"
@@ -154,12 +156,17 @@ func recordDirectory(cluster *clusterfile.Config, holder *clusterfile.Node) erro
 		return err
 	}
 	latest := getLatestRecord(records)
-	next := directoryRecord{Path: holder.DataPath, MountPoint: findMountPoint(holder.DataDirectory), FileSystemID: readFileSystemID(holder.DataDirectory)}
+	mountPoint, err := readMountPoint(holder.DataDirectory, unix.Stat)
+	clusterMountPoint, clusterErr := readMountPoint(cluster.GetDirectory(), unix.Stat)
+	if err = errors.Join(err, clusterErr); err != nil {
+		return err
+	}
+	next := directoryRecord{Path: holder.DataPath, MountPoint: mountPoint, FileSystemID: readFileSystemID(holder.DataDirectory)}
 	if next.Path == latest.Path && next.MountPoint == latest.MountPoint && latest.isTargetOf(holder.DataDirectory) {
 		return nil
 	}
 	next.RealPath = findRealPath(holder.DataDirectory)
-	next.IsOnClusterVolume = next.MountPoint == findMountPoint(cluster.GetDirectory())
+	next.IsOnClusterVolume = next.MountPoint == clusterMountPoint
 	next.Number = max(latest.Number+1, readDirectoryNumber(holder.DataDirectory))
 	// The directory is first, or a crash would leave it outdated.
 	if err := raiseDirectoryNumber(holder.DataDirectory, next.Number); err != nil {
