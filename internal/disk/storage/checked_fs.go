@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -40,6 +41,21 @@ func (c checkedFS) OpenDir(name string) (vfs.File, error) {
 		return nil, err
 	}
 	return &checkedDirectory{File: directory, name: name, abandonDatabase: c.abandonDatabase}, nil
+}
+
+// Remove syncs the directory before it removes a marker file. Pebble creates the next marker, removes the previous one and
+// only then syncs, so a power loss could leave neither.
+func (c checkedFS) Remove(name string) error {
+	if strings.HasPrefix(c.PathBase(name), "marker.") {
+		directory, err := c.OpenDir(c.PathDir(name))
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(directory.Sync(), directory.Close()); err != nil {
+			return err
+		}
+	}
+	return c.FS.Remove(name)
 }
 
 // checkedTable is a table that had size bytes when it was opened.

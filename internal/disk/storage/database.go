@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -76,6 +77,9 @@ func (s *DiskStore) openDatabase() error {
 	}
 	scheduler := newCompactionScheduler()
 	options := s.getDatabaseOptions(scheduler)
+	// Without its manifest marker, Pebble would create a new database and delete the tables.
+	names, _ := s.config.FS.List(s.getDatabaseDirectory()) // Pebble reports any error but that of an absent directory.
+	options.ErrorIfNotExists = slices.ContainsFunc(names, IsTable)
 	s.abandoned, s.markAbandoned = context.WithCancelCause(context.Background())
 	var database *pebble.DB
 	err := s.runUnlessAbandoned(func() (err error) {
