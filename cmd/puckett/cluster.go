@@ -48,9 +48,15 @@ func newClusterCommand() *cobra.Command {
 }
 
 // requireArguments checks that there is one argument for each word of the command's usage line.
+// None may be empty, because an empty path would select the working directory.
 func requireArguments(command *cobra.Command, arguments []string) error {
-	if names := strings.Fields(command.Use)[1:]; len(arguments) != len(names) {
-		return fmt.Errorf("%d arguments, expected '%s %s'", len(arguments), command.CommandPath(), strings.Join(names, " "))
+	names := strings.Fields(command.Use)[1:]
+	usage := command.CommandPath() + " " + strings.Join(names, " ")
+	if len(arguments) != len(names) {
+		return fmt.Errorf("%d arguments, expected '%s'", len(arguments), usage)
+	}
+	if index := slices.Index(arguments, ""); index >= 0 {
+		return fmt.Errorf("%s is empty, expected '%s'", names[index], usage)
 	}
 	return nil
 }

@@ -6,7 +6,6 @@ import (
 	"math/big"
 	"regexp"
 
-	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 )
 
@@ -25,14 +24,9 @@ func (v decimalValue) Set(text string) error {
 	return v.Value.Set(number.String())
 }
 
-// requireDecimalIntegers converts the integer flags of command and of all its subcommands.
-func requireDecimalIntegers(command *cobra.Command) {
-	command.LocalFlags().VisitAll(func(flag *pflag.Flag) {
-		if integerTypePattern.MatchString(fmt.Sprintf("%T", flag.Value)) {
-			flag.Value = decimalValue{flag.Value}
-		}
-	})
-	for _, subcommand := range command.Commands() {
-		requireDecimalIntegers(subcommand)
+// requireDecimalInteger converts flag if it is an integer.
+func requireDecimalInteger(flag *pflag.Flag) {
+	if integerTypePattern.MatchString(fmt.Sprintf("%T", flag.Value)) {
+		flag.Value = decimalValue{flag.Value}
 	}
 }

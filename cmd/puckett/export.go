@@ -154,6 +154,7 @@ func newExportCommand() *cobra.Command {
 	command.Flags().StringVar(&flags.delimiter, "delimiter", "", "',' (default) or ';', which a spreadsheet expects where the decimal separator is a comma")
 	command.Flags().StringVar(&flags.prefix, "prefix", "", "export only the keys with this prefix")
 	command.Flags().StringVar(&flags.holdsPath, "holds", "", "write the active holds on the exported keys to this `FILE`, as JSON Lines")
+	allowEmptyValues(command, "prefix")
 	command.Flags().BoolVar(&flags.overwrites, "overwrite", false, "replace FILE if it exists")
 	command.Flags().BoolVar(&flags.skipsSnapshot, "no-snapshot", false, "read the current rows, which takes any time but may split transactions")
 	addSnapshotFlag(command)

@@ -37,6 +37,6 @@ func TestFeedReadRefusesAnEmptySnapshotID(t *testing.T) {
 	t.Setenv(clusterfile.PathVariable, clustertest.Start(t, 1).GetConfig().Path)
 	runSteps(t, []commandStep{
 		{"feed create orders", "", `^created`},
-		{"feed read orders --snapshot=", "", `^error: --snapshot is empty`},
+		{"feed read orders --snapshot=", "", `^error: invalid argument "" for "--snapshot" flag`},
 	})
 }

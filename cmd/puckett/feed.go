@@ -116,10 +116,6 @@ func newFeedReadCommand() *cobra.Command {
 	command := newClientCommand("read NAME", "Print a feed's transactions, one on each line, up to the present", cobra.ExactArgs(1), &read.clientFlags,
 		func(command *cobra.Command, c *client.Client, arguments []string) error {
 			read.position.Name = arguments[0]
-			// A failed command substitution leaves an empty ID, which would select the acknowledged cursor.
-			if command.Flags().Changed(snapshotFlag) && read.position.Snapshot == "" {
-				return errors.New("--snapshot is empty, expected an ID from 'puckett snapshot open'")
-			}
 			if err := read.printFeed(command, c); !read.follows || !errors.Is(err, context.Canceled) {
 				return err
 			}
@@ -132,6 +128,7 @@ func newFeedReadCommand() *cobra.Command {
 	flags.StringVar(&read.position.Snapshot, "snapshot", "", "without --cursor: start with the transactions that the snapshot with this `ID` lacks")
 	flags.BoolVar(&read.printsCursor, "checkpoints", false, "print a line with the cursor after each batch")
 	flags.BoolVar(&read.acknowledges, "acknowledge", false, "acknowledge what has been printed, so that the cluster discards it")
+	allowEmptyValues(command, "cursor") // A consumer has no stored cursor at its first start.
 	return command
 }
 

@@ -64,6 +64,7 @@ nothing after a completed one. To import them again, pass an --id that is new.`
 	numbers := &flags.fileOptions.Numbers
 	command.Flags().StringVar(&numbers.DecimalSeparator, "decimal-separator", "", "character before the fraction of a CSV number (default: none)")
 	command.Flags().StringVar(&numbers.ThousandsSeparator, "thousands-separator", "", "character between the digit groups of a CSV number (default: none)")
+	allowEmptyValues(command, "decimal-separator", "thousands-separator")
 	command.Flags().IntVar(&numbers.Decimals, "decimals", 0, "store CSV numbers in units of this many decimals: with 2, 12.50 becomes 1250")
 	command.Flags().StringVar(&flags.options.ID, "id", "", "name of this import; the same rows are imported once for each name")
 	command.Flags().BoolVar(&flags.options.Overwrite, "overwrite", false, "replace existing rows, and with --id also counters that have had additions (default: keep them)")

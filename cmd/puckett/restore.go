@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -23,12 +22,9 @@ func newRestoreCommand() *cobra.Command {
 		Args:  requireArguments,
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
 			var opened *backup.Backup
-			switch flags := command.Flags(); {
-			case flags.Changed("credentials") && options.Layout.SourceCredentials == "":
-				err = errors.New("--credentials is empty, expected a directory")
-			case flags.Changed("until"):
+			if command.Flags().Changed("until") {
 				opened, err = backup.OpenAt(arguments[0], until)
-			default:
+			} else {
 				opened, err = backup.Open(arguments[0])
 			}
 			if err != nil {

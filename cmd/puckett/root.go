@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 )
 
 // releaseVersion is set by the linker in a release archive.
@@ -48,8 +49,17 @@ func newRootCommand() *cobra.Command {
 		newRunCommand(),
 		newSimulateCommand(),
 	)
-	requireDecimalIntegers(root)
+	visitFlags(root, requireDecimalInteger)
+	visitFlags(root, requireNonEmptyValue)
 	return root
+}
+
+// visitFlags calls visit for each flag of command and of all its subcommands.
+func visitFlags(command *cobra.Command, visit func(*pflag.Flag)) {
+	command.LocalFlags().VisitAll(visit)
+	for _, subcommand := range command.Commands() {
+		visitFlags(subcommand, visit)
+	}
 }
 
 // separatorHint ends the error for a flag that may have been meant as an argument.

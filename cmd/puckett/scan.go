@@ -29,6 +29,7 @@ func newScanCommand() *cobra.Command {
 		})
 	command.Flags().IntVar(&limit, "limit", 100, "highest number of rows, or 0 for all")
 	command.Flags().StringVar(&request.StartAfter, "start-after", "", "list only keys above this one")
+	allowEmptyValues(command, "start-after")
 	addSnapshotFlag(command)
 	return command
 }

@@ -85,8 +85,7 @@ func addSnapshotFlag(command *cobra.Command) {
 	command.Flags().String(snapshotFlag, "", "read the snapshot with this ID, from 'puckett snapshot open'")
 }
 
-// selectReader returns the snapshot that --snapshot names, or else c. An empty ID, as a failed command
-// substitution leaves, is an error.
+// selectReader returns the snapshot that --snapshot names, or else c.
 func selectReader(command *cobra.Command, c *client.Client) (client.Reader, error) {
 	if flag := command.Flags().Lookup(snapshotFlag); flag.Changed {
 		return c.AttachSnapshot(flag.Value.String())

@@ -44,7 +44,7 @@ func TestSnapshotCommands(t *testing.T) {
 		{"export --no-snapshot", "", `^{"key":"v","value":"c"}\nActive holds are not counted`},
 		{"export --no-snapshot" + flag, "", `^error: --no-snapshot excludes`},
 		{"get u/1 --bounds" + flag, "", `^error: --bounds excludes`},
-		{"scan --snapshot=", "", `^error: .*snapshot "" is malformed`},
+		{"scan --snapshot=", "", `^error: invalid argument "" for "--snapshot" flag`},
 		{"snapshot close " + snapshot.GetID(), "", `^$`},
 		{"snapshot close 00000000000000010000000000004000", "", `^error: .*another cluster`},
 		{"snapshot open", "", `^[0-9a-f]{32}\n$`},
