@@ -342,7 +342,11 @@ func TestAdministrativeRequestsAreLoggedWithTheTokenName(t *testing.T) {
 	backup := exec.CommandContext(newContext(t), clustertest.GetExecutable(t), "backup", "--cluster", i.directory, t.TempDir())
 	requireNoError(t, backup.Run())
 	requireNoError(t, exec.CommandContext(newContext(t), clustertest.GetExecutable(t), "delete-prefix", "--cluster", i.directory, "--yes", "w/").Run())
-	for _, expected := range []string{"token=admin action=backup", `token=admin action="delete-prefix w/"`} {
+	for _, subcommand := range []string{"create", "delete"} {
+		requireNoError(t, exec.CommandContext(newContext(t), clustertest.GetExecutable(t), "feed", subcommand, "--cluster", i.directory, "orders").Run())
+	}
+	for _, action := range []string{"backup", `"delete-prefix w/"`, `"feed create orders"`, `"feed delete orders"`} {
+		expected := "token=admin action=" + action
 		if logs := i.readFile("logs/0.0.log") + i.readFile("logs/0.1.log") + i.readFile("logs/0.2.log"); !strings.Contains(logs, expected) {
 			t.Errorf("the logs are %q, expected %q", logs, expected)
 		}
