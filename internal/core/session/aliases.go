@@ -53,6 +53,7 @@ var (
 	ErrDenied          = exchange.ErrDenied
 	ErrIDExpired       = exchange.ErrIDExpired
 	ErrOverloaded      = exchange.ErrOverloaded
+	ErrRoleTooLow      = exchange.ErrRoleTooLow
 	ErrSnapshotExpired = exchange.ErrSnapshotExpired
 )
 

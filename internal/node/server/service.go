@@ -16,6 +16,7 @@ import (
 
 	puckettv1 "github.com/puckett-rail/puckett/api/puckett/v1"
 	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/internal/core/session"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/node/apiwire"
 	"github.com/puckett-rail/puckett/internal/node/monitor"
@@ -126,6 +127,9 @@ func convertError(err error) *connect.Error {
 		return converted
 	case isRefused, errors.Is(err, client.ErrClosed):
 		return connect.NewError(connect.CodeUnavailable, err)
+	case errors.Is(err, session.ErrRoleTooLow):
+		return connect.NewError(connect.CodePermissionDenied,
+			fmt.Errorf("this gateway forwards calls with its own token: %w; send the call to a node, or give the gateway a token with a higher role", err))
 	case errors.Is(err, client.ErrDenied):
 		return connect.NewError(connect.CodeUnavailable, fmt.Errorf("the nodes refuse this server's own credentials: %w", err))
 	case errors.Is(err, context.Canceled):

@@ -1,7 +1,6 @@
 package exchange
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -15,6 +14,9 @@ import (
 // ErrDenied reports that the nodes do not accept the client's credentials or cluster ID, or that
 // its token does not permit the call.
 var ErrDenied = errors.New("access denied")
+
+// ErrRoleTooLow is the ErrDenied of a call that a valid token's role does not permit.
+var ErrRoleTooLow = fmt.Errorf("%w: the token's role is too low for this method", ErrDenied)
 
 // ErrIDExpired reports a transaction ID that is older than the cluster's outcome retention.
 var ErrIDExpired = errors.New("transaction ID expired: it may have committed earlier, and can never commit again; " +
@@ -81,7 +83,11 @@ func GetError(response *wire.Response) error {
 	case wire.CodeCutClosed:
 		return ErrSnapshotExpired
 	case wire.CodeDenied:
-		return fmt.Errorf("%w: %s", ErrDenied, cmp.Or(response.Message, "the token's role is too low for this method"))
+		// A node's denial has no message. That of HandleDenial says why the connection was refused.
+		if response.Message == "" {
+			return ErrRoleTooLow
+		}
+		return fmt.Errorf("%w: %s", ErrDenied, response.Message)
 	case wire.CodeInvalid:
 		return fmt.Errorf("%w: %s", kv.ErrInvalid, strings.Replace(response.Message, kv.ErrInvalid.Error()+": ", "", 1))
 	default:

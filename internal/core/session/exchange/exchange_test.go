@@ -363,3 +363,15 @@ func TestUnavailableShardErrorHasTheStateOfTheProbes(t *testing.T) {
 		t.Errorf("error %q, expected a match of %q", err, expected)
 	}
 }
+
+func TestRoleErrorIsFinalOnlyIfNoRequestMayHaveCommitted(t *testing.T) {
+	for _, wasUnknown := range []bool{false, true} {
+		h := sessiontest.NewHarness(t, session.Config{})
+		result := h.StartCommit(0, session.Options{WasUnknown: wasUnknown})
+		h.SendResponse(h.TakeRequest(wire.MethodCommit), wire.Response{Code: wire.CodeDenied})
+		isUnknown := result.Outcome.Status == kv.StatusUnknown
+		if !errors.Is(result.Err, session.ErrDenied) || errors.Is(result.Err, session.ErrRoleTooLow) == wasUnknown || isUnknown != wasUnknown {
+			t.Errorf("with WasUnknown %t the result is %+v, expected ErrDenied with either the status unknown or ErrRoleTooLow", wasUnknown, result)
+		}
+	}
+}

@@ -34,7 +34,7 @@ func getCommitStatus(response *wire.Response, wasUnknown bool) kv.Status {
 }
 
 // GetFailedOutcome returns the result of a call that ended with err before it learned an outcome. With
-// wasUnknown the status is kv.StatusUnknown, and the error never wraps kv.ErrInvalid, which means "no effect".
+// wasUnknown the status is kv.StatusUnknown, and the error never wraps kv.ErrInvalid or ErrRoleTooLow, which mean "no effect".
 func GetFailedOutcome(err error, wasUnknown bool) (kv.Outcome, error) {
 	if refused, isRefused := errors.AsType[*RefusedError](err); isRefused && refused.Reason != kv.RefusalNone {
 		return NewRefusedOutcome(*refused, wasUnknown), nil
@@ -44,6 +44,8 @@ func GetFailedOutcome(err error, wasUnknown bool) (kv.Outcome, error) {
 	}
 	if errors.Is(err, kv.ErrInvalid) {
 		err = errors.New(err.Error())
+	} else if errors.Is(err, ErrRoleTooLow) {
+		err = fmt.Errorf("%w: the token's role is too low for the retry", ErrDenied)
 	}
 	return kv.Outcome{Status: kv.StatusUnknown}, fmt.Errorf("an earlier request may have committed, and its retry failed: %w", err)
 }
