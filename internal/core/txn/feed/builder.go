@@ -48,7 +48,8 @@ func (s *StoreBuilder) FinishEntries(feeds []format.Feed, writeRow func(key stri
 		s.writeFeedChunk(writeRow)
 	}
 	for _, feed := range feeds {
-		if byteCount := s.store.countUnacknowledgedBytes(&feed); byteCount > feed.MaxBytes {
+		if s.store.isOverLimit(&feed) {
+			byteCount := s.store.countUnacknowledgedBytes(&feed)
 			return fmt.Errorf("feed %q would have %d unacknowledged bytes on one shard, and expires above %d", feed.Name, byteCount, feed.MaxBytes)
 		}
 	}

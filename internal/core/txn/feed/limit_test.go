@@ -51,15 +51,30 @@ func TestAcknowledgedEntriesOfASegmentDoNotExpireAFeed(t *testing.T) {
 	}
 }
 
+func buildTestStore(feeds []format.Feed, entryCount uint64) (Store, error) {
+	var builder StoreBuilder
+	for timestamp := range entryCount {
+		builder.AddEntry(feeds, newTestEntry(timestamp+1), discardedRows{}.Put)
+	}
+	err := builder.FinishEntries(feeds, discardedRows{}.Put)
+	return builder.GetStore(feeds), err
+}
+
 func TestRestoreCountsOnlyTheBacklogOfEachFeed(t *testing.T) {
-	for maxBytes, isAccepted := range map[int64]bool{3 * testValueBytes: true, 2 * testValueBytes: false} {
-		var builder StoreBuilder
-		feeds, writeRow := []format.Feed{newTestFeed(1<<30, 0), newTestFeed(maxBytes, 98)}, discardedRows{}.Put
-		for timestamp := range uint64(100) {
-			builder.AddEntry(feeds, newTestEntry(timestamp+1), writeRow)
-		}
-		if err := builder.FinishEntries(feeds, writeRow); (err == nil) != isAccepted {
-			t.Errorf("a limit of %d bytes for two entries has error %v, expected acceptance: %v", maxBytes, err, isAccepted)
+	feeds := []format.Feed{newTestFeed(1<<30, 0), newTestFeed(3*testValueBytes, 998)}
+	store, err := buildTestStore(feeds, 1000)
+	if byteCount := store.countUnacknowledgedBytes(&feeds[1]); err != nil || byteCount <= 2*testValueBytes || byteCount > 3*testValueBytes {
+		t.Errorf("the backlog has %d bytes and error %v, expected the size of two entries", byteCount, err)
+	}
+}
+
+func TestRestoreRefusesOnlyAFeedThatWouldExpire(t *testing.T) {
+	const entryCount = 1000
+	for excessBytes, isAccepted := range map[int64]bool{feedPageBytes / 2: true, feedPageBytes: false} {
+		feeds := []format.Feed{newTestFeed(entryCount*testValueBytes-excessBytes, 0)}
+		store, err := buildTestStore(feeds, entryCount)
+		if isOverLimit := store.isOverLimit(&feeds[0]); (err == nil) != isAccepted || isOverLimit == isAccepted {
+			t.Errorf("values of %d bytes above MaxBytes have error %v and isOverLimit %t, expected acceptance: %t", excessBytes, err, isOverLimit, isAccepted)
 		}
 	}
 }
