@@ -146,6 +146,27 @@ func TestMigrationOfANewDiskRefusesALoweredShardCount(t *testing.T) {
 	f.expectRefusal(2, "has shard_count 1", "shard_count of at least 2")
 }
 
+func TestNewDiskOfTheLastShardWaitsForAPeerToRecordTheShardCount(t *testing.T) {
+	f := createMigrationFixture(t, 1, 1)
+	f.recreateEmptyLog(2)
+	f.requireSuccess(f.Start(2))
+	f.waitForStatus(2, "waits for a peer or has migrated", func(status admin.Status) bool {
+		return status.HasOpenedFiles || strings.Contains(status.Reason, "no peer")
+	})
+	f.expectRefusal(0, "has shard_count 1", "indicates shard_count 2")
+}
+
+func TestMigrationAcceptsALastShardOfOnlyNewDisks(t *testing.T) {
+	f := createMigrationFixture(t, 1, 0)
+	for address := range wire.Address(3) {
+		f.recreateEmptyLog(address)
+	}
+	f.requireSuccess(f.Start(0, 1, 2))
+	for address := range wire.Address(3) {
+		f.waitForStatus(address, "has migrated", func(status admin.Status) bool { return status.HasOpenedFiles })
+	}
+}
+
 func TestMigrationAcceptsANewDiskThatHasNotCaughtUp(t *testing.T) {
 	const address wire.Address = 5
 	f := createMigrationFixture(t, 2, 2)

@@ -24,6 +24,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/disk/storage"
 	"github.com/puckett-rail/puckett/internal/disk/wal"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/node/admin"
 	"github.com/puckett-rail/puckett/internal/node/monitor"
 )
 
@@ -36,6 +37,8 @@ const (
 	sampledKeyCount  = 50_000
 	peerPollInterval = 100 * time.Millisecond
 )
+
+var errOtherShardCount = errors.New("has recorded shard_count")
 
 // Config describes the directory of one node.
 type Config struct {
@@ -80,7 +83,10 @@ func MigrateDirectory(ctx context.Context, c Config) error {
 			err = cmp.Or(err, checkUsedSlots(slots, c.Self.GetShard(), c.Cluster.ShardCount))
 		}
 		if err == nil {
-			err = c.waitForLastShard(ctx)
+			err = c.waitForLastShard(ctx, c.pollLastShard)
+		}
+		if err == nil && isEmptyReplacement && int(c.Self.GetShard()) == c.Cluster.ShardCount-1 {
+			err = c.waitForLastShard(ctx, c.pollPeers)
 		}
 		if ctx.Err() != nil {
 			return ctx.Err()
@@ -234,12 +240,12 @@ func (c *Config) checkSiblingDirectories() error {
 
 // waitForLastShard waits until the last shard has confirmed the count by becoming ready. That shard
 // is the best evidence: under a raised count it has no data, and under a lowered one few of its rows
-// fit. Its own replicas wait only until none of them runs the previous release.
-func (c *Config) waitForLastShard(ctx context.Context) error {
+// fit. Its replicas that have rows wait only until none of them runs the previous release.
+func (c *Config) waitForLastShard(ctx context.Context, pollReplicas func(context.Context, *monitor.Monitor) (reason string, err error)) error {
 	observer := monitor.New(c.Cluster, c.Credentials)
 	defer observer.CloseConnections()
 	for isFirstWait := true; ; isFirstWait = false {
-		reason, err := c.pollLastShard(ctx, observer)
+		reason, err := pollReplicas(ctx, observer)
 		if reason == "" || err != nil {
 			return err
 		}
@@ -262,9 +268,9 @@ func (c *Config) pollLastShard(ctx context.Context, observer *monitor.Monitor) (
 	}
 	emptyCount := 0
 	for _, peer := range c.Cluster.GetLastShardNodes() {
-		switch status, err := observer.GetStatus(ctx, peer); {
-		case errors.Is(err, monitor.ErrIncompatible) && status.HasData && status.ShardCount != c.Cluster.ShardCount:
-			return "", fmt.Errorf("node %v has recorded shard_count %d", peer, status.ShardCount)
+		switch status, err := c.getPeerStatus(ctx, observer, peer); {
+		case errors.Is(err, errOtherShardCount):
+			return "", err
 		case errors.Is(err, monitor.ErrIncompatible):
 			reason = err.Error()
 		case err == nil && status.IsReady:
@@ -277,4 +283,34 @@ func (c *Config) pollLastShard(ctx context.Context, observer *monitor.Monitor) (
 		return "", fmt.Errorf("no replica of shard %d has an initialized data directory, which indicates a shard_count of at most %d", lastShard, lastShard)
 	}
 	return reason, nil
+}
+
+// pollPeers is pollLastShard for a replica of the last shard that has no rows as evidence. It waits
+// until a peer with data has recorded the count, unless both peers lack evidence too.
+func (c *Config) pollPeers(ctx context.Context, observer *monitor.Monitor) (string, error) {
+	const reason = "the data directory is of format 1 and has no rows, and no peer with data has recorded the shard count"
+	emptyCount := 0
+	for _, peer := range c.Self.ListPeers() {
+		switch status, err := c.getPeerStatus(ctx, observer, peer); {
+		case errors.Is(err, errOtherShardCount):
+			return "", err
+		case err == nil && status.HasData:
+			return "", nil
+		case err == nil && (status.HasOpenedFiles || status.Reason == reason):
+			emptyCount++
+		}
+	}
+	if emptyCount == keyspace.ReplicaCount-1 {
+		return "", nil
+	}
+	return reason, nil
+}
+
+// getPeerStatus fails with errOtherShardCount if the data of peer contradicts the shard count.
+func (c *Config) getPeerStatus(ctx context.Context, observer *monitor.Monitor, peer wire.Address) (admin.Status, error) {
+	status, err := observer.GetStatus(ctx, peer)
+	if errors.Is(err, monitor.ErrIncompatible) && status.HasData && status.ShardCount != c.Cluster.ShardCount {
+		err = fmt.Errorf("node %v %w %d", peer, errOtherShardCount, status.ShardCount)
+	}
+	return status, err
 }
