@@ -369,7 +369,7 @@ func TestRoleErrorIsFinalOnlyIfNoRequestMayHaveCommitted(t *testing.T) {
 		h := sessiontest.NewHarness(t, session.Config{})
 		result := h.StartCommit(0, session.Options{WasUnknown: wasUnknown})
 		h.SendResponse(h.TakeRequest(wire.MethodCommit), wire.Response{Code: wire.CodeDenied})
-		isUnknown := result.Outcome.Status == kv.StatusUnknown
+		isUnknown := result.Status == kv.StatusUnknown
 		if !errors.Is(result.Err, session.ErrDenied) || errors.Is(result.Err, session.ErrRoleTooLow) == wasUnknown || isUnknown != wasUnknown {
 			t.Errorf("with WasUnknown %t the result is %+v, expected ErrDenied with either the status unknown or ErrRoleTooLow", wasUnknown, result)
 		}
