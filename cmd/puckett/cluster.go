@@ -210,7 +210,11 @@ func newClusterDownCommand() *cobra.Command {
 		func(command *cobra.Command, supervisor *cluster.Supervisor, nodes cluster.LocalNodes) error {
 			destinationCount, destinationErr := supervisor.StopDestinations(command.Context(), nodes.Destinations)
 			holderCount, err := supervisor.StopHostNodes(command.Context(), nodes.Holders)
-			if err = errors.Join(destinationErr, err); err == nil {
+			unlistedNames, unlistedErr := supervisor.StopUnlistedProcesses(nodes)
+			for _, name := range unlistedNames {
+				fmt.Fprintf(command.ErrOrStderr(), "Stopped node %s, which the cluster file does not list for this host.\n", name)
+			}
+			if err = errors.Join(destinationErr, err, unlistedErr); err == nil {
 				fmt.Fprintf(command.OutOrStdout(), "Stopped %d nodes.\n", destinationCount+holderCount)
 			}
 			return err

@@ -3,6 +3,8 @@ package cluster_test
 import (
 	"net"
 	"testing"
+
+	"github.com/puckett-rail/puckett/internal/base/fileutil"
 )
 
 func TestResizeReplacesACancelledDestinationThatStillDrains(t *testing.T) {
@@ -19,4 +21,28 @@ func TestResizeReplacesACancelledDestinationThatStillDrains(t *testing.T) {
 		return err != nil || probe.Close() != nil
 	})
 	m.requireCommand("add-hosts", "--hosts", "127.0.0.4")
+}
+
+func TestDownStopsOnlyItsHostsProcessesThatTheClusterFileOmits(t *testing.T) {
+	t.Parallel()
+	i := newInstallation(t, 2, 6)
+	i.requireCommand("up")
+	originalContent := i.readFile("cluster.yaml")
+	i.requireCommand("remove-hosts", "--hosts", "127.0.0.4", "--plan-only")
+	destination, destinations := i.loadConfig().Incoming[0], i.newDestinationSupervisor()
+	t.Cleanup(func() { requireNoError(t, destinations.Kill(destination.Address)) })
+	i.requireCommand("up", "--host", destination.Host)
+	requireNoError(t, fileutil.WriteFile(i.config.Path, []byte(originalContent), 0o600))
+
+	if i.requireCommand("down", "--host", "127.0.0.4"); !destinations.IsRunning(destination.Address) {
+		t.Fatalf("down on 127.0.0.4 stopped the destination on %s", destination.Host)
+	}
+	if i.requireCommand("down", "--host", destination.Host); destinations.IsRunning(destination.Address) {
+		t.Errorf("the destination still runs after down on %s", destination.Host)
+	}
+	for _, holder := range i.config.Nodes {
+		if expected := holder.Host != "127.0.0.4" && holder.Host != destination.Host; i.processes.IsRunning(holder.Address) != expected {
+			t.Errorf("IsRunning of node %v on %s is %t, expected %t", holder.Address, holder.Host, !expected, expected)
+		}
+	}
 }
