@@ -21,6 +21,10 @@ type stallDetector struct {
 	progress     catchUpProgress
 	progressTime time.Duration
 	isStalled    bool
+	// stalledIndex is that of a delivered state transfer whose installation has outlasted the timeout, or 0.
+	stalledIndex uint64
+	// lateInstallCount is the number of such installations that have completed during this catch-up. Each doubles the timeout.
+	lateInstallCount int
 }
 
 // checkCatchUpProgress runs at every heartbeat. It aborts a stalled state transfer, so the next one reads a newer checkpoint.
@@ -33,10 +37,22 @@ func (f *follower) checkCatchUpProgress() {
 	if progress != f.stall.progress || !f.isCatchingUp() || transfers.current != nil && transfers.current.isReading {
 		f.stall.progress, f.stall.progressTime = progress, f.now
 	}
+	if f.stall.stalledIndex > 0 && f.matchIndex >= f.stall.stalledIndex {
+		f.stall.stalledIndex = 0
+		f.stall.lateInstallCount++
+	}
+	if !f.isCatchingUp() && f.matchIndex > transfers.lastIndex {
+		f.stall.lateInstallCount = 0
+	}
 	// A paced follower pauses for up to maxStartOffset.
-	timeout := max(f.options.MaxRetainedLogAge, maxStartOffset+f.getStateTransferTimeout())
+	timeout := max(f.options.MaxRetainedLogAge, maxStartOffset+f.getStateTransferTimeout()) << f.stall.lateInstallCount
 	f.stall.isStalled = f.now-f.stall.progressTime >= timeout
-	if f.stall.isStalled && transfers.current != nil {
+	switch {
+	case !f.stall.isStalled || transfers.current == nil:
+	case transfers.current.isDelivered():
+		// It retains no table, and a new transfer would discard what the follower has staged.
+		f.stall.stalledIndex = transfers.lastIndex
+	default:
 		f.logger.Warn("state transfer stalled", "follower", f.replica, "index", transfers.lastIndex)
 		transfers.abortStateTransfer()
 	}
@@ -44,7 +60,7 @@ func (f *follower) checkCatchUpProgress() {
 
 // getCatchUpIndex returns the index above which the follower needs the entries to catch up, or noCatchUpIndex.
 func (f *follower) getCatchUpIndex() uint64 {
-	if !f.isCatchingUp() || f.stall.isStalled && f.stateTransfers.current == nil {
+	if !f.isCatchingUp() || f.stall.isStalled && f.stall.progress.stateTransferID == f.stateTransfers.lastID {
 		return noCatchUpIndex
 	}
 	return max(f.matchIndex, f.stateTransfers.lastIndex)

@@ -82,3 +82,29 @@ func TestStalledStateTransferRetainsNoOldEntries(t *testing.T) {
 		})
 	}
 }
+
+func TestInstallationThatOutlastsTheStallTimeoutIsNotRepeatedIndefinitely(t *testing.T) {
+	// The stall timeout starts at maxAge, and exceeds installDuration after two doublings.
+	const maxAge, installDuration, expectedCount = 20 * time.Second, time.Minute, 3
+	g := startGroup(t, simcluster.Config{Options: replica.Options{MaxRetainedLogAge: maxAge, CheckpointInterval: maxAge / 2}})
+	follower := g.nodes[2]
+	g.startLoad(time.Second)
+	// The second catch-up must start with the original timeout.
+	for catchUpIndex := range 2 {
+		follower.Crash()
+		g.RunFor(3 * maxAge)
+		follower.Start()
+		installCount := 0
+		for ; installCount <= expectedCount && g.RunUntil(3*maxAge, follower.Store.IsInstalling); installCount++ {
+			previousCount := follower.GetStatus().StateTransferInstallCount
+			follower.SetDiskStalled(true)
+			g.RunFor(installDuration)
+			follower.SetDiskStalled(false)
+			g.waitUntil("the state transfer is installed", maxAge, func() bool { return follower.GetStatus().StateTransferInstallCount > previousCount })
+		}
+		if installCount != expectedCount {
+			t.Fatalf("catch-up %d has %d installations, expected %d", catchUpIndex, installCount, expectedCount)
+		}
+	}
+	g.expectConvergence()
+}

@@ -48,6 +48,9 @@ type outgoingStateTransfer struct {
 	lastAckTime, lastSendTime time.Duration
 }
 
+// isDelivered reports whether the follower has acknowledged the last chunk.
+func (s *outgoingStateTransfer) isDelivered() bool { return s.reader == nil && len(s.window) == 0 }
+
 // beginChunk returns the start of the next chunk, which ends with the last-chunk flag.
 func (s *outgoingStateTransfer) beginChunk() []byte {
 	return s.beginChunkAt(s.ackedCount + uint64(len(s.window)))
@@ -156,7 +159,7 @@ func (s *stateTransferSender) checkProgress(matchIndex uint64, isSilent bool) {
 		return
 	}
 	switch isExpired := s.now-stream.lastAckTime >= s.getStateTransferTimeout(); {
-	case matchIndex >= stream.index, isExpired && stream.reader == nil && len(stream.window) == 0:
+	case matchIndex >= stream.index, isExpired && stream.isDelivered():
 		// If only the final MsgAppResp was lost, a probe at the state transfer's index succeeds.
 		s.closeStateTransfer()
 		s.node.ReportSnapshot(getRaftID(s.to), raft.SnapshotFinish)

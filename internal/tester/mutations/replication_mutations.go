@@ -38,8 +38,13 @@ var replicationMutations = []mutation{
 	},
 	{
 		name: "stalled-state-transfer-continues", promise: 1, path: "internal/core/replica/catch_up_stall.go", needsRejoinTests: true,
-		original:    "if f.stall.isStalled && transfers.current != nil {",
-		replacement: "if false {",
+		original:    "case !f.stall.isStalled || transfers.current == nil:",
+		replacement: "case true:",
+	},
+	{
+		name: "late-installation-keeps-stall-timeout", promise: 1, path: "internal/core/replica/catch_up_stall.go", needsRejoinTests: true,
+		original:    "f.stall.lateInstallCount++",
+		replacement: "f.stall.lateInstallCount = 0",
 	},
 	{
 		name: "ready-behind-leader", promise: 1, path: "internal/core/replica/status.go", needsRejoinTests: true,
