@@ -179,7 +179,7 @@ func (r *feedRead) printBatches(ctx context.Context, command *cobra.Command, sub
 			}
 		}
 		lines = appendFeedBatch(lines[:0], &batch, r.isJSON, r.printsCursor)
-		if _, err := command.OutOrStdout().Write(lines); err != nil {
+		if _, err := newGracefulWriter(command.Context(), command.OutOrStdout()).Write(lines); err != nil {
 			return err
 		}
 		onPrinted(batch.Cursor)

@@ -26,7 +26,7 @@ func main() {
 	ctx, stopSignals := signal.NotifyContext(context.Background(), signals...)
 	context.AfterFunc(ctx, func() { time.AfterFunc(cleanupGracePeriod, stopSignals) })
 	if err := executeCommand(ctx, newRootCommand(), os.Args[1:]); err != nil {
-		fmt.Fprintln(os.Stderr, "puckett:", err)
+		fmt.Fprintln(newGracefulWriter(ctx, os.Stderr), "puckett:", err)
 		if errors.Is(err, node.ErrMoved) {
 			os.Exit(node.MovedExitCode)
 		}

@@ -78,7 +78,7 @@ func executeCommand(ctx context.Context, root *cobra.Command, tokens []string) e
 		return err
 	}
 	arguments := command.Flags().Args()
-	if command.Flags().Changed("help") {
+	if isHelp, err := command.Flags().GetBool("help"); err == nil && isHelp {
 		return checkHelpArguments(command, arguments)
 	}
 	if !command.Runnable() && len(arguments) > 0 {

@@ -27,6 +27,7 @@ func TestCommandFailsIfItIgnoresAnArgument(t *testing.T) {
 		{"snapshot clos 1", "", subcommandError},
 		{"-- put k v", "", subcommandError},
 		{"", "", subcommandError},
+		{"id parent label --help=false", "", `^parent/label\n$`},
 		{"put -h", "", helpWithoutError},
 		{"cluster up --help", "", helpWithoutError},
 		{"--help put", "", helpWithoutError},

@@ -35,7 +35,7 @@ func newScanCommand() *cobra.Command {
 }
 
 func scanRows(command *cobra.Command, c client.Reader, request client.ScanRequest, limit int, isJSON bool) error {
-	output := bufio.NewWriter(command.OutOrStdout())
+	output := bufio.NewWriter(newGracefulWriter(command.Context(), command.OutOrStdout()))
 	for rowCount := 0; ; {
 		request.Limit = kv.MaxScanRowCount
 		if limit > 0 {

@@ -1,0 +1,11 @@
+# With `--help=false`, a command ran and reported that it had not
+
+**Found by:** independent test of the [fix for ignored arguments](command-ignored-an-argument.md), which caused it.
+
+**Symptom.** `cluster init DIR --help=false` created the cluster, and exited with 1 and `did not run`.
+
+**Cause.** The check tested whether the flag was given, whereas cobra tests its value.
+
+**Fix.** It tests the value.
+
+**Test.** `TestCommandFailsIfItIgnoresAnArgument`.
