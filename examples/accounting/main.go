@@ -1,5 +1,6 @@
 // Command accounting is an example consumer of a change feed. It prints a confirmation for each order at
 // least once, where a real service would send an e-mail, and counts each order exactly once in a ledger file.
+// It logs each value that is not an order of package rail, and counts those separately.
 //
 //	puckett feed create orders --prefix order/
 //	go run ./examples/accounting -ledger ledger.json
@@ -30,6 +31,8 @@ type ledger struct {
 	Cursor     string `json:"cursor"`
 	OrderCount int64  `json:"order_count"`
 	Cents      int64  `json:"cents"`
+	// SkippedCount is the number of values under rail.OrderPrefix that are not in the format of rail.Order.
+	SkippedCount int64 `json:"skipped_count"`
 }
 
 func main() {
@@ -81,7 +84,10 @@ func (l *ledger) addBatch(batch *kv.FeedBatch, confirmations io.Writer) error {
 			}
 			order, err := rail.ParseOrder(operation.Value)
 			if err != nil {
-				return fmt.Errorf("key %q: %w", operation.Key, err)
+				// An error would recur at every start, because the cursor could not pass this transaction.
+				log.Printf("skipping key %q: %v", operation.Key, err)
+				l.SkippedCount++
+				continue
 			}
 			if _, err := fmt.Fprintf(confirmations, "order %q: %d seats for %q\n", transaction.TransactionID, order.GetSeatCount(), order.WalletKey); err != nil {
 				return err

@@ -37,6 +37,7 @@ func TestLedgerCountsEachOrderOnceThroughFailures(t *testing.T) {
 	}
 	path, position := filepath.Join(t.TempDir(), "ledger.json"), client.FeedPosition{Name: "orders"}
 	for round := range roundCount {
+		clienttest.Commit(t, store, kv.Put(rail.OrderPrefix+"text", []byte("paid by 1")))
 		for index := range ordersPerRound {
 			order := rail.Order{WalletKey: "w/a", Amount: amount, Legs: []rail.Leg{{StockKey: "s/1/0", SeatCount: 1}}}
 			if outcome, err := (rail.Service{Client: store}).Purchase(t.Context(), fmt.Sprint(round, "-", index), order); outcome.Status != kv.StatusCommitted {
@@ -51,8 +52,8 @@ func TestLedgerCountsEachOrderOnceThroughFailures(t *testing.T) {
 	result := make(chan error)
 	go func() { result <- processOrders(ctx, store, position, path, io.Discard) }()
 	err := retry.RunUntilSuccess(ctx, 10*time.Millisecond, func() error {
-		if totals, err := loadLedger(path); err != nil || totals.OrderCount != roundCount*ordersPerRound || totals.Cents != amount*totals.OrderCount {
-			return errors.Join(err, fmt.Errorf("ledger %+v, expected %d orders", totals, roundCount*ordersPerRound))
+		if totals, err := loadLedger(path); err != nil || totals.OrderCount != roundCount*ordersPerRound || totals.Cents != amount*totals.OrderCount || totals.SkippedCount != roundCount {
+			return errors.Join(err, fmt.Errorf("ledger %+v, expected %d orders and %d skipped values", totals, roundCount*ordersPerRound, roundCount))
 		}
 		return nil
 	})

@@ -58,14 +58,14 @@ record Carts(StoreClient store, Duration holdTimeout) {
             // The row may have been deleted after this payment.
             StoreClient.Response outcome = store.callMethod("GetOutcome", formatQuery(id));
             boolean isUnused = outcome.getStatus().equals("not_found");
-            return isUnused ? new Result(404, "no such cart") : describeOutcome(outcome, "purchased");
+            return isUnused ? new Result(404, "no such cart") : describePayment(outcome);
         }
         StoreClient.Response outcome = commitOperations(id, """
                 {"confirm_hold": {"transaction_id": "%s"}},
                 {"add": {"key": "w/%s", "delta": -%s}},
                 {"put": {"key": "order/%s", "value": "paid by %s"}}
                 """.formatted(deriveId(cart, "hold"), wallet, amount, cart, payment));
-        Result result = describeOutcome(outcome, "purchased");
+        Result result = describePayment(outcome);
         // A rejection names any one failure. That of the wallet could hide that another payment has bought the cart.
         boolean mayHideEnd = outcome.getStatus().equals("rejected") && !outcome.getField("reason").startsWith("hold_");
         return mayHideEnd ? describeHold(cart, result) : result;
@@ -79,7 +79,10 @@ record Carts(StoreClient store, Duration holdTimeout) {
             return describeError(hold);
         }
         String release = "{\"release_hold\": {\"transaction_id\": \"%s\"}}".formatted(deriveId(cart, "hold"));
-        return describeOutcome(commitOperations(deriveId(cart, "release"), release), "released");
+        // A rejection is final for its ID. A hold ends once, so each request can have a new ID.
+        StoreClient.Response outcome = commitOperations(deriveId(cart, "release/" + UUID.randomUUID()), release);
+        boolean wasReleased = outcome.getField("reason").equals("hold_released");
+        return wasReleased ? new Result(200, "released") : describeOutcome(outcome, "released");
     }
 
     private StoreClient.Response commitOperations(String id, String operations)
@@ -94,6 +97,12 @@ record Carts(StoreClient store, Duration holdTimeout) {
 
     private static String formatQuery(String id) {
         return "{\"transaction_id\": \"%s\"}".formatted(id);
+    }
+
+    private static Result describePayment(StoreClient.Response outcome) {
+        // An aborted payment does not end the hold, so another payment may still buy the cart.
+        boolean isAborted = outcome.getStatus().equals("aborted");
+        return isAborted ? new Result(410, "the payment was cancelled") : describeOutcome(outcome, "purchased");
     }
 
     private static Result describeOutcome(StoreClient.Response outcome, String committedText) {

@@ -163,6 +163,23 @@ func TestResponseWithoutBodyTimesOut(t *testing.T) {
 	s.expectResponse("PUT /carts/a?train=12&row=0&seats=1", "404 no such train")
 }
 
+func TestCartCanBeReleasedAfterAnAbortedPaymentAndARejectedRelease(t *testing.T) {
+	t.Parallel()
+	config := clustertest.Start(t, 1).GetConfig()
+	store := clienttest.Open(t, config.Path)
+	clienttest.Commit(t, store, kv.PutCounter("s/12/0", 2, 0, 2), kv.PutCounter("w/alice", seatPrice, 0, seatPrice))
+	s := startProcess(t, compileExample(t), "HOLD_SECONDS=600", "PUCKETT_URL="+config.GetURL(0))
+	s.expectResponse("PUT /carts/a?train=12&row=0&seats=1", "200 held")
+	if outcome, err := store.ResolveOutcome(t.Context(), "a/pay/1"); outcome.Status != kv.StatusAborted {
+		t.Fatalf("the payment is %v (%v), expected aborted", outcome.Status, err)
+	}
+	s.expectResponse("PUT /carts/a/payments/1?wallet=alice", "410 the payment was cancelled")
+	runProgram(t, clustertest.GetExecutable(t), "set-bounds", "s/12/0", "--max", "1", "--cluster", config.Path)
+	s.expectResponse("DELETE /carts/a", "409 above_maximum")
+	runProgram(t, clustertest.GetExecutable(t), "set-bounds", "s/12/0", "--max", "2", "--cluster", config.Path)
+	s.expectResponse("DELETE /carts/a", "200 released")
+}
+
 func TestCheckout(t *testing.T) {
 	t.Parallel()
 	classDirectory := compileExample(t)
@@ -211,7 +228,7 @@ func TestCheckout(t *testing.T) {
 	store := clienttest.Open(t, config.Path)
 	clienttest.Commit(t, store, kv.Delete("amount/"+cart))
 	s.expectResponse("PUT /carts/"+cart+"/payments/1?wallet=alice", "200 purchased")
-	for _, id := range []string{client.DeriveTransactionID(cart, "pay/1"), client.DeriveTransactionID(upperCaseCart, "release")} {
+	for _, id := range []string{client.DeriveTransactionID(cart, "pay/1"), client.DeriveTransactionID(upperCaseCart, "hold")} {
 		if outcome, err := store.GetOutcome(t.Context(), id); outcome.Status != kv.StatusCommitted {
 			t.Errorf("ID %q, which the Go SDK derives, is %v (%v), expected committed", id, outcome.Status, err)
 		}
