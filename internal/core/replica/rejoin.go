@@ -56,11 +56,13 @@ type handshake struct {
 }
 
 // verifyDisk makes the recovered state consistent with the recovered log and with appliedIndex, and
-// reports whether marker proves that the disk lost nothing.
-func (r *rejoin) verifyDisk(marker restartMarker, appliedIndex uint64) (isTrusted bool) {
-	last := r.log.getLastPosition()
-	// A commit index beyond the log means that the store is older than the log.
-	hasOlderStore := r.state.commit > last.index
+// reports whether the restart marker proves that the disk lost nothing.
+func (r *rejoin) verifyDisk(recovered *Recovered, appliedIndex uint64) (isTrusted bool) {
+	marker, last := decodeMarker(recovered.Marker), r.log.getLastPosition()
+	// recoverEntryLog has discarded a log that is newer than the store. The saved commit index can precede the log's
+	// truncation, so it does not reveal every gap.
+	hasGap := len(recovered.Entries) > 0 && recovered.FirstIndex > appliedIndex+1
+	hasOlderStore := hasGap || r.state.commit > last.index
 	r.state.hasLostWrites = r.state.hasLostWrites || hasOlderStore || marker.isAheadOf(r.state, r.self)
 	// A new holder needs a handshake even with the latest disk, so that the peers ignore the former one.
 	diskGeneration := r.state.incarnations[r.self].getGeneration()

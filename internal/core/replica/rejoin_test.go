@@ -87,6 +87,40 @@ func TestUnprovenDiskWaitsForBothPeersUntilOverridden(t *testing.T) {
 	}
 }
 
+// A change of the commit index causes no write, so the log can be truncated beyond the index in the state record.
+func TestOlderStoreIsDetectedWithAStaleCommitIndex(t *testing.T) {
+	// The seed determines whether the truncation survives the crash.
+	for seed := range uint64(8) {
+		g := startGroup(t, simcluster.Config{Seed: seed, Options: replica.Options{RetainedLogBytes: 1, MaxProposalsInFlight: 8}})
+		leader, follower, lagging := g.nodes[0], g.nodes[1], g.nodes[2]
+		writeCheckpoint := func() {
+			g.RunFor(time.Second)
+			follower.Replica.RequestCheckpoint()
+			follower.Wake()
+			g.RunFor(time.Second)
+		}
+		g.commitKeys(int(seed))
+		writeCheckpoint()
+		disk := follower.CopyDisk()
+		lagging.Crash()
+		follower.SetDiskStalled(true)
+		var lastKey string
+		for range 8 {
+			lastKey = g.proposeKey(leader)
+			g.RunFor(20 * time.Millisecond)
+		}
+		follower.SetDiskStalled(false)
+		g.waitUntil(lastKey+" is acknowledged", time.Second, func() bool { return g.acknowledged[lastKey] })
+		writeCheckpoint()
+		follower.RestoreStore(disk)
+		leader.Crash()
+		follower.Start()
+		lagging.Start()
+		g.RunFor(5 * time.Second)
+		g.expectConvergence()
+	}
+}
+
 func TestHandshakeWritesDoNotSatisfyTheOldMarker(t *testing.T) {
 	g := newGroup(t, simcluster.Config{})
 	g.commitKeys(1)

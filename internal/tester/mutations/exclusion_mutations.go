@@ -98,6 +98,11 @@ var exclusionMutations = []mutation{
 		replacement: "",
 	},
 	{
+		name: "ignore-gap-before-log", promise: 1, path: "internal/core/replica/rejoin.go", needsRejoinTests: true,
+		original:    "hasOlderStore := hasGap ||",
+		replacement: "hasOlderStore := false && hasGap ||",
+	},
+	{
 		name: "marker-overrides-evidence", promise: 1, path: "internal/core/replica/fencing.go", needsRejoinTests: true,
 		original:    "if r.rejoin.isRolledBack(header) {",
 		replacement: "if false {",
