@@ -1,6 +1,8 @@
 // Command accounting is an example consumer of a change feed. It prints a confirmation for each order at
 // least once, where a real service would send an e-mail, and counts each order exactly once in a ledger file.
 // It logs each value that is not an order of package rail, and counts those separately.
+// Without the ledger file it counts from zero and acknowledges what it reads, so always pass the same -ledger.
+// It does not subtract refunds.
 //
 //	puckett feed create orders --prefix order/
 //	go run ./examples/accounting -ledger ledger.json
