@@ -27,6 +27,8 @@ type DiskStore struct {
 	// bufferCapacityBytes is the capacity that a buffer gets when it is next emptied.
 	bufferCapacityBytes int
 	cache               *rowCache
+	// discardingCount is the number of aborted state transfers whose staged tables are not yet discarded.
+	discardingCount atomic.Int64
 	// filters have at least the keys written since the last warm-up began.
 	filters keyFilters
 	// isInsertingSmallRows is true if the last small row that was written needed the filter.

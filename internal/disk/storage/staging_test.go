@@ -3,6 +3,7 @@ package storage
 import (
 	"fmt"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -42,8 +43,9 @@ func TestAbortRemovesStagedTablesWhileAWriteWaitsForSpace(t *testing.T) {
 		}
 		return nil
 	}))))
+	freeSpace := sync.OnceFunc(func() { close(hasSpace) })
 	defer func() {
-		close(hasSpace)
+		freeSpace()
 		requireNoError(t, store.Close())
 	}()
 	var chunk []byte
@@ -58,4 +60,11 @@ func TestAbortRemovesStagedTablesWhileAWriteWaitsForSpace(t *testing.T) {
 		names, err := fs.List(store.getStagingDirectory())
 		return err == nil && len(names) == 0
 	})
+	nextWriter := store.StageStateTransfer(rowstore.Checkpoint{Index: 3})
+	defer nextWriter.Abort()
+	if nextWriter.CanWrite() {
+		t.Error("CanWrite is true while the job of an aborted transfer waits for space, expected false")
+	}
+	freeSpace()
+	waitUntil(t, "the next writer to accept chunks", nextWriter.CanWrite)
 }

@@ -123,7 +123,10 @@ func (w *diskStateTransferWriter) stageChunk(chunk []byte) error {
 	return errors.Join(err, writeError)
 }
 
-func (w *diskStateTransferWriter) CanWrite() bool { return len(w.chunks) < cap(w.chunks) }
+// CanWrite is false until aborted transfers have ended. On a full disk, each would otherwise leave a blocked job with its chunks.
+func (w *diskStateTransferWriter) CanWrite() bool {
+	return len(w.chunks) < cap(w.chunks) && w.store.discardingCount.Load() == 0
+}
 
 func (w *diskStateTransferWriter) WriteChunk(chunk []byte, isLast bool) error {
 	if err := w.validator.validateChunk(chunk); err != nil {
@@ -143,7 +146,9 @@ func (w *diskStateTransferWriter) IsStaged() bool { return w.job.hasSucceeded.Lo
 
 func (w *diskStateTransferWriter) Abort() {
 	w.job.cancel()
+	w.store.discardingCount.Add(1)
 	w.store.startJob("discard state transfer", func(context.Context) error {
+		defer w.store.discardingCount.Add(-1)
 		// The job may wait for the disk space that its own tables occupy.
 		err := w.removeStagedFiles()
 		<-w.job.done
