@@ -2,6 +2,7 @@ package cluster_test
 
 import (
 	"net"
+	"os"
 	"testing"
 
 	"github.com/puckett-rail/puckett/internal/base/fileutil"
@@ -21,6 +22,33 @@ func TestResizeReplacesACancelledDestinationThatStillDrains(t *testing.T) {
 		return err != nil || probe.Close() != nil
 	})
 	m.requireCommand("add-hosts", "--hosts", "127.0.0.4")
+}
+
+func TestResizeWaitsForTheReleaseOfADestinationsPort(t *testing.T) {
+	t.Parallel()
+	m := startPendingMove(t)
+	// The listener replaces a process of the previous plan that has not exited.
+	listener, err := net.Listen("tcp", m.destination.BinaryListenAddress)
+	requireNoError(t, err)
+	defer listener.Close()
+	var output string
+	result := make(chan error, 1)
+	go func() {
+		var err error
+		output, err = m.runCommand("add-hosts", "--hosts", "127.0.0.4")
+		result <- err
+	}()
+	// Each check creates the log file before it binds the ports, so the second creation follows a failed check.
+	for range 2 {
+		m.waitUntil("the command checks the ports or exits", func() bool {
+			return len(result) > 0 || os.Remove(m.destinations.GetLogPath(m.destination.Address)) == nil
+		})
+	}
+	requireNoError(t, listener.Close())
+	if err := <-result; err != nil {
+		t.Fatalf("add-hosts: %v\n%s", err, output)
+	}
+	m.verifyKeys()
 }
 
 func TestDownStopsOnlyItsHostsProcessesThatTheClusterFileOmits(t *testing.T) {

@@ -76,7 +76,7 @@ func (s *Supervisor) StartDestinations(ctx context.Context, planned *clusterfile
 		return err
 	}
 	defer unlock()
-	if err := supervisor.checkCanStart(supervisor.FilterRunning(nodes, false)); err != nil {
+	if err := supervisor.waitUntilCanStart(ctx, nodes); err != nil {
 		return err
 	}
 	if err := supervisor.Start(nodes...); err != nil {

@@ -22,6 +22,8 @@ const (
 	maxReservationTries       = 200
 )
 
+var errPortInUse = errors.New("already in use")
+
 // getLastTemporaryPort returns the last port below the ephemeral range, where no outgoing connection
 // can occupy the port of a stopped node. ephemeralRange is the text of Linux's ip_local_port_range.
 // If that leaves too few ports, the default range applies, and a collision is reported at the start.
@@ -106,7 +108,7 @@ func checkPortIsFree(address string) error {
 	listener, err := net.Listen("tcp", address)
 	switch {
 	case errors.Is(err, syscall.EADDRINUSE):
-		return fmt.Errorf("port %s is already in use", address)
+		return fmt.Errorf("port %s is %w", address, errPortInUse)
 	case errors.Is(err, syscall.EADDRNOTAVAIL):
 		return fmt.Errorf("%s is not an address of this machine", address)
 	case err != nil:

@@ -8,10 +8,29 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
+	"time"
 
+	"github.com/puckett-rail/puckett/internal/base/retry"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/node"
 )
+
+// portReleaseTimeout is how long the start of a destination waits for a port that is in use.
+const portReleaseTimeout = 15 * time.Second
+
+// waitUntilCanStart repeats checkCanStart for those of nodes that do not run, while a port is in use. A plan
+// can reuse the ports of a sealed source or a cancelled destination that has not exited yet.
+func (s *Supervisor) waitUntilCanStart(ctx context.Context, nodes []wire.Address) error {
+	deadline := time.Now().Add(portReleaseTimeout)
+	return retry.RunUntilSuccess(ctx, movePollInterval, func() error {
+		isLastAttempt := time.Now().After(deadline)
+		err := s.checkCanStart(s.FilterRunning(nodes, false))
+		if err != nil && (isLastAttempt || !errors.Is(err, errPortInUse)) {
+			return retry.MarkPermanent(err)
+		}
+		return err
+	})
+}
 
 // checkCanStart verifies what a start of nodes needs: the binary, the tuning, the credentials, the
 // data directories, the log files and the ports. The nodes may be running, and are not disturbed.
