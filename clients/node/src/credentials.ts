@@ -43,9 +43,18 @@ export class CredentialSource {
 
 function readCredentials({ token = "", tokenFile, caFile }: CredentialOptions): Credentials {
   if (!token && tokenFile)
-    token = readFileSync(tokenFile, "utf8").trim() || throwInvalid("tokenFile", tokenFile, "the path of a file with a token");
+    token =
+      readOptionFile("tokenFile", tokenFile).trim() || throwInvalid("tokenFile", tokenFile, "the path of a file with a token");
   if (!/^[!-~]*$/.test(token.trim())) throw new InvalidRequestError("token has whitespace or a character that is not ASCII");
-  const ca = caFile === undefined ? undefined : readFileSync(caFile, "utf8");
+  const ca = caFile === undefined ? undefined : readOptionFile("caFile", caFile);
   if (ca?.includes("END CERTIFICATE") === false) throwInvalid("caFile", caFile, "the path of a PEM certificate");
   return { token: token.trim(), ca };
+}
+
+function readOptionFile(optionName: string, path: string): string {
+  try {
+    return readFileSync(path, "utf8");
+  } catch (cause) {
+    throw new InvalidRequestError(`cannot read ${optionName}: ${(cause as Error).message}`, { cause });
+  }
 }

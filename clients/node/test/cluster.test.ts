@@ -246,6 +246,8 @@ const INVALID_CALLS: [() => unknown, RegExp][] = [
   [() => Client.connect("127.0.0.1:7400"), /http:\/\/HOST:PORT/],
   [() => Client.connect([]), /at least one URL/],
   [() => Client.connect(PUCKETT_URL, { token: "a\nb" }), /token has whitespace/],
+  [() => Client.connect(PUCKETT_URL, { tokenFile: "missing.token" }), /cannot read tokenFile: .*missing.token/],
+  [() => Client.connect(PUCKETT_TLS_URL, { caFile: "missing.pem" }), /cannot read caFile: .*missing.pem/],
   [() => Client.connect(PUCKETT_URL, { tokenFile: "/dev/null" }), /a file with a token/],
   [() => Client.connect(PUCKETT_URL, { caFile: "ca.pem" }), /because caFile is set/],
 ];

@@ -267,6 +267,8 @@ INVALID_CALLS: list[tuple[Callable[[Client], object], str]] = [
     (lambda client: client.resolve_outcome(""), "transaction_id is empty"),
     (lambda _: Client.connect("127.0.0.1:7400"), "http://HOST:PORT"),
     (lambda _: Client.connect(os.environ["PUCKETT_TLS_URL"], ca_file=__file__), "PEM certificate"),
+    (lambda _: Client.connect(os.environ["PUCKETT_URL"], token_file="missing"), "cannot read token_file: .*missing"),
+    (lambda _: Client.connect(os.environ["PUCKETT_TLS_URL"], ca_file="missing"), "cannot read ca_file: .*missing"),
     (lambda _: Client.connect([]), "at least one URL"),
     (lambda _: Client.connect(os.environ["PUCKETT_URL"], token="a\nb"), "token has whitespace"),
     (lambda _: Client.connect(os.environ["PUCKETT_URL"], token_file=os.devnull), "a file with a token"),

@@ -37,12 +37,19 @@ class CredentialSource:
     def _read_credentials(self) -> Credentials:
         token = self._token
         if not token and self._token_file:
-            token = Path(self._token_file).read_text(errors="replace").strip()
+            token = _read_option_file("token_file", self._token_file).decode(errors="replace").strip()
             if not token:
                 raise_invalid("token_file", self._token_file, "the path of a file with a token")
         if not re.fullmatch(r"[!-~]*", token):
             raise InvalidRequestError("token has whitespace or a character that is not ASCII")
-        ca = None if self._ca_file is None else Path(self._ca_file).read_bytes()
+        ca = None if self._ca_file is None else _read_option_file("ca_file", self._ca_file)
         if ca is not None and b"END CERTIFICATE" not in ca:
             raise_invalid("ca_file", self._ca_file, "the path of a PEM certificate")
         return Credentials(token, ca)
+
+
+def _read_option_file(option_name: str, path: FilePath) -> bytes:
+    try:
+        return Path(path).read_bytes()
+    except OSError as error:
+        raise InvalidRequestError(f"cannot read {option_name}: {error}") from error
