@@ -69,9 +69,10 @@ type FeedState uint8
 // The feed states.
 const (
 	FeedActive FeedState = iota + 1
-	// FeedExpired has exceeded Feed.MaxBytes. It records nothing more, and can only be deleted.
+	// FeedExpired has exceeded Feed.MaxBytes, or may have lost commits, on at least one shard. That shard records
+	// nothing more, and reads of its partition fail. The other shards continue, so delete the feed.
 	FeedExpired
-	// FeedIncomplete is on only some shards. Repeat its creation or deletion.
+	// FeedIncomplete is on only some shards. Repeat its creation or deletion, and delete it first if a shard has lost commits.
 	FeedIncomplete
 )
 

@@ -89,7 +89,7 @@ func (o *Overview) classifyFeeds() {
 		case feed.UsedPercent >= behindPercent:
 			feed.State, problem = FeedBehind, fmt.Sprintf("has used %d%% of its size limit, and expires unless its consumer catches up", feed.UsedPercent)
 		case feed.startedShardCount < o.ServingShardCount:
-			feed.State, problem = FeedIncomplete, "is on only some shards; repeat its creation or deletion"
+			feed.State, problem = FeedIncomplete, "is on only some shards; repeat its creation or deletion, and delete it first if a shard has lost commits"
 		case o.ServingShardCount < len(o.Shards):
 			feed.State = FeedUnknown
 			continue

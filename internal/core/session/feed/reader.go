@@ -135,7 +135,7 @@ func (c *Client) findCursor(position Position, summary *Summary) (cursor feedCur
 	case summary.HasOutcomes && !position.HasOutcomes:
 		return cursor, getFeedError(position.Name, &wire.FeedResponse{Failure: wire.FeedFailureBackup})
 	case summary.State == kv.FeedIncomplete:
-		return cursor, fmt.Errorf("%w: %q is on only some shards; repeat its creation or deletion", kv.ErrFeedNotFound, position.Name)
+		return cursor, fmt.Errorf("%w: %q is on only some shards; repeat its creation or deletion, and delete it first if a shard has lost commits", kv.ErrFeedNotFound, position.Name)
 	case position.Cursor != "":
 		cursor, err = c.parseOwnCursor(position.Cursor)
 		if err == nil && (cursor.name != position.Name || position.Partition != 0 && cursor.partition != position.Partition) {
