@@ -71,9 +71,9 @@ func TestRestoreCountsOnlyTheBacklogOfEachFeed(t *testing.T) {
 func TestRestoreRefusesOnlyAFeedThatWouldExpire(t *testing.T) {
 	const entryCount = 1000
 	for excessBytes, isAccepted := range map[int64]bool{feedPageBytes / 2: true, feedPageBytes: false} {
-		feeds := []format.Feed{newTestFeed(entryCount*testValueBytes-excessBytes, 0)}
+		feeds := []format.Feed{newTestFeed(1<<30, 0), newTestFeed(entryCount*testValueBytes-excessBytes, 0)}
 		store, err := buildTestStore(feeds, entryCount)
-		if isOverLimit := store.isOverLimit(&feeds[0]); (err == nil) != isAccepted || isOverLimit == isAccepted {
+		if isOverLimit := store.isOverLimit(&feeds[1]); (err == nil) != isAccepted || isOverLimit == isAccepted {
 			t.Errorf("values of %d bytes above MaxBytes have error %v and isOverLimit %t, expected acceptance: %t", excessBytes, err, isOverLimit, isAccepted)
 		}
 	}
