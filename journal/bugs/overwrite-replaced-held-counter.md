@@ -6,7 +6,7 @@
 
 **Cause.** The check for additions exempted a counter whose value equals the file's, but the put still replaces it.
 
-**Fix.** Such a counter needs an `--id` if a snapshot shows an active hold on it, or no snapshot can be read. Removing the exemption would also have refused each released program that imports its own export of sold-from counters.
+**Fix.** Such a counter needs an `--id` if a snapshot shows an active hold on it. If no snapshot can be read, the import fails. Removing the exemption would also have refused each released program that imports its own export of sold-from counters.
 
 **Cost.** One snapshot and a scan of the holds, if the file has such a counter.
 

@@ -19,3 +19,14 @@ func TestOverwriteOfAnUnchangedCounterNeedsAnIDOnlyWithAnActiveHold(t *testing.T
 	requireOverwrite(t, c, "key,counter\nheld,6\n", bulk.ImportOptions{}, bulk.ImportNew, bulk.ErrPossibleRepeat)
 	requireOverwrite(t, c, "key,counter\nheld,6\n", bulk.ImportOptions{ID: "reset"}, bulk.ImportNew, nil)
 }
+
+func TestOverwriteFindsAHoldThatPrecedesAChangeOfBounds(t *testing.T) {
+	c := clienttest.Open(t, clustertest.Start(t, 1).GetConfig().Path)
+	clienttest.Commit(t, c, kv.PutCounter("resized", 10, 0, 10), kv.PutCounter("free", 6, 0, 10))
+	clienttest.Commit(t, c, kv.Add("resized", -4), kv.Hold(time.Hour))
+	clienttest.Commit(t, c, kv.SetBounds("resized", 0, 12), kv.SetBounds("free", 0, 12))
+	for _, line := range []string{"resized,6", "resized,7"} {
+		requireOverwrite(t, c, "key,counter\n"+line+"\n", bulk.ImportOptions{}, bulk.ImportNew, bulk.ErrPossibleRepeat)
+	}
+	requireOverwrite(t, c, "key,counter\nfree,7\n", bulk.ImportOptions{}, bulk.ImportNew, nil)
+}

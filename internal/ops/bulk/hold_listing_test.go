@@ -1,0 +1,24 @@
+package bulk
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
+	"github.com/puckett-rail/puckett/internal/ops/rowfile"
+	"github.com/puckett-rail/puckett/internal/tester/clienttest"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// The command answers ErrPossibleRepeat with the advice to pass an ID, which skips the check of the holds.
+func TestFailedListingOfHoldsIsNoPossibleRepeat(t *testing.T) {
+	c := clienttest.Open(t, clustertest.Start(t, 1).GetConfig().Path)
+	c.Close()
+	i := importer{importState: importState{committer: &committer{client: c}}, options: ImportOptions{Overwrite: true, Redefine: true}}
+	existing := kv.Row{Kind: kv.RowCounter, Counter: 6, Max: 10, Version: kv.Version{Timestamp: 1, DeltaCount: 1}}
+	err := i.newOverwriteCheck(t.Context())(&existing, &rowfile.Record{Operation: kv.PutCounter("sold", 6, 0, 10)})
+	if !errors.Is(err, client.ErrClosed) || errors.Is(err, ErrPossibleRepeat) {
+		t.Errorf("error %v, expected ErrClosed without ErrPossibleRepeat", err)
+	}
+}
