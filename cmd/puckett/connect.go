@@ -48,7 +48,7 @@ func newClientCommand(use, summary string, checkArguments cobra.PositionalArgs, 
 		if err != nil {
 			return command.FlagErrorFunc()(command, err)
 		}
-		if command.Flags().Changed("help") {
+		if isHelpRequested(command) {
 			return cmp.Or(command.Help(), checkHelpArguments(command, arguments))
 		}
 		if checkArguments(command, arguments) != nil {

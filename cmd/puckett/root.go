@@ -78,7 +78,7 @@ func executeCommand(ctx context.Context, root *cobra.Command, tokens []string) e
 		return err
 	}
 	arguments := command.Flags().Args()
-	if isHelp, err := command.Flags().GetBool("help"); err == nil && isHelp {
+	if isHelpRequested(command) {
 		return checkHelpArguments(command, arguments)
 	}
 	if !command.Runnable() && len(arguments) > 0 {
@@ -105,6 +105,11 @@ func isFlagWithValue(command *cobra.Command, token string) bool {
 	name, isLongFlag := strings.CutPrefix(token, "--")
 	flag := command.Flags().Lookup(name)
 	return isLongFlag && flag != nil && flag.NoOptDefVal == ""
+}
+
+func isHelpRequested(command *cobra.Command) bool {
+	isHelp, err := command.Flags().GetBool("help")
+	return err == nil && isHelp
 }
 
 // checkHelpArguments fails if the help flag accompanies arguments. It may then be a value, and exit status 0 would report a write.

@@ -15,7 +15,8 @@ func TestCommandFailsIfItIgnoresAnArgument(t *testing.T) {
 	runSteps(t, []commandStep{
 		{"put k -h", "", helpError},
 		{"put k -hh", "", helpError},
-		{"put k v --help=false", "", helpError},
+		{"put k v --help=true", "", helpError},
+		{"put k --help=false", "", `^error: 1 arguments`},
 		{"commit put k v put other --help", "", helpError},
 		{"id parent -h", "", helpError},
 		{"backup directory --help", "", helpError},
@@ -28,6 +29,8 @@ func TestCommandFailsIfItIgnoresAnArgument(t *testing.T) {
 		{"-- put k v", "", subcommandError},
 		{"", "", subcommandError},
 		{"id parent label --help=false", "", `^parent/label\n$`},
+		{"put k v --help=false", "", `^committed `},
+		{"scan --json --help=false", "", `^\{"key":"k",.*\n$`},
 		{"put -h", "", helpWithoutError},
 		{"cluster up --help", "", helpWithoutError},
 		{"--help put", "", helpWithoutError},
