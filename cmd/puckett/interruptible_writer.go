@@ -8,8 +8,12 @@ import (
 	"time"
 )
 
-// outputGracePeriod is how long a write of newGracefulWriter may block after a signal.
-const outputGracePeriod = 3 * time.Second
+const (
+	// outputGracePeriod is how long one chunk of newGracefulWriter may block after a signal.
+	outputGracePeriod = 3 * time.Second
+	// atomicPipeWriteBytes is PIPE_BUF of Linux: a pipe accepts all bytes of a write up to this size, or none.
+	atomicPipeWriteBytes = 4096
+)
 
 // interruptibleWriter fails once ctx has ended, even during a write to a full pipe, which a signal does not interrupt.
 // That write continues until the process exits.
@@ -22,7 +26,24 @@ type interruptibleWriter struct {
 
 // newGracefulWriter returns a writer that truncates no output after a signal unless its reader has stalled.
 func newGracefulWriter(ctx context.Context, output io.Writer) io.Writer {
-	return interruptibleWriter{ctx: ctx, output: output, gracePeriod: outputGracePeriod}
+	return lineChunkWriter{output: interruptibleWriter{ctx: ctx, output: output, gracePeriod: outputGracePeriod}}
+}
+
+// lineChunkWriter splits data into writes of at most atomicPipeWriteBytes, and splits only the lines that are longer.
+type lineChunkWriter struct{ output io.Writer }
+
+func (w lineChunkWriter) Write(data []byte) (int, error) {
+	for offset := 0; offset < len(data); {
+		chunk := data[offset:min(offset+atomicPipeWriteBytes, len(data))]
+		if index := bytes.LastIndexByte(chunk, '\n'); index >= 0 {
+			chunk = chunk[:index+1]
+		}
+		byteCount, err := w.output.Write(chunk)
+		if offset += byteCount; err != nil {
+			return offset, err
+		}
+	}
+	return len(data), nil
 }
 
 func (w interruptibleWriter) Write(data []byte) (int, error) {

@@ -1,7 +1,7 @@
 package main
 
 import (
-	"bufio"
+	"bytes"
 	"fmt"
 	"strings"
 
@@ -35,7 +35,8 @@ func newScanCommand() *cobra.Command {
 }
 
 func scanRows(command *cobra.Command, c client.Reader, request client.ScanRequest, limit int, isJSON bool) error {
-	output := bufio.NewWriter(newGracefulWriter(command.Context(), command.OutOrStdout()))
+	output := newGracefulWriter(command.Context(), command.OutOrStdout())
+	var lines bytes.Buffer
 	for rowCount := 0; ; {
 		request.Limit = kv.MaxScanRowCount
 		if limit > 0 {
@@ -43,10 +44,10 @@ func scanRows(command *cobra.Command, c client.Reader, request client.ScanReques
 		}
 		page, err := c.Scan(command.Context(), request)
 		for index := 0; index < len(page.Entries) && err == nil; index++ {
-			err = printEntry(output, &page.Entries[index], isJSON)
+			err = printEntry(&lines, &page.Entries[index], isJSON)
 		}
 		if err == nil {
-			err = output.Flush()
+			_, err = lines.WriteTo(output)
 		}
 		if err != nil || page.NextStartAfter == "" {
 			return err
