@@ -18,6 +18,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/node/admin"
 	"github.com/puckett-rail/puckett/internal/node/format1"
 	"github.com/puckett-rail/puckett/internal/tester/clienttest"
+	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -154,6 +155,20 @@ func TestNewDiskOfTheLastShardWaitsForAPeerToRecordTheShardCount(t *testing.T) {
 		return status.HasOpenedFiles || strings.Contains(status.Reason, "no peer")
 	})
 	f.expectRefusal(0, "has shard_count 1", "indicates shard_count 2")
+}
+
+func TestDiskWithoutFilesRecordsNoLoweredShardCount(t *testing.T) {
+	f := createMigrationFixture(t, 1, 1)
+	f.requireSuccess(os.RemoveAll(f.getDataDirectory(2)))
+	f.requireSuccess(f.Start(2))
+	var violation error
+	f.waitForStatus(2, "waits for a peer or has created its files", func(status admin.Status) bool {
+		if status.HasOpenedFiles && f.isMigrated(2) {
+			violation = errors.New("node 0.2 has recorded shard_count 1, although the rows of its peers indicate 2")
+		}
+		return status.HasOpenedFiles || strings.Contains(status.Reason, "no peer")
+	})
+	knownbug.ExpectFailure(t, "An empty disk records a wrong shard count in the upgrade from format 1", violation)
 }
 
 func TestMigrationAcceptsALastShardOfOnlyNewDisks(t *testing.T) {

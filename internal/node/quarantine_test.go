@@ -4,7 +4,10 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
+
+	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 )
 
 func TestQuarantineKeepsEarlierFiles(t *testing.T) {
@@ -31,4 +34,26 @@ func TestQuarantineKeepsEarlierFiles(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestQuarantineMovesADirectoryOfALowerOverlayLayer(t *testing.T) {
+	directory, err := lockDirectory(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = directory.close() })
+	logPath := directory.getPath(LogDirectoryName)
+	if err := os.Mkdir(logPath, directoryMode); err != nil {
+		t.Fatal(err)
+	}
+	err = directory.quarantineFiles(func(oldPath, newPath string) error {
+		if oldPath == logPath {
+			return syscall.EXDEV
+		}
+		return os.Rename(oldPath, newPath)
+	})
+	if err != nil && !errors.Is(err, syscall.EXDEV) {
+		t.Fatal(err)
+	}
+	knownbug.ExpectFailure(t, "A corrupt replica in a lower layer of OverlayFS does not repair itself", err)
 }
