@@ -10,6 +10,6 @@
 
 **Also checked** on real processes, before and after the fix: an empty store and copies of two ages, after a crash, without restart markers, after a state transfer and during an exclusion. None of the 12 cases lost a commit or served an earlier value.
 
-**Not changed.** A start of all three replicas on wrong stores discards all three logs. The shard waits, also once the right stores are back, and `force-rejoin` then lacks the commits after the checkpoint. That is a loss of three replicas, which is [no tolerated fault](../../docs/guarantees.md#faults-that-are-not). Keeping the log until the handshake completes would let a replica regain entries that it has reported as absent, after its peers have lowered their floors. That was not attempted.
+**Related.** A start of all three replicas on wrong stores [discarded all three logs](older-store-discarded-the-log.md).
 
 **Test.** `TestOlderStoreIsDetectedWithAStaleCommitIndex` in `internal/core/replica`, and the mutation `ignore-gap-before-log`.

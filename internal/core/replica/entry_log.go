@@ -30,12 +30,19 @@ type entryLog struct {
 	slots        []entrySlot
 	baseIndex    uint64
 	evictedIndex uint64
+	// hasGap is true while file has entries that begin above baseIndex+1, because the store is older than the log. They have
+	// no slots, and discardEntries must precede the next append. Until then, a start with the current store recovers them.
+	hasGap bool
 }
 
 // recoverEntryLog returns the recovered entries if they include or directly follow checkpoint.
-// Otherwise the checkpoint supersedes them, and it returns an empty log.
+// Otherwise it returns an empty log, and resets file if checkpoint supersedes them.
 func recoverEntryLog(now time.Duration, file Log, recovered *Recovered, checkpoint position) entryLog {
 	log := entryLog{file: file, baseIndex: checkpoint.index, slots: []entrySlot{{term: checkpoint.term}}}
+	if log.hasGap = len(recovered.Entries) > 0 && recovered.FirstIndex > checkpoint.index+1; log.hasGap {
+		log.evictedIndex = checkpoint.index
+		return log
+	}
 	if len(recovered.Entries) > 0 && recovered.FirstIndex != checkpoint.index+1 {
 		log.baseIndex, log.slots = recovered.FirstIndex, nil
 	}
@@ -100,6 +107,7 @@ func (l *entryLog) appendEntries(now time.Duration, entries []*raftpb.Entry) {
 
 func (l *entryLog) discardEntries(base position) {
 	l.slots, l.baseIndex, l.evictedIndex = []entrySlot{{term: base.term}}, base.index, base.index
+	l.hasGap = false
 	l.file.Reset()
 }
 

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/tester/simcluster"
 )
 
@@ -106,4 +107,103 @@ func TestAcceptedLossOfAReplacementCoversNoLaterLoss(t *testing.T) {
 			g.expectEqualStores()
 		})
 	}
+}
+
+// copyDisksAroundTruncation returns two copies of each disk. Each log is truncated beyond the store of its older copy, and has
+// commits after the store of its current copy.
+func (g *group) copyDisksAroundTruncation() (older, current []simcluster.Disk) {
+	for _, node := range g.nodes {
+		older = append(older, node.CopyDisk())
+	}
+	g.commitKeys(10)
+	g.RunFor(time.Second)
+	for _, node := range g.nodes {
+		if node.IsRunning() {
+			node.Replica.RequestCheckpoint()
+			node.Wake()
+		}
+	}
+	g.RunFor(time.Second)
+	g.commitKeys(3)
+	for _, node := range g.nodes {
+		current = append(current, node.CopyDisk())
+	}
+	return older, current
+}
+
+func TestOlderStoresKeepTheLogsUntilTheCurrentStoresReturn(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		olderCount    int
+		excludesThird bool
+	}{"three replicas": {3, false}, "two replicas": {2, false}, "beside an excluded replica": {2, true}} {
+		t.Run(name, func(t *testing.T) {
+			g := startGroup(t, simcluster.Config{Options: replica.Options{RetainedLogBytes: 1}})
+			if testCase.excludesThird {
+				g.excludeNode(g.nodes[2])
+			}
+			older, current := g.copyDisksAroundTruncation()
+			nodes := g.nodes[:testCase.olderCount]
+			// At the second start, the gap is the only evidence.
+			for range 2 {
+				for index, node := range nodes {
+					node.LosePower()
+					node.RestoreStore(older[index])
+				}
+				g.HealFaults()
+				g.expectNoLeader(5 * time.Second)
+				g.expectWait(nodes[0], "have outdated or empty data directories")
+			}
+			for index, node := range nodes {
+				node.RestoreStore(current[index])
+			}
+			if g.expectConvergence(); g.GetHistory(0) != 0 {
+				t.Errorf("the shard is in history %d, expected 0", g.GetHistory(0))
+			}
+		})
+	}
+}
+
+func TestOneOlderStoreRecoversAfterACrashAtAnyTime(t *testing.T) {
+	for seed := range uint64(64) {
+		g := startGroup(t, simcluster.Config{Seed: seed, Options: replica.Options{RetainedLogBytes: 1}})
+		older, current := g.copyDisksAroundTruncation()
+		node := g.nodes[1]
+		node.RestoreStore(older[1])
+		node.Start()
+		g.RunFor(time.Duration(seed*seed) * 10 * time.Microsecond)
+		if node.LosePower(); seed%2 == 0 {
+			node.RestoreStore(current[1])
+		}
+		g.expectConvergence()
+	}
+}
+
+func TestDiscardedLogCountsAsLostAfterARestart(t *testing.T) {
+	g := startGroup(t, simcluster.Config{Options: replica.Options{RetainedLogBytes: 1}})
+	older, _ := g.copyDisksAroundTruncation()
+	first := g.nodes[0]
+	first.RestoreStore(older[0])
+	first.Start()
+	g.waitUntil("the handshake is complete", time.Second, func() bool { return first.GetStatus().Role != replica.RoleJoining })
+	g.nodes[1].RestoreStore(older[1])
+	g.nodes[2].WipeDisk()
+	g.RunFor(time.Second)
+	first.LosePower()
+	g.HealFaults()
+	g.expectNoLeader(5 * time.Second)
+	g.expectWait(first, "have outdated or empty data directories")
+}
+
+func TestOverrideOnOlderStoresDiscardsTheLogs(t *testing.T) {
+	g := startGroup(t, simcluster.Config{Options: replica.Options{RetainedLogBytes: 1}})
+	older, _ := g.copyDisksAroundTruncation()
+	for index, node := range g.nodes {
+		node.RestoreStore(older[index])
+	}
+	g.HealFaults()
+	g.expectNoLeader(time.Second)
+	g.overrideRejoin(g.nodes[1])
+	g.acceptLoss()
+	g.commitKeys(5)
+	g.expectEqualStores()
 }

@@ -56,14 +56,13 @@ type handshake struct {
 }
 
 // verifyDisk makes the recovered state consistent with the recovered log and with appliedIndex, and
-// reports whether the restart marker proves that the disk lost nothing.
-func (r *rejoin) verifyDisk(recovered *Recovered, appliedIndex uint64) (isTrusted bool) {
-	marker, last := decodeMarker(recovered.Marker), r.log.getLastPosition()
-	// recoverEntryLog has discarded a log that is newer than the store. The saved commit index can precede the log's
-	// truncation, so it does not reveal every gap.
-	hasGap := len(recovered.Entries) > 0 && recovered.FirstIndex > appliedIndex+1
-	hasOlderStore := hasGap || r.state.commit > last.index
-	r.state.hasLostWrites = r.state.hasLostWrites || hasOlderStore || marker.isAheadOf(r.state, r.self)
+// reports whether marker proves that the disk lost nothing.
+func (r *rejoin) verifyDisk(marker restartMarker, appliedIndex uint64) (isTrusted bool) {
+	last := r.log.getLastPosition()
+	// The saved commit index can precede the log's truncation, so it does not reveal every gap.
+	hasOlderStore := r.log.hasGap || r.state.commit > last.index
+	// Each start detects a gap again, and the current store closes it, so only discardLogAfterGap records it as a loss.
+	r.state.hasLostWrites = r.state.hasLostWrites || hasOlderStore && !r.log.hasGap || marker.isAheadOf(r.state, r.self)
 	// A new holder needs a handshake even with the latest disk, so that the peers ignore the former one.
 	diskGeneration := r.state.incarnations[r.self].getGeneration()
 	isTrusted = marker.isSatisfiedBy(r.state, r.self) && !hasOlderStore && diskGeneration == r.generation
@@ -192,7 +191,7 @@ func (r *rejoin) revokeInsufficientExclusion(from int, requested exclusionState)
 // a loss, although this holder has lost its data since it joined. The reply then waits for as long as this replica does.
 func (r *rejoin) wouldRepeatAcceptance(request *handshakeMessage) bool {
 	resemblesReplacement := !r.state.isInitialized && r.generation > 0 && r.isOfEarlierHistory(request.last.term)
-	return resemblesReplacement && request.hasLostData && (r.hasEmptiedDisk || r.state.hasLostWrites) && r.handshake != nil && r.needsCurrentDisks()
+	return resemblesReplacement && request.hasLostData && (r.hasEmptiedDisk || r.lacksWrites()) && r.handshake != nil && r.needsCurrentDisks()
 }
 
 func (r *rejoin) answerRequest(from int) {
@@ -342,7 +341,18 @@ func (r *rejoin) needsCurrentDisks() bool {
 	return r.hasLostData() && !isLossAccepted && (!hasIntactPeer || r.state.isInitialized && hasOutdatedPeer)
 }
 
+// discardLogAfterGap discards the entries that the store cannot reach. That removes the evidence of the loss,
+// so a state record with hasLostWrites precedes it.
+func (r *rejoin) discardLogAfterGap() {
+	r.state.hasLostWrites, r.writer.isDirty = true, true
+	r.writer.startSync()
+	r.log.discardEntries(r.log.getLastPosition())
+}
+
 func (r *rejoin) completeHandshake() {
+	if r.log.hasGap {
+		r.discardLogAfterGap()
+	}
 	r.state.incarnations[r.self] = r.handshake.proposal
 	r.state.exclusion = r.recoverExclusion()
 	r.state.raiseTerm(r.state.term, r.self)
@@ -393,11 +403,14 @@ func (r *rejoin) hasRejoined() bool {
 }
 
 // isMissingData reports whether the disk is known to be empty, rolled back or still catching up. All
-// the evidence is in the state record, so a reboot does not conceal it.
+// the evidence is on the disk, so a reboot does not conceal it.
 func (r *rejoin) isMissingData() bool { return r.hasLostData() || !r.hasReachedFloors() }
 
 // hasLostData reports whether the disk is known to have been empty or rolled back, and has not caught up since.
-func (r *rejoin) hasLostData() bool { return !r.state.isInitialized || r.state.hasLostWrites }
+func (r *rejoin) hasLostData() bool { return !r.state.isInitialized || r.lacksWrites() }
+
+// lacksWrites reports whether the log or the store is known to have been rolled back.
+func (r *rejoin) lacksWrites() bool { return r.state.hasLostWrites || r.log.hasGap }
 
 // checkOverride fails unless overrideWait would end a wait.
 func (r *rejoin) checkOverride() error {

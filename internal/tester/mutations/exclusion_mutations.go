@@ -99,8 +99,18 @@ var exclusionMutations = []mutation{
 	},
 	{
 		name: "ignore-gap-before-log", promise: 1, path: "internal/core/replica/rejoin.go", needsRejoinTests: true,
-		original:    "hasOlderStore := hasGap ||",
-		replacement: "hasOlderStore := false && hasGap ||",
+		original:    "hasOlderStore := r.log.hasGap ||",
+		replacement: "hasOlderStore :=",
+	},
+	{
+		name: "discard-log-before-handshake", promise: 1, path: "internal/core/replica/entry_log.go", needsRejoinTests: true,
+		original:    "log.evictedIndex = checkpoint.index",
+		replacement: "log.evictedIndex = checkpoint.index; file.Reset()",
+	},
+	{
+		name: "discard-log-without-evidence", promise: 1, path: "internal/core/replica/rejoin.go", needsRejoinTests: true,
+		original:    "r.state.hasLostWrites, r.writer.isDirty = true, true",
+		replacement: "r.writer.isDirty = true",
 	},
 	{
 		name: "marker-overrides-evidence", promise: 1, path: "internal/core/replica/fencing.go", needsRejoinTests: true,
