@@ -7,6 +7,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/puckett-rail/puckett/internal/core/format"
 )
 
 // entryOverheadBytes is charged for each entry, so that byte limits also bound the entry count.
@@ -30,7 +32,7 @@ type entryLog struct {
 	slots        []entrySlot
 	baseIndex    uint64
 	evictedIndex uint64
-	// hasGap is true while file has entries that begin above baseIndex+1, because the store is older than the log. They have
+	// hasGap is true while file has entries that do not continue the checkpoint, because the store is older than the log. They have
 	// no slots, and discardEntries must precede the next append. Until then, a start with the current store recovers them.
 	hasGap bool
 }
@@ -38,11 +40,8 @@ type entryLog struct {
 // recoverEntryLog returns the recovered entries if they include or directly follow checkpoint.
 // Otherwise it returns an empty log, and resets file if checkpoint supersedes them.
 func recoverEntryLog(now time.Duration, file Log, recovered *Recovered, checkpoint position) entryLog {
-	log := entryLog{file: file, baseIndex: checkpoint.index, slots: []entrySlot{{term: checkpoint.term}}}
-	if log.hasGap = len(recovered.Entries) > 0 && recovered.FirstIndex > checkpoint.index+1; log.hasGap {
-		log.evictedIndex = checkpoint.index
-		return log
-	}
+	empty := entryLog{file: file, baseIndex: checkpoint.index, evictedIndex: checkpoint.index, slots: []entrySlot{{term: checkpoint.term}}}
+	log := empty
 	if len(recovered.Entries) > 0 && recovered.FirstIndex != checkpoint.index+1 {
 		log.baseIndex, log.slots = recovered.FirstIndex, nil
 	}
@@ -52,10 +51,15 @@ func recoverEntryLog(now time.Duration, file Log, recovered *Recovered, checkpoi
 		log.slots = append(log.slots, entrySlot{term: header.Term, endOffset: offset, appendTime: now})
 	}
 	log.evictedIndex = log.getLastIndex()
-	if term, err := log.Term(checkpoint.index); err != nil || term != checkpoint.term {
-		log.discardEntries(checkpoint)
+	if term, err := log.Term(checkpoint.index); err == nil && term == checkpoint.term {
+		return log
 	}
-	return log
+	// A checkpoint that an accepted loss has abandoned is older than the log, even if its index is higher.
+	empty.hasGap = checkpoint.index < log.baseIndex || format.GetHistory(checkpoint.term) < format.GetHistory(log.getLastPosition().term)
+	if !empty.hasGap {
+		file.Reset()
+	}
+	return empty
 }
 
 func (l *entryLog) getSlot(index uint64) *entrySlot { return &l.slots[index-l.baseIndex] }

@@ -104,8 +104,13 @@ var exclusionMutations = []mutation{
 	},
 	{
 		name: "discard-log-before-handshake", promise: 1, path: "internal/core/replica/entry_log.go", needsRejoinTests: true,
-		original:    "log.evictedIndex = checkpoint.index",
-		replacement: "log.evictedIndex = checkpoint.index; file.Reset()",
+		original:    "if !empty.hasGap {",
+		replacement: "if true {",
+	},
+	{
+		name: "trust-abandoned-store", promise: 1, path: "internal/core/replica/entry_log.go", needsRejoinTests: true,
+		original:    "|| format.GetHistory(checkpoint.term)",
+		replacement: "|| false && format.GetHistory(checkpoint.term)",
 	},
 	{
 		name: "discard-log-without-evidence", promise: 1, path: "internal/core/replica/rejoin.go", needsRejoinTests: true,
