@@ -56,6 +56,9 @@ type Config struct {
 	// CheckpointIndex is the index up to which the entries are durable elsewhere. Open may truncate those below
 	// it without reading them, so that its time does not depend on how many were retained for other replicas.
 	CheckpointIndex uint64
+	// CheckpointTerm is the term at CheckpointIndex. If an entry up to that index has a higher one, the
+	// checkpoint does not contain it, and Open truncates nothing.
+	CheckpointTerm uint64
 	// Wake, if set, is called from any goroutine when Poll has a result or a Prefetch ends. It must not block.
 	Wake func()
 	// PaceRecovery, if set, is called before Open reads byteCount bytes. It may block.

@@ -184,7 +184,7 @@ func (m *crashModel) crashAndReopen(t *rapid.T) {
 	m.fs = m.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: rand.New(rand.NewPCG(m.term, 0))})
 	m.log.requireClose()
 	checkpointIndex := rapid.SampledFrom([]uint64{0, 0, 20, 40, 100}).Draw(t, "checkpoint index")
-	m.log = openTestLog(t, Config{FS: m.fs, Directory: "/log", CheckpointIndex: checkpointIndex})
+	m.log = openTestLog(t, Config{FS: m.fs, Directory: "/log", CheckpointIndex: checkpointIndex, CheckpointTerm: m.term})
 	m.current = m.log.readContent()
 	m.durable = slices.DeleteFunc(m.durable, func(durable logContent) bool { return !m.current.isSuffixOf(durable, checkpointIndex) })
 	if len(m.durable) == 0 {

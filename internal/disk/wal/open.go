@@ -30,7 +30,7 @@ func Open(config Config) (*Log, error) {
 		closed:       make(chan struct{}),
 	}
 	log := &Log{segments: segments, reader: frameReader{fs: config.FS}, prefetcher: prefetcher{fs: config.FS, wake: config.Wake, paceRecovery: config.PaceRecovery}}
-	if err := errors.Join(log.loadFiles(config.Identity, config.CheckpointIndex), log.reader.close()); err != nil {
+	if err := errors.Join(log.loadFiles(config.Identity, config.CheckpointIndex, config.CheckpointTerm), log.reader.close()); err != nil {
 		return nil, fmt.Errorf("open log %s: %w", config.Directory, errors.Join(err, segments.close()))
 	}
 	log.syncedFrameNumber.Store(log.pending.number)
@@ -48,7 +48,7 @@ func Initialize(directory, identity string) error {
 	return err
 }
 
-func (l *Log) loadFiles(identity string, checkpointIndex uint64) error {
+func (l *Log) loadFiles(identity string, checkpointIndex, checkpointTerm uint64) error {
 	if err := l.segments.listSegments(); err != nil {
 		return err
 	}
@@ -65,7 +65,7 @@ func (l *Log) loadFiles(identity string, checkpointIndex uint64) error {
 		return err
 	}
 	l.header, l.reader.logID = header, header.logID
-	if err := l.recoverFrames(checkpointIndex); err != nil {
+	if err := l.recoverFrames(checkpointIndex, checkpointTerm); err != nil {
 		return err
 	}
 	return l.segments.prepareCurrentSegment()

@@ -33,8 +33,8 @@ type logSuffix struct {
 }
 
 // recoverFrames rebuilds the index, and moves the segments with live frames from spare to live.
-func (l *Log) recoverFrames(checkpointIndex uint64) error {
-	suffix, err := l.readSuffix(checkpointIndex)
+func (l *Log) recoverFrames(checkpointIndex, checkpointTerm uint64) error {
+	suffix, err := l.readSuffix(checkpointIndex, checkpointTerm)
 	if err != nil || len(suffix.frames) == 0 {
 		return err
 	}
@@ -67,7 +67,7 @@ func (l *Log) recoverFrames(checkpointIndex uint64) error {
 
 // readSuffix reads the segments from the newest to the oldest. It ends at the newest frame's firstLive, or one
 // segment before the entry at checkpointIndex, which keeps the entries that a slightly slower replica needs.
-func (l *Log) readSuffix(checkpointIndex uint64) (suffix logSuffix, _ error) {
+func (l *Log) readSuffix(checkpointIndex, checkpointTerm uint64) (suffix logSuffix, _ error) {
 	candidates := l.segments.spare
 	for _, candidate := range candidates {
 		if err := l.readFirstFrameNumber(candidate); err != nil {
@@ -76,7 +76,7 @@ func (l *Log) readSuffix(checkpointIndex uint64) (suffix logSuffix, _ error) {
 	}
 	slices.SortFunc(candidates, func(a, b *segment) int { return cmp.Compare(b.firstFrame, a.firstFrame) })
 	var newestNumber uint64
-	hasCheckpointEntry := false
+	hasCheckpointEntry, hasConflict := false, false
 	for position, candidate := range candidates {
 		found, err := l.scanSegment(candidate)
 		if err != nil {
@@ -98,7 +98,9 @@ func (l *Log) readSuffix(checkpointIndex uint64) (suffix logSuffix, _ error) {
 			suffix.firstNumber, suffix.skipped = candidate.firstFrame, slices.Clone(candidates[position+1:])
 			break
 		}
-		hasCheckpointEntry = findLowestIndex(deleteFramesBefore(found, candidate.firstFrame)) <= checkpointIndex
+		live := deleteFramesBefore(found, candidate.firstFrame)
+		hasConflict = hasConflict || findHighestTerm(live, checkpointIndex) > checkpointTerm
+		hasCheckpointEntry = !hasConflict && findLowestIndex(live) <= checkpointIndex
 	}
 	suffix.frames = deleteFramesBefore(suffix.frames, suffix.firstNumber)
 	slices.SortFunc(suffix.frames, func(a, b scannedFrame) int { return cmp.Compare(a.number, b.number) })
@@ -119,6 +121,18 @@ func findLowestIndex(frames []scannedFrame) uint64 {
 		}
 	}
 	return lowest
+}
+
+// findHighestTerm returns the highest term of the entries at and below maxIndex, or 0.
+func findHighestTerm(frames []scannedFrame, maxIndex uint64) (highest uint64) {
+	for index := range frames {
+		for _, entry := range frames[index].entries {
+			if entry.index <= maxIndex {
+				highest = max(highest, entry.location.term)
+			}
+		}
+	}
+	return highest
 }
 
 // readFirstFrameNumber sets candidate.firstFrame. A segment without an intact first header may hold

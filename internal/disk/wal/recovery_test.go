@@ -12,7 +12,7 @@ const (
 
 // writeRetainedLog returns a closed log of retainedFrameCount frames, whose numbers are the indexes of their entries.
 func writeRetainedLog(t *testing.T) (*testLog, Config) {
-	config := Config{Directory: t.TempDir(), CheckpointIndex: testCheckpointIndex}
+	config := Config{Directory: t.TempDir(), CheckpointIndex: testCheckpointIndex, CheckpointTerm: 1}
 	log := openTestLog(t, config)
 	writeFrames(log, 1, retainedFrameCount+1)
 	log.requireClose()
@@ -39,6 +39,18 @@ func TestOpenSkipsTheSegmentsLongBeforeTheCheckpoint(t *testing.T) {
 	defer log.requireClose()
 	if actual := log.readContent(); !actual.isEqual(expected) || statistics.SegmentCount > segmentCount {
 		t.Errorf("recovered %d entries from %d segments, expected %d from at most %d", len(actual.entries), statistics.SegmentCount, len(expected.entries), segmentCount)
+	}
+}
+
+func TestOpenTruncatesNothingForACheckpointOfAnEarlierTerm(t *testing.T) {
+	_, config := writeRetainedLog(t)
+	for _, checkpointIndex := range []uint64{testCheckpointIndex, 2 * retainedFrameCount} {
+		config.CheckpointIndex, config.CheckpointTerm = checkpointIndex, 0
+		log := openTestLog(t, config)
+		if first, end := log.GetIndexRange(); first != 1 || end != retainedFrameCount+1 {
+			t.Errorf("CheckpointIndex %d: recovered the entries [%d, %d), expected [1, %d)", checkpointIndex, first, end, retainedFrameCount+1)
+		}
+		log.requireClose()
 	}
 }
 
