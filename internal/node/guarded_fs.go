@@ -158,7 +158,7 @@ func (g *guardedFS) stopLoopOnReplacement(loop *eventLoop) {
 }
 
 // runGuardedLoop is runLoop, which it repeats once a replaced directory has returned. An exit would let a service manager
-// restart the node on the replacement, and a start on an outdated store can discard the log.
+// restart the node on the replacement, which counts as a lost disk if it is outdated.
 func (n *node) runGuardedLoop(ctx context.Context) error {
 	for {
 		guard := &guardedFS{FS: n.fs}

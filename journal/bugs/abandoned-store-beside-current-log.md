@@ -10,6 +10,6 @@
 
 **Cost.** By reasoning, one crash can meet the condition: just after an accepted loss, a state transfer with a checkpoint of the earlier history replaces uncommitted entries of the new one, and the replica crashes before it resets its log. That replica then needs a handshake.
 
-**Limit.** A log that begins exactly one index after the abandoned checkpoint has no term to compare with it. That case was not reproduced, and detecting it for certain needs the term in the log's encoding.
+**Limit.** A log that begins exactly one index after the abandoned checkpoint has no term to compare with it. That case is [partly fixed](abandoned-store-directly-before-log.md).
 
 **Test.** `TestAbandonedStoreBesideTheCurrentLogCountsAsLost` in `internal/core/replica`, and the mutation `trust-abandoned-store`.

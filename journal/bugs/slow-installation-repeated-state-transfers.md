@@ -12,4 +12,4 @@
 
 **Limit.** A follower whose ordinary appends lag by about a third of `erasure_time` or more needs repeated transfers, because the log keeps no older entries. In the simulated cluster it also does without any stall timeout.
 
-**Tests.** `TestInstallationThatOutlastsTheStallTimeoutIsNotRepeatedIndefinitely`, and the mutation `late-installation-keeps-stall-timeout`.
+**Tests.** `TestInstallationThatOutlastsTheStallTimeoutIsNotRepeatedIndefinitely`, and the mutation `late-installation-keeps-stall-timeout`. `TestFollowerWithSlowAppendsDoesNotRepeatStateTransfers` expects the failure at the limit.

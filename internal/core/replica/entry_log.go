@@ -51,7 +51,7 @@ func recoverEntryLog(now time.Duration, file Log, recovered *Recovered, checkpoi
 		log.slots = append(log.slots, entrySlot{term: header.Term, endOffset: offset, appendTime: now})
 	}
 	log.evictedIndex = log.getLastIndex()
-	if term, err := log.Term(checkpoint.index); err == nil && term == checkpoint.term {
+	if term, err := log.Term(checkpoint.index); err == nil && term == checkpoint.term && !beginsWithinLaterHistory(recovered, checkpoint) {
 		return log
 	}
 	// A checkpoint that an accepted loss has abandoned is older than the log, even if its index is higher.
@@ -60,6 +60,16 @@ func recoverEntryLog(now time.Duration, file Log, recovered *Recovered, checkpoi
 		file.Reset()
 	}
 	return empty
+}
+
+// beginsWithinLaterHistory reports whether the first recovered entry has the index after checkpoint, but follows an entry of a
+// later history. Each term begins with Raft's empty entry, so an entry with data has the term of its predecessor.
+func beginsWithinLaterHistory(recovered *Recovered, checkpoint position) bool {
+	if len(recovered.Entries) == 0 || recovered.FirstIndex != checkpoint.index+1 {
+		return false
+	}
+	first := recovered.Entries[0]
+	return first.Size > 0 && format.GetHistory(first.Term) > format.GetHistory(checkpoint.term)
 }
 
 func (l *entryLog) getSlot(index uint64) *entrySlot { return &l.slots[index-l.baseIndex] }

@@ -50,6 +50,8 @@ type logWriter struct {
 	*environment
 	state *durableState
 	log   *entryLog
+	// recoveredCommitIndex is that of the state record which the start found.
+	recoveredCommitIndex uint64
 	// buffer is scratch space for encoding.
 	buffer []byte
 
@@ -154,7 +156,12 @@ func (w *logWriter) startSync() {
 	w.counters.SyncCount++
 	w.state.progress[w.self] = computeProgress(w.state, w.log.getLastPosition())
 	w.pending = append(w.pending, pendingSync{w.state.sequence, w.log.getLastIndex(), w.state.progress[w.self], w.state.exclusion, w.now})
-	w.buffer = w.state.appendTo(w.buffer[:0])
+	saved := *w.state
+	if w.log.hasGap {
+		// The index of an abandoned checkpoint must not commit the file's entries, which a start with the current store recovers.
+		saved.commit = min(saved.commit, w.recoveredCommitIndex)
+	}
+	w.buffer = saved.appendTo(w.buffer[:0])
 	w.log.file.SaveState(w.buffer)
 	w.log.file.Sync(w.state.sequence)
 }

@@ -207,35 +207,3 @@ func TestOverrideOnOlderStoresDiscardsTheLogs(t *testing.T) {
 	g.commitKeys(5)
 	g.expectEqualStores()
 }
-
-func TestAbandonedStoreBesideTheCurrentLogCountsAsLost(t *testing.T) {
-	g := startGroup(t, simcluster.Config{})
-	victim := g.nodes[2]
-	g.commitWithoutNode(g.nodes[0], 50)
-	victim.Replica.RequestCheckpoint()
-	victim.Wake()
-	g.RunFor(time.Second)
-	abandoned := victim.CopyDisk()
-	victim.Crash()
-	g.nodes[1].WipeDisk()
-	g.nodes[1].Start()
-	g.nodes[0].Start()
-	g.expectWait(g.nodes[1], "missing from 0.2")
-	g.overrideRejoin(g.nodes[1])
-	g.acceptLoss()
-	g.commitKeys(1)
-	g.expectEqualStores()
-
-	lagging, partner := g.nodes[0], g.nodes[1]
-	lagging.Crash()
-	g.commitKeys(5)
-	partner.Crash()
-	victim.RestoreStore(abandoned)
-	victim.Start()
-	if status := victim.GetStatus(); status.Role != replica.RoleJoining || !status.IsMissingData {
-		t.Fatalf("Role is %v and IsMissingData is %t, expected joining and true", status.Role, status.IsMissingData)
-	}
-	lagging.Start()
-	g.expectNoLeader(5 * time.Second)
-	g.expectEqualStores()
-}

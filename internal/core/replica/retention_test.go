@@ -1,11 +1,13 @@
 package replica_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/replica"
+	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 	"github.com/puckett-rail/puckett/internal/tester/simcluster"
 )
 
@@ -106,5 +108,22 @@ func TestInstallationThatOutlastsTheStallTimeoutIsNotRepeatedIndefinitely(t *tes
 			t.Fatalf("catch-up %d has %d installations, expected %d", catchUpIndex, installCount, expectedCount)
 		}
 	}
+	g.expectConvergence()
+}
+
+func TestFollowerWithSlowAppendsDoesNotRepeatStateTransfers(t *testing.T) {
+	const maxAge, syncDelay = 10 * time.Second, 8 * time.Second
+	g := startGroup(t, simcluster.Config{Options: replica.Options{MaxRetainedLogAge: maxAge, CheckpointInterval: maxAge / 2}})
+	follower := g.nodes[2]
+	g.startLoad(time.Second)
+	follower.SetSyncDelay(syncDelay)
+	g.RunFor(30 * maxAge)
+	var violation error
+	if installCount := follower.GetStatus().StateTransferInstallCount; installCount > 1 {
+		violation = fmt.Errorf("%d state transfers, expected at most 1", installCount)
+	}
+	knownbug.ExpectFailure(t, "A very slow follower repeats state transfers", violation)
+	follower.SetSyncDelay(0)
+	g.RunFor(3 * maxAge)
 	g.expectConvergence()
 }

@@ -113,6 +113,16 @@ var exclusionMutations = []mutation{
 		replacement: "|| false && format.GetHistory(checkpoint.term)",
 	},
 	{
+		name: "trust-log-after-abandoned-store", promise: 1, path: "internal/core/replica/entry_log.go", needsRejoinTests: true,
+		original:    "return first.Size > 0 &&",
+		replacement: "return false &&",
+	},
+	{
+		name: "save-abandoned-commit-index", promise: 1, path: "internal/core/replica/log_writer.go", needsRejoinTests: true,
+		original:    "if w.log.hasGap {",
+		replacement: "if false {",
+	},
+	{
 		name: "discard-log-without-evidence", promise: 1, path: "internal/core/replica/rejoin.go", needsRejoinTests: true,
 		original:    "r.state.hasLostWrites, r.writer.isDirty = true, true",
 		replacement: "r.writer.isDirty = true",

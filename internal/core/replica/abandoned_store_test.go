@@ -1,0 +1,175 @@
+package replica_test
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/replica"
+	"github.com/puckett-rail/puckett/internal/tester/knownbug"
+	"github.com/puckett-rail/puckett/internal/tester/simcluster"
+)
+
+// abandonCommits accepts the loss of commits that only node 0.2 has. It returns a copy of that node's disk, and the index of its checkpoint.
+func (g *group) abandonCommits() (abandoned simcluster.Disk, checkpointIndex uint64) {
+	g.t.Helper()
+	victim := g.nodes[2]
+	g.commitWithoutNode(g.nodes[0], 50)
+	g.checkpointLastEntry(victim)
+	abandoned, checkpointIndex = victim.CopyDisk(), victim.Store.GetCheckpoint().Index
+	victim.Crash()
+	g.nodes[1].WipeDisk()
+	g.nodes[1].Start()
+	g.nodes[0].Start()
+	g.expectWait(g.nodes[1], "missing from 0.2")
+	g.overrideRejoin(g.nodes[1])
+	g.acceptLoss()
+	g.commitKeys(1)
+	g.expectEqualStores()
+	return abandoned, checkpointIndex
+}
+
+func (g *group) checkpointLastEntry(node *simcluster.Node) {
+	g.RunFor(time.Second)
+	node.Replica.RequestCheckpoint()
+	node.Wake()
+	g.RunFor(time.Second)
+}
+
+// truncateLogBefore makes the log file of node begin at its last entry, which must have expectedIndex.
+func (g *group) truncateLogBefore(node *simcluster.Node, expectedIndex uint64) {
+	g.t.Helper()
+	g.checkpointLastEntry(node)
+	if actualIndex := node.GetStatus().FirstIndex - 1; actualIndex != expectedIndex {
+		g.t.Fatalf("the log file begins at index %d, expected %d", actualIndex, expectedIndex)
+	}
+}
+
+// checkAcknowledgedKeys fails if the store of node lacks an acknowledged key.
+func (g *group) checkAcknowledgedKeys(node *simcluster.Node) error {
+	for _, key := range slices.Sorted(maps.Keys(g.acknowledged)) {
+		if _, isFound := node.Store.PeekValue(key); !isFound {
+			return fmt.Errorf("node %v lacks the acknowledged %s", node.Address, key)
+		}
+	}
+	return nil
+}
+
+func (g *group) expectLostDisk(node *simcluster.Node) {
+	g.t.Helper()
+	if status := node.GetStatus(); status.Role != replica.RoleJoining || !status.IsMissingData {
+		g.t.Fatalf("Role is %v and IsMissingData is %t, expected joining and true", status.Role, status.IsMissingData)
+	}
+}
+
+func TestAbandonedStoreBesideTheCurrentLogCountsAsLost(t *testing.T) {
+	g := startGroup(t, simcluster.Config{})
+	lagging, partner, victim := g.nodes[0], g.nodes[1], g.nodes[2]
+	abandoned, _ := g.abandonCommits()
+	lagging.Crash()
+	g.commitKeys(5)
+	partner.Crash()
+	victim.RestoreStore(abandoned)
+	victim.Start()
+	g.expectLostDisk(victim)
+	lagging.Start()
+	g.expectNoLeader(5 * time.Second)
+	g.expectEqualStores()
+}
+
+func TestAbandonedStoreDoesNotRaiseTheSavedCommitIndex(t *testing.T) {
+	g := startGroup(t, simcluster.Config{})
+	victim := g.nodes[2]
+	abandoned, _ := g.abandonCommits()
+	for _, node := range g.nodes {
+		node.Crash()
+	}
+	for _, disk := range []simcluster.Disk{abandoned, victim.CopyDisk()} {
+		victim.RestoreStore(disk)
+		victim.Start()
+		g.RunFor(time.Second)
+	}
+	// A saved commit index above the log's last index counts as lost writes, and commits the whole log.
+	if victim.GetStatus().IsMissingData {
+		t.Fatal("IsMissingData is true on the current store, expected false")
+	}
+	g.expectEqualStores()
+}
+
+func TestAbandonedStoreDirectlyBeforeTheLogCountsAsLost(t *testing.T) {
+	g := startGroup(t, simcluster.Config{})
+	victim := g.nodes[2]
+	abandoned, checkpointIndex := g.abandonCommits()
+	g.commitKeys(int(checkpointIndex + 1 - victim.GetStatus().LastIndex))
+	g.truncateLogBefore(victim, checkpointIndex+1)
+	victim.RestoreStore(abandoned)
+	victim.Start()
+	g.expectLostDisk(victim)
+	g.expectEqualStores()
+}
+
+func TestIntactStoreDirectlyBeforeANewHistoryIsTrusted(t *testing.T) {
+	g := startGroup(t, simcluster.Config{})
+	g.commitKeys(5)
+	g.checkpointLastEntry(g.nodes[0])
+	g.abandonCommits()
+	// Node 0.1 has installed the checkpoint of 0.0, so its log begins with the first entry of the new history.
+	node := g.nodes[1]
+	if checkpoint := node.Store.GetCheckpoint(); checkpoint.Index == 0 || format.GetHistory(checkpoint.Term) != 0 {
+		t.Fatalf("the checkpoint has index %d and term %d, expected an entry of history 0", checkpoint.Index, checkpoint.Term)
+	}
+	node.Crash()
+	node.Start()
+	if status := node.GetStatus(); status.Role == replica.RoleJoining || status.IsMissingData {
+		t.Fatalf("Role is %v and IsMissingData is %t, expected follower and false", status.Role, status.IsMissingData)
+	}
+	g.expectEqualStores()
+}
+
+func TestAbandonedStoreDirectlyBeforeAnElectionLosesNoCommit(t *testing.T) {
+	g := startGroup(t, simcluster.Config{})
+	victim := g.nodes[2]
+	abandoned, checkpointIndex := g.abandonCommits()
+	g.commitKeys(int(checkpointIndex - victim.GetStatus().LastIndex))
+	leader := g.waitForAnyLeader()
+	leader.Crash()
+	leader.Start()
+	g.waitForAnyLeader()
+	g.truncateLogBefore(victim, checkpointIndex+1)
+	victim.RestoreStore(abandoned)
+	victim.Start()
+	g.RunFor(10 * time.Second)
+	knownbug.ExpectFailure(t, "A store from before an accepted loss can pass beside the current log", g.checkAcknowledgedKeys(victim))
+}
+
+func TestAbandonedStoreBesideAnEmptyLogElectsNoLaggingPeer(t *testing.T) {
+	g := startGroup(t, simcluster.Config{Options: replica.Options{RetainedLogBytes: 1}})
+	lagging, partner, victim := g.nodes[0], g.nodes[1], g.nodes[2]
+	abandoned, _ := g.abandonCommits()
+	lagging.Crash()
+	g.commitKeys(5)
+	g.checkpointLastEntry(partner)
+	g.DropMessages(simcluster.MatchName("state-transfer-chunk"), func(m *simcluster.Message) bool { return m.To == lagging.Address })
+	g.DropMessages(simcluster.MatchName("MsgApp"), func(*simcluster.Message) bool { return victim.Store.GetCheckpoint().Index > 0 })
+	victim.WipeDisk()
+	victim.Start()
+	lagging.Start()
+	g.waitUntil("0.2 has installed a state transfer", 10*time.Second, func() bool { return victim.GetStatus().StateTransferInstallCount > 0 })
+	partner.Crash()
+	lagging.Crash()
+	g.RunFor(time.Second)
+	if status := victim.GetStatus(); status.FirstIndex <= status.LastIndex {
+		t.Fatalf("the log has the entries %d to %d, expected none", status.FirstIndex, status.LastIndex)
+	}
+	victim.RestoreStore(abandoned)
+	victim.Start()
+	lagging.Start()
+	var violation error
+	if g.RunUntil(10*time.Second, func() bool { return lagging.GetStatus().Role == replica.RoleLeader }) {
+		violation = g.checkAcknowledgedKeys(lagging)
+	}
+	knownbug.ExpectFailure(t, "A store from before an accepted loss can pass beside the current log", violation)
+}
