@@ -173,3 +173,43 @@ func TestAbandonedStoreBesideAnEmptyLogElectsNoLaggingPeer(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "A store from before an accepted loss can pass beside the current log", violation)
 }
+
+// returnToDisks accepts the loss of all commits that disks lack.
+func (g *group) returnToDisks(disks []simcluster.Disk) {
+	g.t.Helper()
+	for index, node := range g.nodes {
+		node.RestoreDisk(disks[index])
+	}
+	g.nodes[0].Start()
+	g.RunFor(time.Second)
+	g.overrideRejoin(g.nodes[0])
+	g.nodes[1].Start()
+	g.nodes[2].Start()
+	g.acceptLoss()
+	g.commitKeys(1)
+	g.expectEqualStores()
+}
+
+func TestAbandonedStoreDirectlyBeforeAnEarlierHistoryCountsAsLost(t *testing.T) {
+	g := startGroup(t, simcluster.Config{})
+	victim := g.nodes[2]
+	copyDisks := func() []simcluster.Disk {
+		return []simcluster.Disk{g.nodes[0].CopyDisk(), g.nodes[1].CopyDisk(), victim.CopyDisk()}
+	}
+	g.commitKeys(1)
+	earlyDisks := copyDisks()
+	g.commitKeys(50)
+	g.RunFor(time.Second)
+	firstIndex := victim.GetStatus().LastIndex
+	g.truncateLogBefore(victim, firstIndex)
+	lateDisks := copyDisks()
+	g.returnToDisks(earlyDisks)
+	g.commitKeys(int(firstIndex - 1 - victim.GetStatus().LastIndex))
+	g.checkpointLastEntry(victim)
+	abandoned := victim.CopyDisk()
+	g.returnToDisks(lateDisks)
+	victim.RestoreStore(abandoned)
+	victim.Start()
+	g.expectLostDisk(victim)
+	g.expectEqualStores()
+}

@@ -118,6 +118,11 @@ var exclusionMutations = []mutation{
 		replacement: "return false &&",
 	},
 	{
+		name: "trust-earlier-history-after-abandoned-store", promise: 1, path: "internal/core/replica/entry_log.go", needsRejoinTests: true,
+		original:    " || firstHistory < checkpointHistory",
+		replacement: "",
+	},
+	{
 		name: "save-abandoned-commit-index", promise: 1, path: "internal/core/replica/log_writer.go", needsRejoinTests: true,
 		original:    "if w.log.hasGap {",
 		replacement: "if false {",
