@@ -2,7 +2,7 @@
 
 `docs/performance.md` and `docs/scale-out.md` have the figures of one commit. These were not measured again there, and so only indicate what to expect.
 
-Those of the first three sections are of bfeb19c or a close predecessor. The others are of 242fc60, whose orders had padding that compresses, and most ran on shared machines.
+Those of the first three sections are of bfeb19c or a close predecessor. The last section names its commits. The others are of 242fc60, whose orders had padding that compresses, and most ran on shared machines.
 `git show 242fc60:docs/performance.md` has each run and command.
 
 ## The API
@@ -104,3 +104,15 @@ When signals let one of twelve servers run for 3 ms of every 10, its leaders [mo
 ## Growing and shrinking
 
 At 100,000 purchases/s, six servers [grew to 12](../docs/operations.md#add-or-remove-machines) in 25 to 32 s and shrank again in 42 to 48 s. No purchase was refused, and the worst second had a p99 of 356 ms.
+
+## Default settings
+
+`crush` with [the same method](../docs/performance.md#default-settings), of commit d643858. In a run with an asterisk, the host stole 0.25 to 0.85 cores.
+
+| Offered/s | S | p50 ms | p99 ms | 540ed0f: p50 | 540ed0f: p99 |
+|--:|--:|---|---|---|---|
+| 40,000 | 1 | 25, 25, 24 | 33, 33, 33 | 20, 18, 18 | 37\*, 24, 24 |
+| 250,000 | 6.25 | 32, 29, 29 | 50\*, 41, 42 | 22, 21, 21 | 39\*, 32, 31 |
+| 400,000 | 10 | 35, 36, 37 | 60, 89, 92 | 25, 28, 24 | 43, 55\*, 43 |
+
+Three runs of the later ec004fc at 400,000 had 152, 84 and 93 ms. They alternated with d240d7d, which had 93 and 240 ms, and refused 5.5% in a run with 2.1 stolen cores.

@@ -8,7 +8,7 @@
 
 **Fix.** The replica learns of a log sync only after the record has its frame. That write goes to the page cache, which outlasts the process and its container, and which an orderly reboot writes back. It still follows the sync, so the record stays a lower bound. This makes it unnecessary for `down` to save the marker. The copies now wait, and the originals serve the later value (3 of 3 runs). `chaos` on 3 shards passes, with its power loss of all nodes.
 
-**Cost.** One `pwrite` of 85 bytes on the event loop for each log sync: median 13 µs, p99 128 µs and maximum 6.7 ms in 22,659 calls, against 28 µs, 391 µs and 94 ms for the `io_submit` of the same syncs. Slow or failed writes move to a goroutine. A stalled cluster directory now stalls the replica, as does a full one on a copy-on-write file system, and any other write error there ends the node. No encoding changed.
+**Cost.** One `pwrite` of 85 bytes on the event loop for each log sync: median 13 µs, p99 128 µs and maximum 6.7 ms in 22,659 calls, against 28 µs, 391 µs and 94 ms for the `io_submit` of the same syncs. On 144 nodes at 250,000 purchases a second, three runs of `crush` had a p99 of 51, 41 and 47 ms (ad5ab01), alternating with 57, 43 and 45 ms before (c881726). Slow or failed writes move to a goroutine. A stalled cluster directory now stalls the replica, as does a full one on a copy-on-write file system, and any other write error there ends the node. No encoding changed.
 
 **Attempts for the rest.** After a power loss, the record can still be a second old. Four variants ran on 2 shards, three times for 6 s each, on one busy machine with 32 cores and one ext4 disk. The table has the medians; single runs differ by up to three times.
 
