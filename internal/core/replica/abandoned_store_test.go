@@ -174,6 +174,10 @@ func TestAbandonedStoreBesideAnEmptyLogElectsNoLaggingPeer(t *testing.T) {
 	knownbug.ExpectFailure(t, "A store from before an accepted loss can pass beside the current log", violation)
 }
 
+func (g *group) copyAllDisks() []simcluster.Disk {
+	return []simcluster.Disk{g.nodes[0].CopyDisk(), g.nodes[1].CopyDisk(), g.nodes[2].CopyDisk()}
+}
+
 // returnToDisks accepts the loss of all commits that disks lack.
 func (g *group) returnToDisks(disks []simcluster.Disk) {
 	g.t.Helper()
@@ -193,16 +197,13 @@ func (g *group) returnToDisks(disks []simcluster.Disk) {
 func TestAbandonedStoreDirectlyBeforeAnEarlierHistoryCountsAsLost(t *testing.T) {
 	g := startGroup(t, simcluster.Config{})
 	victim := g.nodes[2]
-	copyDisks := func() []simcluster.Disk {
-		return []simcluster.Disk{g.nodes[0].CopyDisk(), g.nodes[1].CopyDisk(), victim.CopyDisk()}
-	}
 	g.commitKeys(1)
-	earlyDisks := copyDisks()
+	earlyDisks := g.copyAllDisks()
 	g.commitKeys(50)
 	g.RunFor(time.Second)
 	firstIndex := victim.GetStatus().LastIndex
 	g.truncateLogBefore(victim, firstIndex)
-	lateDisks := copyDisks()
+	lateDisks := g.copyAllDisks()
 	g.returnToDisks(earlyDisks)
 	g.commitKeys(int(firstIndex - 1 - victim.GetStatus().LastIndex))
 	g.checkpointLastEntry(victim)
@@ -212,4 +213,40 @@ func TestAbandonedStoreDirectlyBeforeAnEarlierHistoryCountsAsLost(t *testing.T) 
 	victim.Start()
 	g.expectLostDisk(victim)
 	g.expectEqualStores()
+}
+
+func TestCrashAfterInstallingAnEarlierHistoryLeavesTheDiskTrusted(t *testing.T) {
+	g := startGroup(t, simcluster.Config{Options: replica.Options{RetainedLogBytes: 1}})
+	peers, victim := g.nodes[:2], g.nodes[2]
+	g.commitKeys(1)
+	earlyDisks := g.copyAllDisks()
+	g.commitKeys(50)
+	for _, node := range peers {
+		g.checkpointLastEntry(node)
+	}
+	lateDisks := g.copyAllDisks()
+	g.returnToDisks(earlyDisks)
+	victim.Crash()
+	for index, node := range peers {
+		node.RestoreDisk(lateDisks[index])
+	}
+	for _, node := range peers {
+		node.Start()
+		g.overrideRejoin(node)
+	}
+	g.acceptLoss()
+	g.commitKeys(1)
+	victim.SetSyncDelay(100 * time.Millisecond)
+	victim.Start()
+	g.waitUntil("0.2 has installed a checkpoint", 20*time.Second, func() bool { return victim.Store.GetCheckpoint().Index > 50 })
+	for _, node := range g.nodes {
+		node.LosePower()
+	}
+	victim.Start()
+	var violation error
+	if status := victim.GetStatus(); status.IsMissingData && status.Role == replica.RoleJoining {
+		violation = fmt.Errorf("node %v counts its intact disk as lost", victim.Address)
+	}
+	g.expectEqualStores()
+	knownbug.ExpectFailure(t, "An intact disk can count as lost after two accepted losses", violation)
 }
