@@ -57,6 +57,11 @@ var holdMutations = []mutation{
 		replacement: "",
 	},
 	{
+		name: "shard-time-trusts-any-pong", promise: 2, path: "internal/core/txn/peer/shard_clock.go",
+		original:    "&& isOwnPing {",
+		replacement: "&& (isOwnPing || pingTime <= t.Now) {",
+	},
+	{
 		name: "hold-lookup-ignores-prepared-end", promise: 1, path: "internal/core/txn/hold/lookup.go", needsOnlySimulator: true,
 		original:    "row, hasWriter := t.locks.PeekRow(key)",
 		replacement: "row, hasWriter := *t.locks.GetRow(query.active), false",

@@ -117,3 +117,25 @@ func TestLeaderWithoutAClockSampleCommitsNoHold(t *testing.T) {
 		f.requireStatus(hold, kv.StatusCommitted)
 	})
 }
+
+func TestPongsForAnEarlierProcessDoNotMoveTheDeadlineOfAHold(t *testing.T) {
+	runScenario(t, newConfig(1), func(base *fixture) {
+		f := &holdFixture{fixture: base, holdID: base.NewTransactionID(0), keys: []string{base.createCounter("seats/", 0, 2)}}
+		f.RunFor(20 * time.Second)
+		leader, isRestarted := f.FindLeader(0), false
+		pongs := f.DeferMessages(simcluster.MatchName("shard-pong"), func(*simcluster.Message) bool { return !isRestarted })
+		f.requireTrue(f.RunUntil(2*time.Second, func() bool { return len(pongs.Messages) >= 2 }), "both followers must answer a ping within 2 s")
+		pongTime := leader.GetClock()
+		isRestarted = true
+		leader.Crash()
+		leader.Start()
+		f.RunFor(pongTime - leader.GetClock())
+		f.requireTrue(f.FindLeader(0) == leader, "node %v must lead again", leader.Address)
+		pongs.Release()
+		defer f.DropMessages(simcluster.MatchName("shard-pong")).Remove()
+		f.deadline = f.GetTime() + holdTimeout
+		f.requireStatus(f.client.Commit(f.holdID, kv.Add(f.keys[0], -2), kv.Hold(holdTimeout)), kv.StatusCommitted)
+		deadline := f.requireState(kv.HoldActive).Deadline.Sub(time.Unix(0, 0)) - simcluster.WallClockOrigin
+		f.requireTrue(deadline >= f.deadline, "the reported deadline is %v, expected at least %v", deadline, f.deadline)
+	})
+}

@@ -13,6 +13,8 @@ const (
 	clockSampleInterval = time.Second
 	// secondSampleTimeout is how long after the start of a term IsShardTimeSettled waits for the second follower.
 	secondSampleTimeout = 250 * time.Millisecond
+	// maxPingAge is how long the answer to a ping can still become a sample.
+	maxPingAge = time.Minute
 )
 
 // shardClock estimates the *shard time*: the median of the three replicas' wall clocks, which one wrong clock cannot move.
@@ -21,6 +23,8 @@ type shardClock struct {
 	samples                 [keyspace.ReplicaCount]clockSample
 	startTime, lastPingTime time.Duration
 	isSettled               bool
+	// pingTimes has the times of this term's pings within maxPingAge, in ascending order.
+	pingTimes []time.Duration
 }
 
 // clockSample is the wall clock that a follower read between pingTime and pongTime. Without a sample, pingTime is 0.
@@ -29,8 +33,10 @@ type clockSample struct {
 	pingTime, pongTime time.Duration
 }
 
+// addClockSample ignores the answer to a ping of an earlier process, whose monotonic clock had another origin.
 func (t *Table) addClockSample(replica int, unixMilliseconds uint64, pingTime time.Duration) {
-	if sample := &t.shardClock.samples[replica]; pingTime > sample.pingTime && pingTime <= t.Now {
+	_, isOwnPing := slices.BinarySearch(t.shardClock.pingTimes, pingTime)
+	if sample := &t.shardClock.samples[replica]; pingTime > sample.pingTime && isOwnPing {
 		*sample = clockSample{unixMilliseconds: unixMilliseconds, pingTime: pingTime, pongTime: t.GetTime()}
 	}
 }
@@ -75,7 +81,9 @@ func (t *Table) SampleWallClocks() {
 
 // PingFollowers asks the other replicas of this shard for their wall clocks.
 func (t *Table) PingFollowers() {
-	t.shardClock.lastPingTime = t.Now
+	c := &t.shardClock
+	expiredCount, _ := slices.BinarySearch(c.pingTimes, t.Now-maxPingAge)
+	c.lastPingTime, c.pingTimes = t.Now, append(c.pingTimes[expiredCount:], t.Now)
 	for offset := 1; offset < keyspace.ReplicaCount; offset++ {
 		t.SendPing(wire.GetNodeAddress(t.Shard, (t.Self.GetReplica()+offset)%keyspace.ReplicaCount))
 	}
