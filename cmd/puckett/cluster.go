@@ -161,10 +161,10 @@ func newClusterUpCommand() *cobra.Command {
 			if len(nodes.Destinations) > 0 {
 				fmt.Fprintf(command.OutOrStdout(), "%d nodes are running as the destinations of moves.\n", len(nodes.Destinations))
 			}
-			if len(nodes.Holders) == 0 {
+			if len(nodes.Instances) == 0 {
 				return nil
 			}
-			return startHolders(ctx, command.OutOrStdout(), supervisor, nodes.Holders)
+			return startInstances(ctx, command.OutOrStdout(), supervisor, nodes.Instances)
 		})
 	// A machine that has been removed from the cluster has no node that could erase its directories.
 	command.PreRun = func(command *cobra.Command, arguments []string) {
@@ -179,7 +179,7 @@ func newClusterUpCommand() *cobra.Command {
 	return command
 }
 
-func startHolders(ctx context.Context, output io.Writer, supervisor *cluster.Supervisor, nodes []wire.Address) error {
+func startInstances(ctx context.Context, output io.Writer, supervisor *cluster.Supervisor, nodes []wire.Address) error {
 	initialConfig, initialCount := supervisor.GetConfig(), len(nodes)
 	absentHosts, err := supervisor.StartHostNodes(ctx, nodes)
 	if err != nil {
@@ -209,13 +209,13 @@ func newClusterDownCommand() *cobra.Command {
 	return newHostCommand("down", "Stop this host's nodes; their data stays", &cluster.Options{Credentials: cluster.NoCredentials},
 		func(command *cobra.Command, supervisor *cluster.Supervisor, nodes cluster.LocalNodes) error {
 			destinationCount, destinationErr := supervisor.StopDestinations(command.Context(), nodes.Destinations)
-			holderCount, err := supervisor.StopHostNodes(command.Context(), nodes.Holders)
+			instanceCount, err := supervisor.StopHostNodes(command.Context(), nodes.Instances)
 			unlistedNames, unlistedErr := supervisor.StopUnlistedProcesses(nodes)
 			for _, name := range unlistedNames {
 				fmt.Fprintf(command.ErrOrStderr(), "Stopped node %s, which the cluster file does not list for this host.\n", name)
 			}
 			if err = errors.Join(destinationErr, err, unlistedErr); err == nil {
-				fmt.Fprintf(command.OutOrStdout(), "Stopped %d nodes.\n", destinationCount+holderCount)
+				fmt.Fprintf(command.OutOrStdout(), "Stopped %d nodes.\n", destinationCount+instanceCount)
 			}
 			return err
 		})
@@ -227,9 +227,9 @@ func newClusterRestartCommand() *cobra.Command {
 	command := newHostCommand("restart", "Restart this host's nodes in batches, while every shard keeps serving", &options,
 		func(command *cobra.Command, supervisor *cluster.Supervisor, nodes cluster.LocalNodes) error {
 			restartOptions.OnProgress = func(restartedCount int) {
-				fmt.Fprintf(command.OutOrStdout(), "Restarted %d of %d nodes.\n", restartedCount, len(nodes.Holders))
+				fmt.Fprintf(command.OutOrStdout(), "Restarted %d of %d nodes.\n", restartedCount, len(nodes.Instances))
 			}
-			return supervisor.RestartRolling(command.Context(), nodes.Holders, restartOptions)
+			return supervisor.RestartRolling(command.Context(), nodes.Instances, restartOptions)
 		})
 	addSupervisorFlags(command, &options)
 	command.Flags().IntVar(&restartOptions.BatchSize, "batch-size", 8, "nodes that are down at once, all of one zone")

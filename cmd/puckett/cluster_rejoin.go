@@ -49,7 +49,7 @@ func newClusterForceRejoinCommand() *cobra.Command {
 			if result.RecordError != nil {
 				fmt.Fprintf(command.ErrOrStderr(), "Cannot record the shard's new history in %s: %v\n"+
 					"Add 'histories: {%d: %d}' to the source of that file, such as its ConfigMap, and keep the entries of other shards.\n"+
-					"Until then, the loss of this node's disk can lose later commits.\n", config.Path, result.RecordError, node.GetShard(), result.History)
+					"Until then, the loss of this node's disk can lose later commits.\n", config.Path, result.RecordError, node.GetShard(), result.RecoveryEpoch)
 				return nil
 			}
 			fmt.Fprintf(command.OutOrStdout(), "%s records the shard's new history, so give any new machine this copy of it.\n", config.Path)

@@ -36,7 +36,7 @@ func (n *node) GetStatus(ctx context.Context) (admin.Status, error) {
 		status.Status = replica.Status{Role: replica.RoleJoining, Leader: wire.NoLeader, Reason: err.Error()}
 	}
 	status.ClusterID, status.Address, status.Process = n.Cluster.ClusterID.String(), n.Self, n.describeProcess()
-	status.Settings = n.Cluster.GetHolderSettings(n.Self)
+	status.Settings = n.Cluster.GetInstanceSettings(n.Self)
 	status.ShardCount, status.ProtocolVersions = n.Cluster.ShardCount, transport.GetSupportedVersions()
 	if reason := n.migrationReason.Load(); reason != nil {
 		status.IsMigrating, status.Reason = true, *reason
@@ -44,7 +44,7 @@ func (n *node) GetStatus(ctx context.Context) (admin.Status, error) {
 	if reason := n.replacementReason.Load(); reason != nil {
 		status.Reason = *reason
 	}
-	status.Generation, status.Move, status.SharingNodeCount = n.getHolder().Generation, n.getMove(), int(n.sharingNodeCount.Load())
+	status.Generation, status.Move, status.SharingNodeCount = n.getInstance().Generation, n.getMove(), int(n.sharingNodeCount.Load())
 	if reason := n.explainMove(); reason != "" {
 		status.IsReady, status.Reason = false, reason
 	}

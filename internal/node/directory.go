@@ -50,12 +50,12 @@ func InitializeDirectory(cluster *clusterfile.Config, self wire.Address) error {
 // 'cluster init'. It skips one that has been used. To the peers, the result is a disk from the
 // cluster's creation, so the node still catches up before it votes.
 func initializeUnusedDirectory(cluster *clusterfile.Config, self wire.Address, logger *slog.Logger) error {
-	holder := &cluster.Nodes[self]
-	switch directory := holder.DataDirectory; {
+	instance := &cluster.Nodes[self]
+	switch directory := instance.DataDirectory; {
 	case hasEntry(directory, LogDirectoryName) || hasEntry(directory, StoreDirectoryName) || hasEntry(directory, CorruptDirectoryName):
 		logger.Warn("the data directory is not new; remove --initialize, with which a shard that has lost all three disks would serve without its rows")
 		return nil
-	case holder.Generation > 0 || cluster.FindIncoming(self) != nil || !cluster.RestorePoint.IsZero():
+	case instance.Generation > 0 || cluster.FindIncoming(self) != nil || !cluster.RestorePoint.IsZero():
 		return fmt.Errorf("--initialize is only for a new cluster, but in %s node %v has a move or was restored from a backup", cluster.Path, self)
 	}
 	return InitializeDirectory(cluster, self)

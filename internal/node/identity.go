@@ -78,14 +78,14 @@ func checkStart(cluster *clusterfile.Config, nodes []wire.Address, isDestination
 	return nil
 }
 
-// CheckRunningDirectory fails if the data directory of holder, whose node is running, has a used log but is not the one
+// CheckRunningDirectory fails if the data directory of instance, whose node is running, has a used log but is not the one
 // that the node has locked. The stop of the node would make such a copy outdated.
-func CheckRunningDirectory(holder *clusterfile.Node) error {
-	if isDirectoryLocked(holder.DataDirectory) || findLastFrame(holder.DataDirectory).Number == 0 {
+func CheckRunningDirectory(instance *clusterfile.Node) error {
+	if isDirectoryLocked(instance.DataDirectory) || findLastFrame(instance.DataDirectory).Number == 0 {
 		return nil
 	}
 	return fmt.Errorf("%s is not the directory on which node %v runs; restore the symbolic link, mount or name, and stop the node before you copy its directory",
-		holder.DataDirectory, holder.Address)
+		instance.DataDirectory, instance.Address)
 }
 
 // checkWritable fails unless this user can write to the directory at path, or can create it.
@@ -182,7 +182,7 @@ func (n *node) recordHost() error {
 
 // prepareDirectory checks the identity of the data directory, and migrates one of an earlier format.
 func (n *node) prepareDirectory(ctx context.Context) error {
-	if err := n.directory.checkNotReplaced(n.getHolder().DataDirectory); err != nil {
+	if err := n.directory.checkNotReplaced(n.getInstance().DataDirectory); err != nil {
 		return err
 	}
 	version, err := inspectDirectory(n.Cluster, n.Self)

@@ -12,16 +12,16 @@ import (
 // joinEventPattern matches the entries that formats 1 to 3 logged at a start, after a handshake and for a new leader.
 var joinEventPattern = regexp.MustCompile(` level=INFO msg="(?:node started".* cluster=(\w+)|handshake complete".* incarnation=(\d+)|leader elected".* term=(\d+))`)
 
-// readLoggedElection returns the term and the incarnation in which holder last knew a leader according to the output
+// readLoggedElection returns the term and the incarnation in which instance last knew a leader according to the output
 // that 'cluster up' has saved, or zeros. Formats 1 to 3 left no other durable evidence outside the data directory.
 //
 // Both are logged before their sync, but no leader is elected until two replicas have synced theirs. So a crash makes at
 // most one current disk of a shard look outdated, and that replica catches up.
-func readLoggedElection(cluster *clusterfile.Config, holder *clusterfile.Node) (term, incarnationNumber uint64) {
+func readLoggedElection(cluster *clusterfile.Config, instance *clusterfile.Node) (term, incarnationNumber uint64) {
 	var isOwnCluster bool
 	var proposedNumber uint64
 	for _, suffix := range []string{".log.3", ".log.2", ".log.1", ".log"} {
-		output, _ := os.ReadFile(filepath.Join(cluster.GetDirectory(), "logs", holder.GetName()+suffix)) // An unreadable file is no evidence.
+		output, _ := os.ReadFile(filepath.Join(cluster.GetDirectory(), "logs", instance.GetName()+suffix)) // An unreadable file is no evidence.
 		for _, match := range joinEventPattern.FindAllSubmatch(output, -1) {
 			switch clusterID, incarnationText, termText := match[1], match[2], match[3]; {
 			case clusterID != nil:

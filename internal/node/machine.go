@@ -56,38 +56,38 @@ func readRecordedHost(directory string) string {
 	return strings.TrimSpace(string(content))
 }
 
-// isUsedFormat1Directory reports whether a node of format 1, which records no host, has run on the directory of holder.
-func isUsedFormat1Directory(cluster *clusterfile.Config, holder *clusterfile.Node) bool {
-	identity, _, err := wal.ReadIdentity(filepath.Join(holder.DataDirectory, LogDirectoryName))
-	return err == nil && identity == format1.FormatIdentity(cluster, holder.Address) && hasEntry(holder.DataDirectory, StoreDirectoryName)
+// isUsedFormat1Directory reports whether a node of format 1, which records no host, has run on the directory of instance.
+func isUsedFormat1Directory(cluster *clusterfile.Config, instance *clusterfile.Node) bool {
+	identity, _, err := wal.ReadIdentity(filepath.Join(instance.DataDirectory, LogDirectoryName))
+	return err == nil && identity == format1.FormatIdentity(cluster, instance.Address) && hasEntry(instance.DataDirectory, StoreDirectoryName)
 }
 
-func isUsedDirectory(cluster *clusterfile.Config, holder *clusterfile.Node) bool {
-	return hasEntry(holder.DataDirectory, hostFileName) || isUsedFormat1Directory(cluster, holder)
+func isUsedDirectory(cluster *clusterfile.Config, instance *clusterfile.Node) bool {
+	return hasEntry(instance.DataDirectory, hostFileName) || isUsedFormat1Directory(cluster, instance)
 }
 
-func isOnThisMachine(holder *clusterfile.Node) bool {
-	return readRecordedHost(holder.DataDirectory) == holder.Host || IsLocalHost(holder.Host)
+func isOnThisMachine(instance *clusterfile.Node) bool {
+	return readRecordedHost(instance.DataDirectory) == instance.Host || IsLocalHost(instance.Host)
 }
 
-// isFirstHolderOnThisMachine is for a replica that has never moved. It accepts the evidence that a machine behind
+// isFirstInstanceOnThisMachine is for a replica that has never moved. It accepts the evidence that a machine behind
 // NAT has: its listen_address, a directory of format 1, or another node's directory that was used on the same host.
-func isFirstHolderOnThisMachine(cluster *clusterfile.Config, holder *clusterfile.Node) bool {
-	listenAddress, err := netip.ParseAddrPort(holder.HTTPListenAddress)
+func isFirstInstanceOnThisMachine(cluster *clusterfile.Config, instance *clusterfile.Node) bool {
+	listenAddress, err := netip.ParseAddrPort(instance.HTTPListenAddress)
 	if address := listenAddress.Addr(); err == nil && !address.IsUnspecified() && !address.IsLoopback() && isLocalAddress(net.Dialer{}, address) {
 		return true
 	}
-	return isUsedFormat1Directory(cluster, holder) || slices.ContainsFunc(cluster.Nodes, func(other clusterfile.Node) bool {
-		return other.Host == holder.Host && readRecordedHost(other.DataDirectory) == holder.Host
+	return isUsedFormat1Directory(cluster, instance) || slices.ContainsFunc(cluster.Nodes, func(other clusterfile.Node) bool {
+		return other.Host == instance.Host && readRecordedHost(other.DataDirectory) == instance.Host
 	})
 }
 
-// hasOnlyOutdatedPeerCopies reports whether the used directories of holder's peers, of which there is at least one, are of
-// format 1 and lack an entry that holder has committed. The peers then run elsewhere. A restore of format 1 leaves
+// hasOnlyOutdatedPeerCopies reports whether the used directories of instance's peers, of which there is at least one, are of
+// format 1 and lack an entry that instance has committed. The peers then run elsewhere. A restore of format 1 leaves
 // such copies on every machine, because it runs nodes on the directories.
-func hasOnlyOutdatedPeerCopies(cluster *clusterfile.Config, holder *clusterfile.Node) bool {
+func hasOnlyOutdatedPeerCopies(cluster *clusterfile.Config, instance *clusterfile.Node) bool {
 	var logDirectories []string
-	for _, address := range holder.Address.ListPeers() {
+	for _, address := range instance.Address.ListPeers() {
 		if peer := &cluster.Nodes[address]; isUsedFormat1Directory(cluster, peer) {
 			logDirectories = append(logDirectories, filepath.Join(peer.DataDirectory, LogDirectoryName))
 		}
@@ -95,11 +95,11 @@ func hasOnlyOutdatedPeerCopies(cluster *clusterfile.Config, holder *clusterfile.
 	if len(logDirectories) == 0 {
 		return false
 	}
-	state, err := replica.DescribeState(wal.FindLastState(filepath.Join(holder.DataDirectory, LogDirectoryName)))
+	state, err := replica.DescribeState(wal.FindLastState(filepath.Join(instance.DataDirectory, LogDirectoryName)))
 	hasCommit := func(directory string) bool { return wal.HasIndexAbove(directory, state.GetCommitIndex()-1) }
 	hasHostFile := func(peer wire.Address) bool { return hasEntry(cluster.Nodes[peer].DataDirectory, hostFileName) }
 	// hasHostFile is last, because a peer on a shared volume may start meanwhile. It writes that file before it changes its log.
-	return err == nil && state.GetCommitIndex() > 0 && !slices.ContainsFunc(logDirectories, hasCommit) && !slices.ContainsFunc(holder.Address.ListPeers(), hasHostFile)
+	return err == nil && state.GetCommitIndex() > 0 && !slices.ContainsFunc(logDirectories, hasCommit) && !slices.ContainsFunc(instance.Address.ListPeers(), hasHostFile)
 }
 
 // checkMachineIsNotAnotherHost guards the first use of the data directory of self, which is an unused copy from the

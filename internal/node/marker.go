@@ -42,7 +42,7 @@ type markerLocation struct {
 }
 
 func getMarkerLocation(cluster *clusterfile.Config, self wire.Address) markerLocation {
-	// The prefix of one holder must not start with that of another.
+	// The prefix of one instance must not start with that of another.
 	name := strings.ReplaceAll(cluster.Nodes[self].GetName(), "-", "")
 	return markerLocation{parentDirectory: sharedMemoryDirectory, prefix: fmt.Sprintf("puckett-%v-%s-", cluster.ClusterID, name), userID: os.Geteuid()}
 }

@@ -89,13 +89,13 @@ func (d *moveDestination) describeProgress(status *admin.Status) {
 	status.IsMoveStarted, status.IsTakingOver = status.Move.Phase.IsDestination() && d.options.Load() != nil, int64(d.getUptime()) < d.takeoverDeadline.Load()
 }
 
-// receiveReplica returns nil once the data directory is this holder's.
+// receiveReplica returns nil once the data directory is this instance's.
 func (d *moveDestination) receiveReplica(ctx context.Context) error {
 	defer d.observer.CloseConnections()
 	if err := d.recordHost(); err != nil {
 		return err
 	}
-	if err := recordDestinationPath(d.Cluster, d.getHolder()); err != nil {
+	if err := recordDestinationPath(d.Cluster, d.getInstance()); err != nil {
 		d.Logger.Warn("cannot record the data directory; delete it if the move is cancelled while this node is down", "error", err)
 	}
 	for {
@@ -131,8 +131,8 @@ func (d *moveDestination) getSourceEntry() placement.Entry {
 
 // attemptMove continues from the phases of both ends.
 func (d *moveDestination) attemptMove(ctx context.Context) error {
-	own, requestUptime := d.getHolder().Location, d.getUptime()
-	source, err := d.observer.GetHolderStatus(ctx, d.getSourceEntry())
+	own, requestUptime := d.getInstance().Location, d.getUptime()
+	source, err := d.observer.GetInstanceStatus(ctx, d.getSourceEntry())
 	if err == nil && source.HasRejoined && source.Move.Destination != own {
 		// The move may have been cancelled while this node was down, and nothing would erase its copy.
 		if err := d.removeReplicaFiles(); err != nil {
@@ -153,7 +153,7 @@ func (d *moveDestination) attemptMove(ctx context.Context) error {
 	d.activity.Store(new("copying the final files from " + d.getMove().Source.Host))
 	callContext, cancel := context.WithTimeout(ctx, sourceCallTimeout)
 	defer cancel()
-	files, err := d.observer.GetHolderClient(d.getMove().Source).SealReplica(callContext, own)
+	files, err := d.observer.GetInstanceClient(d.getMove().Source).SealReplica(callContext, own)
 	if err != nil {
 		return err
 	}
@@ -189,7 +189,7 @@ func (d *moveDestination) copyRunningSource(ctx context.Context) error {
 	d.activity.Store(new("copying the files from " + d.getMove().Source.Host))
 	for range maxCopyRoundCount {
 		callContext, cancel := context.WithTimeout(ctx, sourceCallTimeout)
-		files, err := d.observer.GetHolderClient(d.getMove().Source).ListFiles(callContext)
+		files, err := d.observer.GetInstanceClient(d.getMove().Source).ListFiles(callContext)
 		cancel()
 		if err != nil {
 			return err
@@ -211,12 +211,12 @@ func (d *moveDestination) getSpareBytes() int64 {
 	if err != nil || usage.TotalBytes == 0 {
 		return math.MaxInt64
 	}
-	reservedBytes := reservedBytesPerNode * countNodesOnDisk(slices.Concat(d.Cluster.Nodes, d.Cluster.Incoming), d.getHolder().Host, d.directory.getPath())
+	reservedBytes := reservedBytesPerNode * countNodesOnDisk(slices.Concat(d.Cluster.Nodes, d.Cluster.Incoming), d.getInstance().Host, d.directory.getPath())
 	return int64(usage.AvailBytes) - int64(min(usage.TotalBytes/2, reservedBytes))
 }
 
 func (d *moveDestination) copyFiles(ctx context.Context, files []filesync.File, bytesPerSecond int64, getSpareBytes func() int64) (byteCount int, err error) {
-	source := d.observer.GetHolderClient(d.getMove().Source)
+	source := d.observer.GetInstanceClient(d.getMove().Source)
 	copier := filesync.Copier{
 		Directory: d.directory.getPath(), Subdirectories: replicaDirectoryNames, BytesPerSecond: bytesPerSecond, Describer: &d.describer,
 		GetSpareBytes: getSpareBytes, OnChunk: func(chunkBytes int) { byteCount += chunkBytes },
@@ -238,12 +238,12 @@ func (d *moveDestination) copyFiles(ctx context.Context, files []filesync.File, 
 // source then sealed for the destination of the next plan, which has the same generation.
 func (d *moveDestination) attemptWithoutSource(ctx context.Context, sourceErr error) error {
 	d.refreshLocations(ctx, d.observer)
-	if err := d.checkIsLatestHolder(); err != nil {
+	if err := d.checkIsLatestInstance(); err != nil {
 		return errors.Join(err, d.removeDirectory())
 	}
-	isHolder := d.locations.GetRevision().Locations[d.Self] == d.getHolder().Location
+	isInstance := d.locations.GetRevision().Locations[d.Self] == d.getInstance().Location
 	switch source := d.getMove().Source.Host; {
-	case isHolder:
+	case isInstance:
 	case sourceErr == nil:
 		return errors.Join(errMoveNotStarted, d.saveMovePhase(admin.MoveCopying))
 	case !d.getMove().IsSealConfirmed:
@@ -315,8 +315,8 @@ func (d *moveDestination) cancelMove(ctx context.Context) error {
 // discardCopy deletes the copy, unless the source may be sealed for this destination.
 func (d *moveDestination) discardCopy(ctx context.Context) error {
 	if d.getMove().Phase == admin.MoveFinishing {
-		if source, err := d.observer.GetHolderStatus(ctx, d.getSourceEntry()); err != nil || source.Move.Destination == d.getHolder().Location {
-			return fmt.Errorf("node %v may already have given its replica to %s", d.Self, d.getHolder().Host)
+		if source, err := d.observer.GetInstanceStatus(ctx, d.getSourceEntry()); err != nil || source.Move.Destination == d.getInstance().Location {
+			return fmt.Errorf("node %v may already have given its replica to %s", d.Self, d.getInstance().Host)
 		}
 	}
 	return d.removeDirectory()
@@ -334,7 +334,7 @@ func (d *moveDestination) removeDirectory() error {
 			err = errors.Join(err, removalErr)
 		}
 	}
-	if configuredPath := d.directory.file.Name(); filepath.Base(configuredPath) == d.getHolder().GetName() {
+	if configuredPath := d.directory.file.Name(); filepath.Base(configuredPath) == d.getInstance().GetName() {
 		_ = syscall.Rmdir(configuredPath) // It fails for a directory with other content, a link or a mount point, which all stay.
 	}
 	return errors.Join(err, RemoveMarker(d.Cluster, d.Self))

@@ -55,28 +55,28 @@ func readMove(directory string) (move admin.Move, err error) {
 
 func canRunReplica(phase admin.MovePhase) bool { return phase == "" || phase == admin.MoveReserved }
 
-// loadMove reads the record of this holder, and creates that of a destination that has no files yet.
+// loadMove reads the record of this instance, and creates that of a destination that has no files yet.
 func (n *node) loadMove() error {
 	move, err := readMove(n.directory.getPath())
 	if err != nil {
 		return err
 	}
-	own := n.getHolder().Location
+	own := n.getInstance().Location
 	hasFiles := slices.ContainsFunc(replicaDirectoryNames, func(name string) bool { return hasEntry(n.directory.getPath(), name) })
 	isReceiving, source := move.Phase.IsDestination(), n.configured.Nodes[n.Self].Location
 	switch isIncoming := source != own; {
 	case isReceiving && move.Destination == own, move.Phase.IsSource() && move.Source.Generation == own.Generation:
-	case isIncoming && !isReceiving && hasFiles && !hasCompletedMove(n.directory.getPath(), n.getHolder()):
+	case isIncoming && !isReceiving && hasFiles && !hasCompletedMove(n.directory.getPath(), n.getInstance()):
 		// On these files the destination would supersede a source that is not sealed, and a copy would delete them.
 		return fmt.Errorf("data directory %s has files that generation %d of node %v has not received; delete its subdirectories %v, or set another data_directory in %s",
 			n.directory.getPath(), own.Generation, n.Self, replicaDirectoryNames, n.configured.Path)
 	case isIncoming && (move.Phase != "" || n.directory.isEmpty()):
 		return n.saveMove(admin.Move{Phase: admin.MoveCopying, Source: source, Destination: own})
 	case isReceiving:
-		// The files are an incomplete copy for another holder.
+		// The files are an incomplete copy for another instance.
 		return errors.Join(n.removeReplicaFiles(), n.saveMove(admin.Move{}))
 	case move.Phase != "":
-		// The directory is that of an earlier holder, and so an old disk.
+		// The directory is that of an earlier instance, and so an old disk.
 		return n.saveMove(admin.Move{})
 	}
 	n.move.Store(&move)
@@ -130,17 +130,17 @@ func (d dataDirectory) saveRetirement(move admin.Move) error {
 	return d.file.Sync()
 }
 
-// completeMove makes the data directory of a destination that of the holder.
+// completeMove makes the data directory of a destination that of the instance.
 func (n *node) completeMove() error {
-	if err := fileutil.WriteFile(n.directory.getPath(generationFileName), fmt.Appendln(nil, n.getHolder().Generation), 0o600); err != nil {
+	if err := fileutil.WriteFile(n.directory.getPath(generationFileName), fmt.Appendln(nil, n.getInstance().Generation), 0o600); err != nil {
 		return fmt.Errorf("save the generation after a move: %w", err)
 	}
 	return n.saveMove(admin.Move{})
 }
 
-func hasCompletedMove(directory string, holder *clusterfile.Node) bool {
+func hasCompletedMove(directory string, instance *clusterfile.Node) bool {
 	content, err := os.ReadFile(filepath.Join(directory, generationFileName))
-	return err == nil && string(content) == fmt.Sprintln(holder.Generation)
+	return err == nil && string(content) == fmt.Sprintln(instance.Generation)
 }
 
 func (n *node) saveMovePhase(phase admin.MovePhase) error {

@@ -21,7 +21,7 @@ import (
 
 const (
 	movePollInterval = 200 * time.Millisecond
-	// retirementTimeout is how long a superseded source waits for the new holder to rejoin. It then
+	// retirementTimeout is how long a superseded source waits for the new instance to rejoin. It then
 	// exits and keeps its files.
 	retirementTimeout = 30 * time.Second
 )
@@ -45,7 +45,7 @@ func newMoveSource(n *node) *moveSource {
 }
 
 // runUntilMoved runs the replica unless it is sealed, and then serves its files. It returns ErrMoved
-// once there is a later holder.
+// once there is a later instance.
 func (s *moveSource) runUntilMoved(ctx context.Context) error {
 	var err error
 	if s.explainMove() == "" {
@@ -56,7 +56,7 @@ func (s *moveSource) runUntilMoved(ctx context.Context) error {
 	}
 	close(s.replicaStopped)
 	if s.explainMove() == "" {
-		return s.checkIsLatestHolder()
+		return s.checkIsLatestInstance()
 	}
 	return s.retireAfterTakeover(ctx)
 }
@@ -79,28 +79,28 @@ func (s *moveSource) runUntilSealed(ctx context.Context) error {
 	return s.runReplica(ctx)
 }
 
-// retireAfterTakeover deletes the files once a later holder has rejoined, which means that its own
+// retireAfterTakeover deletes the files once a later instance has rejoined, which means that its own
 // disk has all that the replica has acknowledged.
 func (s *moveSource) retireAfterTakeover(ctx context.Context) error {
 	observer := s.newMonitor()
 	defer observer.CloseConnections()
-	holder := placement.Entry{Node: s.Self, Location: s.getMove().Destination}
+	instance := placement.Entry{Node: s.Self, Location: s.getMove().Destination}
 	for lastCurrentTime := time.Now(); s.getMove().Phase != admin.MoveRetired; {
-		if status, err := observer.GetHolderStatus(ctx, holder); err != nil {
+		if status, err := observer.GetInstanceStatus(ctx, instance); err != nil {
 			s.refreshLocations(ctx, observer)
 		} else if status.HasRejoined {
 			break
 		}
-		if err := s.checkIsLatestHolder(); err == nil {
+		if err := s.checkIsLatestInstance(); err == nil {
 			lastCurrentTime = time.Now()
-		} else if holder = s.locations.GetRevision().GetEntry(s.Self); time.Since(lastCurrentTime) > retirementTimeout {
+		} else if instance = s.locations.GetRevision().GetEntry(s.Self); time.Since(lastCurrentTime) > retirementTimeout {
 			return fmt.Errorf("%w; it has not rejoined, so %s is kept", err, s.directory.getPath())
 		}
 		if err := retry.Sleep(ctx, movePollInterval); err != nil {
 			return err
 		}
 	}
-	s.locations.MergeEntries([]placement.Entry{holder})
+	s.locations.MergeEntries([]placement.Entry{instance})
 	if err := s.fs.retryOperation(func() error { return s.directory.saveRetirement(s.getMove()) }); err != nil {
 		return err
 	}
@@ -108,12 +108,12 @@ func (s *moveSource) retireAfterTakeover(ctx context.Context) error {
 	if err := errors.Join(s.removeReplicaFiles(), RemoveMarker(s.Cluster, s.Self)); err != nil {
 		s.Logger.Warn("cannot delete the files of the moved replica", "error", err)
 	}
-	return s.checkIsLatestHolder()
+	return s.checkIsLatestInstance()
 }
 
 // ReserveMove implements admin.Mover.
 func (n *node) ReserveMove(_ context.Context, reservation admin.Reservation) error {
-	own, destination := n.getHolder().Location, reservation.Destination
+	own, destination := n.getInstance().Location, reservation.Destination
 	if err := destination.Validate(); err != nil {
 		return fmt.Errorf("destination: %w", err)
 	}

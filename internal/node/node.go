@@ -39,7 +39,7 @@ const corruptionBackoff = time.Second
 type Config struct {
 	Cluster *clusterfile.Config
 	Self    wire.Address
-	// Host selects the holder of Self, or the destination of its move. The default is the one on this machine.
+	// Host selects the instance of Self, or the destination of its move. The default is the one on this machine.
 	Host string
 	// InitializesDirectory makes a new data directory that of a new cluster, instead of one whose data is lost.
 	InitializesDirectory bool
@@ -92,7 +92,7 @@ type node struct {
 
 	startedEmpty atomic.Bool
 	corruptions  atomic.Uint64
-	// storeAbandonments receives the first storage.ErrAbandoned, after which the event loop may never return.
+	// storeAbandonments receives the first storage.ErrManifestFailure, after which the event loop may never return.
 	storeAbandonments chan error
 	// migrationReason is nil unless the node is migrating its data directory, or waits to.
 	migrationReason atomic.Pointer[string]
@@ -128,7 +128,7 @@ func runNode(ctx context.Context, config Config) error {
 	}
 	defer n.directory.root.Close()
 	syncConfiguration(ctx, config.Cluster, config.Logger)
-	listener, err := n.openListener("HTTP", n.getHolder().HTTPListenAddress)
+	listener, err := n.openListener("HTTP", n.getInstance().HTTPListenAddress)
 	if err != nil {
 		return errors.Join(err, n.close())
 	}
@@ -140,7 +140,7 @@ func runNode(ctx context.Context, config Config) error {
 	defer stopLoop()
 	serverResult, loopResult := make(chan error, 1), make(chan error, 1)
 	go func() { serverResult <- httpServer.Serve(listener) }()
-	go func() { loopResult <- errors.Join(n.runHolder(loopContext), n.close()) }()
+	go func() { loopResult <- errors.Join(n.runInstance(loopContext), n.close()) }()
 	go n.runMaintenance(loopContext)
 	go n.recordWritesPeriodically(loopContext)
 	go n.eraseDirectoriesPeriodically(loopContext)
@@ -166,14 +166,14 @@ func runNode(ctx context.Context, config Config) error {
 func newNode(config Config) (*node, error) {
 	n := &node{Config: config, startTime: time.Now(), configured: config.Cluster, locations: config.Cluster.NewPlacementTable()}
 	n.storeAbandonments = make(chan error, 1)
-	holder, err := selectHolder(config.Cluster, config.Self, config.Host)
+	instance, err := selectInstance(config.Cluster, config.Self, config.Host)
 	if err != nil {
 		return nil, err
 	}
-	if n.Cluster, err = config.Cluster.MergeEntries([]placement.Entry{holder.GetEntry()}); err != nil {
+	if n.Cluster, err = config.Cluster.MergeEntries([]placement.Entry{instance.GetEntry()}); err != nil {
 		return nil, err
 	}
-	if err := checkDirectoryChoice(n.Cluster, n.Self, holder.Location != config.Cluster.Nodes[n.Self].Location); err != nil {
+	if err := checkDirectoryChoice(n.Cluster, n.Self, instance.Location != config.Cluster.Nodes[n.Self].Location); err != nil {
 		return nil, err
 	}
 	if config.InitializesDirectory {
@@ -181,7 +181,7 @@ func newNode(config Config) (*node, error) {
 			return nil, err
 		}
 	}
-	n.writeRecorder = &writeRecorder{path: getWriteRecordPath(n.Cluster, holder), replicaNumber: n.Self.GetReplica()}
+	n.writeRecorder = &writeRecorder{path: getWriteRecordPath(n.Cluster, instance), replicaNumber: n.Self.GetReplica()}
 	n.fs = &retryingFS{FS: vfs.Default, logger: config.Logger}
 	if config.EnableFaultInjection {
 		n.injector = diskfault.NewInjector(vfs.Default)
@@ -209,11 +209,11 @@ func newNode(config Config) (*node, error) {
 	if n.credentials, err = config.Cluster.LoadNodeCredentials(config.Logger); err != nil {
 		return nil, err
 	}
-	if n.directory, err = lockDirectory(holder.DataDirectory); err != nil {
+	if n.directory, err = lockDirectory(instance.DataDirectory); err != nil {
 		return nil, err
 	}
 	if n.directory.descriptorPath == "" {
-		n.Logger.Warn("/proc is not mounted; stop the node before a rename of its data directory or a mount over it", "directory", holder.DataDirectory)
+		n.Logger.Warn("/proc is not mounted; stop the node before a rename of its data directory or a mount over it", "directory", instance.DataDirectory)
 	}
 	if n.marker, err = openMarker(getMarkerLocation(n.Cluster, n.Self), n.Logger); err != nil {
 		return nil, errors.Join(err, n.directory.close())

@@ -15,7 +15,7 @@ const peerDiscoveryInterval = 3 * time.Second
 // discoverPeersPeriodically searches for the peers of a moved replica while one is disconnected, until ctx ends.
 // Two replicas that have both moved may have crashed before they saved each other's location. Both then dial a former one.
 func (n *node) discoverPeersPeriodically(ctx context.Context) {
-	for n.getHolder().Generation > 0 && retry.Sleep(ctx, peerDiscoveryInterval) == nil {
+	for n.getInstance().Generation > 0 && retry.Sleep(ctx, peerDiscoveryInterval) == nil {
 		lacksPeer, err := callOnLoop(ctx, n, func(loop *eventLoop) bool {
 			return slices.ContainsFunc(n.Self.ListPeers(), func(peer wire.Address) bool { return !loop.transport.IsConnected(peer) })
 		})
@@ -35,7 +35,7 @@ func (n *node) discoverPeers(ctx context.Context) {
 	for _, peer := range n.Self.ListPeers() {
 		if destination := observer.GetConfig().FindIncoming(peer); destination != nil {
 			requests.Go(func() {
-				if known, err := observer.GetHolderClient(destination.Location).GetPlacement(ctx); err == nil && known.ClusterID == n.Cluster.ClusterID.String() {
+				if known, err := observer.GetInstanceClient(destination.Location).GetPlacement(ctx); err == nil && known.ClusterID == n.Cluster.ClusterID.String() {
 					n.locations.MergeEntries(known.Entries)
 				}
 			})

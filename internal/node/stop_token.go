@@ -20,18 +20,18 @@ import (
 // stopTokenFileName is the file of a data directory with its stop token.
 const stopTokenFileName = "stop-token"
 
-func getRecordedTokenPath(cluster *clusterfile.Config, holder *clusterfile.Node) string {
-	return strings.TrimSuffix(getHistoryPath(cluster, holder), "json") + stopTokenFileName
+func getRecordedTokenPath(cluster *clusterfile.Config, instance *clusterfile.Node) string {
+	return strings.TrimSuffix(getHistoryPath(cluster, instance), "json") + stopTokenFileName
 }
 
-func readStopTokens(cluster *clusterfile.Config, holder *clusterfile.Node, directory string) (token, recorded []byte) {
+func readStopTokens(cluster *clusterfile.Config, instance *clusterfile.Node, directory string) (token, recorded []byte) {
 	token, _ = os.ReadFile(filepath.Join(directory, stopTokenFileName)) // An unreadable token counts as absent.
-	recorded, _ = os.ReadFile(getRecordedTokenPath(cluster, holder))
+	recorded, _ = os.ReadFile(getRecordedTokenPath(cluster, instance))
 	return token, recorded
 }
 
-func hasStopToken(cluster *clusterfile.Config, holder *clusterfile.Node, directory string) bool {
-	token, recorded := readStopTokens(cluster, holder, directory)
+func hasStopToken(cluster *clusterfile.Config, instance *clusterfile.Node, directory string) bool {
+	token, recorded := readStopTokens(cluster, instance, directory)
 	return len(recorded) > 0 && bytes.Equal(token, recorded)
 }
 
@@ -46,7 +46,7 @@ func (n *node) saveStopToken() {
 	if !n.hasDirectoryHistory() {
 		return
 	}
-	recordedPath := getRecordedTokenPath(n.Cluster, n.getHolder())
+	recordedPath := getRecordedTokenPath(n.Cluster, n.getInstance())
 	recorded, _ := os.ReadFile(recordedPath) // An unreadable token is replaced.
 	token := []byte(cmp.Or(string(recorded), rand.Text()+"\n"))
 	// A rewrite would truncate a token that the token log lists as synced.
@@ -85,9 +85,9 @@ func (n *node) syncStopToken() {
 }
 
 func (n *node) revokeStopToken() error {
-	token, _ := readStopTokens(n.Cluster, n.getHolder(), n.directory.getPath())
+	token, _ := readStopTokens(n.Cluster, n.getInstance(), n.directory.getPath())
 	// The recorded token is durably removed first, or a power loss could leave a current directory without it.
-	for _, path := range []string{getRecordedTokenPath(n.Cluster, n.getHolder()), n.directory.getPath(stopTokenFileName)} {
+	for _, path := range []string{getRecordedTokenPath(n.Cluster, n.getInstance()), n.directory.getPath(stopTokenFileName)} {
 		// A read-only file system refuses even the removal of an absent file.
 		if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
 			if err := os.Remove(path); err != nil {

@@ -21,8 +21,8 @@ const (
 	tokenRevoked tokenEvent = "revoked "
 )
 
-func getTokenLogPath(cluster *clusterfile.Config, holder *clusterfile.Node) string {
-	return strings.TrimSuffix(getHistoryPath(cluster, holder), "json") + "token-log"
+func getTokenLogPath(cluster *clusterfile.Config, instance *clusterfile.Node) string {
+	return strings.TrimSuffix(getHistoryPath(cluster, instance), "json") + "token-log"
 }
 
 func isCompleteToken(token []byte) bool { return bytes.HasSuffix(token, []byte("\n")) }
@@ -32,7 +32,7 @@ func (n *node) appendTokenEvent(event tokenEvent, token []byte) {
 	if !isCompleteToken(token) || !n.hasDirectoryHistory() {
 		return
 	}
-	file, err := os.OpenFile(getTokenLogPath(n.Cluster, n.getHolder()), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	file, err := os.OpenFile(getTokenLogPath(n.Cluster, n.getInstance()), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err == nil {
 		_, err = file.Write(append([]byte(event), token...))
 		err = errors.Join(err, file.Close())
@@ -42,13 +42,13 @@ func (n *node) appendTokenEvent(event tokenEvent, token []byte) {
 	}
 }
 
-// contradictsTokenLog reports whether the data directory of holder has a revoked token, or lacks a synced one that is still recorded.
-func contradictsTokenLog(cluster *clusterfile.Config, holder *clusterfile.Node) bool {
+// contradictsTokenLog reports whether the data directory of instance has a revoked token, or lacks a synced one that is still recorded.
+func contradictsTokenLog(cluster *clusterfile.Config, instance *clusterfile.Node) bool {
 	// The log is read before the tokens, because the node may be running.
-	events, _ := os.ReadFile(getTokenLogPath(cluster, holder)) // An unreadable log proves nothing.
+	events, _ := os.ReadFile(getTokenLogPath(cluster, instance)) // An unreadable log proves nothing.
 	hasEvent := func(event tokenEvent, token []byte) bool {
 		return isCompleteToken(token) && bytes.Contains(events, append([]byte(event), token...))
 	}
-	token, recorded := readStopTokens(cluster, holder, holder.DataDirectory)
+	token, recorded := readStopTokens(cluster, instance, instance.DataDirectory)
 	return !bytes.Equal(token, recorded) && (hasEvent(tokenRevoked, token) || hasEvent(tokenSynced, recorded))
 }

@@ -100,8 +100,8 @@ func resolveLinks(path string) string {
 	return path
 }
 
-func getDefaultDirectory(cluster *clusterfile.Config, holder *clusterfile.Node) string {
-	return cluster.ResolvePath(filepath.Join(cluster.GetDataPath(), holder.GetName()))
+func getDefaultDirectory(cluster *clusterfile.Config, instance *clusterfile.Node) string {
+	return cluster.ResolvePath(filepath.Join(cluster.GetDataPath(), instance.GetName()))
 }
 
 func eraseSupersededDirectories(ctx context.Context, cluster *clusterfile.Config, logger *slog.Logger) error {
@@ -120,10 +120,10 @@ func eraseSupersededDirectories(ctx context.Context, cluster *clusterfile.Config
 	group.SetLimit(directoryErasureConcurrency)
 	for _, directory := range directories {
 		group.Go(func() error {
-			holder := observer.GetConfig().Nodes[directory.node].GetEntry()
-			status, err := observer.GetHolderStatus(ctx, holder)
+			instance := observer.GetConfig().Nodes[directory.node].GetEntry()
+			status, err := observer.GetInstanceStatus(ctx, instance)
 			observer.CloseConnections() // The descriptor budget of a node has no connection for each other node.
-			if err == nil && directory.isSupersededBy(holder.Location, &status) {
+			if err == nil && directory.isSupersededBy(instance.Location, &status) {
 				return directory.eraseFiles(cluster, logger)
 			}
 			return nil
@@ -136,12 +136,12 @@ func eraseSupersededDirectories(ctx context.Context, cluster *clusterfile.Config
 func listUnusedDirectories(cluster *clusterfile.Config) (directories []unusedDirectory) {
 	for _, current := range cluster.Nodes {
 		var paths []string
-		for holder := (clusterfile.Node{Address: current.Address}); holder.Generation <= current.Generation+1; holder.Generation++ {
-			paths = append(paths, getDefaultDirectory(cluster, &holder))
-			for _, path := range readDestinationPaths(cluster, &holder) {
+		for instance := (clusterfile.Node{Address: current.Address}); instance.Generation <= current.Generation+1; instance.Generation++ {
+			paths = append(paths, getDefaultDirectory(cluster, &instance))
+			for _, path := range readDestinationPaths(cluster, &instance) {
 				paths = append(paths, cluster.ResolvePath(path))
 			}
-			records, _ := readDirectoryHistory(cluster, &holder) // The start of that holder reports the error.
+			records, _ := readDirectoryHistory(cluster, &instance) // The start of that instance reports the error.
 			for _, record := range records {
 				paths = append(paths, cluster.ResolvePath(record.Path))
 			}
@@ -157,24 +157,24 @@ func listUnusedDirectories(cluster *clusterfile.Config) (directories []unusedDir
 }
 
 // getDestinationListPath returns the file with each data_directory on which a destination with the name of
-// holder has started, as a JSON array. A cancellation removes that setting from the cluster file.
-func getDestinationListPath(cluster *clusterfile.Config, holder *clusterfile.Node) string {
-	return getHistoryPath(cluster, holder) + ".destinations"
+// instance has started, as a JSON array. A cancellation removes that setting from the cluster file.
+func getDestinationListPath(cluster *clusterfile.Config, instance *clusterfile.Node) string {
+	return getHistoryPath(cluster, instance) + ".destinations"
 }
 
-func readDestinationPaths(cluster *clusterfile.Config, holder *clusterfile.Node) (paths []string) {
-	if content, err := os.ReadFile(getDestinationListPath(cluster, holder)); err != nil || json.Unmarshal(content, &paths) != nil {
+func readDestinationPaths(cluster *clusterfile.Config, instance *clusterfile.Node) (paths []string) {
+	if content, err := os.ReadFile(getDestinationListPath(cluster, instance)); err != nil || json.Unmarshal(content, &paths) != nil {
 		return nil
 	}
 	return paths
 }
 
-func recordDestinationPath(cluster *clusterfile.Config, holder *clusterfile.Node) error {
-	paths, listPath := readDestinationPaths(cluster, holder), getDestinationListPath(cluster, holder)
-	if holder.DataDirectory == getDefaultDirectory(cluster, holder) || slices.Contains(paths, holder.DataPath) {
+func recordDestinationPath(cluster *clusterfile.Config, instance *clusterfile.Node) error {
+	paths, listPath := readDestinationPaths(cluster, instance), getDestinationListPath(cluster, instance)
+	if instance.DataDirectory == getDefaultDirectory(cluster, instance) || slices.Contains(paths, instance.DataPath) {
 		return nil
 	}
-	content, err := json.Marshal(append(paths, holder.DataPath))
+	content, err := json.Marshal(append(paths, instance.DataPath))
 	if err = errors.Join(err, fileutil.MakeDirectory(filepath.Dir(listPath), directoryMode)); err != nil {
 		return err
 	}
@@ -198,7 +198,7 @@ func inspectUnusedDirectory(cluster *clusterfile.Config, address wire.Address, p
 		path == getDefaultDirectory(cluster, &clusterfile.Node{Address: address}) && findLastFrame(path).Number == 0
 }
 
-// isSupersededBy reports whether the holder at location, which has status, will never need the files.
+// isSupersededBy reports whether the instance at location, which has status, will never need the files.
 func (u unusedDirectory) isSupersededBy(location placement.Location, status *admin.Status) bool {
 	switch {
 	case !status.HasRejoined:
@@ -211,7 +211,7 @@ func (u unusedDirectory) isSupersededBy(location placement.Location, status *adm
 	return true
 }
 
-// eraseFiles repeats the inspection after the status of the holder, which may have started on the directory since the first.
+// eraseFiles repeats the inspection after the status of the instance, which may have started on the directory since the first.
 func (u unusedDirectory) eraseFiles(cluster *clusterfile.Config, logger *slog.Logger) error {
 	directory, err := lockExistingDirectory(u.path)
 	if errors.Is(err, errDirectoryInUse) || errors.Is(err, os.ErrNotExist) {

@@ -31,10 +31,10 @@ const (
 	writeRecordFormat = "%016x %016x %016x %016x"
 )
 
-// logWrite identifies a frame of a holder's log. history and incarnationNumber are those of its join. They order
-// different logs, and two copies of one log that the holder has both continued.
+// logWrite identifies a frame of an instance's log. history and incarnationNumber are those of its join. They order
+// different logs, and two copies of one log that the instance has both continued.
 type logWrite struct {
-	history           format.History
+	recoveryEpoch     format.RecoveryEpoch
 	incarnationNumber uint64
 	frame             wal.FrameID
 }
@@ -42,34 +42,34 @@ type logWrite struct {
 // isBefore reports whether a log that ends with w lacks other. Each field counts by itself, because a replica can enter
 // a history or an incarnation after its join.
 func (w logWrite) isBefore(other logWrite) bool {
-	return w.history < other.history || w.incarnationNumber < other.incarnationNumber ||
+	return w.recoveryEpoch < other.recoveryEpoch || w.incarnationNumber < other.incarnationNumber ||
 		w.frame.LogID == other.frame.LogID && w.frame.Number < other.frame.Number
 }
 
 func (w logWrite) encodeRecord() []byte {
-	fields := fmt.Appendf(nil, writeRecordFormat, uint64(w.history), w.incarnationNumber, w.frame.LogID, w.frame.Number)
+	fields := fmt.Appendf(nil, writeRecordFormat, uint64(w.recoveryEpoch), w.incarnationNumber, w.frame.LogID, w.frame.Number)
 	return fmt.Appendf(fields, " %016x\n", xxhash.Sum64(fields))
 }
 
-func getWriteRecordPath(cluster *clusterfile.Config, holder *clusterfile.Node) string {
-	return strings.TrimSuffix(getHistoryPath(cluster, holder), "json") + "last-write"
+func getWriteRecordPath(cluster *clusterfile.Config, instance *clusterfile.Node) string {
+	return strings.TrimSuffix(getHistoryPath(cluster, instance), "json") + "last-write"
 }
 
 // readWriteRecord returns the zero value, before which there is no write, if the record is absent, unreadable or torn.
 func readWriteRecord(path string) (write logWrite) {
 	content, _ := os.ReadFile(path) // Empty content fails the scan.
-	_, err := fmt.Sscanf(string(content), writeRecordFormat, &write.history, &write.incarnationNumber, &write.frame.LogID, &write.frame.Number)
+	_, err := fmt.Sscanf(string(content), writeRecordFormat, &write.recoveryEpoch, &write.incarnationNumber, &write.frame.LogID, &write.frame.Number)
 	if err != nil || !strings.HasPrefix(string(content), string(write.encodeRecord())) {
 		return logWrite{}
 	}
 	return write
 }
 
-// lacksRecordedFrame reports whether the data directory of holder has the log of the write record without its frame.
-func lacksRecordedFrame(cluster *clusterfile.Config, holder *clusterfile.Node) bool {
+// lacksRecordedFrame reports whether the data directory of instance has the log of the write record without its frame.
+func lacksRecordedFrame(cluster *clusterfile.Config, instance *clusterfile.Node) bool {
 	// The record is read before the log, because the node may be running.
-	recorded := readWriteRecord(getWriteRecordPath(cluster, holder)).frame
-	last := findLastFrame(holder.DataDirectory)
+	recorded := readWriteRecord(getWriteRecordPath(cluster, instance)).frame
+	last := findLastFrame(instance.DataDirectory)
 	return last.LogID == recorded.LogID && last.Number < recorded.Number
 }
 
@@ -93,7 +93,7 @@ type writeRecorder struct {
 // describeLastWrite runs on the event loop.
 func (r *writeRecorder) describeLastWrite(log *wal.Log) logWrite {
 	state, _ := replica.DescribeState(log.GetState()) // replica.New reports a corrupt state.
-	return logWrite{history: state.GetHistory(), incarnationNumber: state.GetIncarnationNumber(r.replicaNumber), frame: log.GetSyncedFrame()}
+	return logWrite{recoveryEpoch: state.GetRecoveryEpoch(), incarnationNumber: state.GetIncarnationNumber(r.replicaNumber), frame: log.GetSyncedFrame()}
 }
 
 // isOutdatedLog reports whether this machine has evidence of a later write than log, which has just been opened.
@@ -103,7 +103,7 @@ func (n *node) isOutdatedLog(log *wal.Log) bool {
 		// The operator can delete the directory history to continue on these files.
 		return n.hasDirectoryHistory() && last.isBefore(recorded)
 	}
-	term, incarnationNumber := readLoggedElection(n.Cluster, n.getHolder())
+	term, incarnationNumber := readLoggedElection(n.Cluster, n.getInstance())
 	state, _ := replica.DescribeState(log.GetState()) // replica.New reports a corrupt state.
 	return state.GetTerm() < term || last.incarnationNumber < incarnationNumber
 }

@@ -7,7 +7,7 @@ import (
 )
 
 func TestLogIsOutdatedIfAnyFieldIsBelowTheWriteRecord(t *testing.T) {
-	recorded := logWrite{history: 5, incarnationNumber: 5, frame: wal.FrameID{LogID: 1, Number: 100}}
+	recorded := logWrite{recoveryEpoch: 5, incarnationNumber: 5, frame: wal.FrameID{LogID: 1, Number: 100}}
 	for name, testCase := range map[string]struct {
 		last     logWrite
 		expected bool

@@ -51,22 +51,22 @@ func ReadOwner(r *codec.Reader) lock.Owner {
 	return lock.Owner{Priority: int64(r.ReadFixed()), Nonce: r.ReadUint()}
 }
 
-// AppendReadToken appends token.
-func AppendReadToken(buffer []byte, token lock.ReadToken) []byte {
+// AppendReadSetToken appends token.
+func AppendReadSetToken(buffer []byte, token lock.ReadSetToken) []byte {
 	return codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, token.Term), token.Timestamp), token.Count)
 }
 
-// ReadReadToken reads what AppendReadToken wrote.
-func ReadReadToken(r *codec.Reader) lock.ReadToken {
-	return lock.ReadToken{Term: r.ReadUint(), Timestamp: r.ReadUint(), Count: r.ReadUint()}
+// ReadReadSetToken reads what AppendReadSetToken wrote.
+func ReadReadSetToken(r *codec.Reader) lock.ReadSetToken {
+	return lock.ReadSetToken{Term: r.ReadUint(), Timestamp: r.ReadUint(), Count: r.ReadUint()}
 }
 
 // AppendReadStamp appends read.
 func AppendReadStamp(buffer []byte, read *lock.ReadStamp) []byte {
-	return AppendReadToken(codec.AppendBytes(buffer, read.Key), read.Token)
+	return AppendReadSetToken(codec.AppendBytes(buffer, read.Key), read.Token)
 }
 
 // ReadReadStamp reads what AppendReadStamp wrote.
 func ReadReadStamp(r *codec.Reader) lock.ReadStamp {
-	return lock.ReadStamp{Key: r.ReadString(), Token: ReadReadToken(r)}
+	return lock.ReadStamp{Key: r.ReadString(), Token: ReadReadSetToken(r)}
 }

@@ -19,19 +19,19 @@ func (o Owner) CompareAge(other Owner) int {
 	return cmp.Or(cmp.Compare(o.Priority, other.Priority), cmp.Compare(o.Nonce, other.Nonce))
 }
 
-// ReadToken is the opaque state of a row at a fetch. It is valid only under the same leader term.
-type ReadToken struct{ Term, Timestamp, Count uint64 }
+// ReadSetToken is the opaque state of a row at a fetch. It is valid only under the same leader term.
+type ReadSetToken struct{ Term, Timestamp, Count uint64 }
 
 // ReadStamp is a fetched key with its token.
 type ReadStamp struct {
 	Key   string
-	Token ReadToken
+	Token ReadSetToken
 }
 
 // FetchedRow is the result of a fetch for one key.
 type FetchedRow struct {
 	Row   kv.Row
-	Token ReadToken
+	Token ReadSetToken
 	// ContentionScore is 0 for a key in optimistic mode. A transaction pins its commit to the shard of the
 	// fetched key with the highest nonzero value.
 	ContentionScore uint64

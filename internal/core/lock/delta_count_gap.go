@@ -2,7 +2,7 @@ package lock
 
 import "github.com/puckett-rail/puckett/kv"
 
-// DeltaCountGap keeps additions from repeating a version that a counter had in an abandoned history of the
+// DeltaCountGap keeps additions from repeating a version that a counter had in an abandoned recovery epoch of the
 // shard, where it may have had another value. The zero value has no effect.
 type DeltaCountGap struct {
 	// A counter whose version is below EndTimestamp has a delta count of at least EndCount after its next write.

@@ -58,7 +58,7 @@ func (t *Table) evaluateClaim(c *claim) Verdict {
 		t.addContention(entry, conflictWeight)
 		return Conflict
 	}
-	if r := c.request; r.IsTrial && r.isAdvisory && c.mode == ModeExclusive && entry.rejectsReaders() {
+	if r := c.request; r.IsDryRun && r.isAdvisory && c.mode == ModeExclusive && entry.rejectsReaders() {
 		t.changeMode(c, ModeShared)
 		r.AllowsHandoff = false
 	}

@@ -10,7 +10,7 @@ import (
 // activeHoldPrefixBytes is what an entry keeps of an omitted active hold. It includes the deadline, which lookups read.
 const activeHoldPrefixBytes = 32
 
-// readsHoldValue reports whether the step needs the whole value of an active hold: an extension rewrites it, and a probe returns it.
+// readsHoldValue reports whether the step needs the whole value of an active hold: an extension rewrites it, and a hold lookup returns it.
 func (s *Step) readsHoldValue() bool {
 	return s.Kind == kv.OperationExtendHold || s.Kind == kv.OperationCheckAbsent && strings.HasPrefix(s.Key, keyspace.ActiveHoldPrefix)
 }

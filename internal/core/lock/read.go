@@ -82,8 +82,8 @@ func (t *Table) FetchRow(r *Request, key string) (FetchedRow, *Entry) {
 	if entry.isHot {
 		fetched.ContentionScore = uint64(entry.contentionScore) + 1
 	}
-	if fetched.IsLocked && r.IsTrial && entry.rejectsReaders() {
-		// Only this shard knows that the commit should begin with a trial.
+	if fetched.IsLocked && r.IsDryRun && entry.rejectsReaders() {
+		// Only this shard knows that the commit should begin with a dry run.
 		fetched.ContentionScore += maxContentionScore
 	}
 	if fetched.IsLocked && entry.hasWriter() {
@@ -95,16 +95,16 @@ func (t *Table) FetchRow(r *Request, key string) (FetchedRow, *Entry) {
 	return fetched, entry
 }
 
-func (t *Table) getToken(entry *Entry) ReadToken {
+func (t *Table) getToken(entry *Entry) ReadSetToken {
 	row := t.GetRow(entry)
 	if !row.Exists() {
-		return ReadToken{Term: t.term, Count: uint64(entry.deleteCount) << 1}
+		return ReadSetToken{Term: t.term, Count: uint64(entry.deleteCount) << 1}
 	}
-	return ReadToken{Term: t.term, Timestamp: row.Version.Timestamp, Count: row.Version.DeltaCount}
+	return ReadSetToken{Term: t.term, Timestamp: row.Version.Timestamp, Count: row.Version.DeltaCount}
 }
 
 // isReadCurrent reports whether token describes the entry's row, and no writer is prepared.
-func (t *Table) isReadCurrent(entry *Entry, token ReadToken) bool {
+func (t *Table) isReadCurrent(entry *Entry, token ReadSetToken) bool {
 	if entry.hasWriter() {
 		return false
 	}

@@ -90,13 +90,13 @@ type Request struct {
 	// AwaitsVotes defers the request if it needs the units of a scarce counter. With MayFailElsewhere, which
 	// means that another shard has guards, it also defers a shared or exclusive lock on a contended key.
 	AwaitsVotes, MayFailElsewhere bool
-	// IsTrial is true for an attempt that cannot commit, and so shares the locks of the keys that it has read. In an
-	// exclusive fetch, it says that a trial may follow.
-	IsTrial bool
+	// IsDryRun is true for an attempt that cannot commit, and so shares the locks of the keys that it has read. In an
+	// exclusive fetch, it says that a dry run may follow.
+	IsDryRun bool
 	// ListsFailures makes a verdict of Failed set Failures. It requires an empty OutcomeKey, and no HoldsOnFailure.
 	ListsFailures bool
-	// IsProbe is true for an attempt that only reads the rows of a hold. Its owner keeps its advisory locks for the next attempt.
-	IsProbe bool
+	// IsHoldLookup is true for an attempt that only reads the rows of a hold. Its owner keeps its advisory locks for the next attempt.
+	IsHoldLookup bool
 	// IsBlock is true if the request's only step reserves units that CommitBlock applies in part.
 	IsBlock bool
 	// IsRerun is true for the fetch of an aborted transaction, and IsMultiShard for one that also reads other shards.
@@ -141,7 +141,7 @@ type claim struct {
 	request *Request
 	entry   *Entry
 	// read is nil if the transaction did not read the key.
-	read *ReadToken
+	read *ReadSetToken
 	// delta sums the additions of a delta claim, modulo 2^64.
 	delta               int64
 	firstStep, lastStep int32
@@ -288,7 +288,7 @@ func (c *claim) applySteps(row *kv.Row, timestamp uint64) kv.Failure {
 		step := &c.request.Steps[index]
 		if reason := row.Apply(&step.Operation, timestamp); reason != kv.FailureNone {
 			if reason == kv.FailureRowExists && keyspace.GetKeyClass(step.Key) == keyspace.HoldKey {
-				// This is the probe of a coordinator that needs the hold's timestamp and its reversal or state.
+				// This is the hold lookup of a coordinator that needs the hold's timestamp and its reversal or state.
 				return kv.Failure{Reason: reason, OperationIndex: step.Index, Key: string(binary.AppendUvarint(nil, row.Version.Timestamp)) + string(row.Value)}
 			}
 			return kv.Failure{Reason: reason, OperationIndex: step.Index, Key: step.Key}

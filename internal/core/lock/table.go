@@ -156,7 +156,7 @@ func (t *Table) BuildClaims(r *Request) {
 	}
 	for index := range r.claims {
 		c := &r.claims[index]
-		if r.IsTrial && c.read != nil {
+		if r.IsDryRun && c.read != nil {
 			c.mode = ModeShared
 		}
 		if c.mode != ModeDelta {

@@ -111,14 +111,14 @@ func TestAbandonedStoreDirectlyBeforeTheLogCountsAsLost(t *testing.T) {
 	g.expectEqualStores()
 }
 
-func TestIntactStoreDirectlyBeforeANewHistoryIsTrusted(t *testing.T) {
+func TestIntactStoreDirectlyBeforeANewRecoveryEpochIsTrusted(t *testing.T) {
 	g := startGroup(t, simcluster.Config{})
 	g.commitKeys(5)
 	g.checkpointLastEntry(g.nodes[0])
 	g.abandonCommits()
-	// Node 0.1 has installed the checkpoint of 0.0, so its log begins with the first entry of the new history.
+	// Node 0.1 has installed the checkpoint of 0.0, so its log begins with the first entry of the new recovery epoch.
 	node := g.nodes[1]
-	if checkpoint := node.Store.GetCheckpoint(); checkpoint.Index == 0 || format.GetHistory(checkpoint.Term) != 0 {
+	if checkpoint := node.Store.GetCheckpoint(); checkpoint.Index == 0 || format.GetRecoveryEpoch(checkpoint.Term) != 0 {
 		t.Fatalf("the checkpoint has index %d and term %d, expected an entry of history 0", checkpoint.Index, checkpoint.Term)
 	}
 	node.Crash()
@@ -194,7 +194,7 @@ func (g *group) returnToDisks(disks []simcluster.Disk) {
 	g.expectEqualStores()
 }
 
-func TestAbandonedStoreDirectlyBeforeAnEarlierHistoryCountsAsLost(t *testing.T) {
+func TestAbandonedStoreDirectlyBeforeAnEarlierRecoveryEpochCountsAsLost(t *testing.T) {
 	g := startGroup(t, simcluster.Config{})
 	victim := g.nodes[2]
 	g.commitKeys(1)
@@ -215,7 +215,7 @@ func TestAbandonedStoreDirectlyBeforeAnEarlierHistoryCountsAsLost(t *testing.T) 
 	g.expectEqualStores()
 }
 
-func TestCrashAfterInstallingAnEarlierHistoryLeavesTheDiskTrusted(t *testing.T) {
+func TestCrashAfterInstallingAnEarlierRecoveryEpochLeavesTheDiskTrusted(t *testing.T) {
 	g := startGroup(t, simcluster.Config{Options: replica.Options{RetainedLogBytes: 1}})
 	peers, victim := g.nodes[:2], g.nodes[2]
 	g.commitKeys(1)

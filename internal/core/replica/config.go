@@ -86,17 +86,17 @@ type Recovered struct {
 // Config connects a Replica to its environment.
 type Config struct {
 	Self wire.Address
-	// Generation is that of this holder of Self.
+	// Generation is that of this instance of Self.
 	Generation Generation
-	// MinHistory is the shard's history as recorded outside the data directory.
-	MinHistory format.History
-	// SaveHistory makes its argument the MinHistory of later starts. It is called before the first message of a new history.
-	SaveHistory func(format.History)
-	// HasJoinRecord is true if the machine has a record of SaveJoin. Without one, it may have lost that of SaveHistory too.
+	// MinRecoveryEpoch is the shard's recovery epoch as recorded outside the data directory.
+	MinRecoveryEpoch format.RecoveryEpoch
+	// SaveRecoveryEpoch makes its argument the MinRecoveryEpoch of later starts. It is called before the first message of a new recovery epoch.
+	SaveRecoveryEpoch func(format.RecoveryEpoch)
+	// HasJoinRecord is true if the machine has a record of SaveJoin. Without one, it may have lost that of SaveRecoveryEpoch too.
 	HasJoinRecord bool
 	// SaveJoin records, outside the data directory, that the replica has joined its group. It is called once, before the first acknowledgement.
 	SaveJoin func()
-	// GetWallClock numbers a new history.
+	// GetWallClock numbers a new recovery epoch.
 	GetWallClock func() time.Time
 	Options      Options
 	// Seed drives election jitter and handshake nonces. It must differ at every start.

@@ -51,27 +51,27 @@ func recoverEntryLog(now time.Duration, file Log, recovered *Recovered, checkpoi
 		log.slots = append(log.slots, entrySlot{term: header.Term, endOffset: offset, appendTime: now})
 	}
 	log.evictedIndex = log.getLastIndex()
-	isOtherHistory := continuesOtherHistory(recovered, checkpoint)
-	if term, err := log.Term(checkpoint.index); err == nil && term == checkpoint.term && !isOtherHistory {
+	isOtherRecoveryEpoch := continuesOtherRecoveryEpoch(recovered, checkpoint)
+	if term, err := log.Term(checkpoint.index); err == nil && term == checkpoint.term && !isOtherRecoveryEpoch {
 		return log
 	}
 	// A checkpoint that an accepted loss has abandoned is older than the log, even if its index is higher.
-	empty.hasGap = isOtherHistory || checkpoint.index < log.baseIndex || format.GetHistory(checkpoint.term) < format.GetHistory(log.getLastPosition().term)
+	empty.hasGap = isOtherRecoveryEpoch || checkpoint.index < log.baseIndex || format.GetRecoveryEpoch(checkpoint.term) < format.GetRecoveryEpoch(log.getLastPosition().term)
 	if !empty.hasGap {
 		file.Reset()
 	}
 	return empty
 }
 
-// continuesOtherHistory reports whether the first recovered entry has the index after checkpoint, but follows an entry of another
-// history. Terms never decrease, and each begins with Raft's empty entry, so an entry with data has the term of its predecessor.
-func continuesOtherHistory(recovered *Recovered, checkpoint position) bool {
+// continuesOtherRecoveryEpoch reports whether the first recovered entry has the index after checkpoint, but follows an entry of another
+// recovery epoch. Terms never decrease, and each begins with Raft's empty entry, so an entry with data has the term of its predecessor.
+func continuesOtherRecoveryEpoch(recovered *Recovered, checkpoint position) bool {
 	if len(recovered.Entries) == 0 || recovered.FirstIndex != checkpoint.index+1 {
 		return false
 	}
 	first := recovered.Entries[0]
-	firstHistory, checkpointHistory := format.GetHistory(first.Term), format.GetHistory(checkpoint.term)
-	return first.Size > 0 && firstHistory > checkpointHistory || firstHistory < checkpointHistory
+	firstRecoveryEpoch, checkpointRecoveryEpoch := format.GetRecoveryEpoch(first.Term), format.GetRecoveryEpoch(checkpoint.term)
+	return first.Size > 0 && firstRecoveryEpoch > checkpointRecoveryEpoch || firstRecoveryEpoch < checkpointRecoveryEpoch
 }
 
 func (l *entryLog) getSlot(index uint64) *entrySlot { return &l.slots[index-l.baseIndex] }

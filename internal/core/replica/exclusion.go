@@ -142,9 +142,9 @@ func (e *exclusion) answerExclusion(from int, reported exclusionState) {
 
 func (e *exclusion) sendReport(to int) {
 	report := exclusionReport{state: e.state.exclusion, term: e.state.term, last: e.log.getLastPosition()}
-	// A replica that lost data may have acknowledged entries up to its floor.
-	if floor := e.rejoin.getFloor(); report.last.isBefore(floor) {
-		report.last = floor
+	// A replica that lost data may have acknowledged entries up to its minimum log position.
+	if minLogPosition := e.rejoin.getMinLogPosition(); report.last.isBefore(minLogPosition) {
+		report.last = minLogPosition
 	}
 	deferred := deferredMessage{to: to, receiverIncarnation: e.state.incarnations[to].number, kind: kindExclusionReport, payload: report.encodeBody()}
 	if !e.writer.deferUntilSynced(deferred) {

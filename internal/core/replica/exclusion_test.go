@@ -387,7 +387,7 @@ func TestExclusionIsNotConfirmedBelowTermOfPartner(t *testing.T) {
 }
 
 // The log of a deposed leader covers its partner's old disk, but not the commits that the disk lacks.
-func TestExclusionIsNotConfirmedBelowFloorOfPartner(t *testing.T) {
+func TestExclusionIsNotConfirmedBelowMinLogPositionOfPartner(t *testing.T) {
 	g := startGroup(t, simcluster.Config{Options: replica.Options{ExclusionTimeout: 500 * time.Millisecond}})
 	deposed, partner, third := g.nodes[0], g.nodes[1], g.nodes[2]
 	disk := partner.CopyDisk()

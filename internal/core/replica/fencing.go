@@ -21,13 +21,13 @@ func (r *Replica) handleHandshake(from int, reader *codec.Reader) {
 		r.mergeIncarnations(from, &message)
 	}
 	if !r.rejoin.isRetired && message.incarnations[from] == r.state.incarnations[from] {
-		r.followHistory(format.GetHistory(message.term))
+		r.followRecoveryEpoch(format.GetRecoveryEpoch(message.term))
 		if r.rejoin.hasLostSource(from, &message) {
-			// A lower floor would count as the shard's data. The handshake begins a new history, or finds that no data is left.
+			// A lower minimum log position would count as the shard's data. The handshake begins a new recovery epoch, or finds that no data is left.
 			r.stopRaft()
 			r.rejoin.startHandshake()
 		}
-		r.rejoin.lowerFloor(from, &message)
+		r.rejoin.lowerMinLogPosition(from, &message)
 	}
 	if !r.rejoin.isRetired && r.rejoin.handleMessage(from, &message) {
 		r.startRaft()
@@ -54,14 +54,14 @@ func (r *Replica) checkProgress(from int, kind wire.Kind, header *header) bool {
 	}
 	// The message is delayed, or its sender was rolled back and must be shown the evidence. A leader
 	// whose memory was restored could otherwise send other entries at the same index and term.
-	// A sender in an earlier history learns of this one from the same notice.
-	if header.progress[from].isBefore(r.state.progress[from]) || r.rejoin.isOfEarlierHistory(header.progress[from].term) {
+	// A sender in an earlier recovery epoch learns of this one from the same notice.
+	if header.progress[from].isBefore(r.state.progress[from]) || r.rejoin.isOfEarlierRecoveryEpoch(header.progress[from].term) {
 		if kind != kindProgressNotice {
 			r.sender.sendBody(from, kindProgressNotice, nil)
 		}
 		return false
 	}
-	r.followHistory(format.GetHistory(header.progress[from].term))
+	r.followRecoveryEpoch(format.GetRecoveryEpoch(header.progress[from].term))
 	r.rejoin.mergeProgress(header)
 	return true
 }
@@ -106,7 +106,7 @@ func (r *Replica) handleExclusionReport(from int, reader *codec.Reader) {
 
 // mergeIncarnations adopts the higher incarnations in message. If the sender knows another
 // incarnation of this replica that is not lower, the replica proposes one above it, or retires if
-// that one is of a later holder.
+// that one is of a later instance.
 func (r *Replica) mergeIncarnations(from int, message *handshakeMessage) {
 	for _, peer := range r.getPeers() {
 		if message.incarnations[peer].number > r.state.incarnations[peer].number {

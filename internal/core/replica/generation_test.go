@@ -16,7 +16,7 @@ func (g *group) waitForRetirement(former *simcluster.Node) {
 	g.waitUntil("the former holder has retired", 2*time.Second, func() bool { return former.GetStatus().IsRetired })
 }
 
-// The new holder has every entry that the former one acknowledged, so the leader needs no new term.
+// The new instance has every entry that the former one acknowledged, so the leader needs no new term.
 func TestMoveOfFollowerKeepsTheTerm(t *testing.T) {
 	g := startGroup(t, simcluster.Config{})
 	g.startLoad(4 * time.Millisecond)
@@ -42,8 +42,8 @@ func TestMoveIsNoLossOfData(t *testing.T) {
 	g.expectConvergence()
 }
 
-// The former holder starts with a disk and a marker that are current, with an old disk, or with none.
-func TestFormerHolderNeverReturns(t *testing.T) {
+// The former instance starts with a disk and a marker that are current, with an old disk, or with none.
+func TestFormerInstanceNeverReturns(t *testing.T) {
 	restorers := map[string]func(former *simcluster.Node, oldDisk simcluster.Disk){
 		"trusted disk": func(*simcluster.Node, simcluster.Disk) {},
 		"old disk":     func(former *simcluster.Node, oldDisk simcluster.Disk) { former.RestoreDisk(oldDisk) },
@@ -60,7 +60,7 @@ func TestFormerHolderNeverReturns(t *testing.T) {
 				g.expectConvergence()
 				incarnation := node.GetStatus().Incarnation
 
-				// Both peers restart, and then reach only the former holder.
+				// Both peers restart, and then reach only the former instance.
 				for _, peer := range g.nodes {
 					peer.Crash()
 					if peer != node {
@@ -83,7 +83,7 @@ func TestFormerHolderNeverReturns(t *testing.T) {
 	}
 }
 
-// The former holder still leads when the new one starts, and its messages keep arriving.
+// The former instance still leads when the new one starts, and its messages keep arriving.
 func TestFormerLeaderCommitsNothingAfterTheTakeover(t *testing.T) {
 	g := startGroup(t, simcluster.Config{})
 	node := g.nodes[0]
@@ -103,8 +103,8 @@ func TestFormerLeaderCommitsNothingAfterTheTakeover(t *testing.T) {
 	g.expectConvergence()
 }
 
-// A retired holder has no current data, so a peer that lost its disk must not rejoin on its reply.
-func TestRetiredHolderSendsNothing(t *testing.T) {
+// A retired instance has no current data, so a peer that lost its disk must not rejoin on its reply.
+func TestRetiredInstanceSendsNothing(t *testing.T) {
 	g := startGroup(t, simcluster.Config{})
 	node, isFormerReachable := g.nodes[1], false
 	former := node.MoveReplica(func(*simcluster.Message) bool { return isFormerReachable })
@@ -128,8 +128,8 @@ func TestRetiredHolderSendsNothing(t *testing.T) {
 	g.expectConvergence()
 }
 
-// A stale cluster file starts the former holder on the directory of the new one.
-func TestHolderRetiresOnDiskOfLaterGeneration(t *testing.T) {
+// A stale cluster file starts the former instance on the directory of the new one.
+func TestInstanceRetiresOnDiskOfLaterGeneration(t *testing.T) {
 	g := startGroup(t, simcluster.Config{})
 	node := g.nodes[1]
 	former := node.MoveReplica(func(*simcluster.Message) bool { return true })

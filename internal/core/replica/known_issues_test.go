@@ -104,19 +104,19 @@ func TestKnownIssueRestoredMemoryLosesCommits(t *testing.T) {
 	g.expectLeaderWithoutCommits(memoryImage, lagging)
 }
 
-// Both former holders return with their disks and markers from before either move.
-func TestKnownIssueTwoFormerHoldersLoseCommits(t *testing.T) {
+// Both former instances return with their disks and markers from before either move.
+func TestKnownIssueTwoFormerInstancesLoseCommits(t *testing.T) {
 	g := startGroup(t, simcluster.Config{})
-	formerHolders := []*simcluster.Node{g.nodes[1].MoveReplica(matchEverything), g.nodes[2].MoveReplica(matchEverything)}
+	formerInstances := []*simcluster.Node{g.nodes[1].MoveReplica(matchEverything), g.nodes[2].MoveReplica(matchEverything)}
 	g.commitAndStopAll()
-	for _, former := range formerHolders {
+	for _, former := range formerInstances {
 		former.Start()
 	}
-	g.expectLeaderWithoutCommits(formerHolders...)
+	g.expectLeaderWithoutCommits(formerInstances...)
 }
 
-// The copy of the former holder has a confirmed exclusion, so its reply suffices for a peer with an empty disk.
-func TestKnownIssueFormerHolderBesideAnEmptyDiskLosesCommits(t *testing.T) {
+// The copy of the former instance has a confirmed exclusion, so its reply suffices for a peer with an empty disk.
+func TestKnownIssueFormerInstanceBesideAnEmptyDiskLosesCommits(t *testing.T) {
 	g := startGroup(t, simcluster.Config{})
 	emptied := g.nodes[0]
 	g.excludeNode(g.nodes[2])
@@ -128,7 +128,7 @@ func TestKnownIssueFormerHolderBesideAnEmptyDiskLosesCommits(t *testing.T) {
 	g.expectLeaderWithoutCommits(emptied, former)
 }
 
-// commitAndStopAll heals the group, commits the only acknowledged key, and stops the current holders.
+// commitAndStopAll heals the group, commits the only acknowledged key, and stops the current instances.
 func (g *group) commitAndStopAll() {
 	g.t.Helper()
 	g.expectConvergence()

@@ -64,10 +64,10 @@ type logWriter struct {
 	deferred []deferredMessage
 	// joinSequence is the first write after startRaft. No Raft message precedes its sync.
 	joinSequence uint64
-	// floorSequence is the write in which the log last reached a floor.
-	floorSequence  uint64
-	syncedSequence uint64
-	syncedIndex    uint64
+	// minLogPositionSequence is the write in which the log last reached a minimum log position.
+	minLogPositionSequence uint64
+	syncedSequence         uint64
+	syncedIndex            uint64
 	// syncedProgress and syncedExclusion are those of the write with syncedSequence, or zero before the first.
 	syncedProgress  progress
 	syncedExclusion exclusionState

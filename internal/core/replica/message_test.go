@@ -41,7 +41,7 @@ func FuzzDescribeMessage(f *testing.F) {
 
 func FuzzState(f *testing.F) {
 	state := durableState{sequence: 1 << 41, term: 5, vote: 2, commit: 9, isInitialized: true}
-	state.incarnations[1], state.floors[2] = incarnation{3, 1 << 63}, floor{2, position{4, 8}}
+	state.incarnations[1], state.minLogPositions[2] = incarnation{3, 1 << 63}, minLogPosition{2, position{4, 8}}
 	state.exclusion, state.progress[1] = makeExclusionState(7, phaseConfirmed), progress{5, 10}
 	f.Add(state.appendTo(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -75,10 +75,10 @@ func TestLargestStateRecordFitsTheLog(t *testing.T) {
 	state := durableState{sequence: largest, term: largest, vote: largest, commit: largest, exclusion: largest, partnerIncarnationNumber: largest}
 	for replica := range state.incarnations {
 		state.incarnations[replica], state.progress[replica] = incarnation{largest, largest}, progress{largest, largest}
-		state.floors[replica] = floor{largest, position{largest, largest}}
+		state.minLogPositions[replica] = minLogPosition{largest, position{largest, largest}}
 	}
-	// A replica has no floor for itself, as CheckInvariants verifies.
-	state.floors[0] = floor{}
+	// A replica has no minimum log position for itself, as CheckInvariants verifies.
+	state.minLogPositions[0] = minLogPosition{}
 	if size := len(state.appendTo(nil)); size >= 256 {
 		t.Errorf("the record has %d bytes, expected fewer than 256", size)
 	}

@@ -33,7 +33,7 @@ func (g *group) startOnOutdatedCopies(nodes ...*simcluster.Node) (originals []si
 	return originals
 }
 
-func TestOutdatedDisksKeepTheHistoryUntilTheOriginalsReturn(t *testing.T) {
+func TestOutdatedDisksKeepTheRecoveryEpochUntilTheOriginalsReturn(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		outdatedCount int
 		excludesThird bool
@@ -46,14 +46,14 @@ func TestOutdatedDisksKeepTheHistoryUntilTheOriginalsReturn(t *testing.T) {
 			for index, original := range g.startOnOutdatedCopies(g.nodes[:testCase.outdatedCount]...) {
 				g.nodes[index].RestoreDisk(original)
 			}
-			if g.expectConvergence(); g.GetHistory(0) != 0 {
-				t.Errorf("the shard is in history %d, expected 0", g.GetHistory(0))
+			if g.expectConvergence(); g.GetRecoveryEpoch(0) != 0 {
+				t.Errorf("the shard is in history %d, expected 0", g.GetRecoveryEpoch(0))
 			}
 		})
 	}
 }
 
-func TestOneOverrideOnOutdatedDisksBeginsNewHistory(t *testing.T) {
+func TestOneOverrideOnOutdatedDisksBeginsNewRecoveryEpoch(t *testing.T) {
 	g := startGroup(t, simcluster.Config{})
 	g.startOnOutdatedCopies(g.nodes...)
 	g.HealFaults()
@@ -62,7 +62,7 @@ func TestOneOverrideOnOutdatedDisksBeginsNewHistory(t *testing.T) {
 	g.overrideRejoin(g.nodes[1])
 	g.acceptLoss()
 	g.commitKeys(5)
-	if g.expectEqualStores(); g.GetHistory(0) == 0 {
+	if g.expectEqualStores(); g.GetRecoveryEpoch(0) == 0 {
 		t.Error("the shard is in history 0, expected a new one")
 	}
 }
@@ -156,8 +156,8 @@ func TestOlderStoresKeepTheLogsUntilTheCurrentStoresReturn(t *testing.T) {
 			for index, node := range nodes {
 				node.RestoreStore(current[index])
 			}
-			if g.expectConvergence(); g.GetHistory(0) != 0 {
-				t.Errorf("the shard is in history %d, expected 0", g.GetHistory(0))
+			if g.expectConvergence(); g.GetRecoveryEpoch(0) != 0 {
+				t.Errorf("the shard is in history %d, expected 0", g.GetRecoveryEpoch(0))
 			}
 		})
 	}

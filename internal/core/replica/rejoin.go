@@ -18,27 +18,27 @@ import (
 // proves that the disk is current, the replica proposes a new incarnation to both peers. Each peer
 // stops accepting messages of older incarnations, syncs its log, and replies with its term and last
 // position. Everything that an older incarnation voted for or helped to commit is then covered by
-// those replies: the replica does not vote in their terms, and their positions become its floors.
+// those replies: the replica does not vote in their terms, and their positions become its minimum log positions.
 // While one peer is excluded, the reply of the other is enough: see isPairSufficient.
 type rejoin struct {
 	*environment
-	// state is shared. Only rejoin changes its incarnations, floors, isInitialized and
+	// state is shared. Only rejoin changes its incarnations, minimum log positions, isInitialized and
 	// the progress of peers.
 	state  *durableState
 	log    *entryLog
 	writer *logWriter
 	sender *peerSender
-	// saveHistory and getWallClock are those of Config.
-	saveHistory  func(format.History)
-	getWallClock func() time.Time
-	// isHistoryUnknown is true until the first handshake of a new or reinstalled machine completes. The replica may have
+	// saveRecoveryEpoch and getWallClock are those of Config.
+	saveRecoveryEpoch func(format.RecoveryEpoch)
+	getWallClock      func() time.Time
+	// isRecoveryEpochUnknown is true until the first handshake of a new or reinstalled machine completes. The replica may have
 	// overridden the exclusion that a peer reports, so it needs both replies.
-	isHistoryUnknown bool
-	// hasEmptiedDisk is true if the replica started with an unused disk, although this holder had joined before.
+	isRecoveryEpochUnknown bool
+	// hasEmptiedDisk is true if the replica started with an unused disk, although this instance had joined before.
 	hasEmptiedDisk bool
 	// handshake is nil once the disk is trusted. While it is not nil, the marker proves nothing.
 	handshake *handshake
-	// isRetired is true once a later holder of the replica is known. The handshake then never
+	// isRetired is true once a later instance of the replica is known. The handshake then never
 	// completes, and the replica sends its peers nothing.
 	isRetired bool
 }
@@ -63,7 +63,7 @@ func (r *rejoin) verifyDisk(marker restartMarker, appliedIndex uint64) (isTruste
 	hasOlderStore := r.log.hasGap || r.state.commit > last.index
 	// Each start detects a gap again, and the current store closes it, so only discardLogAfterGap records it as a loss.
 	r.state.hasLostWrites = r.state.hasLostWrites || hasOlderStore && !r.log.hasGap || marker.isAheadOf(r.state, r.self)
-	// A new holder needs a handshake even with the latest disk, so that the peers ignore the former one.
+	// A new instance needs a handshake even with the latest disk, so that the peers ignore the former one.
 	diskGeneration := r.state.incarnations[r.self].getGeneration()
 	isTrusted = marker.isSatisfiedBy(r.state, r.self) && !hasOlderStore && diskGeneration == r.generation
 	r.isRetired = diskGeneration > r.generation
@@ -159,7 +159,7 @@ func (r *rejoin) handleMessage(from int, message *handshakeMessage) (isComplete 
 	case message.isReply:
 		// A reply from a superseded incarnation is discarded: its successor may have lost the
 		// fence, and may acknowledge this replica's older messages.
-		if isCurrent && r.handshake != nil && message.incarnations[r.self] == r.handshake.proposal && !r.isOfEarlierHistory(message.term) {
+		if isCurrent && r.handshake != nil && message.incarnations[r.self] == r.handshake.proposal && !r.isOfEarlierRecoveryEpoch(message.term) {
 			r.handshake.replies[from] = message
 			return r.completeHandshakeIfProven()
 		}
@@ -188,9 +188,9 @@ func (r *rejoin) revokeInsufficientExclusion(from int, requested exclusionState)
 }
 
 // wouldRepeatAcceptance reports whether the sender of request would mistake a reply for that of a replacement that accepts
-// a loss, although this holder has lost its data since it joined. The reply then waits for as long as this replica does.
+// a loss, although this instance has lost its data since it joined. The reply then waits for as long as this replica does.
 func (r *rejoin) wouldRepeatAcceptance(request *handshakeMessage) bool {
-	resemblesReplacement := !r.state.isInitialized && r.generation > 0 && r.isOfEarlierHistory(request.last.term)
+	resemblesReplacement := !r.state.isInitialized && r.generation > 0 && r.isOfEarlierRecoveryEpoch(request.last.term)
 	return resemblesReplacement && request.hasLostData && (r.hasEmptiedDisk || r.lacksWrites()) && r.handshake != nil && r.needsCurrentDisks()
 }
 
@@ -243,24 +243,24 @@ func (r *rejoin) adoptIncarnation(peer int, next incarnation) {
 	}
 }
 
-// lowerFloor lowers the floor of a peer whose next incarnation reports less. The entries above
-// the report may no longer exist anywhere, so no candidate could reach the old floor.
-func (r *rejoin) lowerFloor(from int, message *handshakeMessage) {
-	if r.isBelowFloor(from, message) {
-		r.state.floors[from] = floor{incarnationNumber: message.incarnations[from].number, position: message.last}
+// lowerMinLogPosition lowers the minimum log position of a peer whose next incarnation reports less. The entries above
+// the report may no longer exist anywhere, so no candidate could reach the old minimum log position.
+func (r *rejoin) lowerMinLogPosition(from int, message *handshakeMessage) {
+	if r.isBelowMinLogPosition(from, message) {
+		r.state.minLogPositions[from] = minLogPosition{incarnationNumber: message.incarnations[from].number, position: message.last}
 		r.writer.isDirty = true
-		r.clearReachedFloors()
+		r.clearReachedMinLogPositions()
 	}
 }
 
-func (r *rejoin) isBelowFloor(from int, message *handshakeMessage) bool {
-	current := r.state.floors[from]
+func (r *rejoin) isBelowMinLogPosition(from int, message *handshakeMessage) bool {
+	current := r.state.minLogPositions[from]
 	return message.incarnations[from].number > current.incarnationNumber && message.last.isBefore(current.position)
 }
 
 // hasLostSource reports whether the replica is recovering lost data, and a peer that had that data has lost it too.
 func (r *rejoin) hasLostSource(from int, message *handshakeMessage) bool {
-	return r.handshake == nil && r.hasLostData() && message.hasLostData && r.isBelowFloor(from, message)
+	return r.handshake == nil && r.hasLostData() && message.hasLostData && r.isBelowMinLogPosition(from, message)
 }
 
 // hasSufficientReply reports whether an exclusion makes the reply of peer enough by itself.
@@ -279,11 +279,11 @@ func (r *rejoin) hasUsableReply(peer int) bool {
 func (r *rejoin) completeHandshakeIfProven() (isComplete bool) {
 	peers := r.getPeers()
 	hasBothReplies := r.hasUsableReply(peers[0]) && r.hasUsableReply(peers[1])
-	hasSufficientReply := !r.isHistoryUnknown && (r.hasSufficientReply(peers[0]) || r.hasSufficientReply(peers[1]))
+	hasSufficientReply := !r.isRecoveryEpochUnknown && (r.hasSufficientReply(peers[0]) || r.hasSufficientReply(peers[1]))
 	if (hasBothReplies || hasSufficientReply && r.now >= r.handshake.singleReplyTime) && r.isGroupInitialized() && !r.needsCurrentDisks() {
 		hasTwoLosses := r.hasLostData() && slices.ContainsFunc(r.handshake.replies[:], func(reply *handshakeMessage) bool { return reply != nil && reply.hasLostData })
 		if r.completeHandshake(); hasTwoLosses {
-			r.enterHistory(r.getNextHistory())
+			r.enterRecoveryEpoch(r.getNextRecoveryEpoch())
 		}
 	}
 	return r.handshake == nil
@@ -333,10 +333,10 @@ func (r *rejoin) needsCurrentDisks() bool {
 		}
 		hasIntactPeer = hasIntactPeer || !reply.hasLostData
 		hasOutdatedPeer = hasOutdatedPeer || reply.hasLostData && reply.isInitialized
-		// An override, or a replacement that accepts a loss, leaves its replica in a history that has no entry yet.
+		// An override, or a replacement that accepts a loss, leaves its replica in a recovery epoch that has no entry yet.
 		isReplacement := !reply.isInitialized && reply.incarnations[peer].getGeneration() > 0
-		isNewHistory := format.GetHistory(reply.term) > format.GetHistory(max(reply.last.term, r.log.getLastPosition().term))
-		isLossAccepted = isLossAccepted || isNewHistory && (!reply.hasLostData || isReplacement)
+		isNewRecoveryEpoch := format.GetRecoveryEpoch(reply.term) > format.GetRecoveryEpoch(max(reply.last.term, r.log.getLastPosition().term))
+		isLossAccepted = isLossAccepted || isNewRecoveryEpoch && (!reply.hasLostData || isReplacement)
 	}
 	return r.hasLostData() && !isLossAccepted && (!hasIntactPeer || r.state.isInitialized && hasOutdatedPeer)
 }
@@ -362,49 +362,49 @@ func (r *rejoin) completeHandshake() {
 		}
 		// The replica may have voted in any term that a peer has seen.
 		r.state.raiseTerm(reply.term, r.self)
-		if current := &r.state.floors[peer]; current.position.isBefore(reply.last) {
-			*current = floor{incarnationNumber: reply.incarnations[peer].number, position: reply.last}
+		if current := &r.state.minLogPositions[peer]; current.position.isBefore(reply.last) {
+			*current = minLogPosition{incarnationNumber: reply.incarnations[peer].number, position: reply.last}
 		}
 	}
 	r.logger.Info("handshake complete", "incarnation", r.handshake.proposal.number, "term", r.state.term)
-	r.handshake, r.isHistoryUnknown = nil, false
+	r.handshake, r.isRecoveryEpochUnknown = nil, false
 }
 
-// getFloor returns the position below which the replica neither campaigns nor votes for a candidate.
-func (r *rejoin) getFloor() position {
+// getMinLogPosition returns the position below which the replica neither campaigns nor votes for a candidate.
+func (r *rejoin) getMinLogPosition() position {
 	var highest position
-	for _, floor := range r.state.floors {
-		if highest.isBefore(floor.position) {
-			highest = floor.position
+	for _, minLogPosition := range r.state.minLogPositions {
+		if highest.isBefore(minLogPosition.position) {
+			highest = minLogPosition.position
 		}
 	}
 	return highest
 }
 
-func (r *rejoin) hasReachedFloors() bool { return r.getFloor() == position{} }
+func (r *rejoin) hasReachedMinLogPositions() bool { return r.getMinLogPosition() == position{} }
 
-// clearReachedFloors is durable together with the entries that reached the floors, or after them.
-func (r *rejoin) clearReachedFloors() {
+// clearReachedMinLogPositions is durable together with the entries that reached the minimum log positions, or after them.
+func (r *rejoin) clearReachedMinLogPositions() {
 	last := r.log.getLastPosition()
-	for peer := range r.state.floors {
-		if current := &r.state.floors[peer]; *current != (floor{}) && !last.isBefore(current.position) {
-			*current = floor{}
-			r.writer.isDirty, r.writer.floorSequence = true, r.state.sequence+1
+	for peer := range r.state.minLogPositions {
+		if current := &r.state.minLogPositions[peer]; *current != (minLogPosition{}) && !last.isBefore(current.position) {
+			*current = minLogPosition{}
+			r.writer.isDirty, r.writer.minLogPositionSequence = true, r.state.sequence+1
 		}
 	}
-	if r.handshake == nil && r.hasReachedFloors() {
+	if r.handshake == nil && r.hasReachedMinLogPositions() {
 		r.state.isInitialized, r.state.hasLostWrites = true, false
 	}
 }
 
 // hasRejoined reports whether the replica has synced all that it may ever have acknowledged.
 func (r *rejoin) hasRejoined() bool {
-	return r.handshake == nil && r.hasReachedFloors() && r.writer.hasSyncedJoin() && r.writer.syncedSequence >= r.writer.floorSequence
+	return r.handshake == nil && r.hasReachedMinLogPositions() && r.writer.hasSyncedJoin() && r.writer.syncedSequence >= r.writer.minLogPositionSequence
 }
 
 // isMissingData reports whether the disk is known to be empty, rolled back or still catching up. All
 // the evidence is on the disk, so a reboot does not conceal it.
-func (r *rejoin) isMissingData() bool { return r.hasLostData() || !r.hasReachedFloors() }
+func (r *rejoin) isMissingData() bool { return r.hasLostData() || !r.hasReachedMinLogPositions() }
 
 // hasLostData reports whether the disk is known to have been empty or rolled back, and has not caught up since.
 func (r *rejoin) hasLostData() bool { return !r.state.isInitialized || r.lacksWrites() }
@@ -417,7 +417,7 @@ func (r *rejoin) checkOverride() error {
 	switch {
 	case r.isRetired:
 		return errors.New("override rejoin: the replica has moved to another host")
-	case r.handshake == nil && r.hasReachedFloors():
+	case r.handshake == nil && r.hasReachedMinLogPositions():
 		return errors.New("override rejoin: the replica is not waiting to rejoin")
 	case r.handshake != nil && !r.isGroupInitialized():
 		return errors.New("override rejoin: neither this replica nor a peer that replied is initialized")
@@ -425,14 +425,14 @@ func (r *rejoin) checkOverride() error {
 	return nil
 }
 
-// overrideWait drops the floors, and completes a handshake with the replies received so far.
+// overrideWait drops the minimum log positions, and completes a handshake with the replies received so far.
 func (r *rejoin) overrideWait() {
-	r.state.floors = [keyspace.ReplicaCount]floor{}
+	r.state.minLogPositions = [keyspace.ReplicaCount]minLogPosition{}
 	r.writer.isDirty = true
 	if r.handshake != nil {
 		r.completeHandshake()
 	}
-	r.clearReachedFloors()
+	r.clearReachedMinLogPositions()
 }
 
 func (r *rejoin) explainHandshake() string {
@@ -459,8 +459,8 @@ func (r *rejoin) explainHandshake() string {
 	return reason
 }
 
-func (r *rejoin) explainFloor() string {
-	floor, last := r.getFloor(), r.log.getLastPosition()
+func (r *rejoin) explainMinLogPosition() string {
+	minLogPosition, last := r.getMinLogPosition(), r.log.getLastPosition()
 	return fmt.Sprintf("catching up: the log ends at term %d index %d, and a peer reported term %d index %d",
-		last.term, last.index, floor.term, floor.index)
+		last.term, last.index, minLogPosition.term, minLogPosition.index)
 }

@@ -289,7 +289,7 @@ func TestRejoinedReplicaNeverVotesInReportedTerm(t *testing.T) {
 	g.expectConvergence()
 }
 
-func TestFloorRefusesCandidateThatLacksCommittedEntries(t *testing.T) {
+func TestMinLogPositionRefusesCandidateThatLacksCommittedEntries(t *testing.T) {
 	g := newGroup(t, simcluster.Config{})
 	leader, node, stale := g.nodes[0], g.nodes[1], g.nodes[2]
 	oldRequests := g.ObserveMessages(matchFrom(leader), matchTo(node), simcluster.MatchName("handshake-request"))
@@ -303,7 +303,7 @@ func TestFloorRefusesCandidateThatLacksCommittedEntries(t *testing.T) {
 	leader.Crash()
 	g.expectNoLeader(3 * time.Second)
 
-	// Neither a restart nor an older report of the same incarnation lowers the floor.
+	// Neither a restart nor an older report of the same incarnation lowers the minimum log position.
 	node.Crash()
 	node.Start()
 	g.DeliverMessage(oldRequests.Messages[0])
@@ -312,7 +312,7 @@ func TestFloorRefusesCandidateThatLacksCommittedEntries(t *testing.T) {
 	g.expectConvergence()
 }
 
-func TestReplicaBelowItsFloorDoesNotCampaign(t *testing.T) {
+func TestReplicaBelowItsMinLogPositionDoesNotCampaign(t *testing.T) {
 	g := startGroup(t, simcluster.Config{})
 	node := g.nodes[1]
 	g.DropMessages(matchTo(node), matchRaft)
@@ -326,7 +326,7 @@ func TestReplicaBelowItsFloorDoesNotCampaign(t *testing.T) {
 	g.expectConvergence()
 }
 
-func TestFloorIsSyncedBeforeFirstRaftMessage(t *testing.T) {
+func TestMinLogPositionIsSyncedBeforeFirstRaftMessage(t *testing.T) {
 	g := startGroup(t, simcluster.Config{})
 	node := g.nodes[1]
 	node.WipeDisk()
@@ -340,10 +340,10 @@ func TestFloorIsSyncedBeforeFirstRaftMessage(t *testing.T) {
 	g.expectConvergence()
 }
 
-func TestFloorIsLoweredWhenNextIncarnationReportsLess(t *testing.T) {
+func TestMinLogPositionIsLoweredWhenNextIncarnationReportsLess(t *testing.T) {
 	g := startGroup(t, simcluster.Config{})
 	leader, node := g.nodes[0], g.nodes[1]
-	// The floor includes an entry that only the leader ever has.
+	// The minimum log position includes an entry that only the leader ever has.
 	appends := g.DropMessages(matchAppend)
 	g.proposeKey(leader)
 	g.RunFor(10 * time.Millisecond)

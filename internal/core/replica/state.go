@@ -38,8 +38,8 @@ func readIncarnation(reader *codec.Reader) incarnation {
 	return incarnation{number: reader.ReadUint(), nonce: reader.ReadFixed()}
 }
 
-// floor is the last position that an incarnation of a peer reported in a handshake.
-type floor struct {
+// minLogPosition is the last position that an incarnation of a peer reported in a handshake.
+type minLogPosition struct {
 	incarnationNumber uint64
 	position          position
 }
@@ -51,12 +51,12 @@ type durableState struct {
 	term, vote, commit uint64
 	// isInitialized is true once the replica has held the shard's data.
 	isInitialized bool
-	// hasLostWrites is true from evidence that the disk lacks synced writes until the log has reached the floors of a handshake.
+	// hasLostWrites is true from evidence that the disk lacks synced writes until the log has reached the minimum log positions of a handshake.
 	hasLostWrites bool
 	// incarnations has the highest known of each peer, and the replica's last completed one.
 	incarnations [keyspace.ReplicaCount]incarnation
-	// floors has those that the log has not reached. The others are zero.
-	floors [keyspace.ReplicaCount]floor
+	// minLogPositions has those that the log has not reached. The others are zero.
+	minLogPositions [keyspace.ReplicaCount]minLogPosition
 
 	// The remaining fields are absent from a record of format 1.
 
@@ -76,8 +76,8 @@ func (s *durableState) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendFlags(buffer, s.isInitialized, s.hasLostWrites)
 	for replica := range keyspace.ReplicaCount {
 		buffer = s.incarnations[replica].appendTo(buffer)
-		buffer = codec.AppendUint(buffer, s.floors[replica].incarnationNumber)
-		buffer = s.floors[replica].position.appendTo(buffer)
+		buffer = codec.AppendUint(buffer, s.minLogPositions[replica].incarnationNumber)
+		buffer = s.minLogPositions[replica].position.appendTo(buffer)
 	}
 	buffer = codec.AppendUint(buffer, uint64(s.exclusion))
 	for _, progress := range s.progress {
@@ -97,7 +97,7 @@ func decodeState(data []byte) (durableState, error) {
 	reader.ReadFlags(&state.isInitialized, &state.hasLostWrites)
 	for replica := range keyspace.ReplicaCount {
 		state.incarnations[replica] = readIncarnation(&reader)
-		state.floors[replica] = floor{incarnationNumber: reader.ReadUint(), position: readPosition(&reader)}
+		state.minLogPositions[replica] = minLogPosition{incarnationNumber: reader.ReadUint(), position: readPosition(&reader)}
 	}
 	if reader.HasMore() {
 		state.exclusion = exclusionState(reader.ReadUint())

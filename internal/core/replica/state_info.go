@@ -20,8 +20,10 @@ func (i StateInfo) GetCommitIndex() uint64 { return i.state.commit }
 // GetTerm returns the Raft term of the record.
 func (i StateInfo) GetTerm() uint64 { return i.state.term }
 
-// GetHistory returns the history of the record's term.
-func (i StateInfo) GetHistory() format.History { return format.GetHistory(i.state.term) }
+// GetRecoveryEpoch returns the recovery epoch of the record's term.
+func (i StateInfo) GetRecoveryEpoch() format.RecoveryEpoch {
+	return format.GetRecoveryEpoch(i.state.term)
+}
 
 // GetIncarnationNumber returns the number of the latest incarnation of replica in the record.
 func (i StateInfo) GetIncarnationNumber(replica int) uint64 {

@@ -60,7 +60,7 @@ type Status struct {
 	// IsMissingData is true while the disk is known to be empty, rolled back or still catching up. If this and
 	// HasRejoined are both false, the replica only waits for its peers to confirm that its disk is current.
 	IsMissingData bool `json:"is_missing_data"`
-	// IsRetired is true once a later holder of the replica is known. It then takes no part in its group.
+	// IsRetired is true once a later instance of the replica is known. It then takes no part in its group.
 	IsRetired bool `json:"is_retired"`
 	// IsExcluded is true while a peer reports that it has excluded this replica.
 	IsExcluded bool `json:"is_excluded"`
@@ -147,8 +147,8 @@ func (r *Replica) explainWait() string {
 		return fmt.Sprintf("%s is excluded, so an election or its readmission needs %v", r.formatExcludedPeer(), r.getPeerAddress(partner))
 	case r.receiver.current != nil:
 		return fmt.Sprintf("receiving a state transfer at index %d", r.receiver.current.checkpoint.Index)
-	case !r.rejoin.hasReachedFloors():
-		return r.rejoin.explainFloor()
+	case !r.rejoin.hasReachedMinLogPositions():
+		return r.rejoin.explainMinLogPosition()
 	case r.leader == wire.NoLeader:
 		return "no leader is elected"
 	case r.log.getPosition(r.state.commit).term != r.state.term:
@@ -177,10 +177,10 @@ func (r *Replica) CheckInvariants() error {
 		return fmt.Errorf("applied position %v differs from the log's %v", r.applier.applied, r.log.getPosition(r.applier.applied.index))
 	case r.state.exclusion.excludesReplica(r.self):
 		return fmt.Errorf("epoch %d excludes the replica itself", r.state.exclusion.getEpoch())
-	case r.state.floors[r.self] != floor{}:
-		return fmt.Errorf("the replica has the floor %v for itself", r.state.floors[r.self])
-	case r.leadership != nil && !r.rejoin.hasReachedFloors():
-		return fmt.Errorf("leader of term %d is below its floor %v", r.state.term, r.rejoin.getFloor())
+	case r.state.minLogPositions[r.self] != minLogPosition{}:
+		return fmt.Errorf("the replica has the floor %v for itself", r.state.minLogPositions[r.self])
+	case r.leadership != nil && !r.rejoin.hasReachedMinLogPositions():
+		return fmt.Errorf("leader of term %d is below its floor %v", r.state.term, r.rejoin.getMinLogPosition())
 	}
 	return nil
 }

@@ -91,7 +91,7 @@ func TestRequestsThatReturnNoValueCopyNoLargeValue(t *testing.T) {
 		var reads []lock.ReadStamp
 		var checks []kv.Operation
 		for _, key := range keys {
-			reads, checks = append(reads, lock.ReadStamp{Key: key, Token: lock.ReadToken{Term: 1, Timestamp: 1}}), append(checks, kv.CheckExists(key))
+			reads, checks = append(reads, lock.ReadStamp{Key: key, Token: lock.ReadSetToken{Term: 1, Timestamp: 1}}), append(checks, kv.CheckExists(key))
 		}
 		if !isCached {
 			h.evictRows()

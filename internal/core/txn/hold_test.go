@@ -44,7 +44,7 @@ func TestPutOfObservedCounterAfterItsReleaseIsInvalid(t *testing.T) {
 	}
 }
 
-// A younger fetch waits for the advisory lock. If the probe released that lock, the fetch would get it and delay the next attempt.
+// A younger fetch waits for the advisory lock. If the hold lookup released that lock, the fetch would get it and delay the next attempt.
 func TestProbeOfReleaseKeepsAdvisoryLocksUntilTheTransactionEnds(t *testing.T) {
 	for _, coordinator := range []keyspace.ShardID{1, 2} {
 		for expectedStatus, expectedSeats := range map[kv.Status]int64{kv.StatusCommitted: 9, kv.StatusRejected: 6} {

@@ -163,7 +163,7 @@ func (p *Response) decodeRows(r *codec.Reader) {
 	for index := range p.Fetched {
 		fetched := &p.Fetched[index]
 		format.ReadRow(r, &fetched.Row)
-		fetched.Token, fetched.ContentionScore = format.ReadReadToken(r), r.ReadUint()
+		fetched.Token, fetched.ContentionScore = format.ReadReadSetToken(r), r.ReadUint()
 		r.ReadFlags(&fetched.IsLocked)
 	}
 	p.StoredRows = readStoredRows(r, p.StoredRows)
@@ -176,7 +176,7 @@ func appendBounds(buffer []byte, bounds *kv.Bounds) []byte {
 }
 
 func appendFetchedRow(buffer []byte, fetched *lock.FetchedRow) []byte {
-	buffer = format.AppendReadToken(format.AppendRow(buffer, &fetched.Row), fetched.Token)
+	buffer = format.AppendReadSetToken(format.AppendRow(buffer, &fetched.Row), fetched.Token)
 	return codec.AppendFlags(codec.AppendUint(buffer, fetched.ContentionScore), fetched.IsLocked)
 }
 

@@ -18,7 +18,7 @@ var sampleFeed = format.Feed{
 }
 
 func getSampleRequests() []Request {
-	reads := []lock.ReadStamp{{Key: "r", Token: lock.ReadToken{Term: 1, Timestamp: 2, Count: 3}}}
+	reads := []lock.ReadStamp{{Key: "r", Token: lock.ReadSetToken{Term: 1, Timestamp: 2, Count: 3}}}
 	return []Request{
 		{
 			Method: MethodCommit, ID: 7, Timeout: time.Second, MinTimestamp: 9, Owner: lock.Owner{Priority: -1, Nonce: 2},
@@ -51,7 +51,7 @@ func getSampleResponses() []Response {
 		{Method: MethodBarrierReadArm, Timestamp: 1 << 40, DeferralTimeout: time.Second},
 		{Method: MethodCommit, Code: CodeRedirect, Leader: 2, Shard: 4095, Message: "m", GroupInterval: time.Second, AdditionHash: 1 << 63},
 		{Method: MethodBounds, Bounds: []kv.Bounds{{MayBeCounter: true, Lowest: -1, Highest: 1, Timestamp: 2}}},
-		{Method: MethodFetch, Timestamp: 8, Fetched: []lock.FetchedRow{{Row: counter, Token: lock.ReadToken{Term: 1}, ContentionScore: 3, IsLocked: true}, {}}},
+		{Method: MethodFetch, Timestamp: 8, Fetched: []lock.FetchedRow{{Row: counter, Token: lock.ReadSetToken{Term: 1}, ContentionScore: 3, IsLocked: true}, {}}},
 		{Method: MethodCutScan, NextKey: "k", StoredRows: []StoredRow{{Key: "k", Value: []byte{1}}}},
 	}
 }

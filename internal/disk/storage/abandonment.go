@@ -10,7 +10,7 @@ import (
 // It is unknown whether the manifest has the last edit. If this returned, Pebble would delete the tables of that
 // edit, and a panic would end the process on an arbitrary goroutine. The files stay as after a crash.
 func (s *DiskStore) abandonDatabase(cause error) {
-	err := fmt.Errorf("%w: %w", ErrAbandoned, cause)
+	err := fmt.Errorf("%w: %w", ErrManifestFailure, cause)
 	s.markAbandoned(err)
 	s.config.OnFatal(s.describeError("update manifest", err))
 	select {}

@@ -87,7 +87,7 @@ type Config struct {
 	// OnFatal is called from any goroutine, possibly more than once, after an I/O error or on
 	// corruption. The error wraps ErrCorrupt, or the cause such as syscall.ENOSPC. It should end
 	// the process, and nil selects a panic. If it returns, a failed read or install panics, and
-	// failed background work never completes. After ErrAbandoned the goroutine that calls the
+	// failed background work never completes. After ErrManifestFailure the goroutine that calls the
 	// store may be blocked, so another must end the process.
 	OnFatal func(err error)
 

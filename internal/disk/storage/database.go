@@ -141,7 +141,7 @@ func classifyOpenError(err error) error {
 		pathError *fs.PathError
 	)
 	switch {
-	case errors.Is(err, ErrAbandoned), errors.As(err, &errno), errors.As(err, &pathError), strings.Contains(err.Error(), "lock held"):
+	case errors.Is(err, ErrManifestFailure), errors.As(err, &errno), errors.As(err, &pathError), strings.Contains(err.Error(), "lock held"):
 		return err
 	case strings.Contains(err.Error(), "unknown format major version"):
 		return fmt.Errorf("%w: %w", ErrIncompatible, err)

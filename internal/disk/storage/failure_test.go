@@ -99,7 +99,7 @@ var manifestFailures = map[string]func(t *testing.T, config Config, startFault f
 		putRows(store, 10, "value")
 		store.BeginCheckpoint(rowstore.Checkpoint{Index: 2})
 		waitUntil(t, "the fatal error", func() bool { return recorder.first.Load() != nil })
-		if err := store.Close(); !errors.Is(err, ErrAbandoned) {
+		if err := store.Close(); !errors.Is(err, ErrManifestFailure) {
 			t.Errorf("error of Close is %v, expected ErrAbandoned", err)
 		}
 		return *recorder.first.Load()
@@ -126,7 +126,7 @@ func TestFailedManifestUpdateIsAnErrorAndKeepsTheRows(t *testing.T) {
 					return nil
 				})))
 				err := causeFailure(t, config, func() { isActive.Store(true) })
-				if !errors.Is(err, ErrAbandoned) || !errors.Is(err, syscall.EIO) || errors.Is(err, ErrCorrupt) {
+				if !errors.Is(err, ErrManifestFailure) || !errors.Is(err, syscall.EIO) || errors.Is(err, ErrCorrupt) {
 					t.Errorf("error is %v, expected ErrAbandoned and EIO without ErrCorrupt", err)
 				}
 				store := openStore(t, getTestConfig(fs.CrashClone(vfs.CrashCloneCfg{})))

@@ -54,7 +54,7 @@ func (s *DiskStore) requireSuccess(action string, err error) {
 
 // describeError names the store and the action, and adds ErrCorrupt if it applies.
 func (s *DiskStore) describeError(action string, err error) error {
-	if !errors.Is(err, ErrCorrupt) && !errors.Is(err, ErrAbandoned) && (pebble.IsCorruptionError(err) || s.isMissingDatabaseFile(err)) {
+	if !errors.Is(err, ErrCorrupt) && !errors.Is(err, ErrManifestFailure) && (pebble.IsCorruptionError(err) || s.isMissingDatabaseFile(err)) {
 		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	return fmt.Errorf("storage in %s: %s: %w", s.config.Directory, action, err)

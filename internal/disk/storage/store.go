@@ -20,9 +20,9 @@ var (
 	ErrCorrupt = errors.New("store is corrupt")
 	// ErrIncompatible is wrapped by errors that report another identity or format version.
 	ErrIncompatible = errors.New("store is incompatible")
-	// ErrAbandoned is wrapped by the error of a failed update of Pebble's manifest. Any later call but Close may
+	// ErrManifestFailure is wrapped by the error of a failed update of Pebble's manifest. Any later call but Close may
 	// block permanently, and only another process can open the store again.
-	ErrAbandoned = errors.New("store cannot continue")
+	ErrManifestFailure = errors.New("store cannot continue")
 )
 
 // checkKey panics if key is outside the range of row keys.

@@ -57,7 +57,7 @@ type Config struct {
 	contentHash uint64
 }
 
-// Node is one holder of a replica.
+// Node is one instance of a replica.
 type Node struct {
 	Address wire.Address
 	placement.Location
@@ -71,8 +71,8 @@ type Node struct {
 	DataDirectory, DataPath string
 }
 
-// GetName returns the name of the holder's files: SHARD.REPLICA, and from its first move on -gGENERATION.
-// Two holders of a replica can share a directory, as those on loopback addresses do.
+// GetName returns the name of the instance's files: SHARD.REPLICA, and from its first move on -gGENERATION.
+// Two instances of a replica can share a directory, as those on loopback addresses do.
 func (n *Node) GetName() string {
 	if n.Generation == 0 {
 		return n.Address.String()

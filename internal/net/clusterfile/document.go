@@ -24,17 +24,17 @@ const formatVersion = 1
 
 // document is the YAML form of a cluster file. Relative paths start at the file's directory.
 type document struct {
-	FormatVersion        int                                 `yaml:"format_version"`
-	ClusterID            string                              `yaml:"cluster_id"`
-	ShardCount           int                                 `yaml:"shard_count"`
-	RestorePoint         time.Time                           `yaml:"restore_point,omitempty"`
-	Sources              []Source                            `yaml:"restored_from,omitempty"`
-	DataDirectory        string                              `yaml:"data_directory"`
-	CredentialsDirectory string                              `yaml:"credentials_directory,omitempty"`
-	Tuning               map[string]string                   `yaml:"tuning,omitempty"`
-	Resize               Resize                              `yaml:"resize,omitempty"`
-	Histories            map[keyspace.ShardID]format.History `yaml:"histories,omitempty"`
-	Hosts                []hostEntry                         `yaml:"hosts"`
+	FormatVersion        int                                       `yaml:"format_version"`
+	ClusterID            string                                    `yaml:"cluster_id"`
+	ShardCount           int                                       `yaml:"shard_count"`
+	RestorePoint         time.Time                                 `yaml:"restore_point,omitempty"`
+	Sources              []Source                                  `yaml:"restored_from,omitempty"`
+	DataDirectory        string                                    `yaml:"data_directory"`
+	CredentialsDirectory string                                    `yaml:"credentials_directory,omitempty"`
+	Tuning               map[string]string                         `yaml:"tuning,omitempty"`
+	Resize               Resize                                    `yaml:"resize,omitempty"`
+	RecoveryEpochs       map[keyspace.ShardID]format.RecoveryEpoch `yaml:"histories,omitempty"`
+	Hosts                []hostEntry                               `yaml:"hosts"`
 }
 
 type hostEntry struct {
@@ -128,7 +128,7 @@ func parseConfig(path string, content []byte) (*Config, error) {
 	if err := strictyaml.Decode(content, &parsed); err != nil {
 		return nil, err
 	}
-	if err := parsed.validateHistories(); err != nil {
+	if err := parsed.validateRecoveryEpochs(); err != nil {
 		return nil, err
 	}
 	return buildConfig(path, &parsed)

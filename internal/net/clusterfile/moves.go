@@ -128,7 +128,7 @@ func (c *Config) cloneDocument() *document {
 	return &source
 }
 
-// removeNode removes the holder and the planned move of the node of moved. It returns the entry for
+// removeNode removes the instance and the planned move of the node of moved. It returns the entry for
 // the new location, which is the planned one if that matches, because it may have a data_directory.
 func (d *document) removeNode(moved placement.Entry) nodeEntry {
 	result := nodeEntry{ID: moved.Node.String(), HTTPPort: moved.HTTPPort, BinaryPort: moved.BinaryPort, Generation: moved.Generation}

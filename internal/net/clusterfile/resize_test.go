@@ -72,7 +72,7 @@ func TestRandomResizesStayBalanced(t *testing.T) {
 	for seed := range uint64(40) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		config := newThreeHostConfig(t, 1+random.IntN(60))
-		history := []*Config{config}
+		recoveryEpoch := []*Config{config}
 		for range 12 {
 			resize := drawResize(random, config.GetHosts())
 			planned, err := config.PlanResize(resize, 0)
@@ -81,7 +81,7 @@ func TestRandomResizesStayBalanced(t *testing.T) {
 			}
 			expectSeedsStay(t, requireValue(planned, err))
 			config = requireValue(requireValue(planned.CompleteMoves()).ClearResize())
-			history = append(history, planned, config)
+			recoveryEpoch = append(recoveryEpoch, planned, config)
 			if err := checkBalance(config); err != nil {
 				t.Fatalf("seed %d, after %v: %v", seed, resize, err)
 			}
@@ -89,7 +89,7 @@ func TestRandomResizesStayBalanced(t *testing.T) {
 				t.Fatalf("seed %d: the hosts after %v are %v", seed, resize, config.GetHosts())
 			}
 		}
-		for _, earlier := range history {
+		for _, earlier := range recoveryEpoch {
 			merged := requireValue(earlier.MergeEntries(config.NewPlacementTable().GetRevision().GetMovedEntries(nil)))
 			if !slices.Equal(merged.Nodes, config.Nodes) || len(merged.Incoming) > 0 {
 				t.Fatalf("seed %d: an earlier file has the nodes %v after the merge, expected %v", seed, merged.Nodes, config.Nodes)

@@ -7,24 +7,24 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
-// HolderSettings are the settings of a holder that its placement.Entry lacks. A copy of the cluster file that has
-// learned of the holder only from that entry lacks them too.
-type HolderSettings struct {
+// InstanceSettings are the settings of an instance that its placement.Entry lacks. A copy of the cluster file that has
+// learned of the instance only from that entry lacks them too.
+type InstanceSettings struct {
 	// DataPath is that of Node.
 	DataPath string `json:"data_directory"`
 	// ListenAddress is the listen_address of the host, which may be empty.
 	ListenAddress string `json:"listen_address,omitempty"`
 }
 
-// GetHolderSettings returns the settings of the holder of node.
-func (c *Config) GetHolderSettings(node wire.Address) HolderSettings {
-	holder := &c.Nodes[node]
-	return HolderSettings{DataPath: holder.DataPath, ListenAddress: c.document.Hosts[slices.Index(c.GetHosts(), holder.Host)].ListenAddress}
+// GetInstanceSettings returns the settings of the instance of node.
+func (c *Config) GetInstanceSettings(node wire.Address) InstanceSettings {
+	instance := &c.Nodes[node]
+	return InstanceSettings{DataPath: instance.DataPath, ListenAddress: c.document.Hosts[slices.Index(c.GetHosts(), instance.Host)].ListenAddress}
 }
 
 // MergeSettings returns the configuration with those of settings for which it has no explicit value. settings is
-// indexed by wire.Address, and has the zero value for a holder to leave unchanged.
-func (c *Config) MergeSettings(settings []HolderSettings) (*Config, error) {
+// indexed by wire.Address, and has the zero value for an instance to leave unchanged.
+func (c *Config) MergeSettings(settings []InstanceSettings) (*Config, error) {
 	source := c.cloneDocument()
 	for hostIndex := range source.Hosts {
 		host := &source.Hosts[hostIndex]

@@ -55,9 +55,9 @@ func buildConfig(path string, source *document) (*Config, error) {
 func (c *Config) validateIncoming() error {
 	slices.SortFunc(c.Incoming, func(a, b Node) int { return cmp.Compare(a.Address, b.Address) })
 	for _, destination := range c.Incoming {
-		if holder := &c.Nodes[destination.Address]; destination.Generation != holder.Generation+1 || destination.Host == holder.Host {
+		if instance := &c.Nodes[destination.Address]; destination.Generation != instance.Generation+1 || destination.Host == instance.Host {
 			return fmt.Errorf("incoming node %v has generation %d on host %q, expected generation %d on a host other than %q",
-				destination.Address, destination.Generation, destination.Host, holder.Generation+1, holder.Host)
+				destination.Address, destination.Generation, destination.Host, instance.Generation+1, instance.Host)
 		}
 	}
 	return nil

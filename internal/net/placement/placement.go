@@ -20,7 +20,7 @@ import (
 
 var hostNamePattern = regexp.MustCompile(`^[A-Za-z0-9]([A-Za-z0-9_.-]{0,251}[A-Za-z0-9])?$`)
 
-// Location is the address of one holder of a replica.
+// Location is the address of one instance of a replica.
 type Location struct {
 	Generation replica.Generation `json:"generation"`
 	Host       string             `json:"host"`

@@ -13,7 +13,7 @@ import (
 
 // This file keeps Config.Placement current. A node tells each process that it is connected to about
 // the moves that the process may lack: all of them when it connects with another digest, and
-// afterwards each new one. So a move reaches every process that has a path of connections to its holder.
+// afterwards each new one. So a move reaches every process that has a path of connections to its instance.
 
 const (
 	// discoveryDialCount is the number of other nodes that discoverPlacement dials.

@@ -7,7 +7,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/net/placement"
 )
 
-// startSuccessor starts the holder of node with generation 1, of which no other member knows.
+// startSuccessor starts the instance of node with generation 1, of which no other member knows.
 func (c *testCluster) startSuccessor(node wire.Address) *testMember {
 	listener := openListener(c.t, "127.0.0.1:0")
 	location := parseLocations([]string{listener.Addr().String()})[0]
@@ -48,7 +48,7 @@ func TestMoveReachesConnectedNodesAndClients(t *testing.T) {
 	c.waitForMove(lateClient, 1)
 }
 
-func TestFormerHolderIsRefusedAndLearnsOfTheMove(t *testing.T) {
+func TestFormerInstanceIsRefusedAndLearnsOfTheMove(t *testing.T) {
 	c := newTestCluster(t, 3, Config{})
 	former := c.nodes[1]
 	c.connectMember(c.startSuccessor(1), 0)

@@ -28,7 +28,7 @@ type Placement struct {
 	Entries   []placement.Entry `json:"entries"`
 }
 
-// MovePhase is a holder's step in the move of its replica.
+// MovePhase is an instance's step in the move of its replica.
 type MovePhase string
 
 // The phases of the source, and then those of the destination.
@@ -37,7 +37,7 @@ const (
 	MoveReserved MovePhase = "reserved"
 	// MoveSealed means that the source will never run the replica again, and serves its final files.
 	MoveSealed MovePhase = "sealed"
-	// MoveRetired means that a later holder has all the data, and the source deletes its own.
+	// MoveRetired means that a later instance has all the data, and the source deletes its own.
 	MoveRetired MovePhase = "retired"
 
 	// MoveCopying means that the destination copies the files of a running source, or waits to.
@@ -89,7 +89,7 @@ type Mover interface {
 	// ShareMemory lowers a default memory budget to that of a host with nodeCount nodes. The replica
 	// is then absent as during a restart.
 	ShareMemory(ctx context.Context, nodeCount int) error
-	// ReserveMove makes the holder the source of a move. It fails if another move has reserved it.
+	// ReserveMove makes the instance the source of a move. It fails if another move has reserved it.
 	ReserveMove(ctx context.Context, reservation Reservation) error
 	// StartMove makes a destination copy the files, seal the source and take over. A destination that
 	// restarts before MoveFinishing waits for another call.

@@ -33,7 +33,7 @@ type Status struct {
 	Generation replica.Generation `json:"generation"`
 	Move       Move               `json:"move,omitzero"`
 	// Settings are those with which the process started.
-	Settings clusterfile.HolderSettings `json:"settings,omitzero"`
+	Settings clusterfile.InstanceSettings `json:"settings,omitzero"`
 	// IsMoveStarted is true on a destination that a command has told to copy. IsTakingOver is true from the
 	// end of the copy until the replica is first ready, unless that takes unusually long.
 	IsMoveStarted bool `json:"is_move_started,omitempty"`

@@ -52,8 +52,8 @@ func (m *Monitor) GetClient(node wire.Address) admin.Client {
 	return m.newClient(m.GetConfig().Nodes[node].HTTPAddress)
 }
 
-// GetHolderClient is GetClient for any holder of a replica, such as either end of a move.
-func (m *Monitor) GetHolderClient(location placement.Location) admin.Client {
+// GetInstanceClient is GetClient for any instance of a replica, such as either end of a move.
+func (m *Monitor) GetInstanceClient(location placement.Location) admin.Client {
 	return m.newClient(location.GetHTTPAddress())
 }
 
@@ -61,16 +61,16 @@ func (m *Monitor) newClient(httpAddress string) admin.Client {
 	return admin.Client{BaseURL: m.GetConfig().FormatURL(httpAddress), Token: m.credentials.ReadToken(), HTTPClient: m.httpClient}
 }
 
-// GetStatus returns the status of node. It fails if another cluster, node or holder answers at its
+// GetStatus returns the status of node. It fails if another cluster, node or instance answers at its
 // address. With ErrIncompatible it returns the status too.
 func (m *Monitor) GetStatus(ctx context.Context, node wire.Address) (admin.Status, error) {
-	holder := &m.GetConfig().Nodes[node]
-	return m.queryStatus(ctx, m.newClient(holder.HTTPAddress), node, holder.Generation)
+	instance := &m.GetConfig().Nodes[node]
+	return m.queryStatus(ctx, m.newClient(instance.HTTPAddress), node, instance.Generation)
 }
 
-// GetHolderStatus is GetStatus for any holder of a replica.
-func (m *Monitor) GetHolderStatus(ctx context.Context, holder placement.Entry) (admin.Status, error) {
-	return m.queryStatus(ctx, m.GetHolderClient(holder.Location), holder.Node, holder.Generation)
+// GetInstanceStatus is GetStatus for any instance of a replica.
+func (m *Monitor) GetInstanceStatus(ctx context.Context, instance placement.Entry) (admin.Status, error) {
+	return m.queryStatus(ctx, m.GetInstanceClient(instance.Location), instance.Node, instance.Generation)
 }
 
 func (m *Monitor) queryStatus(ctx context.Context, client admin.Client, node wire.Address, generation replica.Generation) (admin.Status, error) {

@@ -65,16 +65,16 @@ func (o *Overview) addMoves(config *clusterfile.Config, samples []nodeSample) {
 
 // addUnknownMove adds the move of a node that does not answer, if its last status or the cluster file has one.
 func (o *Overview) addUnknownMove(config *clusterfile.Config, node wire.Address, lastMove *admin.Move) {
-	holder := &config.Nodes[node]
-	if lastMove.Phase.IsSource() && lastMove.Source.Generation == holder.Generation {
-		o.Moves = append(o.Moves, Move{node.String(), holder.Host, lastMove.Destination.Host, MoveUnknown})
+	instance := &config.Nodes[node]
+	if lastMove.Phase.IsSource() && lastMove.Source.Generation == instance.Generation {
+		o.Moves = append(o.Moves, Move{node.String(), instance.Host, lastMove.Destination.Host, MoveUnknown})
 		o.PlannedMoveCount = max(o.PlannedMoveCount, lastMove.PlannedMoveCount)
 	} else if destination := config.FindIncoming(node); destination != nil {
-		o.Moves = append(o.Moves, Move{node.String(), holder.Host, destination.Host, MoveUnknown})
+		o.Moves = append(o.Moves, Move{node.String(), instance.Host, destination.Host, MoveUnknown})
 	}
 }
 
-// isSwitching reports whether the replica is between two running holders, and so is not expected to be ready.
+// isSwitching reports whether the replica is between two running instances, and so is not expected to be ready.
 func (s *nodeSample) isSwitching() bool {
 	return s.status.IsTakingOver || s.destination != nil && s.status.Move.Phase != admin.MoveReserved
 }

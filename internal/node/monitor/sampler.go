@@ -98,7 +98,7 @@ func hasMoves(samples []nodeSample) bool {
 	return slices.ContainsFunc(samples, func(sample nodeSample) bool { return sample.status.Move.Phase != "" || sample.status.IsTakingOver })
 }
 
-// resampleUnreadyShards keeps a sample that fell into a hand-over, or went to a former holder, from showing a fault.
+// resampleUnreadyShards keeps a sample that fell into a hand-over, or went to a former instance, from showing a fault.
 func (s *Sampler) resampleUnreadyShards() {
 	var group sync.WaitGroup
 	for first := 0; first < len(s.samples); first += keyspace.ReplicaCount {
@@ -137,7 +137,7 @@ func (s *Sampler) sampleNode(node wire.Address) nodeSample {
 		return sample
 	}
 	entry := placement.Entry{Node: node, Location: move.Destination}
-	switch destination, destinationErr := s.monitor.GetHolderStatus(ctx, entry); {
+	switch destination, destinationErr := s.monitor.GetInstanceStatus(ctx, entry); {
 	case destinationErr != nil:
 	case !destination.Move.Phase.IsDestination():
 		s.monitor.MergeEntries([]placement.Entry{entry})

@@ -85,7 +85,7 @@ func (s metricSink) addTransactionMetrics(status *admin.Status) {
 	s.addCounter("wounds", counters.Wounds, "Attempts aborted in favor of an older request.")
 	s.addCounter("prepares", counters.Prepares, "Prepares handled as a participant.")
 	s.addCounter("early_commits", counters.EarlyCommits, "Commits in one round that this participant applied before their decision was logged, because other requests waited.")
-	s.addCounter("passed_trials", counters.PassedTrials, "Attempts with shared locks on their reads in which no guard failed, and which ran again.")
+	s.addCounter("passed_trials", counters.PassedDryRuns, "Attempts with shared locks on their reads in which no guard failed, and which ran again.")
 	s.addCounter("deferred_prepares", counters.DeferredPrepares, "Prepares that needed scarce units, and waited for the other guards of their transaction.")
 	s.addCounter("block_additions", counters.BlockAdditions, "Additions taken from escrow blocks, without a vote.")
 	s.addCounter("block_recalls", counters.BlockRecalls, "Escrow blocks recalled for an exact read or another request.")

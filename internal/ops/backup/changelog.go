@@ -50,7 +50,7 @@ func (l frameFile) visitFrames(visit func(*frame) error) (intactBytes int64, _ e
 	return intactBytes, nil
 }
 
-// changeLog is the intact part of a generation's log, which has the decisions above firstTimestamp and up to lastTimestamp.
+// changeLog is the intact part of a backup set's log, which has the decisions above firstTimestamp and up to lastTimestamp.
 type changeLog struct {
 	frameFile
 	firstTimestamp, lastTimestamp uint64

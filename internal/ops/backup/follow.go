@@ -61,19 +61,19 @@ type follower struct {
 	directory string
 	// Each loop has connections of its own, so that no page prolongs the time for which shards hold answers.
 	feedLoop, pointLoop, copyLoop *driver.Loop
-	// file is the log of generation, which is the last one.
-	generation *generation
-	file       *os.File
+	// file is the log of backup set, which is the last one.
+	backupSet *backupSet
+	file      *os.File
 	// head describes what is written, which is durable only as of syncTime.
 	head     head
 	syncTime time.Time
 	// durableCursors has the latest cursor that is durable and not acknowledged.
 	durableCursors chan string
-	// lastCopy is that of generation, unless uncopied has that generation or its copy is in progress.
+	// lastCopy is that of backup set, unless uncopied has that backup set or its copy is in progress.
 	lastCopy atomic.Pointer[fullCopy]
-	uncopied chan *generation
-	// obsolete has the generations whose deletion waits for a reader, oldest first.
-	obsolete []*generation
+	uncopied chan *backupSet
+	// obsolete has the backup sets whose deletion waits for a reader, oldest first.
+	obsolete []*backupSet
 
 	mutex sync.Mutex
 	// points are not written yet, and ascend.
@@ -96,7 +96,7 @@ func Follow(ctx context.Context, cluster *clusterfile.Config, directory string, 
 	defer unlock()
 	f := &follower{FollowOptions: options, cluster: cluster, directory: directory, feedLoop: pool.GetLoopByIndex(0), pointLoop: pool.GetLoopByIndex(1), copyLoop: pool.GetLoopByIndex(2)}
 	defer func() { _ = f.file.Close() }() // Only what has been synced counts.
-	if err := f.openLastGeneration(); err != nil {
+	if err := f.openLastBackupSet(); err != nil {
 		return err
 	}
 	if f.OnStart != nil {
@@ -105,14 +105,14 @@ func Follow(ctx context.Context, cluster *clusterfile.Config, directory string, 
 	f.reportRestorePoint()
 	for isRepeatedCopy := false; ; {
 		// An expiry during the first copy, or during two in a row, means that MaxBytes is too low. An outage can prolong any one.
-		if err = f.followFeed(ctx); f.head.Cursor == "" && (f.generation.number == 0 || isRepeatedCopy) {
+		if err = f.followFeed(ctx); f.head.Cursor == "" && (f.backupSet.number == 0 || isRepeatedCopy) {
 			return err
 		}
 		isRepeatedCopy = f.head.Cursor == ""
 		if err := f.checkFeedIsDiscarded(ctx, err); err != nil {
 			return err
 		}
-		if err := f.startGeneration("", "the cluster has discarded changes that the backup lacks"); err != nil {
+		if err := f.startBackupSet("", "the cluster has discarded changes that the backup lacks"); err != nil {
 			return err
 		}
 	}
@@ -124,7 +124,7 @@ func (f *follower) checkFeedIsDiscarded(ctx context.Context, followErr error) er
 		return nil
 	}
 	if errors.Is(followErr, kv.ErrFeedNotFound) {
-		if catalog, err := f.describeFeeds(ctx); err != nil || catalog.IsBackupFeedLost(f.head.FeedName, f.head.Histories, f.cluster.ShardCount) {
+		if catalog, err := f.describeFeeds(ctx); err != nil || catalog.IsBackupFeedLost(f.head.FeedName, f.head.RecoveryEpochs, f.cluster.ShardCount) {
 			return err
 		}
 	}
@@ -145,9 +145,9 @@ func (f *follower) followFeed(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	f.points, f.durableCursors, f.uncopied = nil, make(chan string, 1), make(chan *generation, 1)
-	if f.lastCopy.Load().number < f.generation.number {
-		f.uncopied <- f.generation
+	f.points, f.durableCursors, f.uncopied = nil, make(chan string, 1), make(chan *backupSet, 1)
+	if f.lastCopy.Load().number < f.backupSet.number {
+		f.uncopied <- f.backupSet
 	}
 	idleEncoders, frames := make(chan *frameEncoder, maxPendingFrameCount), make(chan pendingFrame, maxPendingFrameCount)
 	for range maxPendingFrameCount {
@@ -173,7 +173,7 @@ func (f *follower) openStream(ctx context.Context) (stream *driver.FeedStream, e
 		if err := f.recreateFeed(ctx); err != nil {
 			return nil, err
 		}
-		if err := f.takeFullCopy(ctx, f.generation); err != nil {
+		if err := f.takeFullCopy(ctx, f.backupSet); err != nil {
 			return nil, err
 		}
 	}
@@ -192,7 +192,7 @@ func (f *follower) recreateFeed(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	f.head.Histories = catalog.Histories
+	f.head.RecoveryEpochs = catalog.RecoveryEpochs
 	err = f.runCall(ctx, func(s *session.Session, options session.Options, done func(error)) {
 		s.DeleteFeed(options, f.head.FeedName, 0, done)
 	})
@@ -335,7 +335,7 @@ func (f *follower) writeFrame(encoded []byte, cursor string, points []loggedPoin
 	if err := f.file.Sync(); err != nil {
 		return err
 	}
-	if err := writeHead(f.generation.directory, f.head); err != nil {
+	if err := writeHead(f.backupSet.directory, f.head); err != nil {
 		return err
 	}
 	f.syncTime = time.Now()

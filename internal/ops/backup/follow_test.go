@@ -217,7 +217,7 @@ func TestContinuousBackupReplacesItsFullCopies(t *testing.T) {
 	// A full copy without a later restore point is the last state, for which no earlier copy may substitute.
 	killFollower = startFollower(t, source, directory)
 	for round, isCopied := 0, false; !isCopied; round++ {
-		// A kill can leave a directory without a head, which is no generation.
+		// A kill can leave a directory without a head, which is no backup set.
 		headPaths, err := filepath.Glob(filepath.Join(directory, "generation-*", "changes.json"))
 		requireNoError(t, err)
 		isCopied = filepath.Dir(slices.Max(findFirstShardFiles(t, directory))) == filepath.Dir(slices.Max(headPaths))
@@ -240,7 +240,7 @@ func TestContinuousBackupReplacesItsFullCopies(t *testing.T) {
 	requireSameDeliveries(t, c, restored, client.FeedPosition{Name: "mail"})
 }
 
-// findFirstShardFiles returns the file of shard 0 of each complete full copy after the first generation, oldest first.
+// findFirstShardFiles returns the file of shard 0 of each complete full copy after the first backup set, oldest first.
 func findFirstShardFiles(t *testing.T, directory string) []string {
 	t.Helper()
 	paths, err := filepath.Glob(filepath.Join(directory, "generation-*", "manifest.json"))

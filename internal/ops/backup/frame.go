@@ -42,7 +42,7 @@ func (p RestorePoint) IsProlonged() bool { return isGap(p.Start, p.End) }
 // loggedPoint is a restore point with what a restore needs besides the entries.
 type loggedPoint struct {
 	RestorePoint
-	// copyNumber is the last generation whose full copy was complete before Start. A later copy may lack feed entries that state needs.
+	// copyNumber is the last backup set whose full copy was complete before Start. A later copy may lack feed entries that state needs.
 	copyNumber int
 	// state is the JSON of a ClusterState, and empty in format 2.
 	state string

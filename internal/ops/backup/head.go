@@ -19,19 +19,19 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 )
 
-// head is the durable state of a generation's change log. It tells a torn write at the end from damage.
+// head is the durable state of a backup set's change log. It tells a torn write at the end from damage.
 type head struct {
 	ClusterID string `json:"cluster_id"`
 	FeedName  string `json:"feed_name"`
-	// Histories is feed.Catalog.Histories from before the creation of the feed.
-	Histories map[keyspace.ShardID]format.History `json:"histories,omitempty"`
+	// RecoveryEpochs is feed.Catalog.Histories from before the creation of the feed.
+	RecoveryEpochs map[keyspace.ShardID]format.RecoveryEpoch `json:"histories,omitempty"`
 	// ByteCount is the durable length of the log, and Cursor the feed's position at that length. The cursor
 	// is empty until a log that starts at its own full copy has a frame.
 	ByteCount int64  `json:"byte_count"`
 	Cursor    string `json:"cursor"`
 	// LastPoint is the last restore point within ByteCount.
 	LastPoint RestorePoint `json:"last_restore_point,omitzero"`
-	// IsPruned is set before the files of the generation are deleted.
+	// IsPruned is set before the files of the backup set are deleted.
 	IsPruned bool `json:"pruned,omitzero"`
 	// Checksum is the xxHash64 of the compact JSON with an empty Checksum.
 	Checksum string `json:"checksum"`
@@ -83,12 +83,12 @@ func generateFeedName() string { return "backup-" + strings.ToLower(rand.Text()[
 
 // recoverHead returns the names with which a backup continues after its last head was damaged. damagedName is
 // the feed name that this head still has. The cluster ID is empty if no intact file has it.
-func recoverHead(generations []*generation, damagedName string) head {
+func recoverHead(backupSets []*backupSet, damagedName string) head {
 	recovered := head{FeedName: damagedName}
 	if !feedNamePattern.MatchString(damagedName) {
 		recovered.FeedName = generateFeedName()
 	}
-	for _, g := range slices.Backward(generations) {
+	for _, g := range slices.Backward(backupSets) {
 		if durable, err := readHead(g.directory); err == nil && durable.FeedName != "" {
 			return head{ClusterID: durable.ClusterID, FeedName: durable.FeedName}
 		}

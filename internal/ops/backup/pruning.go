@@ -14,64 +14,64 @@ import (
 	"github.com/puckett-rail/puckett/internal/base/fileutil"
 )
 
-// Generations are deleted oldest first, each under an exclusive lock on its log. So a reader protects all of them
+// Backup sets are deleted oldest first, each under an exclusive lock on its log. So a reader protects all of them
 // with a shared lock on the oldest log.
 
 const pruneRetryInterval = time.Second
 
-// lockGenerations is listGenerations, and prevents the deletion of the result until unlock is called.
-func lockGenerations(directory string) (_ []*generation, unlock func(), _ error) {
+// lockBackupSets is listBackupSets, and prevents the deletion of the result until unlock is called.
+func lockBackupSets(directory string) (_ []*backupSet, unlock func(), _ error) {
 	for {
-		generations, err := listGenerations(directory)
+		backupSets, err := listBackupSets(directory)
 		if err != nil {
 			return nil, nil, err
 		}
 		unlock = func() {}
-		for _, g := range generations {
+		for _, g := range backupSets {
 			// A single backup has no log. On a file system without locks no follower runs, since it locks the directory.
 			if unlockLog, err := g.lockLog(os.O_RDONLY, syscall.LOCK_SH); err == nil {
 				unlock = unlockLog
 				break
 			}
 		}
-		if len(generations) == 0 || !generations[0].isUnused() {
-			return generations, unlock, nil
+		if len(backupSets) == 0 || !backupSets[0].isUnused() {
+			return backupSets, unlock, nil
 		}
 		unlock()
 	}
 }
 
-func (g *generation) lockLog(openFlags, operation int) (unlock func(), _ error) {
+func (g *backupSet) lockLog(openFlags, operation int) (unlock func(), _ error) {
 	return fileutil.LockFile(filepath.Join(g.directory, changeLogName), openFlags, operation)
 }
 
-// pruneGenerations deletes the generations that no restore point of the last KeepTime needs. It needs no free space.
-func (f *follower) pruneGenerations() (err error) {
-	if f.obsolete, err = findObsoleteGenerations(f.directory, time.Now().Add(-cmp.Or(f.KeepTime, DefaultKeepTime))); err == nil {
-		f.obsolete, err = deleteGenerations(f.obsolete)
+// pruneBackupSets deletes the backup sets that no restore point of the last KeepTime needs. It needs no free space.
+func (f *follower) pruneBackupSets() (err error) {
+	if f.obsolete, err = findObsoleteBackupSets(f.directory, time.Now().Add(-cmp.Or(f.KeepTime, DefaultKeepTime))); err == nil {
+		f.obsolete, err = deleteBackupSets(f.obsolete)
 	}
 	return err
 }
 
-// findObsoleteGenerations returns those before the last one that can restore a point up to keepTime from its own full copy.
-func findObsoleteGenerations(directory string, keepTime time.Time) ([]*generation, error) {
-	generations, err := listAllGenerations(directory)
-	for index, kept := range slices.Backward(generations) {
+// findObsoleteBackupSets returns those before the last one that can restore a point up to keepTime from its own full copy.
+func findObsoleteBackupSets(directory string, keepTime time.Time) ([]*backupSet, error) {
+	backupSets, err := listAllBackupSets(directory)
+	for index, kept := range slices.Backward(backupSets) {
 		if manifest, err := readManifest(kept.directory); err != nil || manifest.CompletedAt.After(keepTime) {
 			continue
 		}
 		if _, err := kept.loadCopy(); err == nil && kept.hasOwnPoint(keepTime) {
-			return generations[:index], nil
+			return backupSets[:index], nil
 		}
 	}
 	return nil, err
 }
 
-// deleteGenerations stops at the first generation that a reader has locked, and returns those from there on.
-func deleteGenerations(generations []*generation) ([]*generation, error) {
-	for index, g := range generations {
+// deleteBackupSets stops at the first backup set that a reader has locked, and returns those from there on.
+func deleteBackupSets(backupSets []*backupSet) ([]*backupSet, error) {
+	for index, g := range backupSets {
 		if err := g.deleteFiles(); errors.Is(err, syscall.EWOULDBLOCK) {
-			return generations[index:], nil
+			return backupSets[index:], nil
 		} else if err != nil {
 			return nil, fmt.Errorf("prune the backup: %w", err)
 		}
@@ -79,8 +79,8 @@ func deleteGenerations(generations []*generation) ([]*generation, error) {
 	return nil, nil
 }
 
-// deleteFiles marks the generation first, and removes the mark last, so that a crash leaves nothing that looks like damage.
-func (g *generation) deleteFiles() error {
+// deleteFiles marks the backup set first, and removes the mark last, so that a crash leaves nothing that looks like damage.
+func (g *backupSet) deleteFiles() error {
 	// NFS grants an exclusive lock only to a writer.
 	if unlock, err := g.lockLog(os.O_WRONLY, syscall.LOCK_EX|syscall.LOCK_NB); err == nil {
 		defer unlock()
@@ -101,7 +101,7 @@ func (g *generation) deleteFiles() error {
 	return os.RemoveAll(g.directory)
 }
 
-func (g *generation) deleteCopy() error {
+func (g *backupSet) deleteCopy() error {
 	names, err := fs.Glob(os.DirFS(g.directory), "shard-*.rows.zst")
 	for _, name := range append([]string{manifestName, backlogName}, names...) {
 		err = errors.Join(err, os.RemoveAll(filepath.Join(g.directory, name)))

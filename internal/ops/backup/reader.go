@@ -19,8 +19,8 @@ type Backup struct {
 	Point RestorePoint
 	State ClusterState
 
-	// chain has the generation of the full copy, and the later ones up to that of Point.
-	chain []*generation
+	// chain has the backup set of the full copy, and the later ones up to that of Point.
+	chain []*backupSet
 	// sortBytes replaces defaultSortBytes in tests.
 	sortBytes int
 	unlock    func()
@@ -30,12 +30,12 @@ type Backup struct {
 func (b *Backup) Close() { b.unlock() }
 
 // openLocked opens the state that selectState returns.
-func openLocked(directory string, selectState func([]*generation) (*Backup, error)) (*Backup, error) {
-	generations, unlock, err := lockGenerations(directory)
+func openLocked(directory string, selectState func([]*backupSet) (*Backup, error)) (*Backup, error) {
+	backupSets, unlock, err := lockBackupSets(directory)
 	if err != nil {
 		return nil, err
 	}
-	opened, err := selectState(generations)
+	opened, err := selectState(backupSets)
 	if err != nil {
 		unlock()
 		return nil, err
@@ -47,27 +47,27 @@ func openLocked(directory string, selectState func([]*generation) (*Backup, erro
 // Open returns the last state of the backup in directory, which Follow may be extending. It fails
 // if that state is damaged, although OpenAt may still return an earlier one.
 func Open(directory string) (*Backup, error) {
-	return openLocked(directory, func(generations []*generation) (*Backup, error) {
-		opened, err := openLastState(directory, generations)
+	return openLocked(directory, func(backupSets []*backupSet) (*Backup, error) {
+		opened, err := openLastState(directory, backupSets)
 		if errors.Is(err, ErrDamaged) || errors.Is(err, errCopyPruned) {
-			err = fmt.Errorf("%w%s", err, verifyGenerations(generations).describeLastIntactState())
+			err = fmt.Errorf("%w%s", err, verifyBackupSets(backupSets).describeLastIntactState())
 		}
 		return opened, err
 	})
 }
 
 // openLastState opens the last restore point or the last full copy, whichever has the higher timestamp.
-func openLastState(directory string, generations []*generation) (*Backup, error) {
-	for index, g := range slices.Backward(generations) {
+func openLastState(directory string, backupSets []*backupSet) (*Backup, error) {
+	for index, g := range slices.Backward(backupSets) {
 		switch log := g.loadLog(); {
 		case log.damage != nil:
 			return nil, log.damage
 		case len(log.points) > 0:
 			point := &log.points[len(log.points)-1]
-			if newer := findNewerCopy(generations[:index+1], point); newer != nil {
+			if newer := findNewerCopy(backupSets[:index+1], point); newer != nil {
 				return openCopy(newer)
 			}
-			return openPoint(generations[:index+1], point)
+			return openPoint(backupSets[:index+1], point)
 		case g.hasManifest():
 			return openCopy(g)
 		}
@@ -75,10 +75,10 @@ func openLastState(directory string, generations []*generation) (*Backup, error)
 	return nil, fmt.Errorf("%w: %s is missing", ErrDamaged, filepath.Join(directory, manifestName))
 }
 
-// findNewerCopy returns the last generation whose full copy is after point, or may be because its manifest is damaged.
+// findNewerCopy returns the last backup set whose full copy is after point, or may be because its manifest is damaged.
 // A log can lag far behind a copy, as after a restart of the follower.
-func findNewerCopy(generations []*generation, point *loggedPoint) *generation {
-	for _, g := range slices.Backward(generations) {
+func findNewerCopy(backupSets []*backupSet, point *loggedPoint) *backupSet {
+	for _, g := range slices.Backward(backupSets) {
 		if g.number > point.copyNumber && g.hasManifest() {
 			if manifest, err := readManifest(g.directory); err != nil || manifest.Timestamp > point.Timestamp {
 				return g
@@ -88,17 +88,17 @@ func findNewerCopy(generations []*generation, point *loggedPoint) *generation {
 	return nil
 }
 
-func openCopy(g *generation) (*Backup, error) {
+func openCopy(g *backupSet) (*Backup, error) {
 	manifest, err := g.loadCopy()
 	if err != nil {
 		return nil, err
 	}
-	return &Backup{Manifest: manifest, Point: RestorePoint{Timestamp: manifest.Timestamp, Start: manifest.CreatedAt}, State: manifest.ClusterState, chain: []*generation{g}}, nil
+	return &Backup{Manifest: manifest, Point: RestorePoint{Timestamp: manifest.Timestamp, Start: manifest.CreatedAt}, State: manifest.ClusterState, chain: []*backupSet{g}}, nil
 }
 
-// openPoint opens a point in the log of the last of generations.
-func openPoint(generations []*generation, point *loggedPoint) (*Backup, error) {
-	chain, manifest, err := findChain(generations, point.copyNumber)
+// openPoint opens a point in the log of the last of backup sets.
+func openPoint(backupSets []*backupSet, point *loggedPoint) (*Backup, error) {
+	chain, manifest, err := findChain(backupSets, point.copyNumber)
 	if err != nil {
 		return nil, err
 	}
@@ -113,12 +113,12 @@ func openPoint(generations []*generation, point *loggedPoint) (*Backup, error) {
 
 var errCopyPruned = errors.New("the full copy of this restore point is in an earlier generation, which is absent or has been pruned")
 
-// findChain returns the shortest suffix of generations that starts with an intact full copy up to copyNumber, and whose logs have no gap.
-func findChain(generations []*generation, copyNumber int) ([]*generation, *Manifest, error) {
+// findChain returns the shortest suffix of backup sets that starts with an intact full copy up to copyNumber, and whose logs have no gap.
+func findChain(backupSets []*backupSet, copyNumber int) ([]*backupSet, *Manifest, error) {
 	var damage error
-	for index, g := range slices.Backward(generations) {
-		if index+1 < len(generations) {
-			if log, next := g.loadLog(), generations[index+1].loadLog(); log.lastTimestamp != next.firstTimestamp {
+	for index, g := range slices.Backward(backupSets) {
+		if index+1 < len(backupSets) {
+			if log, next := g.loadLog(), backupSets[index+1].loadLog(); log.lastTimestamp != next.firstTimestamp {
 				return nil, nil, cmp.Or(damage, log.damage, fmt.Errorf("%w: %s does not continue %s", ErrDamaged, next.path, log.path))
 			}
 		}
@@ -130,7 +130,7 @@ func findChain(generations []*generation, copyNumber int) ([]*generation, *Manif
 			err = fmt.Errorf("%w: %s starts at timestamp %d, after the full copy at %d", ErrDamaged, log.path, log.firstTimestamp, manifest.Timestamp)
 		}
 		if err == nil {
-			return generations[index:], manifest, nil
+			return backupSets[index:], manifest, nil
 		}
 		damage = cmp.Or(damage, err)
 	}
@@ -139,8 +139,8 @@ func findChain(generations []*generation, copyNumber int) ([]*generation, *Manif
 
 // OpenBefore returns the last intact restore point that has no transaction invoked after until, however old it is.
 func OpenBefore(directory string, until time.Time) (*Backup, error) {
-	return openLocked(directory, func(generations []*generation) (*Backup, error) {
-		opened, _, err := openPrevious(generations, until)
+	return openLocked(directory, func(backupSets []*backupSet) (*Backup, error) {
+		opened, _, err := openPrevious(backupSets, until)
 		return opened, err
 	})
 }
@@ -148,13 +148,13 @@ func OpenBefore(directory string, until time.Time) (*Backup, error) {
 // OpenAt is OpenBefore, but refuses a time that is after the last restore point, or in a gap between two.
 // The exact time at which a full copy was completed selects that copy.
 func OpenAt(directory string, until time.Time) (*Backup, error) {
-	return openLocked(directory, func(generations []*generation) (*Backup, error) {
-		for _, g := range generations {
+	return openLocked(directory, func(backupSets []*backupSet) (*Backup, error) {
+		for _, g := range backupSets {
 			if manifest, err := readManifest(g.directory); err == nil && !until.IsZero() && manifest.CompletedAt.Equal(until) {
 				return openCopy(g)
 			}
 		}
-		opened, nextTime, err := openPrevious(generations, until)
+		opened, nextTime, err := openPrevious(backupSets, until)
 		switch {
 		case err != nil || opened.Point.End.Equal(until):
 			return opened, err
@@ -171,24 +171,24 @@ func OpenAt(directory string, until time.Time) (*Backup, error) {
 var ErrGap = errors.New("a gap of the backup")
 
 // openPrevious also returns the End of the next restore point, which is zero if there is none.
-func openPrevious(generations []*generation, until time.Time) (_ *Backup, nextTime time.Time, _ error) {
+func openPrevious(backupSets []*backupSet, until time.Time) (_ *Backup, nextTime time.Time, _ error) {
 	// The heads spare the reading of all later logs.
-	if index := slices.IndexFunc(generations, func(g *generation) bool {
+	if index := slices.IndexFunc(backupSets, func(g *backupSet) bool {
 		durable, err := readHead(g.directory)
 		return err == nil && durable.LastPoint.End.After(until) && !durable.LastPoint.IsProlonged() && g.loadLog().damage == nil
 	}); index >= 0 {
-		generations = generations[:index+1]
+		backupSets = backupSets[:index+1]
 	}
 	var damage error
-	for index, g := range slices.Backward(generations) {
+	for index, g := range slices.Backward(backupSets) {
 		damage = cmp.Or(g.loadLog().damage, damage)
 		for _, point := range slices.Backward(g.loadLog().points) {
 			switch {
-			case point.copyNumber < generations[0].number, point.IsProlonged():
+			case point.copyNumber < backupSets[0].number, point.IsProlonged():
 			case point.End.After(until):
 				nextTime = point.End
 			default:
-				opened, err := openPoint(generations[:index+1], &point)
+				opened, err := openPoint(backupSets[:index+1], &point)
 				return opened, nextTime, err
 			}
 		}

@@ -38,8 +38,8 @@ func TestFollowerContinuesAfterItsHeadIsDamaged(t *testing.T) {
 	source, directory := clustertest.Start(t, 1).GetConfig(), filepath.Join(t.TempDir(), "backup")
 	c := clienttest.Open(t, source.Path)
 	followUntilPoint(t, source, directory, backup.FollowOptions{})
-	for round, generation := range []string{".", "generation-000001"} {
-		path := filepath.Join(directory, generation, "changes.json")
+	for round, backupSet := range []string{".", "generation-000001"} {
+		path := filepath.Join(directory, backupSet, "changes.json")
 		content, err := os.ReadFile(path)
 		requireNoError(t, errors.Join(err, os.WriteFile(path, []byte(strings.Replace(string(content), `"byte_count": `, `"byte_count": 1`, 1)), 0o600)))
 		other := *source

@@ -24,23 +24,23 @@ const (
 // A log that exceeds both minRotationBytes and its full copy causes another copy, which bounds the time of a restore.
 const minRotationBytes = 2 << 30
 
-// fullCopy is the manifest of the generation with number.
+// fullCopy is the manifest of the backup set with number.
 type fullCopy struct {
 	*Manifest
 	number int
 }
 
-// openLastGeneration refuses a directory that is neither empty nor a continuous backup of the cluster.
-func (f *follower) openLastGeneration() error {
-	generations, err := listGenerations(f.directory)
+// openLastBackupSet refuses a directory that is neither empty nor a continuous backup of the cluster.
+func (f *follower) openLastBackupSet() error {
+	backupSets, err := listBackupSets(f.directory)
 	if err != nil {
 		return err
 	}
 	var headDamage error
-	if len(generations) > 0 {
-		f.generation = generations[len(generations)-1]
-		if f.head, headDamage = readHead(f.generation.directory); errors.Is(headDamage, ErrDamaged) {
-			f.head = recoverHead(generations, f.head.FeedName)
+	if len(backupSets) > 0 {
+		f.backupSet = backupSets[len(backupSets)-1]
+		if f.head, headDamage = readHead(f.backupSet.directory); errors.Is(headDamage, ErrDamaged) {
+			f.head = recoverHead(backupSets, f.head.FeedName)
 		} else if headDamage != nil {
 			return headDamage
 		}
@@ -54,38 +54,38 @@ func (f *follower) openLastGeneration() error {
 		return fmt.Errorf("%s is a backup of cluster %s, not of cluster %s; use a new directory", f.directory, f.head.ClusterID, f.cluster.ClusterID)
 	}
 	// Nothing may be written before this, because the volume may be full.
-	if err := f.pruneGenerations(); err != nil {
+	if err := f.pruneBackupSets(); err != nil {
 		return err
 	}
 	switch {
 	case headDamage != nil:
-		return f.startGeneration("", headDamage.Error())
-	case f.head.Cursor == "" && !f.generation.hasManifest():
+		return f.startBackupSet("", headDamage.Error())
+	case f.head.Cursor == "" && !f.backupSet.hasManifest():
 		return f.openLog()
 	case f.head.Cursor == "":
-		return f.startGeneration("", "the last one has no restore point")
+		return f.startBackupSet("", "the last one has no restore point")
 	}
-	return f.resumeLog(slices.DeleteFunc(generations, (*generation).isUnused))
+	return f.resumeLog(slices.DeleteFunc(backupSets, (*backupSet).isUnused))
 }
 
-// resumeLog continues the log of the last of generations, unless its new restore points could not be restored whole.
-func (f *follower) resumeLog(generations []*generation) error {
-	opened, err := openLastState(f.directory, generations)
+// resumeLog continues the log of the last of backup sets, unless its new restore points could not be restored whole.
+func (f *follower) resumeLog(backupSets []*backupSet) error {
+	opened, err := openLastState(f.directory, backupSets)
 	switch {
 	case errors.Is(err, ErrDamaged), errors.Is(err, errCopyPruned):
-		return f.startGeneration("", err.Error())
+		return f.startBackupSet("", err.Error())
 	case err != nil:
 		return err
 	case !opened.HasClusterState():
-		return f.startGeneration("", "the last one has an earlier format")
+		return f.startBackupSet("", "the last one has an earlier format")
 	}
 	copied := opened.chain[0]
-	if f.generation.hasManifest() || f.generation.hasOwnPoint(opened.Point.End) {
-		copied = f.generation
+	if f.backupSet.hasManifest() || f.backupSet.hasOwnPoint(opened.Point.End) {
+		copied = f.backupSet
 	}
 	manifest, err := copied.loadCopy()
 	if err != nil {
-		return f.startGeneration("", err.Error())
+		return f.startBackupSet("", err.Error())
 	}
 	f.lastCopy.Store(&fullCopy{Manifest: manifest, number: copied.number})
 	return f.openLog()
@@ -104,21 +104,21 @@ func (f *follower) startBackup() error {
 		}
 	}
 	f.head = head{ClusterID: f.cluster.ClusterID.String(), FeedName: generateFeedName()}
-	return f.createGeneration(0)
+	return f.createBackupSet(0)
 }
 
-// startGeneration continues the log at cursor in a new generation. With an empty cursor, it continues at that generation's full copy.
-func (f *follower) startGeneration(cursor, reason string) error {
+// startBackupSet continues the log at cursor in a new backup set. With an empty cursor, it continues at that backup set's full copy.
+func (f *follower) startBackupSet(cursor, reason string) error {
 	if f.OnNewCopy != nil {
 		f.OnNewCopy(reason)
 	}
-	f.head = head{ClusterID: f.head.ClusterID, FeedName: f.head.FeedName, Histories: f.head.Histories, Cursor: cursor}
-	return f.createGeneration(f.generation.number + 1)
+	f.head = head{ClusterID: f.head.ClusterID, FeedName: f.head.FeedName, RecoveryEpochs: f.head.RecoveryEpochs, Cursor: cursor}
+	return f.createBackupSet(f.backupSet.number + 1)
 }
 
-func (f *follower) createGeneration(number int) error {
-	f.generation = newGeneration(f.directory, number)
-	directory := f.generation.directory
+func (f *follower) createBackupSet(number int) error {
+	f.backupSet = newBackupSet(f.directory, number)
+	directory := f.backupSet.directory
 	if err := cmp.Or(os.MkdirAll(directory, directoryMode), writeHead(directory, f.head), fileutil.SyncDirectory(filepath.Join(directory, ".."))); err != nil {
 		return err
 	}
@@ -128,7 +128,7 @@ func (f *follower) createGeneration(number int) error {
 // openLog discards what an earlier process has not made durable.
 func (f *follower) openLog() (err error) {
 	_ = f.file.Close() // The previous log is absent or synced.
-	if f.file, err = os.OpenFile(filepath.Join(f.generation.directory, changeLogName), os.O_WRONLY|os.O_CREATE|os.O_APPEND, fileMode); err != nil {
+	if f.file, err = os.OpenFile(filepath.Join(f.backupSet.directory, changeLogName), os.O_WRONLY|os.O_CREATE|os.O_APPEND, fileMode); err != nil {
 		return err
 	}
 	return f.file.Truncate(f.head.ByteCount)
@@ -138,7 +138,7 @@ func (f *follower) openLog() (err error) {
 func (f *follower) rotateIfDue() error {
 	var reason string
 	switch last := f.lastCopy.Load(); {
-	case last.number < f.generation.number:
+	case last.number < f.backupSet.number:
 		return nil
 	case f.head.ByteCount > max(minRotationBytes, last.GetTotals().ByteCount):
 		reason = fmt.Sprintf("the changes since the last one have %d MiB", f.head.ByteCount>>20)
@@ -147,21 +147,21 @@ func (f *follower) rotateIfDue() error {
 	default:
 		return nil
 	}
-	if err := f.startGeneration(f.head.Cursor, reason); err != nil {
+	if err := f.startBackupSet(f.head.Cursor, reason); err != nil {
 		return err
 	}
-	f.uncopied <- f.generation
+	f.uncopied <- f.backupSet
 	return nil
 }
 
-// takeFullCopies also deletes the obsolete generations once their readers have ended.
+// takeFullCopies also deletes the obsolete backup sets once their readers have ended.
 func (f *follower) takeFullCopies(ctx context.Context) (err error) {
 	for err == nil {
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case <-time.After(pruneRetryInterval):
-			f.obsolete, err = deleteGenerations(f.obsolete)
+			f.obsolete, err = deleteBackupSets(f.obsolete)
 		case g := <-f.uncopied:
 			err = f.takeFullCopy(ctx, g)
 		}
@@ -170,8 +170,8 @@ func (f *follower) takeFullCopies(ctx context.Context) (err error) {
 }
 
 // takeFullCopy repeats each copy but the backup's first for as long as faults interrupt it.
-func (f *follower) takeFullCopy(ctx context.Context, g *generation) error {
-	if err := f.pruneGenerations(); err != nil {
+func (f *follower) takeFullCopy(ctx context.Context, g *backupSet) error {
+	if err := f.pruneBackupSets(); err != nil {
 		return err
 	}
 	options := f.Options

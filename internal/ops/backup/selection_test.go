@@ -25,10 +25,10 @@ func requireSuccess(t *testing.T, errs ...error) {
 	}
 }
 
-// writeTestGeneration writes a log with one frame for each of points, and a full copy unless copyTimestamp is 0.
+// writeTestBackupSet writes a log with one frame for each of points, and a full copy unless copyTimestamp is 0.
 // The copy takes a second and a half.
-func writeTestGeneration(t *testing.T, directory string, number int, copyTimestamp, firstTimestamp uint64, points ...loggedPoint) *generation {
-	g := newGeneration(directory, number)
+func writeTestBackupSet(t *testing.T, directory string, number int, copyTimestamp, firstTimestamp uint64, points ...loggedPoint) *backupSet {
+	g := newBackupSet(directory, number)
 	encoder, err := newFrameEncoder(firstTimestamp)
 	requireSuccess(t, err, os.MkdirAll(g.directory, directoryMode))
 	var log []byte
@@ -67,10 +67,10 @@ func requireSelection(t *testing.T, directory string, until time.Time, expectedT
 
 func TestFullCopyAfterTheLastPointIsSelected(t *testing.T) {
 	directory := t.TempDir()
-	writeTestGeneration(t, directory, 0, 10, 10, newTestPoint(12, 0))
-	g := writeTestGeneration(t, directory, 1, 50, 12, newTestPoint(13, 0))
+	writeTestBackupSet(t, directory, 0, 10, 10, newTestPoint(12, 0))
+	g := writeTestBackupSet(t, directory, 1, 50, 12, newTestPoint(13, 0))
 	requireSelection(t, directory, time.Time{}, 50, "")
-	writeTestGeneration(t, directory, 2, 0, 13, newTestPoint(14, 0))
+	writeTestBackupSet(t, directory, 2, 0, 13, newTestPoint(14, 0))
 	requireSelection(t, directory, time.Time{}, 50, "")
 
 	requireSuccess(t, os.Truncate(filepath.Join(g.directory, manifestName), 1))
@@ -81,8 +81,8 @@ func TestFullCopyAfterTheLastPointIsSelected(t *testing.T) {
 
 func TestIntactCopyBesideADamagedLogIsNamedAndRestorable(t *testing.T) {
 	directory := t.TempDir()
-	writeTestGeneration(t, directory, 0, 10, 10, newTestPoint(12, 0))
-	g := writeTestGeneration(t, directory, 1, 50, 50, newTestPoint(52, 1))
+	writeTestBackupSet(t, directory, 0, 10, 10, newTestPoint(12, 0))
+	g := writeTestBackupSet(t, directory, 1, 50, 50, newTestPoint(52, 1))
 	requireSuccess(t, os.Truncate(filepath.Join(g.directory, changeLogName), 1))
 	completionTime := getTestTime(50).Add(1500 * time.Millisecond)
 	requireSelection(t, directory, time.Time{}, 0, "which is --until "+FormatTime(completionTime))
@@ -92,9 +92,9 @@ func TestIntactCopyBesideADamagedLogIsNamedAndRestorable(t *testing.T) {
 func TestNoTimeSelectsAProlongedPoint(t *testing.T) {
 	directory, first, prolonged, last := t.TempDir(), newTestPoint(12, 0), newTestPoint(13, 0), newTestPoint(21, 0)
 	prolonged.End = getTestTime(20)
-	writeTestGeneration(t, directory, 0, 10, 10, first, prolonged)
+	writeTestBackupSet(t, directory, 0, 10, 10, first, prolonged)
 	requireSelection(t, directory, time.Time{}, 13, "")
-	writeTestGeneration(t, directory, 1, 0, 13, last)
+	writeTestBackupSet(t, directory, 1, 0, 13, last)
 	requireSelection(t, directory, prolonged.End, 0, "the nearest restore points are "+FormatTime(first.End)+" and "+FormatTime(last.End))
 	if report, err := Verify(directory); err != nil || len(report.Ranges) != 2 || !report.Ranges[1].First.Equal(last.End) {
 		t.Errorf("report %+v and error %v, expected a gap that ends at %v", report, err, last.End)
@@ -104,13 +104,13 @@ func TestNoTimeSelectsAProlongedPoint(t *testing.T) {
 func TestGapStartsAtTheStartOfAPoint(t *testing.T) {
 	directory, slow := t.TempDir(), newTestPoint(12, 0)
 	slow.End = getTestTime(14)
-	writeTestGeneration(t, directory, 0, 10, 10, slow, newTestPoint(16, 0))
+	writeTestBackupSet(t, directory, 0, 10, 10, slow, newTestPoint(16, 0))
 	requireSelection(t, directory, getTestTime(16), 0, "is in a gap")
 }
 
-func TestSingleGenerationHasOnlyThePointsAfterItsCopy(t *testing.T) {
+func TestSingleBackupSetHasOnlyThePointsAfterItsCopy(t *testing.T) {
 	beforeCut, duringCopy, afterCopy := newTestPoint(49, 2), newTestPoint(51, 2), newTestPoint(52, 3)
-	directory := writeTestGeneration(t, t.TempDir(), 3, 50, 48, beforeCut, duringCopy, afterCopy).directory
+	directory := writeTestBackupSet(t, t.TempDir(), 3, 50, 48, beforeCut, duringCopy, afterCopy).directory
 	requireSelection(t, directory, beforeCut.End, 0, "before the first restore point")
 	requireSelection(t, directory, duringCopy.End, 0, "before the first restore point")
 	requireSelection(t, directory, afterCopy.End, 52, "")
@@ -121,24 +121,24 @@ func TestSingleGenerationHasOnlyThePointsAfterItsCopy(t *testing.T) {
 
 func TestPruningWaitsForReaders(t *testing.T) {
 	directory := t.TempDir()
-	writeTestGeneration(t, directory, 0, 10, 10, newTestPoint(12, 0))
+	writeTestBackupSet(t, directory, 0, 10, 10, newTestPoint(12, 0))
 	opened, err := Open(directory)
-	writeTestGeneration(t, directory, 1, 20, 12, newTestPoint(22, 1))
-	writeTestGeneration(t, directory, 2, 30, 22, newTestPoint(32, 2))
+	writeTestBackupSet(t, directory, 1, 20, 12, newTestPoint(22, 1))
+	writeTestBackupSet(t, directory, 2, 30, 22, newTestPoint(32, 2))
 	f := follower{directory: directory}
-	requireSuccess(t, err, f.pruneGenerations())
+	requireSuccess(t, err, f.pruneBackupSets())
 	requireSelection(t, directory, newTestPoint(12, 0).End, 12, "")
 	opened.Close()
-	remaining, err := deleteGenerations(f.obsolete)
-	generations, listErr := listGenerations(directory)
-	if requireSuccess(t, err, listErr); len(remaining) != 0 || len(generations) != 1 {
-		t.Errorf("%d obsolete generations of %d remain, expected 0 of 1", len(remaining), len(generations))
+	remaining, err := deleteBackupSets(f.obsolete)
+	backupSets, listErr := listBackupSets(directory)
+	if requireSuccess(t, err, listErr); len(remaining) != 0 || len(backupSets) != 1 {
+		t.Errorf("%d obsolete generations of %d remain, expected 0 of 1", len(remaining), len(backupSets))
 	}
 }
 
 // A new file, or a longer one, would need a free block.
 func TestPrunedMarkNeedsNoFreeSpace(t *testing.T) {
-	g := writeTestGeneration(t, t.TempDir(), 0, 10, 10, newTestPoint(12, 0))
+	g := writeTestBackupSet(t, t.TempDir(), 0, 10, 10, newTestPoint(12, 0))
 	before, err := os.Stat(filepath.Join(g.directory, headName))
 	requireSuccess(t, err, markPruned(g.directory))
 	after, err := os.Stat(filepath.Join(g.directory, headName))

@@ -33,22 +33,22 @@ type PointRange struct {
 
 // Verify checks every file of the backup in directory. It fails if nothing can be restored.
 func Verify(directory string) (*Report, error) {
-	generations, unlock, err := lockGenerations(directory)
+	backupSets, unlock, err := lockBackupSets(directory)
 	if err != nil {
 		return nil, err
 	}
 	defer unlock()
-	report := verifyGenerations(generations)
+	report := verifyBackupSets(backupSets)
 	if len(report.Copies) == 0 {
-		_, err := openLastState(directory, generations)
+		_, err := openLastState(directory, backupSets)
 		return nil, err
 	}
 	return report, nil
 }
 
-func verifyGenerations(generations []*generation) *Report {
+func verifyBackupSets(backupSets []*backupSet) *Report {
 	report := &Report{}
-	for index, g := range generations {
+	for index, g := range backupSets {
 		if manifest, err := g.loadCopy(); err == nil {
 			report.Copies = append(report.Copies, manifest)
 		} else if g.hasManifest() {
@@ -58,7 +58,7 @@ func verifyGenerations(generations []*generation) *Report {
 		var chainErr error
 		for pointIndex, point := range g.loadLog().points {
 			if pointIndex == 0 || point.copyNumber != g.loadLog().points[pointIndex-1].copyNumber {
-				_, _, chainErr = findChain(generations[:index+1], point.copyNumber)
+				_, _, chainErr = findChain(backupSets[:index+1], point.copyNumber)
 				report.addDamage(chainErr)
 			}
 			if chainErr == nil && !point.IsProlonged() {

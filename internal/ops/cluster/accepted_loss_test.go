@@ -29,12 +29,12 @@ func (i *installation) waitForNode(address wire.Address, isExpected func(admin.S
 	})
 }
 
-// expectLaterHistory requires that the node is ready in a history above 0 that it has recorded outside its data directory.
-func (i *installation) expectLaterHistory(address wire.Address) {
+// expectLaterRecoveryEpoch requires that the node is ready in a recovery epoch above 0 that it has recorded outside its data directory.
+func (i *installation) expectLaterRecoveryEpoch(address wire.Address) {
 	i.t.Helper()
 	i.waitForNode(address, func(status admin.Status) bool {
-		recorded, err := i.config.LoadHistory(address.GetShard())
-		return err == nil && status.IsReady && recorded > 0 && recorded == format.GetHistory(status.Term)
+		recorded, err := i.config.LoadRecoveryEpoch(address.GetShard())
+		return err == nil && status.IsReady && recorded > 0 && recorded == format.GetRecoveryEpoch(status.Term)
 	})
 }
 
@@ -65,7 +65,7 @@ func TestForceRejoinLosesOnlyTheCommitsOfTheAbsentPeer(t *testing.T) {
 	}
 
 	requireNoError(t, i.processes.Start(absent))
-	i.expectLaterHistory(absent)
+	i.expectLaterRecoveryEpoch(absent)
 	if _, err := os.Stat(filepath.Join(i.config.Nodes[absent].DataDirectory, node.CorruptDirectoryName, node.LogDirectoryName)); err != nil {
 		t.Errorf("the abandoned log was not kept: %v", err)
 	}
@@ -90,8 +90,8 @@ func TestReplaceHostAcceptsUnprovenPeerBesideOneWithEveryCommit(t *testing.T) {
 	i.requireCommand("replace-host", "127.0.0.2", "127.0.0.4")
 	i = openInstallation(t, i.directory)
 	i.requireCommand("up")
-	if history, err := i.config.LoadHistory(0); err != nil || history != 0 {
-		t.Errorf("history is %d with error %v, expected 0", history, err)
+	if recoveryEpoch, err := i.config.LoadRecoveryEpoch(0); err != nil || recoveryEpoch != 0 {
+		t.Errorf("history is %d with error %v, expected 0", recoveryEpoch, err)
 	}
 }
 
@@ -111,9 +111,9 @@ func TestForceRejoinNeedsNoWritableClusterDirectory(t *testing.T) {
 	lockPath := filepath.Join(i.directory, "run", "cluster-file.lock")
 	requireNoError(t, errors.Join(os.RemoveAll(lockPath), os.Mkdir(lockPath, 0o700)))
 	output := i.requireCommand("force-rejoin", "0.1", "--accept-data-loss")
-	i.expectLaterHistory(1)
-	history, err := i.config.LoadHistory(0)
-	if expected := fmt.Sprintf("Add 'histories: {0: %d}'", history); err != nil || !strings.Contains(output, expected) {
+	i.expectLaterRecoveryEpoch(1)
+	recoveryEpoch, err := i.config.LoadRecoveryEpoch(0)
+	if expected := fmt.Sprintf("Add 'histories: {0: %d}'", recoveryEpoch); err != nil || !strings.Contains(output, expected) {
 		t.Errorf("output is %q with error %v, expected %q", output, err, expected)
 	}
 }
@@ -181,7 +181,7 @@ func TestReplaceHostEndsTheWaitOfAnExcludedReplicaWithoutLoss(t *testing.T) {
 	if result, err := openClient(t, i.config).Read(newContext(t), "key"); err != nil || !result.Rows[0].Exists() {
 		t.Errorf("rows are %+v with error %v, expected the committed row", result.Rows, err)
 	}
-	if history, err := i.config.LoadHistory(0); err != nil || history != 0 {
-		t.Errorf("history is %d with error %v, expected 0", history, err)
+	if recoveryEpoch, err := i.config.LoadRecoveryEpoch(0); err != nil || recoveryEpoch != 0 {
+		t.Errorf("history is %d with error %v, expected 0", recoveryEpoch, err)
 	}
 }

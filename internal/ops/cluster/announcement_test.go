@@ -35,16 +35,16 @@ func TestMovedReplicasFindEachOtherWithoutSavedLocations(t *testing.T) {
 	i := newInstallation(t, 2, 3)
 	i.requireCommand("up")
 	i.expectOutput("3 replicas to move", "add-hosts", "--hosts", addedHosts, "--plan-only")
-	planned, holders := i.loadConfig(), i.newDestinationSupervisor()
+	planned, instances := i.loadConfig(), i.newDestinationSupervisor()
 	i.requireCommand("add-hosts", "--hosts", addedHosts)
-	requireNoError(t, killAllHolders(i.config))
+	requireNoError(t, killAllInstances(i.config))
 	// A directory at this path keeps the nodes from sharing their locations through the file, as on separate machines.
 	movesPath := filepath.Join(i.directory, "cluster.moves.json")
 	requireNoError(t, errors.Join(planned.Save(), os.RemoveAll(movesPath), os.Mkdir(movesPath, 0o700)))
 	for _, destination := range planned.Incoming {
-		requireNoError(t, holders.Start(destination.Address))
+		requireNoError(t, instances.Start(destination.Address))
 	}
 	for _, destination := range planned.Incoming {
-		waitUntil(newContext(t), t, func() bool { return holders.CheckServing(t.Context(), destination.Address) == nil })
+		waitUntil(newContext(t), t, func() bool { return instances.CheckServing(t.Context(), destination.Address) == nil })
 	}
 }

@@ -69,7 +69,7 @@ func (s *Supervisor) CancelMoves(ctx context.Context) (cancelledCount int, unrea
 type cancellation struct {
 	// isCancelled is true if one end has confirmed that the move cannot continue, and isUnconfirmed if neither has.
 	isCancelled, isUnconfirmed bool
-	// sourceErr is the error of a holder that did not answer.
+	// sourceErr is the error of an instance that did not answer.
 	sourceErr error
 	// sealed has the destination if the source has given the replica up.
 	sealed         []placement.Entry
@@ -84,9 +84,9 @@ func isRefusal(err error) bool {
 
 // cancelMove asks the source first, because it decides between the seal and the cancellation.
 func (s *Supervisor) cancelMove(ctx context.Context, config *clusterfile.Config, node wire.Address) (result cancellation, _ error) {
-	cancelHolder := func(ctx context.Context, holder admin.Client) error { return holder.CancelMove(ctx) }
+	cancelInstance := func(ctx context.Context, instance admin.Client) error { return instance.CancelMove(ctx) }
 	source, destination := &config.Nodes[node], config.FindIncoming(node)
-	status, err := s.GetHolderStatus(ctx, source.GetEntry())
+	status, err := s.GetInstanceStatus(ctx, source.GetEntry())
 	switch {
 	case isRefusal(err):
 		return result, err
@@ -95,8 +95,8 @@ func (s *Supervisor) cancelMove(ctx context.Context, config *clusterfile.Config,
 		result.sourceErr, result.unreachedHosts = err, []string{source.Host}
 	case status.Move.Phase.IsSource():
 		destination = &clusterfile.Node{Address: node, Location: status.Move.Destination}
-		if err := s.callHolder(ctx, source, cancelHolder); err != nil {
-			if status, _ = s.GetHolderStatus(ctx, source.GetEntry()); status.Move.Phase == "" || status.Move.Phase == admin.MoveReserved {
+		if err := s.callInstance(ctx, source, cancelInstance); err != nil {
+			if status, _ = s.GetInstanceStatus(ctx, source.GetEntry()); status.Move.Phase == "" || status.Move.Phase == admin.MoveReserved {
 				return result, err
 			}
 			return cancellation{sealed: []placement.Entry{destination.GetEntry()}}, nil
@@ -106,12 +106,12 @@ func (s *Supervisor) cancelMove(ctx context.Context, config *clusterfile.Config,
 		return result, nil
 	}
 	if result.sourceErr != nil {
-		if status, err := s.GetHolderStatus(ctx, destination.GetEntry()); err == nil && (status.Move.Phase == "" || status.Move.IsSealConfirmed) {
+		if status, err := s.GetInstanceStatus(ctx, destination.GetEntry()); err == nil && (status.Move.Phase == "" || status.Move.IsSealConfirmed) {
 			result.sealed = []placement.Entry{destination.GetEntry()}
 			return result, nil
 		}
 	}
-	err = s.callHolder(ctx, destination, cancelHolder)
+	err = s.callInstance(ctx, destination, cancelInstance)
 	if errors.Is(err, admin.ErrDenied) {
 		return result, err
 	}

@@ -68,9 +68,9 @@ func TestDownStopsOnlyItsHostsProcessesThatTheClusterFileOmits(t *testing.T) {
 	if i.requireCommand("down", "--host", destination.Host); destinations.IsRunning(destination.Address) {
 		t.Errorf("the destination still runs after down on %s", destination.Host)
 	}
-	for _, holder := range i.config.Nodes {
-		if expected := holder.Host != "127.0.0.4" && holder.Host != destination.Host; i.processes.IsRunning(holder.Address) != expected {
-			t.Errorf("IsRunning of node %v on %s is %t, expected %t", holder.Address, holder.Host, !expected, expected)
+	for _, instance := range i.config.Nodes {
+		if expected := instance.Host != "127.0.0.4" && instance.Host != destination.Host; i.processes.IsRunning(instance.Address) != expected {
+			t.Errorf("IsRunning of node %v on %s is %t, expected %t", instance.Address, instance.Host, !expected, expected)
 		}
 	}
 }

@@ -46,7 +46,7 @@ func TestMain(m *testing.M) {
 func runWatchdog() {
 	input, _ := io.ReadAll(os.Stdin) // After an error, the directories so far are still removed.
 	for directory := range strings.Lines(string(input)) {
-		if config, err := clusterfile.Load(strings.TrimSuffix(directory, "\n")); err == nil && killAllHolders(config) == nil {
+		if config, err := clusterfile.Load(strings.TrimSuffix(directory, "\n")); err == nil && killAllInstances(config) == nil {
 			_ = os.RemoveAll(config.GetDirectory()) // No process is left to receive an error.
 		}
 	}
@@ -58,12 +58,12 @@ func registerCleanup(t *testing.T, config *clusterfile.Config) {
 	requireNoError(t, err)
 	t.Cleanup(func() {
 		clustertest.PrintLogsAfterFailure(t, config)
-		requireNoError(t, killAllHolders(config))
+		requireNoError(t, killAllInstances(config))
 	})
 }
 
-// killAllHolders kills the processes of all generations of the replicas, and removes their markers.
-func killAllHolders(original *clusterfile.Config) (err error) {
+// killAllInstances kills the processes of all generations of the replicas, and removes their markers.
+func killAllInstances(original *clusterfile.Config) (err error) {
 	const maxGeneration = 3
 	for generation := range replica.Generation(maxGeneration + 1) {
 		config := *original

@@ -12,16 +12,16 @@ import (
 // The caller holds clusterFileLock.
 //
 // The operator may have edited the file since the command read it, and will copy the result to other hosts. So
-// change gets those edits, the moves that s knows of, and the settings of the moved holders that the file lacks.
+// change gets those edits, the moves that s knows of, and the settings of the moved instances that the file lacks.
 func (s *Supervisor) updateClusterFile(ctx context.Context, change func(*clusterfile.Config) (*clusterfile.Config, error)) (*clusterfile.Config, error) {
 	known := s.GetConfig()
-	settings := make([]clusterfile.HolderSettings, len(known.Nodes))
+	settings := make([]clusterfile.InstanceSettings, len(known.Nodes))
 	_ = forEachNode(known.GetAllNodes(), func(node wire.Address) error {
 		if known.Nodes[node].Generation == 0 {
 			return nil
 		}
-		// A holder that does not answer refuses to start with another data directory.
-		if status, err := s.GetHolderStatus(ctx, known.Nodes[node].GetEntry()); err == nil {
+		// An instance that does not answer refuses to start with another data directory.
+		if status, err := s.GetInstanceStatus(ctx, known.Nodes[node].GetEntry()); err == nil {
 			settings[node] = status.Settings
 		}
 		return nil
@@ -41,7 +41,7 @@ func (s *Supervisor) updateClusterFile(ctx context.Context, change func(*cluster
 	}
 	for node := range settings {
 		if config.Nodes[node].Location != known.Nodes[node].Location {
-			settings[node] = clusterfile.HolderSettings{}
+			settings[node] = clusterfile.InstanceSettings{}
 		}
 	}
 	if config, err = config.MergeSettings(settings); err != nil {

@@ -57,7 +57,7 @@ func TestCommandInAnotherCopyKeepsTheSettingsOfAReplacement(t *testing.T) {
 	replacement.expectStartRefusal(2, "set 'data_directory: data/0.2'")
 
 	other.requireCommand("add-hosts", "--hosts", "127.0.0.5", "--plan-only")
-	if actual, expected := other.loadConfig().GetHolderSettings(2), (clusterfile.HolderSettings{DataPath: "data/0.2", ListenAddress: "127.0.0.4"}); actual != expected {
+	if actual, expected := other.loadConfig().GetInstanceSettings(2), (clusterfile.InstanceSettings{DataPath: "data/0.2", ListenAddress: "127.0.0.4"}); actual != expected {
 		t.Errorf("node 0.2 has the settings %+v, expected %+v", actual, expected)
 	}
 }

@@ -308,7 +308,7 @@ func TestReplaceHostNeedsAcceptedLossBesidePeerWithUnprovenDisk(t *testing.T) {
 	i.requireCommand("replace-host", "127.0.0.3", "127.0.0.4", "--accept-data-loss")
 	i = openInstallation(t, i.directory)
 	i.requireCommand("up")
-	i.expectLaterHistory(0)
+	i.expectLaterRecoveryEpoch(0)
 }
 
 func TestReplaceHostRefusesPeerThatRebootedWhileCatchingUp(t *testing.T) {

@@ -11,13 +11,13 @@ import (
 
 // RejoinResult describes an override that has taken effect.
 type RejoinResult struct {
-	// History is the shard's new one.
-	History format.History
+	// RecoveryEpoch is the shard's new one.
+	RecoveryEpoch format.RecoveryEpoch
 	// RecordError is why the cluster file lacks History, such as a read-only mount, or nil.
 	RecordError error
 }
 
-// ForceRejoin makes node continue without the peer that it waits for, and records the shard's new history in the cluster file if it can.
+// ForceRejoin makes node continue without the peer that it waits for, and records the shard's new recovery epoch in the cluster file if it can.
 func (s *Supervisor) ForceRejoin(ctx context.Context, node wire.Address) (result RejoinResult, _ error) {
 	lockFile, lockErr := s.acquireLock(ctx, clusterFileLock)
 	if lockErr == nil {
@@ -33,7 +33,7 @@ func (s *Supervisor) ForceRejoin(ctx context.Context, node wire.Address) (result
 		return result, err
 	}
 	status, err := s.GetStatus(ctx, node)
-	if result.History = format.GetHistory(status.Term); err == nil && result.History == 0 {
+	if result.RecoveryEpoch = format.GetRecoveryEpoch(status.Term); err == nil && result.RecoveryEpoch == 0 {
 		err = fmt.Errorf("its status has no term (%s)", status.Reason)
 	}
 	if err != nil {
@@ -41,7 +41,7 @@ func (s *Supervisor) ForceRejoin(ctx context.Context, node wire.Address) (result
 	}
 	if result.RecordError = lockErr; lockErr == nil {
 		_, result.RecordError = s.updateClusterFile(ctx, func(current *clusterfile.Config) (*clusterfile.Config, error) {
-			return current.RaiseHistory(node.GetShard(), result.History)
+			return current.RaiseRecoveryEpoch(node.GetShard(), result.RecoveryEpoch)
 		})
 	}
 	return result, nil

@@ -22,7 +22,7 @@ const peerStartTimeout = 10 * time.Second
 
 // LocalNodes are the processes of some hosts.
 type LocalNodes struct {
-	Holders []wire.Address
+	Instances []wire.Address
 	// Destinations are those of clusterfile.Config.Incoming.
 	Destinations []clusterfile.Node
 }
@@ -39,9 +39,9 @@ func SelectLocalNodes(config *clusterfile.Config, host string) (LocalNodes, erro
 	if len(hosts) == 0 {
 		return LocalNodes{}, fmt.Errorf("none of the hosts %s is an address of this machine; select one with --host", strings.Join(config.GetHosts(), ", "))
 	}
-	isRemote := func(holder clusterfile.Node) bool { return !slices.Contains(hosts, holder.Host) }
+	isRemote := func(instance clusterfile.Node) bool { return !slices.Contains(hosts, instance.Host) }
 	return LocalNodes{
-		Holders:      getAddresses(slices.DeleteFunc(slices.Clone(config.Nodes), isRemote)),
+		Instances:    getAddresses(slices.DeleteFunc(slices.Clone(config.Nodes), isRemote)),
 		Destinations: slices.DeleteFunc(slices.Clone(config.Incoming), isRemote),
 	}, nil
 }
@@ -217,7 +217,7 @@ func (s *Supervisor) findAbsentHosts(ctx context.Context, nodes []wire.Address) 
 		}
 		if status.Move.Phase == admin.MoveSealed {
 			destination := placement.Entry{Node: node, Location: status.Move.Destination}
-			if _, err := s.GetHolderStatus(ctx, destination); err != nil && !slices.Contains(absentHosts, destination.Host) {
+			if _, err := s.GetInstanceStatus(ctx, destination); err != nil && !slices.Contains(absentHosts, destination.Host) {
 				absentHosts = append(absentHosts, destination.Host)
 			}
 		}

@@ -286,7 +286,7 @@ func TestNodeExitsIfItCannotRecordItsJoin(t *testing.T) {
 	i.expectNodeExit(1, "node 0.1 cannot continue without recording its data directory", "--id", "0.1")
 }
 
-func TestNodeExitsIfItCannotRecordAHistory(t *testing.T) {
+func TestNodeExitsIfItCannotRecordARecoveryEpoch(t *testing.T) {
 	t.Parallel()
 	i := newInstallation(t, 1, 1)
 	i.runAndStop()

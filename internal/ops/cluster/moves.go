@@ -135,7 +135,7 @@ func (s *Supervisor) runMove(ctx context.Context, planned *clusterfile.Config, d
 // advanceMove repeats the calls that a restart of either end may have undone. It returns nil once
 // the destination has the replica, and otherwise what the move waits for.
 func (s *Supervisor) advanceMove(ctx context.Context, planned *clusterfile.Config, destination *clusterfile.Node, options *ResizeOptions) error {
-	status, err := s.GetHolderStatus(ctx, destination.GetEntry())
+	status, err := s.GetInstanceStatus(ctx, destination.GetEntry())
 	switch {
 	case err != nil:
 		return fmt.Errorf("it does not answer; copy the cluster file to that host and start its nodes: %w", err)
@@ -150,7 +150,7 @@ func (s *Supervisor) advanceMove(ctx context.Context, planned *clusterfile.Confi
 	if err := s.reserveSource(ctx, planned, destination.Address); err != nil {
 		return err
 	}
-	err = s.callHolder(ctx, destination, func(ctx context.Context, client admin.Client) error { return client.StartMove(ctx, options.Copy) })
+	err = s.callInstance(ctx, destination, func(ctx context.Context, client admin.Client) error { return client.StartMove(ctx, options.Copy) })
 	return cmp.Or(err, errors.New(status.Reason))
 }
 
@@ -174,7 +174,7 @@ func (s *Supervisor) waitForSourceExit(ctx context.Context, source *clusterfile.
 	defer cancel()
 	// A source that is still running exits by itself.
 	_ = retry.RunUntilSuccess(ctx, statusPollInterval, func() error {
-		if _, err := s.GetHolderStatus(ctx, source.GetEntry()); err == nil {
+		if _, err := s.GetInstanceStatus(ctx, source.GetEntry()); err == nil {
 			return errors.New("the source is running")
 		}
 		return nil
@@ -204,16 +204,16 @@ func (s *Supervisor) shareMemory(ctx context.Context, planned *clusterfile.Confi
 func (s *Supervisor) shareNodeMemory(ctx context.Context, planned *clusterfile.Config, address wire.Address, options *ResizeOptions) error {
 	ctx, cancel := context.WithTimeout(ctx, options.Timeout)
 	defer cancel()
-	nodeCount, holder := node.CountHostNodes(planned, address), &planned.Nodes[address]
-	return waitWithReports(ctx, func(err error) { options.OnProgress(fmt.Sprintf("Node %v, on %s: %v", address, holder.Host, err)) }, func() error {
-		status, err := s.GetHolderStatus(ctx, holder.GetEntry())
+	nodeCount, instance := node.CountHostNodes(planned, address), &planned.Nodes[address]
+	return waitWithReports(ctx, func(err error) { options.OnProgress(fmt.Sprintf("Node %v, on %s: %v", address, instance.Host, err)) }, func() error {
+		status, err := s.GetInstanceStatus(ctx, instance.GetEntry())
 		if err != nil || !node.HasExcessMemory(status.SharingNodeCount, nodeCount) {
 			return err
 		}
 		if err := s.checkShardServes(ctx, address); err != nil {
 			return err
 		}
-		return s.GetHolderClient(holder.Location).ShareMemory(ctx, nodeCount)
+		return s.GetInstanceClient(instance.Location).ShareMemory(ctx, nodeCount)
 	})
 }
 

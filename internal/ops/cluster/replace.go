@@ -27,7 +27,7 @@ var ErrPeerLacksData = errors.New("the replacement could lose committed transact
 // Replacement describes a call of ReplaceHost.
 type Replacement struct {
 	OldHost, NewHost string
-	// AcceptsDataLoss disables the check that fails with ErrPeerLacksData. A shard that fails it then begins a new history.
+	// AcceptsDataLoss disables the check that fails with ErrPeerLacksData. A shard that fails it then begins a new recovery epoch.
 	AcceptsDataLoss bool
 }
 
@@ -74,7 +74,7 @@ func (s *Supervisor) ReplaceHost(ctx context.Context, replacement Replacement) (
 		}
 		replaced, err := current.ReplaceHost(replacement.OldHost, replacement.NewHost)
 		for index := 0; err == nil && index < len(nodes); index++ {
-			replaced, err = beginHistory(replaced, nodes[index].GetShard(), reports[nodes[index]])
+			replaced, err = beginRecoveryEpoch(replaced, nodes[index].GetShard(), reports[nodes[index]])
 		}
 		if err == nil && replaced.IsSecure() {
 			err = replaced.IssueNodeCertificate()
@@ -101,8 +101,8 @@ type peerReport struct {
 	problem error
 	// hasEveryCommit is true if one of them does by itself.
 	hasEveryCommit bool
-	// history is the highest of those that answer.
-	history format.History
+	// recoveryEpoch is the highest of those that answer.
+	recoveryEpoch format.RecoveryEpoch
 }
 
 func (s *Supervisor) inspectPeers(ctx context.Context, node wire.Address) (report peerReport) {
@@ -113,7 +113,7 @@ func (s *Supervisor) inspectPeers(ctx context.Context, node wire.Address) (repor
 			report.problem = cmp.Or(report.problem, fmt.Errorf("its peer %v on %s does not answer: %w", peer, s.GetConfig().Nodes[peer].Host, err))
 			continue
 		}
-		statuses, report.history = append(statuses, status), max(report.history, format.GetHistory(status.Term))
+		statuses, report.recoveryEpoch = append(statuses, status), max(report.recoveryEpoch, format.GetRecoveryEpoch(status.Term))
 		report.hasEveryCommit = report.hasEveryCommit || status.HasRejoined && (status.IsExclusionConfirmed || status.IsServing)
 	}
 	for _, status := range statuses {
@@ -128,14 +128,14 @@ func (s *Supervisor) inspectPeers(ctx context.Context, node wire.Address) (repor
 	return report
 }
 
-// beginHistory records that the new holder of a replica of shard must begin a new history, unless report shows that no commit is lost.
-func beginHistory(config *clusterfile.Config, shard keyspace.ShardID, report peerReport) (*clusterfile.Config, error) {
+// beginRecoveryEpoch records that the new instance of a replica of shard must begin a new recovery epoch, unless report shows that no commit is lost.
+func beginRecoveryEpoch(config *clusterfile.Config, shard keyspace.ShardID, report peerReport) (*clusterfile.Config, error) {
 	if report.problem == nil || report.hasEveryCommit {
 		return config, nil
 	}
-	recorded, err := config.LoadHistory(shard)
+	recorded, err := config.LoadRecoveryEpoch(shard)
 	if err != nil {
 		return nil, err
 	}
-	return config.RaiseHistory(shard, max(recorded, report.history).GetNext(time.Now()))
+	return config.RaiseRecoveryEpoch(shard, max(recorded, report.recoveryEpoch).GetNext(time.Now()))
 }

@@ -161,7 +161,7 @@ func (s *Supervisor) planResize(ctx context.Context, resize clusterfile.Resize, 
 // and a node does not answer.
 func (s *Supervisor) checkNoOtherMove(ctx context.Context, config *clusterfile.Config, isEveryNodeRequired bool) error {
 	return forEachNode(config.GetAllNodes(), func(node wire.Address) error {
-		status, err := s.GetHolderStatus(ctx, config.Nodes[node].GetEntry())
+		status, err := s.GetInstanceStatus(ctx, config.Nodes[node].GetEntry())
 		switch planned := config.FindIncoming(node); {
 		case isRefusal(err):
 			return err
@@ -188,20 +188,20 @@ func (s *Supervisor) reserveSources(ctx context.Context, planned *clusterfile.Co
 }
 
 func (s *Supervisor) reserveSource(ctx context.Context, planned *clusterfile.Config, node wire.Address) error {
-	return s.callHolder(ctx, &planned.Nodes[node], func(ctx context.Context, source admin.Client) error {
+	return s.callInstance(ctx, &planned.Nodes[node], func(ctx context.Context, source admin.Client) error {
 		return source.ReserveMove(ctx, admin.Reservation{Destination: planned.FindIncoming(node).Location, PlannedMoveCount: len(planned.Incoming)})
 	})
 }
 
-// callHolder calls action once the status has shown that holder, and no other process, is at its address.
-func (s *Supervisor) callHolder(ctx context.Context, holder *clusterfile.Node, action func(context.Context, admin.Client) error) error {
+// callInstance calls action once the status has shown that instance, and no other process, is at its address.
+func (s *Supervisor) callInstance(ctx context.Context, instance *clusterfile.Node, action func(context.Context, admin.Client) error) error {
 	const callTimeout = 15 * time.Second
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	if _, err := s.GetHolderStatus(ctx, holder.GetEntry()); err != nil {
+	if _, err := s.GetInstanceStatus(ctx, instance.GetEntry()); err != nil {
 		return err
 	}
-	return action(ctx, s.GetHolderClient(holder.Location))
+	return action(ctx, s.GetInstanceClient(instance.Location))
 }
 
 // startLoopbackDestinations starts the destinations on loopback addresses that do not answer. They can
@@ -211,7 +211,7 @@ func (s *Supervisor) startLoopbackDestinations(ctx context.Context, planned *clu
 		if !clusterfile.IsLoopback(destination.Host) {
 			return true
 		}
-		_, err := s.GetHolderStatus(ctx, destination.GetEntry())
+		_, err := s.GetInstanceStatus(ctx, destination.GetEntry())
 		return err == nil
 	}))
 }

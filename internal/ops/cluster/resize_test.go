@@ -130,7 +130,7 @@ streams:
   - {name: buyers, kind: purchase, duration: 20s, rate: 300, hot_fraction: 0.5}
 `
 
-// startLoad runs purchases in another process. The returned function checks their history and report.
+// startLoad runs purchases in another process. The returned function checks their recovery epoch and report.
 // The only violation that it accepts is the restart of restartedNodes, which the tester takes for a crash.
 func (i *installation) startLoad() (verifyLoad func(restartedNodes []wire.Address)) {
 	workloadPath, reportPath := filepath.Join(i.directory, "workload.yaml"), filepath.Join(i.directory, "report.json")
@@ -323,7 +323,7 @@ func (m *pendingMove) getSourceDirectory() string {
 
 func (m *pendingMove) sealSource() {
 	requireNoError(m.t, retry.RunUntilSuccess(newContext(m.t), 100*time.Millisecond, func() error {
-		_, err := m.processes.GetHolderClient(m.config.Nodes[m.destination.Address].Location).SealReplica(m.t.Context(), m.destination.Location)
+		_, err := m.processes.GetInstanceClient(m.config.Nodes[m.destination.Address].Location).SealReplica(m.t.Context(), m.destination.Location)
 		return err
 	}))
 }
@@ -403,7 +403,7 @@ func TestDestinationRecoversFromPeersIfSealedSourceIsLost(t *testing.T) {
 	m.verifyKeys()
 }
 
-func TestFormerHolderWithOldDiskAndOldFileExits(t *testing.T) {
+func TestFormerInstanceWithOldDiskAndOldFileExits(t *testing.T) {
 	m := startPendingMove(t)
 	oldMachine := m.copyInstallation()
 	requireNoError(t, saveAt(m.config, oldMachine.directory))

@@ -146,7 +146,7 @@ func TestNodeRefusesToStartBesideItsData(t *testing.T) {
 	i.requireCommand("down")
 	defaultDirectory, secondDirectory := i.config.Nodes[1].DataDirectory, filepath.Join(i.directory, "disk2")
 
-	// An earlier release has left no history.
+	// An earlier release has left no recovery epoch.
 	requireNoError(t, os.RemoveAll(filepath.Join(i.directory, "directories")))
 	i.editFile("cluster.yaml", defaultEntry, editedEntry)
 	i.expectFailure("set 'data_directory: data/0.1'", "up")
@@ -217,7 +217,7 @@ func TestNodeRefusesAnOutdatedDirectoryThatItHasNotRecorded(t *testing.T) {
 	i.requireCommand("down")
 	secondDirectory := filepath.Join(i.directory, "disk2")
 	requireNoError(t, os.CopyFS(secondDirectory, os.DirFS(i.config.Nodes[1].DataDirectory)))
-	// An earlier release has left no history.
+	// An earlier release has left no recovery epoch.
 	requireNoError(t, os.RemoveAll(filepath.Join(i.directory, "directories")))
 	expectRefusalAfterUse := func() {
 		i.editFile("cluster.yaml", defaultEntry, editedEntry)
@@ -387,7 +387,7 @@ func TestKnownIssueOutdatedDirectoryAtTheFirstStartAfterAnUpgrade(t *testing.T) 
 	i := newInstallation(t, 1, 1)
 	i.runAndStop()
 	requireNoError(t, os.Rename(i.switchDirectories(), filepath.Join(i.directory, "data")))
-	// An earlier release has left no history.
+	// An earlier release has left no recovery epoch.
 	requireNoError(t, os.RemoveAll(filepath.Join(i.directory, "directories")))
 	// Under systemd or in a container, the output of a node is not in the cluster directory.
 	requireNoError(t, os.RemoveAll(filepath.Join(i.directory, "logs")))

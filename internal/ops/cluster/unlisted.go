@@ -29,7 +29,7 @@ func (s *Supervisor) StopUnlistedProcesses(nodes LocalNodes) (stoppedNames []str
 // findUnlistedProcesses identifies the host of a process by its listen address, because several hosts can share a directory.
 func (s *Supervisor) findUnlistedProcesses(nodes LocalNodes) (names []string) {
 	isSelectedHost := map[string]bool{}
-	for _, address := range nodes.Holders {
+	for _, address := range nodes.Instances {
 		isSelectedHost[parseHost(s.config.Nodes[address].HTTPListenAddress)] = true
 	}
 	for _, destination := range nodes.Destinations {

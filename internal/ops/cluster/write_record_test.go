@@ -145,7 +145,7 @@ func TestOverrideOnOutdatedCopiesMakesTheOriginalsOutdated(t *testing.T) {
 	requireNoError(t, i.checkOutdatedShardWaits())
 	requireNoError(t, i.processes.GetClient(1).ForceRejoin(newContext(t)))
 	i.startAndAwaitJoins()
-	i.expectLaterHistory(1)
+	i.expectLaterRecoveryEpoch(1)
 	i.sellSeat()
 	i.killAndRemoveMarkers()
 	i.exchangeData()
@@ -175,8 +175,8 @@ func (i *installation) replaceWriteRecords(contents []string) {
 
 // setFormat3Identities makes the next start of each node an upgrade.
 func (i *installation) setFormat3Identities() {
-	for _, holder := range i.config.Nodes {
-		logDirectory := filepath.Join(holder.DataDirectory, node.LogDirectoryName)
+	for _, instance := range i.config.Nodes {
+		logDirectory := filepath.Join(instance.DataDirectory, node.LogDirectoryName)
 		identity, _, err := wal.ReadIdentity(logDirectory)
 		format3Identity, _, _ := strings.Cut(identity, ", and by format 4")
 		requireNoError(i.t, errors.Join(err, wal.ReplaceIdentity(vfs.Default, logDirectory, format3Identity)))
@@ -186,14 +186,14 @@ func (i *installation) setFormat3Identities() {
 func TestUpgradeRecognizesOutdatedDirectoriesByTheSavedOutput(t *testing.T) {
 	t.Parallel()
 	for name, testCase := range map[string]struct {
-		runBeforeCopy func(*installation)
-		isMigrated    bool
-		hasHistory    bool
+		runBeforeCopy    func(*installation)
+		isMigrated       bool
+		hasRecoveryEpoch bool
 	}{
 		"later handshake":         {runBeforeCopy: (*installation).runAndStop},
 		"only a later election":   {runBeforeCopy: (*installation).runAndKill},
 		"interrupted first start": {runBeforeCopy: (*installation).runAndStop, isMigrated: true},
-		"no write record":         {runBeforeCopy: (*installation).runAndStop, isMigrated: true, hasHistory: true},
+		"no write record":         {runBeforeCopy: (*installation).runAndStop, isMigrated: true, hasRecoveryEpoch: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -205,11 +205,11 @@ func TestUpgradeRecognizesOutdatedDirectoriesByTheSavedOutput(t *testing.T) {
 			i.waitUntilAllReady()
 			requireNoError(t, i.processes.Kill(0, 1, 2))
 			i.runAndStop()
-			// An earlier release has left no write record, and before format 4 no directory history.
+			// An earlier release has left no write record, and before format 4 no directory recovery epoch.
 			for _, address := range i.config.GetAllNodes() {
 				requireNoError(t, os.Remove(filepath.Join(i.directory, i.getWriteRecordName(address))))
 			}
-			if !testCase.hasHistory {
+			if !testCase.hasRecoveryEpoch {
 				requireNoError(t, os.RemoveAll(filepath.Join(i.directory, "directories")))
 			}
 			if i.exchangeData(); !testCase.isMigrated {

@@ -95,7 +95,7 @@ func getRejoinTestCommand(ctx context.Context, v *variant, _ *settings) ([]strin
 
 func getLossTestCommand(ctx context.Context, v *variant, s *settings) ([]string, error) {
 	arguments, err := getRejoinTestCommand(ctx, v, s)
-	return append(arguments, "-test.run", "Overrid|History|AcceptedLoss"), err
+	return append(arguments, "-test.run", "Overrid|RecoveryEpoch|AcceptedLoss"), err
 }
 
 func getLossScenarioCommand(ctx context.Context, v *variant, s *settings) ([]string, error) {

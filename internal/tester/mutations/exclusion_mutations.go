@@ -34,7 +34,7 @@ var exclusionMutations = []mutation{
 	},
 	{
 		name: "report-omits-floor", promise: 1, path: "internal/core/replica/exclusion.go", needsRejoinTests: true,
-		original:    "report.last.isBefore(floor) {",
+		original:    "report.last.isBefore(minLogPosition) {",
 		replacement: "false {",
 	},
 	{
@@ -109,8 +109,8 @@ var exclusionMutations = []mutation{
 	},
 	{
 		name: "trust-abandoned-store", promise: 1, path: "internal/core/replica/entry_log.go", needsRejoinTests: true,
-		original:    "|| format.GetHistory(checkpoint.term)",
-		replacement: "|| false && format.GetHistory(checkpoint.term)",
+		original:    "|| format.GetRecoveryEpoch(checkpoint.term)",
+		replacement: "|| false && format.GetRecoveryEpoch(checkpoint.term)",
 	},
 	{
 		name: "trust-log-after-abandoned-store", promise: 1, path: "internal/core/replica/entry_log.go", needsRejoinTests: true,
@@ -119,7 +119,7 @@ var exclusionMutations = []mutation{
 	},
 	{
 		name: "trust-earlier-history-after-abandoned-store", promise: 1, path: "internal/core/replica/entry_log.go", needsRejoinTests: true,
-		original:    " || firstHistory < checkpointHistory",
+		original:    " || firstRecoveryEpoch < checkpointRecoveryEpoch",
 		replacement: "",
 	},
 	{

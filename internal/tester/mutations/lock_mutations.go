@@ -23,8 +23,8 @@ var lockMutations = []mutation{
 	},
 	{
 		name: "absent-version-omits-term", promise: 1, path: "internal/core/lock/read.go",
-		original:    "ReadToken{Term: t.term, Count: uint64(",
-		replacement: "ReadToken{Count: uint64(",
+		original:    "ReadSetToken{Term: t.term, Count: uint64(",
+		replacement: "ReadSetToken{Count: uint64(",
 	},
 	{
 		name: "skip-validation", promise: 1, path: "internal/core/lock/read.go",

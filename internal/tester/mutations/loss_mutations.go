@@ -3,8 +3,8 @@ package main
 // lossMutations remove the rules that keep an accepted loss of commits from affecting later ones.
 var lossMutations = []mutation{
 	{
-		name: "override-keeps-history", promise: 1, path: "internal/core/replica/history.go", needsLossTests: true,
-		original:    "\tr.rejoin.enterHistory(r.rejoin.getNextHistory())\n",
+		name: "override-keeps-history", promise: 1, path: "internal/core/replica/recovery_epoch.go", needsLossTests: true,
+		original:    "\tr.rejoin.enterRecoveryEpoch(r.rejoin.getNextRecoveryEpoch())\n",
 		replacement: "",
 	},
 	{
@@ -29,41 +29,41 @@ var lossMutations = []mutation{
 	},
 	{
 		name: "recorded-history-is-ignored", promise: 1, path: "internal/core/replica/replica.go", needsLossTests: true,
-		original:    "r.followHistory(config.MinHistory)",
-		replacement: "r.followHistory(0)",
+		original:    "r.followRecoveryEpoch(config.MinRecoveryEpoch)",
+		replacement: "r.followRecoveryEpoch(0)",
 	},
 	{
-		name: "history-is-not-recorded", promise: 1, path: "internal/core/replica/history.go", needsLossTests: true,
-		original:    "\tr.saveHistory(history)\n",
+		name: "history-is-not-recorded", promise: 1, path: "internal/core/replica/recovery_epoch.go", needsLossTests: true,
+		original:    "\tr.saveRecoveryEpoch(recoveryEpoch)\n",
 		replacement: "",
 	},
 	{
 		name: "reinstalled-machine-trusts-one-peer", promise: 1, path: "internal/core/replica/rejoin.go", needsLossTests: true,
-		original:    "!r.isHistoryUnknown && ",
+		original:    "!r.isRecoveryEpochUnknown && ",
 		replacement: "",
 	},
 	{
-		name: "exclusion-survives-history", promise: 1, path: "internal/core/replica/history.go", needsLossTests: true,
+		name: "exclusion-survives-history", promise: 1, path: "internal/core/replica/recovery_epoch.go", needsLossTests: true,
 		original:    "\tif r.state.exclusion.isActive() {",
 		replacement: "\tif false {",
 	},
 	{
-		name: "abandoned-entry-is-accepted", promise: 1, path: "internal/core/replica/history.go", needsLossTests: true,
+		name: "abandoned-entry-is-accepted", promise: 1, path: "internal/core/replica/recovery_epoch.go", needsLossTests: true,
 		original:    "case response.GetReject() || acknowledged.term == 0 ||",
 		replacement: "case acknowledged.index <= r.log.getLastIndex() ||",
 	},
 	{
-		name: "history-keeps-clock", promise: 1, path: "internal/core/txn/history.go", needsLossScenarios: true,
+		name: "history-keeps-clock", promise: 1, path: "internal/core/txn/recovery_epoch.go", needsLossScenarios: true,
 		original:    "l.log.AdvanceClock(computeFirstTimestamp(",
 		replacement: "l.log.AdvanceClock(0 * computeFirstTimestamp(",
 	},
 	{
-		name: "history-trusts-wall-clock", promise: 1, path: "internal/core/txn/history.go", needsLossScenarios: true,
-		original:    "history.GetEndMilliseconds() <<",
-		replacement: "0 * history.GetEndMilliseconds() <<",
+		name: "history-trusts-wall-clock", promise: 1, path: "internal/core/txn/recovery_epoch.go", needsLossScenarios: true,
+		original:    "recoveryEpoch.GetEndMilliseconds() <<",
+		replacement: "0 * recoveryEpoch.GetEndMilliseconds() <<",
 	},
 	{
-		name: "history-keeps-feeds", promise: 1, path: "internal/core/txn/history.go", needsLossScenarios: true,
+		name: "history-keeps-feeds", promise: 1, path: "internal/core/txn/recovery_epoch.go", needsLossScenarios: true,
 		original:    "\t\tl.feeds.ExpireAllFeeds()\n",
 		replacement: "",
 	},
@@ -74,7 +74,7 @@ var lossMutations = []mutation{
 	},
 	{
 		name: "checkpoint-omits-history", promise: 1, path: "internal/core/txn/batchlog/state.go", needsLossScenarios: true,
-		original:    "if s.historyStart.History != 0 {",
+		original:    "if s.recoveryEpochStart.RecoveryEpoch != 0 {",
 		replacement: "if false {",
 	},
 }

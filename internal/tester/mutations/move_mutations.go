@@ -14,7 +14,7 @@ var moveMutations = []mutation{
 	},
 	{
 		name: "partial-catch-up-counts-as-data", promise: 1, path: "internal/core/replica/rejoin.go", needsRejoinTests: true,
-		original:    "r.hasLostData() || !r.hasReachedFloors()",
+		original:    "r.hasLostData() || !r.hasReachedMinLogPositions()",
 		replacement: "r.hasLostData()",
 	},
 	{

@@ -8,7 +8,7 @@ var replicationMutations = []mutation{
 	},
 	{
 		name: "vote-with-empty-disk", promise: 1, path: "internal/core/replica/raft.go",
-		original:    "if candidateLast.isBefore(r.rejoin.getFloor()) {",
+		original:    "if candidateLast.isBefore(r.rejoin.getMinLogPosition()) {",
 		replacement: "if false {",
 	},
 	{

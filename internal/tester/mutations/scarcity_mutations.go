@@ -3,7 +3,7 @@ package main
 var scarcityMutations = []mutation{
 	{
 		name: "trial-commits", promise: 1, path: "internal/core/txn/commit/outcome.go", needsOnlySimulator: true,
-		original:    "case t.locks.IsTrial && t.failure.Reason == kv.FailureNone:",
+		original:    "case t.locks.IsDryRun && t.failure.Reason == kv.FailureNone:",
 		replacement: "case false:",
 	},
 	{
@@ -14,7 +14,7 @@ var scarcityMutations = []mutation{
 	{
 		name: "restored-trial-is-exclusive", promise: 2, path: participantPath, needsOneRoundTests: true,
 		original:    "b.locks.Failure = failure",
-		replacement: "b.locks.Failure, b.locks.IsTrial = failure, false",
+		replacement: "b.locks.Failure, b.locks.IsDryRun = failure, false",
 	},
 	{
 		name: "deferred-vote-is-final", promise: 2, path: "internal/core/txn/commit/unit_wait.go", needsOnlySimulator: true,

@@ -10,16 +10,16 @@ import (
 	"github.com/puckett-rail/puckett/rail"
 )
 
-// trialFixture has a stock row on each of shards 0 and 1, whose last readers were all rejected. The wallets are on shard 2.
-type trialFixture struct {
+// dryRunFixture has a stock row on each of shards 0 and 1, whose last readers were all rejected. The wallets are on shard 2.
+type dryRunFixture struct {
 	*fixture
 	stock               []string
 	wallet, emptyWallet string
 }
 
-func runTrialScenario(t *testing.T, script func(f *trialFixture)) {
+func runDryRunScenario(t *testing.T, script func(f *dryRunFixture)) {
 	runScenario(t, newConfig(3), func(base *fixture) {
-		f := &trialFixture{
+		f := &dryRunFixture{
 			fixture: base, stock: []string{base.createStock(0, 5), base.createStock(1, 5)},
 			wallet: base.createWallet(2), emptyWallet: base.createCounter(rail.WalletPrefix, 2, 0),
 		}
@@ -28,11 +28,11 @@ func runTrialScenario(t *testing.T, script func(f *trialFixture)) {
 	})
 }
 
-func (f *trialFixture) startReader(wallet string) *call {
+func (f *dryRunFixture) startReader(wallet string) *call {
 	return newPurchase(f.NewTransactionID(0), wallet, f.stock...).startInteractive(f.client, 0, false)
 }
 
-func (f *trialFixture) startBots(botCount int) (bots []*call) {
+func (f *dryRunFixture) startBots(botCount int) (bots []*call) {
 	for range botCount {
 		bots = append(bots, f.startReader(f.emptyWallet))
 		f.RunFor(time.Millisecond)
@@ -40,24 +40,24 @@ func (f *trialFixture) startBots(botCount int) (bots []*call) {
 	return bots
 }
 
-func (f *trialFixture) requireRejections(bots []*call) {
+func (f *dryRunFixture) requireRejections(bots []*call) {
 	f.t.Helper()
 	rejectedCount := f.countStatus(bots, kv.StatusRejected)
 	f.requireTrue(rejectedCount == len(bots), "%d of %d bots were rejected", rejectedCount, len(bots))
 }
 
-func TestPayingReaderCommitsAfterItsTrial(t *testing.T) {
-	runTrialScenario(t, func(f *trialFixture) {
+func TestPayingReaderCommitsAfterItsDryRun(t *testing.T) {
+	runDryRunScenario(t, func(f *dryRunFixture) {
 		f.requireStatus(f.startReader(f.wallet), kv.StatusCommitted)
-		passedCount := simulator.GetEngineStatus(f.FindLeader(0)).Counters.PassedTrials + simulator.GetEngineStatus(f.FindLeader(1)).Counters.PassedTrials
+		passedCount := simulator.GetEngineStatus(f.FindLeader(0)).Counters.PassedDryRuns + simulator.GetEngineStatus(f.FindLeader(1)).Counters.PassedDryRuns
 		f.requireTrue(passedCount == 1, "%d trials passed, expected 1", passedCount)
 		f.requireCounters(f.client.Read(f.stock...), 4, 4)
 	})
 }
 
-// Several trials hold the same rows when their leaders crash. As writers they would conflict.
-func TestRecoveryRestoresTheSharedLocksOfTrials(t *testing.T) {
-	runTrialScenario(t, func(f *trialFixture) {
+// Several dry runs hold the same rows when their leaders crash. As writers they would conflict.
+func TestRecoveryRestoresTheSharedLocksOfDryRuns(t *testing.T) {
+	runDryRunScenario(t, func(f *dryRunFixture) {
 		const botCount = 3
 		f.RunFor(50 * time.Millisecond)
 		walletVotes := f.DeferMessages(simcluster.MatchName("vote"), matchFromShard(2))

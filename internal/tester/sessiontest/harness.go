@@ -192,7 +192,7 @@ func NewRefusalResponse(reason kv.RefusalReason) wire.Response {
 // NewFetchResponse returns one counter, fetched at clock.
 func NewFetchResponse(counter int64, clock, contentionScore uint64) wire.Response {
 	row := kv.Row{Kind: kv.RowCounter, Counter: counter, Max: 100, Version: kv.Version{Timestamp: 1}}
-	fetched := lock.FetchedRow{Row: row, Token: lock.ReadToken{Count: uint64(counter)}, ContentionScore: contentionScore, IsLocked: contentionScore > 0}
+	fetched := lock.FetchedRow{Row: row, Token: lock.ReadSetToken{Count: uint64(counter)}, ContentionScore: contentionScore, IsLocked: contentionScore > 0}
 	return wire.Response{Timestamp: clock, Fetched: []lock.FetchedRow{fetched}}
 }
 

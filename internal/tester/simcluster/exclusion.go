@@ -21,16 +21,16 @@ func (n *Node) describeState(data []byte) replica.StateInfo {
 }
 
 // checkExclusion verifies what a single handshake reply relies on: a current disk with a confirmed
-// exclusion has every committed entry. An exclusion of an earlier history completes no handshake.
+// exclusion has every committed entry. An exclusion of an earlier recovery epoch completes no handshake.
 func (n *Node) checkExclusion() {
 	disk := &n.log.durable
-	if state := n.describeState(disk.state); !state.IsExclusionConfirmed() || state.GetHistory() != n.getMonitor().history {
+	if state := n.describeState(disk.state); !state.IsExclusionConfirmed() || state.GetRecoveryEpoch() != n.getMonitor().recoveryEpoch {
 		return
 	}
 	if n.getMonitor().hasConfirmedExclusion = true; n.hasLostData {
 		return
 	}
-	// A rolled-back former holder can pass its outdated log and exclusion to a peer.
+	// A rolled-back former instance can pass its outdated log and exclusion to a peer.
 	if n.getMonitor().allowsForks && slices.ContainsFunc(n.cluster.GetGroup(n.Address.GetShard()), (*Node).hasRunningFormer) {
 		return
 	}

@@ -42,7 +42,7 @@ type logOperation struct {
 	kind        operationKind
 	index, term uint64
 	data        []byte
-	// isSuperseded is true for an entry that the node appended after a later holder took over.
+	// isSuperseded is true for an entry that the node appended after a later instance took over.
 	isSuperseded bool
 }
 

@@ -21,17 +21,17 @@ type lossInjector struct {
 }
 
 // RunAcceptedLoss gives a healthy shard a random loss of commits, and ends it with force-rejoin or with the replacement of
-// two machines. It calls onResumed once the shard serves in a new history. No later commit may be lost, although a further disk
+// two machines. It calls onResumed once the shard serves in a new recovery epoch. No later commit may be lost, although a further disk
 // may be. At the end it heals the cluster, so the absent replica returns.
 func (c *Cluster) RunAcceptedLoss(shard keyspace.ShardID, onResumed func()) {
 	f := &lossInjector{faultInjector: faultInjector{Cluster: c, random: rand.New(rand.NewPCG(c.random.Uint64(), 0))}, shard: shard}
 	group, order := c.GetGroup(shard), f.random.Perm(keyspace.ReplicaCount)
 	f.lagging, f.rejoining, f.absent = group[order[0]], group[order[1]], group[order[2]]
 	f.commitWithoutLaggingReplica()
-	previousHistory := c.GetHistory(shard)
+	previousRecoveryEpoch := c.GetRecoveryEpoch(shard)
 	hasResumed := func() bool {
 		leader := c.FindLeader(shard)
-		return leader != nil && leader.Replica.GetHistory() > previousHistory
+		return leader != nil && leader.Replica.GetRecoveryEpoch() > previousRecoveryEpoch
 	}
 	var endAbsence func()
 	if f.random.IntN(3) == 0 {
@@ -40,7 +40,7 @@ func (c *Cluster) RunAcceptedLoss(shard keyspace.ShardID, onResumed func()) {
 		endAbsence = f.overrideUntil(hasResumed)
 	}
 	if !c.RunUntil(10*overrideInterval, hasResumed) {
-		c.Fail(fmt.Errorf("liveness: shard %d has no leader in a history above %d after an accepted loss", shard, previousHistory))
+		c.Fail(fmt.Errorf("liveness: shard %d has no leader in a history above %d after an accepted loss", shard, previousRecoveryEpoch))
 	}
 	onResumed()
 	if c.RunFor(f.drawDelay(2 * time.Second)); endAbsence != nil {
@@ -101,7 +101,7 @@ func (f *lossInjector) replaceDiskOrKeep(node *Node) {
 	}
 }
 
-// loseFurtherDisk may let the absent replica meet only a peer that no longer knows of the new history.
+// loseFurtherDisk may let the absent replica meet only a peer that no longer knows of the new recovery epoch.
 func (f *lossInjector) loseFurtherDisk(endAbsence func()) {
 	if f.random.IntN(2) == 0 && f.RunUntil(overrideInterval, f.rejoining.CanLoseData) {
 		f.lagging.Crash()

@@ -19,12 +19,12 @@ type shardMonitor struct {
 	syncedOn map[entryID]uint8
 	// appliedHashes has the hash of the entry that was first applied at each index, from 1.
 	appliedHashes []uint64
-	// committedIndex is the highest applied index of the latest history.
+	// committedIndex is the highest applied index of the latest recovery epoch.
 	committedIndex uint64
 	leaders        map[uint64]wire.Address
 	// hasConfirmedExclusion is true once any disk has had a confirmed exclusion.
 	hasConfirmedExclusion bool
-	historyMonitor
+	recoveryEpochMonitor
 }
 
 func newShardMonitor() shardMonitor {
@@ -81,8 +81,8 @@ func (e *monitoredEngine) EncodeMetadata() []byte {
 
 // checkEntries checks the last applied entry, which has lastData, and the empty ones before it.
 func (e *monitoredEngine) checkEntries(lastData []byte) {
-	if e.node.trackHistory(); e.node.getMonitor().history > 0 || e.node.getMonitor().allowsForks {
-		e.node.checkEntryOfLatestHistory(lastData)
+	if e.node.trackRecoveryEpoch(); e.node.getMonitor().recoveryEpoch > 0 || e.node.getMonitor().allowsForks {
+		e.node.checkEntryOfLatestRecoveryEpoch(lastData)
 		e.checkedIndex = e.node.Replica.GetAppliedIndex()
 	}
 	for lastIndex := e.node.Replica.GetAppliedIndex(); e.checkedIndex < lastIndex; {

@@ -7,13 +7,13 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/replica"
 )
 
-// routeDuration is the time for which a sender keeps reaching the same holder of a moved replica.
+// routeDuration is the time for which a sender keeps reaching the same instance of a moved replica.
 const routeDuration = 150 * time.Millisecond
 
-// MoveReplica kills the process, and makes n the next holder of its replica, with the same disk and
-// restart marker. It returns the former holder, which is stopped and has a copy of both.
+// MoveReplica kills the process, and makes n the next instance of its replica, with the same disk and
+// restart marker. It returns the former instance, which is stopped and has a copy of both.
 //
-// While the former holder runs, it sends with the address of n, and receives the messages for that
+// While the former instance runs, it sends with the address of n, and receives the messages for that
 // address that pass isForFormer. So only the replicas keep the two apart, which the transport also does in a real cluster.
 func (n *Node) MoveReplica(isForFormer Filter) (former *Node) {
 	former = n.CloneMachine(isForFormer)
@@ -36,7 +36,7 @@ func (n *Node) CloneMachine(isForClone Filter) (clone *Node) {
 	return clone
 }
 
-// isSuperseded reports whether a later holder has completed a handshake. The entries that n appends
+// isSuperseded reports whether a later instance has completed a handshake. The entries that n appends
 // from then on must not count for a commit.
 func (n *Node) isSuperseded() bool { return n.successor != nil && n.successor.hasTakenOver }
 
@@ -46,16 +46,16 @@ func (n *Node) trackTakeover() {
 	}
 }
 
-// hasRunningFormer reports whether a former holder of the replica is running.
+// hasRunningFormer reports whether a former instance of the replica is running.
 func (n *Node) hasRunningFormer() bool { return n.former != nil && n.former.IsRunning() }
 
-// isFormerHolderLoss reports whether a running former holder counts as a replica that lost data. Its
+// isFormerInstanceLoss reports whether a running former instance counts as a replica that lost data. Its
 // disk is an old copy, and with a confirmed exclusion one old copy suffices for a peer's handshake.
-func (n *Node) isFormerHolderLoss() bool {
+func (n *Node) isFormerInstanceLoss() bool {
 	return n.hasRunningFormer() && n.getMonitor().hasConfirmedExclusion
 }
 
-// moveReplica gives a replica a new holder, and runs the former one beside it.
+// moveReplica gives a replica a new instance, and runs the former one beside it.
 func (f *faultInjector) moveReplica() func() {
 	node, routeSeed := f.drawNode(), f.random.Uint64()
 	if node.isRollbackUndetected {
@@ -65,28 +65,28 @@ func (f *faultInjector) moveReplica() func() {
 		return routeSeed>>((uint64(f.now/routeDuration)*7+uint64(m.From))%64)&1 == 0
 	})
 	if f.random.IntN(2) == 0 && node.CanLoseData() {
-		// The former holder was only presumed dead, and the new one starts without its latest writes.
+		// The former instance was only presumed dead, and the new one starts without its latest writes.
 		f.replaceDisk(node)
-		f.startFormerHolder(node, former)
+		f.startFormerInstance(node, former)
 		return node.Start
 	}
-	// The new holder has the whole disk. The former one returns later, from a copy.
+	// The new instance has the whole disk. The former one returns later, from a copy.
 	if copies := f.diskCopies[node.Address]; len(copies) > 0 && f.random.IntN(2) == 0 {
 		former.RestoreDisk(f.drawDisk(copies))
 	}
 	f.scheduleUndoAfter(f.drawDelay(time.Second), node.Start)
 	f.runAfterCondition(3*time.Second, former.isSuperseded, func() {
 		if former.isSuperseded() && (node.CanLoseData() || !node.getMonitor().hasConfirmedExclusion) {
-			f.startFormerHolder(node, former)
+			f.startFormerInstance(node, former)
 		}
 	})
 	return nil
 }
 
-// startFormerHolder runs former until an undo, unless node has moved again, or a peer was rolled
-// back with its marker. A running former holder of a peer is such a machine too: neither of the two
+// startFormerInstance runs former until an undo, unless node has moved again, or a peer was rolled
+// back with its marker. A running former instance of a peer is such a machine too: neither of the two
 // has evidence against the other, so they would form a quorum.
-func (f *faultInjector) startFormerHolder(node, former *Node) {
+func (f *faultInjector) startFormerInstance(node, former *Node) {
 	for _, peer := range f.getPeers(node) {
 		if peer.isRollbackUndetected || peer.hasRunningFormer() {
 			return

@@ -43,14 +43,14 @@ type Node struct {
 	servingTerm uint64
 
 	generation replica.Generation
-	// former is the previous holder after MoveReplica, and successor is set on that holder.
+	// former is the previous instance after MoveReplica, and successor is set on that instance.
 	former, successor *Node
 	isForFormer       Filter
 	// hasTakenOver is true once the node has completed a handshake since MoveReplica.
 	hasTakenOver bool
 
-	// minHistory is the history that the machine has recorded outside its data directory.
-	minHistory format.History
+	// minRecoveryEpoch is the recovery epoch that the machine has recorded outside its data directory.
+	minRecoveryEpoch format.RecoveryEpoch
 	// hasJoinRecord is replica.Config.HasJoinRecord.
 	hasJoinRecord bool
 
@@ -94,11 +94,11 @@ func (n *Node) Start() {
 			GetWallClock: func() time.Time { return time.Unix(0, 0).Add(WallClockOrigin + cluster.now + n.wallClockOffset) },
 		},
 		Replica: cluster.config.Options, WakeInterval: cluster.config.WakeInterval,
-		Generation: n.generation, MinHistory: n.minHistory, Seed: cluster.random.Uint64(), Recovered: n.log.getRecovered(), Marker: &n.marker,
+		Generation: n.generation, MinRecoveryEpoch: n.minRecoveryEpoch, Seed: cluster.random.Uint64(), Recovered: n.log.getRecovered(), Marker: &n.marker,
 		Transport: &handler.transport, Log: &n.log, Store: &handler.store, GetTime: n.GetClock, WrapEngine: n.wrapEngine,
 		HasJoinRecord: n.hasJoinRecord, SaveJoin: func() { n.hasJoinRecord = true },
-		SaveHistory: func(history format.History) { n.minHistory = history },
-		IsDiskFull:  func() bool { return n.isDiskFull },
+		SaveRecoveryEpoch: func(recoveryEpoch format.RecoveryEpoch) { n.minRecoveryEpoch = recoveryEpoch },
+		IsDiskFull:        func() bool { return n.isDiskFull },
 	}
 	config.Recovered.IsInitialized, config.Recovered.Marker = n.isInitialized, n.marker
 	if cluster.config.Trace != nil {
@@ -197,7 +197,7 @@ func (n *Node) WipeDisk() {
 // have caught up since theirs last changed.
 func (n *Node) CanLoseData() bool {
 	for _, peer := range n.cluster.GetGroup(n.Address.GetShard()) {
-		if peer != n && (peer.hasLostData || peer.isFormerHolderLoss()) {
+		if peer != n && (peer.hasLostData || peer.isFormerInstanceLoss()) {
 			return false
 		}
 	}

@@ -36,14 +36,14 @@ func (h *nodeHandler) Advance() (next time.Duration) {
 	h.transport.deliverRelayed(h.wakeTime, h.loop.HandleMessage)
 	node := h.node
 	deadline, err := h.loop.Advance()
-	if errors.Is(err, replica.ErrAbandoned) {
+	if errors.Is(err, replica.ErrLogDiverged) {
 		node.discardAbandonedDisk(err)
 		return math.MaxInt64
 	}
 	if err = errors.Join(err, node.Replica.CheckInvariants(), node.Engine.CheckInvariants()); err != nil {
 		node.cluster.Fail(fmt.Errorf("invariant of node %v: %w", node.Address, err))
 	}
-	node.trackHistory()
+	node.trackRecoveryEpoch()
 	node.trackRejoin()
 	node.trackTakeover()
 	h.store.scheduleCheckpoint()

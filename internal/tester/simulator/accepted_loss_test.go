@@ -52,9 +52,9 @@ func runLossDuringWorkload(config Config, random *rand.Rand) error {
 	lossy.startBurst(3 * maxBurstSize)
 	lossy.RunFor(lossy.drawDuration(maxBurstSpread / 2))
 	shard := keyspace.ShardID(random.IntN(config.Cluster.ShardCount))
-	var resumedHistory format.History
+	var resumedHistory format.RecoveryEpoch
 	lossy.RunAcceptedLoss(shard, func() {
-		resumedHistory = checked.GetHistory(shard)
+		resumedHistory = checked.GetRecoveryEpoch(shard)
 		loader := checked.AddClient(0)
 		checked.pollCluster(func() error {
 			load := checked.workload.loadRows(loader)
@@ -78,7 +78,7 @@ func runLossDuringWorkload(config Config, random *rand.Rand) error {
 	for _, transactionID := range checked.transactionIDs {
 		checked.expectAnswers(client.GetOutcome(transactionID))
 	}
-	if checked.GetHistory(shard) > resumedHistory {
+	if checked.GetRecoveryEpoch(shard) > resumedHistory {
 		return checked.checkHistoryWithoutReplay()
 	}
 	return checked.checkHistory()

@@ -33,8 +33,8 @@ type Totals struct {
 	RecoveryCount uint64 `json:"recovery_count"`
 	// EarlyCommitCount is the number of branches that were applied before their commit record was durable.
 	EarlyCommitCount uint64 `json:"early_commit_count"`
-	// PassedTrialCount is the number of trials in which no guard failed.
-	PassedTrialCount uint64 `json:"passed_trial_count"`
+	// PassedDryRunCount is the number of dry runs in which no guard failed.
+	PassedDryRunCount uint64 `json:"passed_trial_count"`
 	// DeferredPrepareCount is the number of prepares that were deferred because they needed scarce units.
 	DeferredPrepareCount uint64      `json:"deferred_prepare_count"`
 	Blocks               BlockTotals `json:"blocks"`
@@ -51,7 +51,7 @@ func (t *Totals) addTotals(other Totals) {
 	t.OneRoundCount += other.OneRoundCount
 	t.RecoveryCount += other.RecoveryCount
 	t.EarlyCommitCount += other.EarlyCommitCount
-	t.PassedTrialCount += other.PassedTrialCount
+	t.PassedDryRunCount += other.PassedDryRunCount
 	t.DeferredPrepareCount += other.DeferredPrepareCount
 	t.Blocks.addTotals(other.Blocks)
 	t.Holds.addTotals(other.Holds)
@@ -115,7 +115,7 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 	for _, engine := range r.StartedEngines {
 		c := engine.GetCounters()
 		r.totals.addTotals(Totals{CommitCount: c.Committed, OneRoundCount: c.OneRoundCommits, RecoveryCount: c.RecoveredCommits + c.RecoveredAborts})
-		r.totals.addTotals(Totals{EarlyCommitCount: c.EarlyCommits, PassedTrialCount: c.PassedTrials, DeferredPrepareCount: c.DeferredPrepares})
+		r.totals.addTotals(Totals{EarlyCommitCount: c.EarlyCommits, PassedDryRunCount: c.PassedDryRuns, DeferredPrepareCount: c.DeferredPrepares})
 		r.totals.Holds.addTotals(HoldTotals{c.ExtendedHolds, c.ConfirmedHolds, c.ReleasedHolds, c.ExpiredHolds, c.FailedReversals})
 	}
 	r.totals.Blocks = r.GetBlockTotals()

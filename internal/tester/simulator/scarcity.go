@@ -22,7 +22,7 @@ func (r *run) startScarceSale() {
 	commitPurchase := func(w *workload, client *Client) *Call { return w.startCommit(client, drawPurchase()...) }
 	commitReturn := func(w *workload, client *Client) *Call { return w.startCommit(client, drawLegs(-sign)...) }
 	transactPurchase := func(w *workload, client *Client) *Call {
-		// Rejected readers of the stock lead to trials.
+		// Rejected readers of the stock lead to dry runs.
 		operations, keys := drawPurchase(), simcluster.DrawOne(r.random, w.drawKeys(2, walletPrefix, mixedPrefix), w.drawKeys(3, stockPrefix))
 		return w.startTransact(client, keys, func([]kv.Row) []kv.Operation { return operations })
 	}
@@ -30,7 +30,7 @@ func (r *run) startScarceSale() {
 	for range 4 + r.random.IntN(5) {
 		r.continueSequence(client, &Call{}, maxSequenceLength, commitPurchase, commitPurchase, commitPurchase, commitReturn, transactPurchase, transactPurchase)
 	}
-	// Guards reject most readers of one row, so that the others have trials, which they pass.
+	// Guards reject most readers of one row, so that the others have dry runs, which they pass.
 	readKeys := w.drawKeys(1, stockPrefix)
 	transactCheck := func(w *workload, client *Client) *Call {
 		check := simcluster.DrawOne(r.random, kv.CheckAbsent, kv.CheckExists, kv.CheckExists)("account/" + w.getNextTransactionID())

@@ -29,8 +29,8 @@ func TestSeedsPass(t *testing.T) {
 	if totals.EarlyCommitCount < runCount/2 {
 		t.Errorf("%d runs had %d early commits, expected at least one in two runs", runCount, totals.EarlyCommitCount)
 	}
-	if totals.PassedTrialCount < runCount/4 {
-		t.Errorf("%d runs had %d passed trials, expected at least one in four runs", runCount, totals.PassedTrialCount)
+	if totals.PassedDryRunCount < runCount/4 {
+		t.Errorf("%d runs had %d passed trials, expected at least one in four runs", runCount, totals.PassedDryRunCount)
 	}
 	if totals.DeferredPrepareCount < runCount/2 {
 		t.Errorf("%d runs deferred %d prepares, expected at least one in two runs", runCount, totals.DeferredPrepareCount)

@@ -18,8 +18,8 @@ type Catalog struct {
 	Feeds []Summary
 	// Retention has the highest MinIDTime and OutcomeRetention, and the lowest ErasureTime that is set.
 	Retention wire.Retention
-	// Histories has the history of each shard that has accepted a loss of commits.
-	Histories map[keyspace.ShardID]format.History
+	// RecoveryEpochs has the recovery epoch of each shard that has accepted a loss of commits.
+	RecoveryEpochs map[keyspace.ShardID]format.RecoveryEpoch
 	// present is a timestamp above which no acknowledged commit is.
 	present uint64
 }
@@ -44,14 +44,14 @@ func (c *Client) DescribeFeeds(options exchange.Options, done func(Catalog, erro
 }
 
 func (c *Client) describeFeeds(scope exchange.Scope, requiredShards []keyspace.ShardID, done func(Catalog, error)) {
-	catalog := Catalog{Histories: map[keyspace.ShardID]format.History{}}
+	catalog := Catalog{RecoveryEpochs: map[keyspace.ShardID]format.RecoveryEpoch{}}
 	round := c.newFeedRound(wire.MethodFeedList, wire.FeedRequest{})
 	round.requiredShards = requiredShards
 	round.visit = func(shard keyspace.ShardID, response *wire.FeedResponse) {
 		catalog.present = max(catalog.present, response.Timestamp)
 		catalog.addRetention(response.Retention)
-		if history := format.GetHistory(response.Epoch.Term); history > 0 {
-			catalog.Histories[shard] = history
+		if recoveryEpoch := format.GetRecoveryEpoch(response.Epoch.Term); recoveryEpoch > 0 {
+			catalog.RecoveryEpochs[shard] = recoveryEpoch
 		}
 		for _, feed := range response.Feeds {
 			if catalog.findFeed(feed.Name) == nil {
@@ -85,11 +85,11 @@ func (c *Catalog) findFeed(name string) *Summary {
 }
 
 // IsBackupFeedLost reports whether a loss of commits explains that the backup's feed with name is not found: a shard has begun a
-// history since earlierHistories, and all other shards still have the feed. A deletion would have removed it from those too.
-func (c *Catalog) IsBackupFeedLost(name string, earlierHistories map[keyspace.ShardID]format.History, shardCount int) (isLost bool) {
+// recovery epoch since earlierRecoveryEpochs, and all other shards still have the feed. A deletion would have removed it from those too.
+func (c *Catalog) IsBackupFeedLost(name string, earlierRecoveryEpochs map[keyspace.ShardID]format.RecoveryEpoch, shardCount int) (isLost bool) {
 	summary := c.findFeed(name)
 	for index := range shardCount {
-		if shard := keyspace.ShardID(index); c.Histories[shard] > earlierHistories[shard] {
+		if shard := keyspace.ShardID(index); c.RecoveryEpochs[shard] > earlierRecoveryEpochs[shard] {
 			isLost = true
 		} else if summary == nil || !summary.HasOutcomes || !slices.Contains(summary.shards, shard) {
 			return false

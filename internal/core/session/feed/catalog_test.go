@@ -10,20 +10,20 @@ import (
 
 func TestLostBackupFeedDiffersFromDeletedOne(t *testing.T) {
 	for name, test := range map[string]struct {
-		earlierHistory      format.History
-		shards              []keyspace.ShardID
-		hasOutcomes, isLost bool
+		earlierRecoveryEpoch format.RecoveryEpoch
+		shards               []keyspace.ShardID
+		hasOutcomes, isLost  bool
 	}{
 		"lost on shard 0":                        {shards: []keyspace.ShardID{1, 2}, hasOutcomes: true, isLost: true},
 		"deleted on shard 2":                     {shards: []keyspace.ShardID{1}, hasOutcomes: true},
-		"deleted on shard 0 in the same history": {earlierHistory: 7, shards: []keyspace.ShardID{1, 2}, hasOutcomes: true},
+		"deleted on shard 0 in the same history": {earlierRecoveryEpoch: 7, shards: []keyspace.ShardID{1, 2}, hasOutcomes: true},
 		"replaced by an ordinary feed":           {shards: []keyspace.ShardID{0, 1, 2}},
 	} {
 		catalog := Catalog{
-			Histories: map[keyspace.ShardID]format.History{0: 7},
-			Feeds:     []Summary{{FeedStatus: kv.FeedStatus{Feed: kv.Feed{Name: "backup"}}, HasOutcomes: test.hasOutcomes, shards: test.shards}},
+			RecoveryEpochs: map[keyspace.ShardID]format.RecoveryEpoch{0: 7},
+			Feeds:          []Summary{{FeedStatus: kv.FeedStatus{Feed: kv.Feed{Name: "backup"}}, HasOutcomes: test.hasOutcomes, shards: test.shards}},
 		}
-		if isLost := catalog.IsBackupFeedLost("backup", map[keyspace.ShardID]format.History{0: test.earlierHistory}, 3); isLost != test.isLost {
+		if isLost := catalog.IsBackupFeedLost("backup", map[keyspace.ShardID]format.RecoveryEpoch{0: test.earlierRecoveryEpoch}, 3); isLost != test.isLost {
 			t.Errorf("%s: IsBackupFeedLost is %v, expected %v", name, isLost, test.isLost)
 		}
 	}

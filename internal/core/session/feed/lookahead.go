@@ -16,8 +16,8 @@ type lookahead struct {
 	// ceiling is 0 unless a scan is in progress, which skips the entries above it and then rewinds to resumeSequence.
 	ceiling, resumeSequence uint64
 	skippedPages            []pageBound
-	// floor is the ceiling of the last finished scan. All entries up to it have been buffered.
-	floor uint64
+	// scannedTimestamp is the ceiling of the last finished scan. All entries up to it have been buffered.
+	scannedTimestamp uint64
 	// bounds are the skippedPages of that scan, and the entries after them are above finalResolved.
 	bounds        []pageBound
 	finalResolved uint64
@@ -29,7 +29,7 @@ type pageBound struct{ endSequence, resolved uint64 }
 // acceptEntry reports whether to buffer an entry of the page that ends at endSequence.
 func (l *lookahead) acceptEntry(timestamp, endSequence uint64) bool {
 	if l.ceiling == 0 || timestamp <= l.ceiling {
-		return timestamp > l.floor
+		return timestamp > l.scannedTimestamp
 	}
 	if last := len(l.skippedPages) - 1; last >= 0 && l.skippedPages[last].endSequence == endSequence {
 		l.skippedPages[last].resolved = min(l.skippedPages[last].resolved, timestamp-1)
@@ -67,7 +67,7 @@ func (s *feedShard) finishPage(response *wire.FeedResponse) {
 	switch {
 	case l.ceiling != 0 && resolved >= l.ceiling:
 		s.nextSequence, s.resolved, s.hasMore = l.resumeSequence, l.ceiling, true
-		*l = lookahead{floor: l.ceiling, bounds: l.skippedPages, finalResolved: resolved}
+		*l = lookahead{scannedTimestamp: l.ceiling, bounds: l.skippedPages, finalResolved: resolved}
 	case l.ceiling == 0 && s.byteCount >= lookaheadBytes:
 		for index := range s.entries {
 			if timestamp := s.entries[index].Timestamp; timestamp > resolved {

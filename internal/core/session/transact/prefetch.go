@@ -19,7 +19,7 @@ const maxPrefetchCount = 64
 
 type prefetchedRow struct {
 	row   kv.Row
-	token lock.ReadToken
+	token lock.ReadSetToken
 }
 
 // appendPrefetchKeys appends the other keys of the previous attempt to keys, if this is the attempt's first fetch.

@@ -108,7 +108,7 @@ func (r *ReadSet) addContention(shard keyspace.ShardID, fetched *lock.FetchedRow
 
 // addStamps records the fetch of distinct keys. A key that has changed since an earlier fetch is a conflict.
 func (r *ReadSet) addStamps(keys []string, fetched []lock.FetchedRow) error {
-	earlierTokens := make(map[string]lock.ReadToken, len(r.stamps))
+	earlierTokens := make(map[string]lock.ReadSetToken, len(r.stamps))
 	for _, stamp := range r.stamps {
 		earlierTokens[stamp.Key] = stamp.Token
 	}

@@ -164,7 +164,7 @@ func FuzzDecodeReadSet(f *testing.F) {
 func TestSessionIsInLockQueueOnlyAfterAHandoff(t *testing.T) {
 	h := sessiontest.NewHarness(t, session.Config{})
 	response := sessiontest.NewFetchResponse(5, 1, 9)
-	response.Fetched[0].Token = lock.ReadToken{Timestamp: 7, Count: 1}
+	response.Fetched[0].Token = lock.ReadSetToken{Timestamp: 7, Count: 1}
 	startPurchase(h, nil)
 	h.SendResponse(h.TakeRequest(wire.MethodFetch), response)
 	h.TakeRequest(wire.MethodCommit)

@@ -11,7 +11,7 @@ import (
 // appendBranchRequest appends what shard must lock: the owner, flags, and a list of elements that runs to
 // the end of the message. protocol.ReadBranchRequest decodes it.
 func (t *transaction) appendBranchRequest(buffer []byte, shard keyspace.ShardID, owner lock.Owner) []byte {
-	buffer = codec.AppendFlags(format.AppendOwner(buffer, owner), t.hasReads(), t.isPinned, t.allowsDeferral, t.isInternal(), t.locks.IsTrial, t.locks.IsProbe)
+	buffer = codec.AppendFlags(format.AppendOwner(buffer, owner), t.hasReads(), t.isPinned, t.allowsDeferral, t.isInternal(), t.locks.IsDryRun, t.locks.IsHoldLookup)
 	if shard == t.outcomeShard {
 		buffer = codec.AppendBytes(append(buffer, protocol.ElementOutcomeRow), t.outcomeKey)
 	}
@@ -37,7 +37,7 @@ func (b *branch) appendRequest(buffer []byte) []byte {
 		return append(buffer, r.ReadRest()...)
 	}
 	locks, values := &b.locks, b.staged.GetValues()
-	buffer = codec.AppendFlags(buffer, locks.HoldsOnFailure, locks.IsPinnedElsewhere, locks.AwaitsVotes, b.isInternal, locks.IsTrial, locks.IsProbe)
+	buffer = codec.AppendFlags(buffer, locks.HoldsOnFailure, locks.IsPinnedElsewhere, locks.AwaitsVotes, b.isInternal, locks.IsDryRun, locks.IsHoldLookup)
 	if locks.OutcomeKey != "" {
 		buffer = codec.AppendBytes(append(buffer, protocol.ElementOutcomeRow), locks.OutcomeKey)
 	}

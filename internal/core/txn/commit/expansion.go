@@ -37,10 +37,10 @@ func (s *services) acceptsHoldRows(request *lock.Request) bool {
 // isInternal reports whether the transaction has no client and no outcome row.
 func (t *transaction) isInternal() bool { return t.replyTo.Method == env.MethodInternal }
 
-// needsTwoRounds reports whether the attempt is a probe, which would withdraw an intent, has no outcome row, or needs a
+// needsTwoRounds reports whether the attempt is a hold lookup, which would withdraw an intent, has no outcome row, or needs a
 // protocol.DecisionResult.TimeoutStart, which a later leader could not derive from an intent.
 func (t *transaction) needsTwoRounds() bool {
-	return t.expansion != nil && (t.expansion.IsProbing() || t.isInternal() || t.expansion.HasTimeouts())
+	return t.expansion != nil && (t.expansion.IsLookingUpHold() || t.isInternal() || t.expansion.HasTimeouts())
 }
 
 func (t *transaction) hasHoldTimeouts() bool { return t.expansion != nil && t.expansion.HasTimeouts() }
@@ -92,7 +92,7 @@ func (t *transaction) reviewExpansion() (isHandled bool) {
 		}
 	case ReviewRetry:
 		t.abortAttempt(false)
-		if t.expansion.IsProbing() {
+		if t.expansion.IsLookingUpHold() {
 			t.attemptCount--
 		}
 		t.expandHolds()

@@ -64,8 +64,8 @@ type Holds interface {
 type Expansion interface {
 	// Expand returns the operations of the next attempt, in the memory of buffer.
 	Expand(buffer []kv.Operation) []kv.Operation
-	// IsProbing reports whether those operations only read rows, by failing.
-	IsProbing() bool
+	// IsLookingUpHold reports whether those operations only read rows, by failing.
+	IsLookingUpHold() bool
 	// MayRetryFailure reports whether ReviewAttempt could answer a failed guard with ReviewRetry.
 	MayRetryFailure() bool
 	// HasTimeouts reports whether the transaction creates or extends a hold.

@@ -43,7 +43,7 @@ type suspension struct {
 
 // canLogIntent reports whether an attempt that has sent its prepares needs nothing but their votes.
 func (t *transaction) canLogIntent() bool {
-	return t.holdsOutcomeRow && t.hasOwnVerdict && !t.locks.HasFailed() && !t.locks.HasPredecessor() && t.staged == nil && !t.needsTwoRounds() && !t.locks.IsTrial &&
+	return t.holdsOutcomeRow && t.hasOwnVerdict && !t.locks.HasFailed() && !t.locks.HasPredecessor() && t.staged == nil && !t.needsTwoRounds() && !t.locks.IsDryRun &&
 		t.pendingVoteCount > 0 && !slices.ContainsFunc(t.voters, func(p voter) bool { return p.state == voterIdle }) &&
 		kv.ValidateUnusedTransactionID(t.getTransactionID()) == nil
 }

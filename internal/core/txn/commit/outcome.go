@@ -39,8 +39,8 @@ func (t *transaction) decideAttempt() {
 	switch err := kv.ValidateUnusedTransactionID(t.getTransactionID()); {
 	case err != nil && !t.isInternal():
 		t.answerWithoutDecision(env.NewInvalidResponse(err))
-	case t.locks.IsTrial && t.failure.Reason == kv.FailureNone:
-		t.repeatAfterTrial()
+	case t.locks.IsDryRun && t.failure.Reason == kv.FailureNone:
+		t.repeatAfterDryRun()
 	case t.deferDecision(t.takeDecisionTimestamp()):
 	case t.expansion != nil && t.reviewExpansion():
 	case t.intent != nil:
@@ -50,10 +50,10 @@ func (t *transaction) decideAttempt() {
 	}
 }
 
-// repeatAfterTrial begins an attempt that can commit. It is queued before any waiter gets the trial's locks.
-func (t *transaction) repeatAfterTrial() {
-	t.coordinator.Counters.PassedTrials++
-	t.hasPassedTrial = true
+// repeatAfterDryRun begins an attempt that can commit. It is queued before any waiter gets the dry run's locks.
+func (t *transaction) repeatAfterDryRun() {
+	t.coordinator.Counters.PassedDryRuns++
+	t.hasPassedDryRun = true
 	t.abortAttempt(false)
 	t.beginAttempt()
 }
@@ -157,7 +157,7 @@ func (t *transaction) logDecision(outcome *kv.Outcome, timestamp uint64) {
 	} else {
 		c.decisions.addDecision(t.id, t.voters, t.outcomeShard, &result)
 	}
-	if t.locks.IsProbe {
+	if t.locks.IsHoldLookup {
 		c.features.AdvisoryLocks.ReleaseAdvisoryLocks(t.owner)
 	}
 	c.writer.applyDecision(&t.locks, &result, true)

@@ -20,8 +20,8 @@ type Counters struct {
 	Conflicts uint64 `json:"conflicts"`
 	// Wounds counts attempts that were aborted for an older request and run again.
 	Wounds uint64 `json:"wounds"`
-	// PassedTrials counts the attempts with shared locks in which no guard failed, and which therefore ran again.
-	PassedTrials uint64 `json:"passed_trials"`
+	// PassedDryRuns counts the attempts with shared locks in which no guard failed, and which therefore ran again.
+	PassedDryRuns uint64 `json:"passed_trials"`
 	// Redirects counts transactions that moved to the shard of a hot key.
 	Redirects uint64 `json:"redirects"`
 	// DeferredPrepares counts the prepares that a participant deferred because they needed scarce units.

@@ -37,8 +37,8 @@ const holdEndOperationCount = 3
 // timeout. A confirmation, release or expiry writes the hold's end row, which must be absent, and deletes the
 // active row, which must exist. So at most one of them commits.
 //
-// The coordinator learns a reversal from a probe: an attempt whose only operations always fail, with the
-// timestamp and value of the active row if there is one. Any other failure of a probe is the transaction's rejection.
+// The coordinator learns a reversal from a hold lookup: an attempt whose only operations always fail, with the
+// timestamp and value of the active row if there is one. Any other failure of a hold lookup is the transaction's rejection.
 type expansion struct {
 	expirer       *Expirer
 	transactionID string
@@ -49,15 +49,15 @@ type expansion struct {
 	requested []kv.Operation
 	// requestedIndexes has, for each operation of the transaction, the index in requested that it stems from.
 	requestedIndexes []int
-	// probedHolds are the active rows of the first releases in requested, or that of an expiry.
-	probedHolds []format.ActiveHold
-	// probedBytes is the charge of probedHolds in the result of getBudget.
-	probedBytes int32
+	// foundHolds are the active rows of the first releases in requested, or that of an expiry.
+	foundHolds []format.ActiveHold
+	// foundBytes is the charge of foundHolds in the result of getBudget.
+	foundBytes  int32
 	isProbing   bool
 	hasTimeouts bool
 	// refusal is the response after commit.ReviewRefuse.
 	refusal *wire.Response
-	// recheck is nil unless the probes are being repeated.
+	// recheck is nil unless the hold lookups are being repeated.
 	recheck *failureRecheck
 	// expiry is nil for the transaction of a client.
 	expiry *holdTimer
@@ -79,8 +79,8 @@ func (h *expansion) formatKey(prefix, holdID string) string {
 	return unsafe.String(&key[0], len(key))
 }
 
-// failureRecheck is a failure on a key of a reversal. The hold may have ended since its probe, and then the
-// attempt has reversed it a second time. The failure was true if later probes still find all holdCount holds active.
+// failureRecheck is a failure on a key of a reversal. The hold may have ended since its hold lookup, and then the
+// attempt has reversed it a second time. The failure was true if later hold lookups still find all holdCount holds active.
 type failureRecheck struct {
 	failure   kv.Failure
 	timestamp uint64
@@ -111,7 +111,7 @@ func (e *Expirer) NewExpansion(transactionID string, operations []kv.Operation, 
 // Release ends the use of the expansion's memory.
 func (h *expansion) Release() {
 	e := h.expirer
-	if h.getBudget().SetCharge(&h.probedBytes, 0); h.isExpiry() {
+	if h.getBudget().SetCharge(&h.foundBytes, 0); h.isExpiry() {
 		e.finishExpiry(h.expiry)
 	}
 	if cap(h.buffer) <= env.MaxPooledBytes && max(cap(h.requested), cap(h.requestedIndexes)) <= env.MaxPooledKeyCount {
@@ -122,11 +122,11 @@ func (h *expansion) Release() {
 
 func (h *expansion) isExpiry() bool { return h.expiry != nil }
 
-// IsProbing implements commit.Expansion.
-func (h *expansion) IsProbing() bool { return h.isProbing }
+// IsLookingUpHold implements commit.Expansion.
+func (h *expansion) IsLookingUpHold() bool { return h.isProbing }
 
 // MayRetryFailure implements commit.Expansion.
-func (h *expansion) MayRetryFailure() bool { return len(h.probedHolds) > 0 }
+func (h *expansion) MayRetryFailure() bool { return len(h.foundHolds) > 0 }
 
 // HasTimeouts implements commit.Expansion.
 func (h *expansion) HasTimeouts() bool { return h.hasTimeouts }
@@ -147,7 +147,7 @@ func (h *expansion) ObserveFailures(failures []kv.Failure, timestamp uint64) {
 			continue
 		}
 		// An attempt that follows a wound has the same operations, and so reports a failure again.
-		if addition := &h.probedHolds[0].Reversal[failure.OperationIndex-holdEndOperationCount]; addition.Number != 0 {
+		if addition := &h.foundHolds[0].Reversal[failure.OperationIndex-holdEndOperationCount]; addition.Number != 0 {
 			h.failedReversals = append(h.failedReversals, kv.FailedReversal{Key: addition.Key, Delta: addition.Number, Reason: failure.Reason, Timestamp: timestamp})
 			addition.Number = 0
 		}
@@ -161,7 +161,7 @@ func (h *expansion) ObserveDecision() {
 
 // Expand implements commit.Expansion.
 func (h *expansion) Expand(buffer []kv.Operation) []kv.Operation {
-	probedCount := 0
+	foundCount := 0
 	h.operations, h.requestedIndexes, h.buffer, h.isProbing = buffer[:0], h.requestedIndexes[:0], h.buffer[:0], false
 	for index := 0; index < len(h.requested) && h.hasReads; index++ {
 		// The lowest of all failures rejects such a transaction, so an ended hold precedes its second reversal.
@@ -182,9 +182,9 @@ func (h *expansion) Expand(buffer []kv.Operation) []kv.Operation {
 			h.appendActiveRow(index, operation.Key, nil)
 		case operation.Kind == kv.OperationConfirmHold:
 			h.appendHoldEnd(index, &kv.HoldStatus{State: kv.HoldConfirmed}, kv.Delete)
-		case probedCount < len(h.probedHolds):
-			h.appendReversal(index, &h.probedHolds[probedCount])
-			probedCount++
+		case foundCount < len(h.foundHolds):
+			h.appendReversal(index, &h.foundHolds[foundCount])
+			foundCount++
 		default:
 			// Without the reversal, the guards of the other operations could fail wrongly.
 			h.operations, h.requestedIndexes, h.isProbing = h.operations[:0], h.requestedIndexes[:0], true
@@ -243,14 +243,14 @@ func (h *expansion) ReviewAttempt(operations []kv.Operation, failure *kv.Failure
 	isOnHoldRow := keyspace.GetKeyClass(operation.Key) == keyspace.HoldKey
 	switch failure.OperationIndex = h.requestedIndexes[failure.OperationIndex]; {
 	case failure.Reason == kv.FailureRowExists && strings.HasPrefix(operation.Key, keyspace.ActiveHoldPrefix):
-		if h.addProbedHold(failure.Key); h.recheck != nil && len(h.probedHolds) == h.recheck.holdCount {
+		if h.addFoundHold(failure.Key); h.recheck != nil && len(h.foundHolds) == h.recheck.holdCount {
 			*failure, *failureTimestamp = h.recheck.failure, h.recheck.timestamp
 			return commit.ReviewDecide
 		}
 		if err := h.validateRelease(failure.OperationIndex); err != nil {
 			return h.refuseRequest(env.NewInvalidResponse(err))
 		}
-		return h.chargeProbedHolds()
+		return h.chargeFoundHolds()
 	case isOnHoldRow && h.isExpiry():
 		h.expirer.cancelTimer(h.expirer.getHoldID(h.expiry))
 		return commit.ReviewAbandon
@@ -258,7 +258,7 @@ func (h *expansion) ReviewAttempt(operations []kv.Operation, failure *kv.Failure
 		return h.refuseRequest(retention.NewExpiredHoldIDResponse(h.requested[failure.OperationIndex].Key))
 	case isOnHoldRow:
 		if failure.Reason == kv.FailureRowExists {
-			_, endRow := decodeProbedRow(failure.Key)
+			_, endRow := decodeFoundRow(failure.Key)
 			failure.Reason = kv.HoldState(endRow[0]).GetFailureReason()
 		}
 		failure.Key, failure.Reason = h.requested[failure.OperationIndex].Key, max(failure.Reason, kv.FailureHoldNotFound)
@@ -266,7 +266,7 @@ func (h *expansion) ReviewAttempt(operations []kv.Operation, failure *kv.Failure
 	case h.isExpiry():
 		// ObserveFailures has removed the failed reversals.
 	case !h.hasReads && h.reversesKey(failure.Key):
-		h.recheck, h.probedHolds = &failureRecheck{*failure, *failureTimestamp, len(h.probedHolds)}, nil
+		h.recheck, h.foundHolds = &failureRecheck{*failure, *failureTimestamp, len(h.foundHolds)}, nil
 	default:
 		return commit.ReviewDecide
 	}
@@ -280,16 +280,16 @@ func (h *expansion) getBudget() *flow.HoldBudget {
 	return &h.expirer.releaseBudget
 }
 
-// chargeProbedHolds ends the transaction if the budget lacks the memory of its reversals. An expiry is repeated later.
-func (h *expansion) chargeProbedHolds() commit.Review {
+// chargeFoundHolds ends the transaction if the budget lacks the memory of its reversals. An expiry is repeated later.
+func (h *expansion) chargeFoundHolds() commit.Review {
 	byteCount := 0
-	for _, hold := range h.probedHolds {
+	for _, hold := range h.foundHolds {
 		for index := range hold.Reversal {
 			byteCount += len(hold.Reversal[index].Key) + additionOverheadBytes
 		}
 	}
 	switch {
-	case h.getBudget().SetCharge(&h.probedBytes, byteCount):
+	case h.getBudget().SetCharge(&h.foundBytes, byteCount):
 		return commit.ReviewRetry
 	case h.isExpiry():
 		return commit.ReviewAbandon
@@ -313,11 +313,11 @@ func (h *expansion) reviewCommit() commit.Review {
 	return commit.ReviewDecide
 }
 
-// validateRelease returns an error if an operation after requested[releaseIndex], the release that was probed last, puts a
+// validateRelease returns an error if an operation after requested[releaseIndex], the release that was looked up last, puts a
 // counter of its reversal with a value that was computed from the row before the release.
 func (h *expansion) validateRelease(releaseIndex int) error {
 	for index := releaseIndex + 1; index < len(h.requested); index++ {
-		if put := &h.requested[index]; put.IsUpdate && hasReversal(&h.probedHolds[len(h.probedHolds)-1], put.Key) {
+		if put := &h.requested[index]; put.IsUpdate && hasReversal(&h.foundHolds[len(h.foundHolds)-1], put.Key) {
 			return fmt.Errorf("operations[%d]: %w: put_counter would overwrite the units that the release of hold %q returns to key %q, "+
 				"which the transaction's read or check_version may not have seen; use add, or order the put_counter before the release_hold",
 				index, kv.ErrInvalid, h.requested[releaseIndex].Key, put.Key)
@@ -326,21 +326,21 @@ func (h *expansion) validateRelease(releaseIndex int) error {
 	return nil
 }
 
-// decodeProbedRow decodes the key of the failure of a check_absent on a hold's row.
-func decodeProbedRow(failureKey string) (timestamp uint64, value []byte) {
+// decodeFoundRow decodes the key of the failure of a check_absent on a hold's row.
+func decodeFoundRow(failureKey string) (timestamp uint64, value []byte) {
 	r := codec.NewReader([]byte(failureKey))
 	return r.ReadUint(), r.ReadRest()
 }
 
-func (h *expansion) addProbedHold(failureKey string) {
-	timestamp, value := decodeProbedRow(failureKey)
+func (h *expansion) addFoundHold(failureKey string) {
+	timestamp, value := decodeFoundRow(failureKey)
 	hold := mustDecodeActiveHold(value)
 	hold.GuardReversal(timestamp)
-	h.probedHolds = append(h.probedHolds, hold)
+	h.foundHolds = append(h.foundHolds, hold)
 }
 
 func (h *expansion) reversesKey(key string) bool {
-	return slices.ContainsFunc(h.probedHolds, func(hold format.ActiveHold) bool { return hasReversal(&hold, key) })
+	return slices.ContainsFunc(h.foundHolds, func(hold format.ActiveHold) bool { return hasReversal(&hold, key) })
 }
 
 func hasReversal(hold *format.ActiveHold, key string) bool {

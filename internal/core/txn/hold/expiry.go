@@ -53,7 +53,7 @@ type Expirer struct {
 	holdTimers
 	runningCount int
 	expansions   pool.Pool[expansion]
-	// These count the probed reversals. They are separate, so that no client can delay the expiries.
+	// These count the looked-up reversals. They are separate, so that no client can delay the expiries.
 	releaseBudget, expiryBudget flow.HoldBudget
 
 	// The next group starts at nextGroupTime or later. groupSize is the limit of the last one.

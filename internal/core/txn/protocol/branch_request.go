@@ -34,7 +34,7 @@ func AppendStep(buffer []byte, index int, operation *kv.Operation) []byte {
 // is nil for a message, and receives the references of a prepare record. It reports whether the transaction has no client.
 func ReadBranchRequest(r *codec.Reader, locks *lock.Request, staged *[]StagedValue) (isInternal bool) {
 	locks.Owner = format.ReadOwner(r)
-	r.ReadFlags(&locks.HoldsOnFailure, &locks.IsPinnedElsewhere, &locks.AwaitsVotes, &isInternal, &locks.IsTrial, &locks.IsProbe)
+	r.ReadFlags(&locks.HoldsOnFailure, &locks.IsPinnedElsewhere, &locks.AwaitsVotes, &isInternal, &locks.IsDryRun, &locks.IsHoldLookup)
 	locks.MayFailElsewhere, locks.ListsFailures = locks.AwaitsVotes, isInternal
 	for r.HasMore() {
 		switch r.ReadUint8() {

@@ -10,7 +10,7 @@ import (
 
 // Joiner is the inverse of Splitter. The zero value is ready for use.
 type Joiner struct {
-	batchHistory
+	batchRecoveryEpoch
 	codes, keys, values, numbers codec.Reader
 	// maxBytes bounds the output for malformed columns.
 	maxBytes int
@@ -83,13 +83,13 @@ func (j *Joiner) readKey(buffer []byte) (extended, key []byte) {
 	}
 	previous := &j.longKeys[j.codes.ReadUint8()%keyClassCount]
 	sharedBytes := j.codes.ReadBounded(len(*previous))
-	// setLength moves the bytes of buffer, so the history needs its own copy.
+	// setLength moves the bytes of buffer, so the recovery epoch needs its own copy.
 	*previous = append((*previous)[:sharedBytes], j.keys.ReadFixedBytes(keyBytes-sharedBytes)...)
 	return append(buffer, *previous...), *previous
 }
 
 // appendRecordHeader appends the index, one byte at lengthOffset for setLength, and the attempt ID.
-func (j *Joiner) appendRecordHeader(buffer []byte, code byte, previous *recordHistory) (extended []byte, lengthOffset int) {
+func (j *Joiner) appendRecordHeader(buffer []byte, code byte, previous *recordRecoveryEpoch) (extended []byte, lengthOffset int) {
 	if last := len(j.freedIndexes) - 1; code&flagFreedIndex != 0 && last >= 0 {
 		buffer, j.freedIndexes = codec.AppendUint(buffer, j.freedIndexes[last]), j.freedIndexes[:last]
 	} else {
@@ -142,7 +142,7 @@ func (j *Joiner) appendDecision(buffer []byte, code byte) []byte {
 	return setLength(append(buffer, j.readSpan()...), lengthOffset)
 }
 
-func (j *Joiner) appendBranchRequest(buffer []byte, recordCode byte, headerBytes int, previous *recordHistory) []byte {
+func (j *Joiner) appendBranchRequest(buffer []byte, recordCode byte, headerBytes int, previous *recordRecoveryEpoch) []byte {
 	if recordCode&flagSameBranchHeader == 0 {
 		previous.branchHeader = j.codes.ReadFixedBytes(headerBytes)
 	}

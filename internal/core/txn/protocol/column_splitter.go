@@ -11,7 +11,7 @@ import (
 
 // Splitter converts the records of a batch to Columns. The zero value is ready for use.
 type Splitter struct {
-	batchHistory
+	batchRecoveryEpoch
 	codes, keys, values, numbers []byte
 	// These receive the fields that are only decoded to find their end.
 	intentRecord IntentRecord
@@ -127,7 +127,7 @@ func readMinimalID(r *codec.Reader) AttemptID {
 }
 
 // addRecordHeader adds code with the flags of the predicted fields, and then the other fields.
-func (s *Splitter) addRecordHeader(code byte, index uint64, id AttemptID, timestamp uint64, previous *recordHistory, previousTimestamp *uint64) {
+func (s *Splitter) addRecordHeader(code byte, index uint64, id AttemptID, timestamp uint64, previous *recordRecoveryEpoch, previousTimestamp *uint64) {
 	codeOffset := len(s.codes)
 	s.codes = append(s.codes, 0)
 	if last := len(s.freedIndexes) - 1; last >= 0 && s.freedIndexes[last] == index {
@@ -214,7 +214,7 @@ func (s *Splitter) splitDecision(index uint64, body []byte) (isAdded bool) {
 }
 
 // addBranchRequest adds header and the elements of r. The code of their record is at codeOffset.
-func (s *Splitter) addBranchRequest(codeOffset int, header []byte, r *codec.Reader, previous *recordHistory) {
+func (s *Splitter) addBranchRequest(codeOffset int, header []byte, r *codec.Reader, previous *recordRecoveryEpoch) {
 	if bytes.Equal(header, previous.branchHeader) {
 		s.codes[codeOffset] |= flagSameBranchHeader
 	} else {

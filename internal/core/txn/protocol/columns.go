@@ -90,15 +90,15 @@ const (
 // branchHeaderBytes is the length of the owner and the flags in a record's branch request.
 var branchHeaderBytes = len(format.AppendOwner(nil, YoungestOwner)) + 1
 
-// recordHistory has the fields of the previous record of one kind.
-type recordHistory struct {
+// recordRecoveryEpoch has the fields of the previous record of one kind.
+type recordRecoveryEpoch struct {
 	id           AttemptID
 	branchHeader []byte
 }
 
-// batchHistory predicts fields from the earlier records of a batch. Its slices share the input, except for the longKeys of a Joiner.
-type batchHistory struct {
-	prepare, intent, decision recordHistory
+// batchRecoveryEpoch predicts fields from the earlier records of a batch. Its slices share the input, except for the longKeys of a Joiner.
+type batchRecoveryEpoch struct {
+	prepare, intent, decision recordRecoveryEpoch
 	// voteTimestamp belongs to prepares and intents, and commitTimestamp to commits and decisions.
 	voteTimestamp, commitTimestamp uint64
 	longKeys                       [keyClassCount][]byte
@@ -109,8 +109,8 @@ type batchHistory struct {
 }
 
 // resetFields keeps the memory of freedIndexes and longKeys.
-func (h *batchHistory) resetFields() {
-	*h = batchHistory{freedIndexes: h.freedIndexes[:0], longKeys: h.longKeys}
+func (h *batchRecoveryEpoch) resetFields() {
+	*h = batchRecoveryEpoch{freedIndexes: h.freedIndexes[:0], longKeys: h.longKeys}
 	for class, key := range h.longKeys {
 		h.longKeys[class] = key[:0]
 	}

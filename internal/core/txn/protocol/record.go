@@ -90,8 +90,8 @@ const (
 	RecordHighestCutoff
 )
 
-// RecordHistoryStart has a HistoryStart. It needs format.Version4.
-const RecordHistoryStart RecordKind = 30
+// RecordRecoveryEpochStart has a RecoveryEpochStart. It needs format.Version4.
+const RecordRecoveryEpochStart RecordKind = 30
 
 // AppendTimeRecord appends a RecordMinIDTime or RecordHighestCutoff.
 func AppendTimeRecord(buffer []byte, kind RecordKind, unixMilliseconds uint64) []byte {

@@ -28,9 +28,9 @@ const (
 	// noHandoffAbortCount is that after which it reads only decided rows, and so delays its whole queue by a
 	// commit. The first abort is the optimistic attempt, and a change of leader causes the second.
 	noHandoffAbortCount = 3
-	// noTrialAbortCount is that after which it takes a turn even on a key that rejects most readers. With a lower
+	// noDryRunAbortCount is that after which it takes a turn even on a key that rejects most readers. With a lower
 	// one, the aborted hand-off chain of the first such readers would take turns too.
-	noTrialAbortCount = 5
+	noDryRunAbortCount = 5
 	// MaxWaitingFetchBytes limits the keys and values that fetches keep in the lock table while they wait for a lock.
 	MaxWaitingFetchBytes = 32 << 20
 	// smallFetchBytes is the size up to which only env.MaxWaiterCount limits a fetch, so that large ones cannot exclude it.
@@ -164,7 +164,7 @@ func (r *Reader) handleFetch(request *env.Request) {
 	f.locks.IsRerun, f.locks.IsMultiShard = f.isExclusive && f.abortCount > 0, request.IsMultiShard
 	// A transaction that keeps aborting reads only decided rows, so no predecessor can abort it again.
 	f.locks.AllowsHandoff = f.isExclusive && !r.Options.DisableEarlyHandoff && request.AbortCount < noHandoffAbortCount
-	f.locks.IsTrial = f.isExclusive && request.AbortCount < noTrialAbortCount
+	f.locks.IsDryRun = f.isExclusive && request.AbortCount < noDryRunAbortCount
 	r.fetches = append(r.fetches, f)
 	r.ownerFetches[request.Owner] = append(r.ownerFetches[request.Owner], f)
 

@@ -9,10 +9,10 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/format"
 )
 
-// saveHistory is replica.Config.SaveHistory. It blocks the event loop, once for each accepted loss of data.
-func (n *node) saveHistory(history format.History) error {
+// saveRecoveryEpoch is replica.Config.SaveRecoveryEpoch. It blocks the event loop, once for each accepted loss of data.
+func (n *node) saveRecoveryEpoch(recoveryEpoch format.RecoveryEpoch) error {
 	shard := n.Self.GetShard()
-	return n.saveMachineRecord(fmt.Sprintf("history %d of shard %d", history, shard), func() error { return n.Cluster.SaveHistory(shard, history) })
+	return n.saveMachineRecord(fmt.Sprintf("history %d of shard %d", recoveryEpoch, shard), func() error { return n.Cluster.SaveRecoveryEpoch(shard, recoveryEpoch) })
 }
 
 // saveMachineRecord calls save, which records subject in the cluster directory. The replica must not continue after an error,

@@ -18,40 +18,40 @@ var ErrMoved = errors.New("the replica is on another host")
 // MovedExitCode is the exit status of a node process that ends with ErrMoved.
 const MovedExitCode = 3
 
-// selectHolder returns the entry of self that this process is: the one on host or, if host is empty,
-// the one on this machine. Two machines must never be the same holder, so that needs evidence.
-func selectHolder(cluster *clusterfile.Config, self wire.Address, host string) (*clusterfile.Node, error) {
-	holder, incoming := &cluster.Nodes[self], cluster.FindIncoming(self)
+// selectInstance returns the entry of self that this process is: the one on host or, if host is empty,
+// the one on this machine. Two machines must never be the same instance, so that needs evidence.
+func selectInstance(cluster *clusterfile.Config, self wire.Address, host string) (*clusterfile.Node, error) {
+	instance, incoming := &cluster.Nodes[self], cluster.FindIncoming(self)
 	switch {
-	case host == holder.Host, host == "" && isOnThisMachine(holder):
-		return holder, nil
+	case host == instance.Host, host == "" && isOnThisMachine(instance):
+		return instance, nil
 	case incoming != nil && (host == incoming.Host || host == "" && isOnThisMachine(incoming)):
 		return incoming, nil
 	case host != "":
-		return nil, fmt.Errorf("%w: %s assigns node %v to %s, not to %s", ErrMoved, cluster.Path, self, holder.Host, host)
-	case holder.Generation == 0 && incoming == nil && isFirstHolderOnThisMachine(cluster, holder):
-		return holder, nil
+		return nil, fmt.Errorf("%w: %s assigns node %v to %s, not to %s", ErrMoved, cluster.Path, self, instance.Host, host)
+	case instance.Generation == 0 && incoming == nil && isFirstInstanceOnThisMachine(cluster, instance):
+		return instance, nil
 	}
 	// The name may resolve at the next start, so this is not ErrMoved.
-	if _, err := resolveHost(holder.Host); err != nil {
-		return nil, fmt.Errorf("%s assigns node %v to %s; if this is that host, pass --host: %w", cluster.Path, self, holder.Host, err)
+	if _, err := resolveHost(instance.Host); err != nil {
+		return nil, fmt.Errorf("%s assigns node %v to %s; if this is that host, pass --host: %w", cluster.Path, self, instance.Host, err)
 	}
 	return nil, fmt.Errorf("%w: %s assigns node %v to %s, which is not an address of this machine; if this is that host, pass --host",
-		ErrMoved, cluster.Path, self, holder.Host)
+		ErrMoved, cluster.Path, self, instance.Host)
 }
 
-// getHolder returns the entry of this process.
-func (n *node) getHolder() *clusterfile.Node { return &n.Cluster.Nodes[n.Self] }
+// getInstance returns the entry of this process.
+func (n *node) getInstance() *clusterfile.Node { return &n.Cluster.Nodes[n.Self] }
 
-// runHolder runs the life of a holder: it receives the replica if it is the destination of a move,
+// runInstance runs the life of an instance: it receives the replica if it is the destination of a move,
 // runs it, and serves its files if it is the source of one. It returns nil when ctx ends.
-func (n *node) runHolder(ctx context.Context) (err error) {
+func (n *node) runInstance(ctx context.Context) (err error) {
 	if n.destination != nil {
 		err = n.destination.receiveReplica(ctx)
 	}
 	if err == nil {
-		// Until now the source was the holder, so the location must not spread earlier.
-		n.locations.MergeEntries([]placement.Entry{n.getHolder().GetEntry()})
+		// Until now the source was the instance, so the location must not spread earlier.
+		n.locations.MergeEntries([]placement.Entry{n.getInstance().GetEntry()})
 		err = n.source.runUntilMoved(ctx)
 	}
 	if errors.Is(err, ErrMoved) {
@@ -62,20 +62,20 @@ func (n *node) runHolder(ctx context.Context) (err error) {
 	return err
 }
 
-// checkIsLatestHolder fails with ErrMoved if n.locations has a holder that supersedes this one.
-func (n *node) checkIsLatestHolder() error {
-	own, latest := n.getHolder(), n.locations.GetRevision().Locations[n.Self]
+// checkIsLatestInstance fails with ErrMoved if n.locations has an instance that supersedes this one.
+func (n *node) checkIsLatestInstance() error {
+	own, latest := n.getInstance(), n.locations.GetRevision().Locations[n.Self]
 	if latest.Generation > own.Generation || n.getMove().Phase.IsDestination() && latest.Generation == own.Generation && latest != own.Location {
 		return fmt.Errorf("%w: node %v has moved to %s", ErrMoved, n.Self, latest.Host)
 	}
 	return nil
 }
 
-// waitUntilSuperseded returns the error of checkIsLatestHolder, or that of ctx.
+// waitUntilSuperseded returns the error of checkIsLatestInstance, or that of ctx.
 func (n *node) waitUntilSuperseded(ctx context.Context) error {
 	for {
 		revision := n.locations.GetRevision()
-		if err := n.checkIsLatestHolder(); err != nil {
+		if err := n.checkIsLatestInstance(); err != nil {
 			return err
 		}
 		select {

@@ -9,26 +9,26 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 )
 
-func TestHistoriesOnlyRiseAndAreValidated(t *testing.T) {
+func TestRecoveryEpochsOnlyRiseAndAreValidated(t *testing.T) {
 	config, err := New(t.TempDir(), Layout{ShardCount: 2})
-	for index, history := range []format.History{7, 9, 3} {
+	for index, recoveryEpoch := range []format.RecoveryEpoch{7, 9, 3} {
 		if err == nil {
-			config, err = config.RaiseHistory(keyspace.ShardID(index%2), history)
+			config, err = config.RaiseRecoveryEpoch(keyspace.ShardID(index%2), recoveryEpoch)
 		}
 	}
-	if err != nil || config.Save() != nil || config.SaveHistory(1, 12) != nil || config.SaveHistory(1, 10) != nil {
+	if err != nil || config.Save() != nil || config.SaveRecoveryEpoch(1, 12) != nil || config.SaveRecoveryEpoch(1, 10) != nil {
 		t.Fatalf("cannot record the histories: %v", err)
 	}
-	for shard, expected := range []format.History{7, 12} {
-		if actual, err := config.Reload().LoadHistory(keyspace.ShardID(shard)); err != nil || actual != expected {
+	for shard, expected := range []format.RecoveryEpoch{7, 12} {
+		if actual, err := config.Reload().LoadRecoveryEpoch(keyspace.ShardID(shard)); err != nil || actual != expected {
 			t.Errorf("shard %d has history %d with error %v, expected %d", shard, actual, err, expected)
 		}
 	}
 	content, err := os.ReadFile(config.Path)
-	if err != nil || os.WriteFile(config.getHistoryPath(1), []byte("x"), publicFileMode) != nil {
+	if err != nil || os.WriteFile(config.getRecoveryEpochPath(1), []byte("x"), publicFileMode) != nil {
 		t.Fatalf("cannot change the files: %v", err)
 	}
-	if _, err := config.LoadHistory(1); err == nil {
+	if _, err := config.LoadRecoveryEpoch(1); err == nil {
 		t.Error("a history file without a number was accepted")
 	}
 	for _, entry := range []string{"2: 9", "1: 67108864"} {

@@ -2,7 +2,7 @@ package lock
 
 // Transactions that read a hot key and write it take turns, and a turn that is rejected lasts a whole commit. But a
 // rejection only needs its reads to stay current. So while most readers of a key are rejected, fetches share its lock,
-// and each commit begins with a trial: an attempt that evaluates all guards under shared locks on its read keys, and
+// and each commit begins with a dry run: an attempt that evaluates all guards under shared locks on its read keys, and
 // cannot commit. See journal/trials.md.
 const (
 	// A key's rejectedReaderCount is halved by each reader that commits. It reaches minRejectedReaderCount
@@ -23,8 +23,8 @@ func (t *Table) ReleaseRejected(r *Request) {
 	t.ReleaseRequest(r)
 }
 
-// PrefersTrial reports whether a request has read a key that rejects most readers, without having had a turn on it.
-func (t *Table) PrefersTrial(r *Request) bool {
+// PrefersDryRun reports whether a request has read a key that rejects most readers, without having had a turn on it.
+func (t *Table) PrefersDryRun(r *Request) bool {
 	for index := range r.Reads {
 		entry, _ := t.findEntry(r.Reads[index].Key)
 		if entry == nil || !entry.rejectsReaders() {

@@ -125,7 +125,7 @@ func TestOverriddenExclusionCompletesNoHandshake(t *testing.T) {
 	}
 }
 
-func TestTwoEmptyDisksBeginNewHistory(t *testing.T) {
+func TestTwoEmptyDisksBeginNewRecoveryEpoch(t *testing.T) {
 	g := startGroup(t, simcluster.Config{})
 	abandonedTerm := g.commitWithoutNode(g.nodes[0], 5)
 	g.nodes[1].WipeDisk()
@@ -137,7 +137,7 @@ func TestTwoEmptyDisksBeginNewHistory(t *testing.T) {
 	g.expectEqualStores()
 }
 
-func TestLossOfTheSourceOfACatchUpBeginsNewHistory(t *testing.T) {
+func TestLossOfTheSourceOfACatchUpBeginsNewRecoveryEpoch(t *testing.T) {
 	g := startGroup(t, simcluster.Config{})
 	lagging, first, second := g.nodes[0], g.nodes[1], g.nodes[2]
 	g.commitWithoutNode(lagging, 5)
@@ -149,13 +149,13 @@ func TestLossOfTheSourceOfACatchUpBeginsNewHistory(t *testing.T) {
 	second.Start()
 	appends.Remove()
 	g.acceptLoss()
-	if history := g.waitForAnyLeader().Replica.GetHistory(); history == 0 {
+	if recoveryEpoch := g.waitForAnyLeader().Replica.GetRecoveryEpoch(); recoveryEpoch == 0 {
 		t.Error("the leader is in history 0, expected a new one")
 	}
 	g.expectEqualStores()
 }
 
-func TestLossOfTheLastDiskBeginsNoEmptyHistory(t *testing.T) {
+func TestLossOfTheLastDiskBeginsNoEmptyRecoveryEpoch(t *testing.T) {
 	g := startGroup(t, simcluster.Config{})
 	appends := g.DropMessages(matchAppend)
 	g.nodes[1].WipeDisk()
@@ -170,7 +170,7 @@ func TestLossOfTheLastDiskBeginsNoEmptyHistory(t *testing.T) {
 	g.expectWait(g.nodes[1], "no replica of this shard has an initialized data directory")
 }
 
-func TestReplacementThatAcceptsLossBeginsNewHistoryBesideOldDisk(t *testing.T) {
+func TestReplacementThatAcceptsLossBeginsNewRecoveryEpochBesideOldDisk(t *testing.T) {
 	g := startGroup(t, simcluster.Config{})
 	disk := g.nodes[1].CopyDisk()
 	abandonedTerm := g.commitWithoutNode(g.nodes[0], 5)
@@ -183,7 +183,7 @@ func TestReplacementThatAcceptsLossBeginsNewHistoryBesideOldDisk(t *testing.T) {
 	g.expectEqualStores()
 }
 
-func TestLeaderThatLacksCommittedEntriesOfItsHistoryBeginsNewOne(t *testing.T) {
+func TestLeaderThatLacksCommittedEntriesOfItsRecoveryEpochBeginsNewOne(t *testing.T) {
 	g := startGroup(t, simcluster.Config{})
 	images := []simcluster.MachineImage{g.nodes[0].CopyMachine(), g.nodes[1].CopyMachine()}
 	g.commitKeys(20)
@@ -197,7 +197,7 @@ func TestLeaderThatLacksCommittedEntriesOfItsHistoryBeginsNewOne(t *testing.T) {
 	// The later term conceals the rollback from the third replica.
 	g.acceptLoss()
 	g.commitWithoutNode(g.nodes[2], 2)
-	if g.expectEqualStores(); g.GetHistory(0) == 0 {
+	if g.expectEqualStores(); g.GetRecoveryEpoch(0) == 0 {
 		t.Error("the shard is in history 0, expected a new one")
 	}
 }
@@ -213,14 +213,14 @@ func TestReplicaWithLeaderRefusesOverride(t *testing.T) {
 	}
 }
 
-func TestHistoryNumbersExceedUnknownOnes(t *testing.T) {
+func TestRecoveryEpochNumbersExceedUnknownOnes(t *testing.T) {
 	start := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
-	first := format.History(0).GetNext(start)
+	first := format.RecoveryEpoch(0).GetNext(start)
 	fromWrongClock := first.GetNext(start.AddDate(1000, 0, 0))
-	for _, pair := range [][2]format.History{
-		{first, format.History(0).GetNext(start.Add(time.Minute))}, {first, first.GetNext(time.Time{})}, {fromWrongClock, fromWrongClock.GetNext(start)},
+	for _, pair := range [][2]format.RecoveryEpoch{
+		{first, format.RecoveryEpoch(0).GetNext(start.Add(time.Minute))}, {first, first.GetNext(time.Time{})}, {fromWrongClock, fromWrongClock.GetNext(start)},
 	} {
-		if pair[1] <= pair[0] || format.GetHistory(pair[1].GetFirstTerm()) != pair[1] {
+		if pair[1] <= pair[0] || format.GetRecoveryEpoch(pair[1].GetFirstTerm()) != pair[1] {
 			t.Errorf("history %d follows %d, expected a higher one that a term can hold", pair[1], pair[0])
 		}
 	}
@@ -237,7 +237,7 @@ func TestRandomAcceptedLosses(t *testing.T) {
 				g.startLoad(20 * time.Millisecond)
 				g.RunAcceptedLoss(0, g.acceptLoss)
 				g.RunWithFaults(time.Duration(seed%3)*2*time.Second, 250*time.Millisecond)
-				// A paused leader of the abandoned history may have acknowledged earlier keys since.
+				// A paused leader of the abandoned recovery epoch may have acknowledged earlier keys since.
 				maps.DeleteFunc(g.acknowledged, func(key string, _ bool) bool { return !strings.HasSuffix(key, g.keySuffix) })
 				g.RunFor(5 * time.Second)
 				g.expectEqualStores()
@@ -246,7 +246,7 @@ func TestRandomAcceptedLosses(t *testing.T) {
 	}
 }
 
-func TestOldDiskWithoutEvidenceIsMissingDataBelowItsFloor(t *testing.T) {
+func TestOldDiskWithoutEvidenceIsMissingDataBelowItsMinLogPosition(t *testing.T) {
 	g := startGroup(t, simcluster.Config{})
 	node := g.nodes[1]
 	disk := node.CopyDisk()

@@ -13,12 +13,12 @@ import (
 )
 
 // This file lets a group continue after it may have lost committed entries. The replica that accepts or detects the loss
-// begins a new format.History, and the others follow at its first message. Raft then needs no exception, because no term is
+// begins a new format.RecoveryEpoch, and the others follow at its first message. Raft then needs no exception, because no term is
 // reused. Only a replica that has applied an abandoned entry cannot continue. See journal/accepted-loss.md.
 
-// ErrAbandoned means that the replica has applied entries that its group has lost. It wraps ErrCorrupt, because the
+// ErrLogDiverged means that the replica has applied entries that its group has lost. It wraps ErrCorrupt, because the
 // remedy is the same: the owner sets the files aside, and starts an empty replica.
-var ErrAbandoned = fmt.Errorf("%w: the shard has continued without entries that this replica had committed", ErrCorrupt)
+var ErrLogDiverged = fmt.Errorf("%w: the shard has continued without entries that this replica had committed", ErrCorrupt)
 
 // OverrideRejoin makes a waiting replica vote and campaign without the proof that it waits for, and
 // makes a replica without a leader accept the peer that it has excluded. Commits that only an absent
@@ -40,30 +40,30 @@ func (r *Replica) OverrideRejoin(now time.Duration) error {
 		r.exclusion.setState(r.state.exclusion.getNextEpoch())
 	}
 	r.rejoin.overrideWait()
-	r.rejoin.enterHistory(r.rejoin.getNextHistory())
+	r.rejoin.enterRecoveryEpoch(r.rejoin.getNextRecoveryEpoch())
 	r.startRaft()
 	return nil
 }
 
-// followHistory is rejoin.enterHistory for a replica whose Raft node may be running.
-func (r *Replica) followHistory(history format.History) {
+// followRecoveryEpoch is rejoin.enterRecoveryEpoch for a replica whose Raft node may be running.
+func (r *Replica) followRecoveryEpoch(recoveryEpoch format.RecoveryEpoch) {
 	switch {
-	case history <= r.GetHistory():
+	case recoveryEpoch <= r.GetRecoveryEpoch():
 	case r.node == nil:
-		r.rejoin.enterHistory(history)
+		r.rejoin.enterRecoveryEpoch(recoveryEpoch)
 	default:
 		r.drainRaft()
 		r.stopRaft()
-		r.rejoin.enterHistory(history)
+		r.rejoin.enterRecoveryEpoch(recoveryEpoch)
 		r.startRaft()
 	}
 }
 
-// enterHistory moves to the first term of history. The Raft node must be stopped.
-func (r *rejoin) enterHistory(history format.History) {
-	r.logger.Warn("the shard may have lost committed transactions; entering a new history", "history", history)
-	r.saveHistory(history)
-	r.state.raiseTerm(history.GetFirstTerm(), r.self)
+// enterRecoveryEpoch moves to the first term of recovery epoch. The Raft node must be stopped.
+func (r *rejoin) enterRecoveryEpoch(recoveryEpoch format.RecoveryEpoch) {
+	r.logger.Warn("the shard may have lost committed transactions; entering a new history", "history", recoveryEpoch)
+	r.saveRecoveryEpoch(recoveryEpoch)
+	r.state.raiseTerm(recoveryEpoch.GetFirstTerm(), r.self)
 	r.writer.isDirty = true
 	// The partner may have dropped its fence, so this disk no longer has every commit.
 	if r.state.exclusion.isActive() {
@@ -75,13 +75,13 @@ func (r *rejoin) enterHistory(history format.History) {
 	}
 }
 
-func (r *rejoin) getNextHistory() format.History {
-	return format.GetHistory(r.state.term).GetNext(r.getWallClock())
+func (r *rejoin) getNextRecoveryEpoch() format.RecoveryEpoch {
+	return format.GetRecoveryEpoch(r.state.term).GetNext(r.getWallClock())
 }
 
-// isOfEarlierHistory reports whether a peer in term has yet to learn of the replica's history.
-func (r *rejoin) isOfEarlierHistory(term uint64) bool {
-	return format.GetHistory(term) < format.GetHistory(r.state.term)
+// isOfEarlierRecoveryEpoch reports whether a peer in term has yet to learn of the replica's recovery epoch.
+func (r *rejoin) isOfEarlierRecoveryEpoch(term uint64) bool {
+	return format.GetRecoveryEpoch(term) < format.GetRecoveryEpoch(r.state.term)
 }
 
 // addAcknowledgedTerm sets the LogTerm of a follower's MsgAppResp to the term of the entry that it acknowledges. Raft answers
@@ -105,11 +105,11 @@ func (r *Replica) checkAcknowledgedTerm(from int, response *raftpb.Message) bool
 		return true
 	case acknowledged.index <= r.log.getLastIndex() && r.log.getPosition(acknowledged.index) == acknowledged:
 		return true
-	case r.rejoin.isOfEarlierHistory(acknowledged.term):
+	case r.rejoin.isOfEarlierRecoveryEpoch(acknowledged.term):
 		r.sender.sendBody(from, kindAbandonment, acknowledged.appendTo(codec.AppendUint(nil, r.state.term)))
 	default:
 		// Two disks were rolled back, and no replica had evidence of it.
-		r.followHistory(r.rejoin.getNextHistory())
+		r.followRecoveryEpoch(r.rejoin.getNextRecoveryEpoch())
 	}
 	return false
 }
@@ -118,17 +118,19 @@ func (r *Replica) handleAbandonment(from int, reader *codec.Reader) {
 	leaderTerm, abandoned := reader.ReadUint(), readPosition(reader)
 	// A state transfer may have replaced the entry since.
 	if term, err := r.log.Term(abandoned.index); reader.Finish() == nil && leaderTerm == r.state.term && err == nil && term == abandoned.term {
-		r.err = fmt.Errorf("%w: the leader %v lacks the entry of term %d at index %d", ErrAbandoned, r.getPeerAddress(from), term, abandoned.index)
+		r.err = fmt.Errorf("%w: the leader %v lacks the entry of term %d at index %d", ErrLogDiverged, r.getPeerAddress(from), term, abandoned.index)
 	}
 }
 
-// Err returns ErrAbandoned once the replica cannot continue, and otherwise nil.
+// Err returns ErrLogDiverged once the replica cannot continue, and otherwise nil.
 func (r *Replica) Err() error { return r.err }
 
-// GetHistory returns the history of the replica's term.
-func (r *Replica) GetHistory() format.History { return format.GetHistory(r.state.term) }
+// GetRecoveryEpoch returns the recovery epoch of the replica's term.
+func (r *Replica) GetRecoveryEpoch() format.RecoveryEpoch {
+	return format.GetRecoveryEpoch(r.state.term)
+}
 
-// GetAppliedHistory returns the history of the last applied entry.
-func (r *Replica) GetAppliedHistory() format.History {
-	return format.GetHistory(r.applier.applied.term)
+// GetAppliedRecoveryEpoch returns the recovery epoch of the last applied entry.
+func (r *Replica) GetAppliedRecoveryEpoch() format.RecoveryEpoch {
+	return format.GetRecoveryEpoch(r.applier.applied.term)
 }
