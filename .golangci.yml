@@ -74,6 +74,7 @@ linters:
             - github.com/puckett-rail/puckett/internal/base/codec$
             - github.com/puckett-rail/puckett/internal/base/hashtable$
             - github.com/puckett-rail/puckett/internal/base/histogram$
+            - github.com/puckett-rail/puckett/internal/base/mutation$
             - github.com/puckett-rail/puckett/internal/base/pool$
             - github.com/puckett-rail/puckett/internal/base/prefetch$
             - github.com/puckett-rail/puckett/internal/core/

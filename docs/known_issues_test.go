@@ -31,15 +31,13 @@ func TestKnownIssuesMatchTheExpectedFailures(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, section, _ := strings.Cut(readProse(t, "../README.md"), "\n## Known issues\n")
-	section, _, _ = strings.Cut(section, "\n## ")
-	for line := range strings.Lines(section) {
+	for line := range strings.Lines(readProse(t, "known-issues.md")) {
 		if cells := strings.Split(line, " | "); len(cells) > 1 && cells[0] != "| Issue" && !strings.Contains(line, "No test.") {
 			listed = append(listed, strings.TrimPrefix(cells[0], "| "))
 		}
 	}
 	slices.Sort(tested)
 	if slices.Sort(listed); !slices.Equal(listed, slices.Compact(tested)) {
-		t.Errorf("the README lists %q, and the tests expect failures for %q", listed, tested)
+		t.Errorf("known-issues.md lists %q, and the tests expect failures for %q", listed, tested)
 	}
 }

@@ -1,10 +1,11 @@
-// Package knownbug marks the test of an open bug as expected to fail. The README lists each such bug under "Known issues".
+// Package knownbug marks the test of an open bug as expected to fail. docs/known-issues.md lists each such bug.
 package knownbug
 
-import "os"
+import (
+	"os"
 
-// MutationVariable is set in the environment of a mutated build. A mutation that hides an open bug has not been detected.
-const MutationVariable = "PUCKETT_TEST_MUTATION"
+	"github.com/puckett-rail/puckett/internal/base/mutation"
+)
 
 // Reporter is the part of testing.TB that ExpectFailure uses.
 type Reporter interface {
@@ -17,8 +18,9 @@ type Reporter interface {
 // broken promise: a failed set-up has to fail the test itself, or it would be taken for the bug.
 func ExpectFailure(t Reporter, title string, violation error) {
 	t.Helper()
-	if violation == nil && os.Getenv(MutationVariable) == "" {
-		t.Errorf("the known issue %q no longer shows; make this an ordinary test, and delete the issue from README.md", title)
+	// A mutation that hides an open bug has not been detected.
+	if violation == nil && os.Getenv(mutation.Variable) == "" {
+		t.Errorf("the known issue %q no longer shows; make this an ordinary test, and delete the issue from docs/known-issues.md", title)
 		return
 	}
 	t.Logf("expected failure %q: %v", title, violation)

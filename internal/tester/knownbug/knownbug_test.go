@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 )
 
@@ -15,7 +16,7 @@ type errorCounter struct {
 func (c *errorCounter) Errorf(string, ...any) { c.errorCount++ }
 
 func TestMutationThatHidesABugIsNotDetected(t *testing.T) {
-	t.Setenv(knownbug.MutationVariable, "1")
+	t.Setenv(mutation.Variable, "1")
 	counter := &errorCounter{T: t}
 	if knownbug.ExpectFailure(counter, "example", nil); counter.errorCount != 0 {
 		t.Errorf("%d errors, expected 0", counter.errorCount)

@@ -2,29 +2,29 @@ package main
 
 const barrierPath, barrierReadPath = "internal/core/txn/barrier/barrier.go", "internal/core/txn/barrier/read.go"
 
-var barrierMutations = []mutation{
+var barrierMutations = []definition{
 	{
 		name: "barrier-read-defers-no-decision", promise: 1, path: barrierPath,
 		original:    "; isCovered {",
 		replacement: "; isCovered && false {",
 	},
 	{
-		name: "cut-defers-no-decision", promise: 1, path: barrierPath, needsOnlySimulator: true,
+		name: "cut-defers-no-decision", promise: 1, path: barrierPath, detectors: []*detector{simulatorDetector},
 		original:    "request.Method != wire.MethodBarrierReadArm",
 		replacement: "request.Method == wire.MethodBarrierArm || wire.IsReaderCut(request.CutTimestamp)",
 	},
 	{
-		name: "full-barrier-defers-no-decision", promise: 1, path: barrierPath, needsOnlySimulator: true,
+		name: "full-barrier-defers-no-decision", promise: 1, path: barrierPath, detectors: []*detector{simulatorDetector},
 		original:    "request.Method != wire.MethodBarrierReadArm",
 		replacement: "request.Method != wire.MethodBarrierReadArm && !wire.IsReaderCut(request.CutTimestamp)",
 	},
 	{
-		name: "restore-point-defers-no-decision", promise: 1, path: barrierPath, needsOnlySimulator: true,
+		name: "restore-point-defers-no-decision", promise: 1, path: barrierPath, detectors: []*detector{simulatorDetector},
 		original:    "request.Method != wire.MethodBarrierReadArm",
 		replacement: "request.Method == wire.MethodCutArm",
 	},
 	{
-		name: "barrier-survives-its-deferral-timeout", promise: 1, path: barrierPath, needsOnlySimulator: true,
+		name: "barrier-survives-its-deferral-timeout", promise: 1, path: barrierPath, detectors: []*detector{simulatorDetector},
 		original:    "if table.Now >= b.deadline {",
 		replacement: "if table.Now >= b.deadline && b.deferralStart != env.Never {\nb.keyHashes, b.coversAllKeys, b.deferralStart, b.deadline, table.hasChanged = nil, false, env.Never, table.Now+time.Second, true\n} else if table.Now >= b.deadline {",
 	},
@@ -39,7 +39,7 @@ var barrierMutations = []mutation{
 		replacement: "false &&",
 	},
 	{
-		name: "feed-resolves-past-deferred-decision", promise: 1, path: barrierPath, needsOnlySimulator: true,
+		name: "feed-resolves-past-deferred-decision", promise: 1, path: barrierPath, detectors: []*detector{simulatorDetector},
 		original:    "min(resolved, d.timestamp-1)",
 		replacement: "max(resolved, d.timestamp-1)",
 	},

@@ -2,7 +2,7 @@ package main
 
 const leadershipCheckPath = "internal/core/txn/batchlog/leadership_check.go"
 
-var boundsMutations = []mutation{
+var boundsMutations = []definition{
 	{
 		name: "bounds-reveal-an-unlogged-decision", promise: 1, path: "internal/core/txn/read/bounds.go",
 		original:    "r.log.AllowsLeadershipCheck(lastDecisionBatch)",

@@ -13,7 +13,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/tester/knownbug"
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 )
 
 const (
@@ -26,104 +26,84 @@ const (
 //go:embed workload.yaml
 var processWorkload []byte
 
-// detection is the result of one detector on one variant.
+// detection is the result of one detector on one mutation.
 type detection struct {
 	// summary is empty if the detector found nothing.
 	summary string
 	output  string
 }
 
-// detector is one way of testing a variant.
+// detector is one way of testing a mutation.
 type detector struct {
 	name string
 	// getCommand builds the detector and returns its command line.
-	getCommand func(ctx context.Context, v *variant, s *settings) ([]string, error)
+	getCommand func(ctx context.Context, b *builder, s *settings) ([]string, error)
 	// summarize says what the output of a failed command reports, or returns "" if it does not say.
 	summarize func(output string) string
 }
 
+const scenarioPackage, replicaPackage = "./internal/tester/scenarios", "./internal/core/replica"
+
 var (
-	simulatorDetector    = detector{"simulator", getSimulatorCommand, summarizeSimulation}
-	scenarioDetector     = detector{"scenarios", getScenarioCommand, summarizeTests}
-	oneRoundDetector     = detector{"one-round scenarios", getOneRoundCommand, summarizeTests}
-	retentionDetector    = detector{"retention scenarios", getRetentionCommand, summarizeTests}
-	logDetector          = detector{"log tests", getLogTestCommand, summarizeTests}
-	rejoinDetector       = detector{"rejoin tests", getRejoinTestCommand, summarizeTests}
-	lossDetector         = detector{"loss tests", getLossTestCommand, summarizeTests}
-	lossScenarioDetector = detector{"loss scenarios", getLossScenarioCommand, summarizeTests}
-	transportDetector    = detector{"transport tests", getTransportTestCommand, summarizeTests}
-	clockDetector        = detector{"wrong clocks", getClockCommand, summarizeViolations}
-	processDetector      = detector{"processes", getProcessCommand, summarizeViolations}
+	simulatorDetector = &detector{"simulator", getSimulatorCommand, summarizeSimulation}
+	clockDetector     = &detector{"wrong clocks", getClockCommand, summarizeViolations}
+	processDetector   = &detector{"processes", getProcessCommand, summarizeViolations}
+
+	scenarioDetector     = newTestDetector("scenarios", scenarioPackage)
+	oneRoundDetector     = newTestDetector("one-round scenarios", scenarioPackage, "-test.run", "OneRound|Intent|Recovery|Withdrawal")
+	retentionDetector    = newTestDetector("retention scenarios", scenarioPackage, "-test.run", "TestRetention|TestMinTimestamp")
+	lossScenarioDetector = newTestDetector("loss scenarios", scenarioPackage, "-test.run", "TestAcceptedLoss")
+	rejoinDetector       = newTestDetector("rejoin tests", replicaPackage, "-test.skip", "RandomFaults")
+	lossDetector         = newTestDetector("loss tests", replicaPackage, "-test.skip", "RandomFaults", "-test.run", "Overrid|RecoveryEpoch|AcceptedLoss")
+	logDetector          = newTestDetector("log tests", "./internal/disk/wal", "-test.run", "PowerLoss|Crashes")
+	transportDetector    = newTestDetector("transport tests", "./internal/net/transport", "-test.run", "DiscardingProxy|Receipts")
 )
 
-func getSimulatorCommand(ctx context.Context, v *variant, s *settings) ([]string, error) {
-	binaryPath, err := v.buildBinary(ctx, "./cmd/puckett", "build")
+// newTestDetector returns a detector that runs the tests of a package with flags, in an empty directory.
+func newTestDetector(name, packagePath string, flags ...string) *detector {
+	// One failure is a detection, and a later test can take longer than detectorTimeout with a mutation.
+	flags = append(flags, "-test.failfast")
+	if packagePath == scenarioPackage {
+		// This omits the scenarios that build their own, unmutated, node binary.
+		flags = append(flags, "-test.short")
+	}
+	getCommand := func(ctx context.Context, b *builder, _ *settings) ([]string, error) {
+		binaryPath, err := b.buildBinary(ctx, packagePath, "test", "-c", "-vet=off")
+		return append([]string{binaryPath}, flags...), err
+	}
+	return &detector{name, getCommand, summarizeTests}
+}
+
+func getSimulatorCommand(ctx context.Context, b *builder, s *settings) ([]string, error) {
+	binaryPath, err := b.buildBinary(ctx, "./cmd/puckett", "build")
 	return []string{binaryPath, "simulate", "--runs", strconv.Itoa(s.runCount), "--workers", strconv.Itoa(coresPerJob)}, err
 }
 
-func getScenarioCommand(ctx context.Context, v *variant, _ *settings) ([]string, error) {
-	binaryPath, err := v.buildBinary(ctx, "./internal/tester/scenarios", "test", "-c", "-vet=off")
-	// -test.short omits the scenarios that build their own, unmutated, node binary. One failure is a detection, and
-	// a later scenario can take longer than detectorTimeout with a mutation.
-	return []string{binaryPath, "-test.short", "-test.failfast"}, err
+func getProcessCommand(ctx context.Context, b *builder, _ *settings) ([]string, error) {
+	binaryPath, err := b.buildBinary(ctx, "./cmd/puckett", "build")
+	return []string{binaryPath, "run", b.getPath("workload.yaml"), "--shards", "3"}, err
 }
 
-func getOneRoundCommand(ctx context.Context, v *variant, s *settings) ([]string, error) {
-	arguments, err := getScenarioCommand(ctx, v, s)
-	return append(arguments, "-test.run", "OneRound|Intent|Recovery|Withdrawal"), err
-}
-
-func getRetentionCommand(ctx context.Context, v *variant, s *settings) ([]string, error) {
-	arguments, err := getScenarioCommand(ctx, v, s)
-	return append(arguments, "-test.run", "TestRetention|TestMinTimestamp"), err
-}
-
-func getLogTestCommand(ctx context.Context, v *variant, _ *settings) ([]string, error) {
-	binaryPath, err := v.buildBinary(ctx, "./internal/disk/wal", "test", "-c", "-vet=off")
-	return []string{binaryPath, "-test.run", "PowerLoss|Crashes"}, err
-}
-
-func getTransportTestCommand(ctx context.Context, v *variant, _ *settings) ([]string, error) {
-	binaryPath, err := v.buildBinary(ctx, "./internal/net/transport", "test", "-c", "-vet=off")
-	return []string{binaryPath, "-test.run", "DiscardingProxy|Receipts", "-test.failfast"}, err
-}
-
-func getRejoinTestCommand(ctx context.Context, v *variant, _ *settings) ([]string, error) {
-	binaryPath, err := v.buildBinary(ctx, "./internal/core/replica", "test", "-c", "-vet=off")
-	return []string{binaryPath, "-test.skip", "RandomFaults", "-test.failfast"}, err
-}
-
-func getLossTestCommand(ctx context.Context, v *variant, s *settings) ([]string, error) {
-	arguments, err := getRejoinTestCommand(ctx, v, s)
-	return append(arguments, "-test.run", "Overrid|RecoveryEpoch|AcceptedLoss"), err
-}
-
-func getLossScenarioCommand(ctx context.Context, v *variant, s *settings) ([]string, error) {
-	arguments, err := getScenarioCommand(ctx, v, s)
-	return append(arguments, "-test.run", "TestAcceptedLoss"), err
-}
-
-func getProcessCommand(ctx context.Context, v *variant, _ *settings) ([]string, error) {
-	binaryPath, err := v.buildBinary(ctx, "./cmd/puckett", "build")
-	workloadPath := v.getPath("workload.yaml")
-	return []string{binaryPath, "run", workloadPath, "--shards", "3"}, errors.Join(err, os.WriteFile(workloadPath, processWorkload, 0o600))
-}
-
-func getClockCommand(ctx context.Context, v *variant, _ *settings) ([]string, error) {
-	binaryPath, err := v.buildBinary(ctx, "./cmd/puckett", "build")
+func getClockCommand(ctx context.Context, b *builder, _ *settings) ([]string, error) {
+	binaryPath, err := b.buildBinary(ctx, "./cmd/puckett", "build")
 	return []string{binaryPath, "run", "clocks", "--shards", "2", "--tls"}, err
 }
 
-func (d *detector) run(ctx context.Context, v *variant, s *settings) (detection, error) {
-	arguments, err := d.getCommand(ctx, v, s)
+// run tests the store with the named mutation, or with none if mutationName is empty.
+func (d *detector) run(ctx context.Context, b *builder, mutationName string, s *settings) (detection, error) {
+	arguments, err := d.getCommand(ctx, b, s)
+	if err != nil {
+		return detection{}, err
+	}
+	directory, err := os.MkdirTemp(b.directory, "")
 	if err != nil {
 		return detection{}, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, detectorTimeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
-	command.Dir, command.WaitDelay = v.directory, cleanupTimeout
-	command.Env = append(command.Environ(), knownbug.MutationVariable+"=1")
+	command.Dir, command.WaitDelay = directory, cleanupTimeout
+	command.Env = append(command.Environ(), mutation.Variable+"="+mutationName)
 	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
 	output, err := command.CombinedOutput()
 	if err == nil {

@@ -5,54 +5,54 @@ const (
 	holdExpiryPath = "internal/core/txn/hold/expiry.go"
 )
 
-var holdMutations = []mutation{
+var holdMutations = []definition{
 	{
-		name: "ended-hold-ends-again", promise: 2, path: holdPath, needsOnlySimulator: true,
+		name: "ended-hold-ends-again", promise: 2, path: holdPath, detectors: []*detector{simulatorDetector},
 		original:    "h.appendExpansion(index, operation, kv.CheckExists(activeKey), newLastOperation(activeKey))",
 		replacement: "if operation.Kind == kv.OperationConfirmHold {\nh.appendExpansion(index, kv.Put(operation.Key, operation.Value), kv.Delete(activeKey))\nreturn\n}\nh.appendExpansion(index, operation, kv.CheckExists(activeKey), newLastOperation(activeKey))",
 	},
 	{
-		name: "absent-hold-is-confirmed", promise: 2, path: holdPath, needsOnlySimulator: true,
+		name: "absent-hold-is-confirmed", promise: 2, path: holdPath, detectors: []*detector{simulatorDetector},
 		original:    "kv.CheckExists(activeKey), newLastOperation(activeKey))",
 		replacement: "map[bool]kv.Operation{true: kv.Delete(activeKey), false: kv.CheckExists(activeKey)}[operation.Kind == kv.OperationConfirmHold], newLastOperation(activeKey))",
 	},
 	{
-		name: "probe-keeps-the-other-operations", promise: 5, path: holdPath, needsOnlySimulator: true,
+		name: "probe-keeps-the-other-operations", promise: 5, path: holdPath, detectors: []*detector{simulatorDetector},
 		original:    "h.operations, h.requestedIndexes, h.isProbing = h.operations[:0], h.requestedIndexes[:0], true",
 		replacement: "",
 	},
 	{
-		name: "failed-reversal-skips-all-others", promise: 2, path: holdPath, needsOnlySimulator: true,
+		name: "failed-reversal-skips-all-others", promise: 2, path: holdPath, detectors: []*detector{simulatorDetector},
 		original:    "return addition.Number == 0 })",
 		replacement: "return len(h.failedReversals) > 0 })",
 	},
 	{
-		name: "reversal-ignores-repeated-keys", promise: 2, path: "internal/core/format/hold.go", needsOnlySimulator: true,
+		name: "reversal-ignores-repeated-keys", promise: 2, path: "internal/core/format/hold.go", detectors: []*detector{simulatorDetector},
 		original:    "reversal[index].Number = -sum",
 		replacement: "_, reversal[index].Number = sum, -addition.Number",
 	},
 	{
-		name: "failed-reversal-is-silent", promise: 2, path: holdPath, needsOnlySimulator: true,
+		name: "failed-reversal-is-silent", promise: 2, path: holdPath, detectors: []*detector{simulatorDetector},
 		original:    "h.appendHoldEnd(index, &status, kv.Delete)",
 		replacement: "h.appendHoldEnd(index, &kv.HoldStatus{State: status.State}, kv.Delete)",
 	},
 	{
-		name: "new-leader-forgets-holds", promise: 2, path: holdExpiryPath, needsOnlySimulator: true,
+		name: "new-leader-forgets-holds", promise: 2, path: holdExpiryPath, detectors: []*detector{simulatorDetector},
 		original:    ", scanKey: keyspace.ActiveHoldPrefix",
 		replacement: ", scanKey: keyspace.EndedHoldPrefix[:0]",
 	},
 	{
-		name: "new-leader-expires-holds-at-once", promise: 1, path: holdExpiryPath, needsOnlySimulator: true,
+		name: "new-leader-expires-holds-at-once", promise: 1, path: holdExpiryPath, detectors: []*detector{simulatorDetector},
 		original:    "0), hold.Timeout))",
 		replacement: "0), 0))",
 	},
 	{
-		name: "late-clock-keeps-holds", promise: 2, path: holdExpiryPath, needsOnlySimulator: true,
+		name: "late-clock-keeps-holds", promise: 2, path: holdExpiryPath, detectors: []*detector{simulatorDetector},
 		original:    "0), hold.Timeout))",
 		replacement: "0), kv.MaxHoldTimeout))",
 	},
 	{
-		name: "refused-expiry-is-not-repeated", promise: 2, path: holdExpiryPath, needsOnlySimulator: true,
+		name: "refused-expiry-is-not-repeated", promise: 2, path: holdExpiryPath, detectors: []*detector{simulatorDetector},
 		original:    "e.scheduleTimer(timer, e.Now+expiryRetryDelay)",
 		replacement: "",
 	},
@@ -62,12 +62,12 @@ var holdMutations = []mutation{
 		replacement: "&& (isOwnPing || pingTime <= t.Now) {",
 	},
 	{
-		name: "hold-lookup-ignores-prepared-end", promise: 1, path: "internal/core/txn/hold/lookup.go", needsOnlySimulator: true,
+		name: "hold-lookup-ignores-prepared-end", promise: 1, path: "internal/core/txn/hold/lookup.go", detectors: []*detector{simulatorDetector},
 		original:    "row, hasWriter := t.locks.PeekRow(key)",
 		replacement: "row, hasWriter := *t.locks.GetRow(query.active), false",
 	},
 	{
-		name: "reversal-credits-replaced-counter", promise: 2, path: "internal/core/format/hold.go", needsOnlySimulator: true,
+		name: "reversal-credits-replaced-counter", promise: 2, path: "internal/core/format/hold.go", detectors: []*detector{simulatorDetector},
 		original:    "index < len(h.Reversal) && !h.IsUnguarded",
 		replacement: "index < len(h.Reversal) && h.IsUnguarded",
 	},
@@ -97,7 +97,7 @@ var holdMutations = []mutation{
 		replacement: "b.startTime",
 	},
 	{
-		name: "extension-keeps-timer", promise: 1, path: holdExpiryPath, needsOnlySimulator: true,
+		name: "extension-keeps-timer", promise: 1, path: holdExpiryPath, detectors: []*detector{simulatorDetector},
 		original:    "if step.Kind != kv.OperationHold {",
 		replacement: "if !step.Kind.HasTimeout() {",
 	},
@@ -127,7 +127,7 @@ var holdMutations = []mutation{
 		replacement: "case false:",
 	},
 	{
-		name: "backup-omits-holds", promise: 1, path: "internal/core/txn/cut/view.go", needsOnlySimulator: true,
+		name: "backup-omits-holds", promise: 1, path: "internal/core/txn/cut/view.go", detectors: []*detector{simulatorDetector},
 		original:    "keyspace.GetKeyClass(row.Key) != keyspace.SystemKey",
 		replacement: "keyspace.GetKeyClass(row.Key) != keyspace.SystemKey && keyspace.GetKeyClass(row.Key) != keyspace.HoldKey",
 	},

@@ -1,6 +1,6 @@
 package main
 
-var lockMutations = []mutation{
+var lockMutations = []definition{
 	{
 		name: "ignore-recorded-outcome", promise: 4, path: "internal/core/lock/evaluate.go",
 		original:    "t.GetRow(outcome.entry).Exists() {",

@@ -1,5 +1,5 @@
-// Command mutations shows that the tester can fail. It applies each of a list of mutations to the store,
-// one at a time, and reports which tests detect it. The mutations exist only in temporary binaries.
+// Command mutations shows that the tester can fail. It activates each of a list of mutations in the store,
+// one at a time, and reports which tests detect it. The mutations exist only in temporary binaries, which have the build tag "mutation".
 //
 //	go run ./internal/tester/mutations [-all] [-processes] [-verbose] [NAME...]
 package main
@@ -35,7 +35,17 @@ func main() {
 	flag.BoolVar(&s.usesProcesses, "processes", false, "also run every mutation on a real cluster, for about 30 s each")
 	flag.BoolVar(&s.runsAllDetectors, "all", false, "continue after the first test that detects a mutation, as -processes does")
 	flag.BoolVar(&s.isVerbose, "verbose", false, "print the output of each test that detects a mutation")
+	listsUnconverted := flag.Bool("unconverted", false, "list the mutations that are still replacements of text")
 	flag.Parse()
+	if *listsUnconverted {
+		names, _ := findMutationPoints(".")
+		for _, m := range allMutations {
+			if !names[m.name] {
+				fmt.Printf("%s %s: %q => %q\n", m.path, m.name, m.original, m.replacement)
+			}
+		}
+		return
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := testMutations(ctx, &s, flag.Args())
 	stop()
@@ -45,15 +55,15 @@ func main() {
 	}
 }
 
-func selectMutations(names []string) ([]*mutation, error) {
-	var selected []*mutation
+func selectMutations(names []string) ([]*definition, error) {
+	var selected []*definition
 	for index := range allMutations {
 		if len(names) == 0 || slices.Contains(names, allMutations[index].name) {
 			selected = append(selected, &allMutations[index])
 		}
 	}
 	for _, name := range names {
-		if !slices.ContainsFunc(selected, func(m *mutation) bool { return m.name == name }) {
+		if !slices.ContainsFunc(selected, func(m *definition) bool { return m.name == name }) {
 			return nil, fmt.Errorf("no mutation is named %q; see internal/tester/mutations/*_mutations.go", name)
 		}
 	}
@@ -62,7 +72,7 @@ func selectMutations(names []string) ([]*mutation, error) {
 
 // trial is the test of one variant. The control has no mutation, and shows that the detectors pass without one.
 type trial struct {
-	mutation  *mutation
+	mutation  *definition
 	detectors []*detector
 	// report is complete once done is closed.
 	report     strings.Builder
@@ -71,35 +81,16 @@ type trial struct {
 	done       chan struct{}
 }
 
-func newTrials(selected []*mutation, s *settings) []*trial {
+func newTrials(selected []*definition, s *settings) []*trial {
 	control := &trial{done: make(chan struct{})}
 	trials := []*trial{control}
 	for _, m := range selected {
 		t := &trial{mutation: m, done: make(chan struct{})}
-		switch {
-		case m.needsLogTests:
-			t.detectors = []*detector{&logDetector}
-		case m.needsRejoinTests:
-			t.detectors = []*detector{&simulatorDetector, &rejoinDetector}
-		case m.needsLossTests:
-			t.detectors = []*detector{&lossDetector}
-		case m.needsLossScenarios:
-			t.detectors = []*detector{&lossScenarioDetector}
-		case m.needsOneRoundTests:
-			t.detectors = []*detector{&simulatorDetector, &oneRoundDetector}
-		case m.needsRetentionTests:
-			t.detectors = []*detector{&retentionDetector}
-		case m.needsOnlySimulator:
-			t.detectors = []*detector{&simulatorDetector}
-		case m.needsWrongClocks:
-			t.detectors = []*detector{&clockDetector}
-		case m.needsTransportTests:
-			t.detectors = []*detector{&transportDetector}
-		case !m.needsProcesses:
-			t.detectors = []*detector{&simulatorDetector, &scenarioDetector}
+		if t.detectors = m.detectors; t.detectors == nil {
+			t.detectors = defaultDetectors
 		}
-		if m.needsProcesses || s.usesProcesses {
-			t.detectors = append(t.detectors, &processDetector)
+		if s.usesProcesses && !slices.Contains(t.detectors, processDetector) {
+			t.detectors = append(slices.Clip(t.detectors), processDetector)
 		}
 		for _, d := range t.detectors {
 			if !slices.Contains(control.detectors, d) {
@@ -111,7 +102,7 @@ func newTrials(selected []*mutation, s *settings) []*trial {
 	return trials
 }
 
-func testMutations(ctx context.Context, s *settings, names []string) error {
+func testMutations(ctx context.Context, s *settings, names []string) (err error) {
 	if s.runCount < 1 || s.jobCount < 1 {
 		return fmt.Errorf("-runs is %d and -jobs is %d, expected at least 1", s.runCount, s.jobCount)
 	}
@@ -123,6 +114,15 @@ func testMutations(ctx context.Context, s *settings, names []string) error {
 	if err != nil {
 		return err
 	}
+	points, err := findMutationPoints(moduleRoot)
+	if err != nil {
+		return err
+	}
+	shared, err := newBuilder(moduleRoot, nil)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, shared.remove()) }()
 	trials := newTrials(selected, s)
 	go func() {
 		var jobs errgroup.Group
@@ -130,7 +130,7 @@ func testMutations(ctx context.Context, s *settings, names []string) error {
 		for _, t := range trials {
 			jobs.Go(func() error {
 				defer close(t.done)
-				t.err = t.run(ctx, moduleRoot, s)
+				t.err = t.run(ctx, shared, points, s)
 				return nil
 			})
 		}
@@ -138,14 +138,18 @@ func testMutations(ctx context.Context, s *settings, names []string) error {
 	return printTrials(ctx, trials)
 }
 
-func (t *trial) run(ctx context.Context, moduleRoot string, s *settings) (err error) {
-	v, err := newVariant(moduleRoot, t.mutation)
-	if err != nil {
-		return err
+func (t *trial) run(ctx context.Context, b *builder, points map[string]bool, s *settings) (err error) {
+	name := ""
+	if t.mutation != nil {
+		if name = t.mutation.name; !points[name] {
+			if b, err = newBuilder(b.moduleRoot, t.mutation); err != nil {
+				return err
+			}
+			defer func() { err = errors.Join(err, b.remove()) }()
+		}
 	}
-	defer func() { err = errors.Join(err, v.remove()) }()
 	for _, d := range t.detectors {
-		found, err := d.run(ctx, v, s)
+		found, err := d.run(ctx, b, name, s)
 		if err != nil {
 			return err
 		}

@@ -1,6 +1,6 @@
 package main
 
-var replicationMutations = []mutation{
+var replicationMutations = []definition{
 	{
 		name: "acknowledge-before-sync", promise: 1, path: "internal/core/replica/log_writer.go",
 		original:    "if w.isSynced() {",
@@ -12,7 +12,7 @@ var replicationMutations = []mutation{
 		replacement: "if false {",
 	},
 	{
-		name: "lease-ignores-vote-request", promise: 6, path: "internal/core/replica/raft.go", needsRejoinTests: true,
+		name: "lease-ignores-vote-request", promise: 6, path: "internal/core/replica/raft.go", detectors: []*detector{simulatorDetector, rejoinDetector},
 		original:    "request.GetType() == raftpb.MsgVote || from == r.leader",
 		replacement: "from == r.leader",
 	},
@@ -22,32 +22,32 @@ var replicationMutations = []mutation{
 		replacement: "r.state.term > 0 &&",
 	},
 	{
-		name: "unfragmented-append", promise: 1, path: "internal/core/replica/follower.go", needsRejoinTests: true,
+		name: "unfragmented-append", promise: 1, path: "internal/core/replica/follower.go", detectors: []*detector{simulatorDetector, rejoinDetector},
 		original:    "case countEntryBytes(message) > f.options.MaxAppendBytes:",
 		replacement: "case false:",
 	},
 	{
-		name: "accept-fragment-at-any-offset", promise: 1, path: "internal/core/replica/fragments.go", needsRejoinTests: true,
+		name: "accept-fragment-at-any-offset", promise: 1, path: "internal/core/replica/fragments.go", detectors: []*detector{simulatorDetector, rejoinDetector},
 		original:    "if offset == r.receivedBytes && ",
 		replacement: "if ",
 	},
 	{
-		name: "state-transfer-silent-during-read", promise: 1, path: "internal/core/replica/state_transfer_sender.go", needsRejoinTests: true,
+		name: "state-transfer-silent-during-read", promise: 1, path: "internal/core/replica/state_transfer_sender.go", detectors: []*detector{simulatorDetector, rejoinDetector},
 		original:    "if len(stream.window) == 0 && stream.isReading {",
 		replacement: "if false {",
 	},
 	{
-		name: "stalled-state-transfer-continues", promise: 1, path: "internal/core/replica/catch_up_stall.go", needsRejoinTests: true,
+		name: "stalled-state-transfer-continues", promise: 1, path: "internal/core/replica/catch_up_stall.go", detectors: []*detector{simulatorDetector, rejoinDetector},
 		original:    "case !f.stall.isStalled || transfers.current == nil:",
 		replacement: "case true:",
 	},
 	{
-		name: "late-installation-keeps-stall-timeout", promise: 1, path: "internal/core/replica/catch_up_stall.go", needsRejoinTests: true,
+		name: "late-installation-keeps-stall-timeout", promise: 1, path: "internal/core/replica/catch_up_stall.go", detectors: []*detector{simulatorDetector, rejoinDetector},
 		original:    "f.stall.lateInstallCount++",
 		replacement: "f.stall.lateInstallCount = 0",
 	},
 	{
-		name: "ready-behind-leader", promise: 1, path: "internal/core/replica/status.go", needsRejoinTests: true,
+		name: "ready-behind-leader", promise: 1, path: "internal/core/replica/status.go", detectors: []*detector{simulatorDetector, rejoinDetector},
 		original:    "case r.isBehindLeader():",
 		replacement: "case false:",
 	},

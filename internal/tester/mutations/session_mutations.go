@@ -1,6 +1,6 @@
 package main
 
-var sessionMutations = []mutation{
+var sessionMutations = []definition{
 	{
 		name: "lookup-ignores-announcements", promise: 3, path: "internal/core/txn/read/reader.go",
 		original:    " || r.manager.IsAnnounced(request.TransactionID)",

@@ -1,18 +1,18 @@
 package main
 
-var snapshotMutations = []mutation{
+var snapshotMutations = []definition{
 	{
 		name: "lagging-replica-has-lost-the-cut", promise: 1, path: "internal/core/txn/cut/view.go",
 		original:    "t.SendRefusal(request.ReplyTo, kv.RefusalInDoubt, 0)",
 		replacement: "t.SendRefusal(request.ReplyTo, kv.RefusalConflict, 0)",
 	},
 	{
-		name: "snapshot-key-read-ignores-preserved-row", promise: 1, path: "internal/core/txn/cut/view.go", needsOnlySimulator: true,
+		name: "snapshot-key-read-ignores-preserved-row", promise: 1, path: "internal/core/txn/cut/view.go", detectors: []*detector{simulatorDetector},
 		original:    "view.preserved[position].Key == key",
 		replacement: "false",
 	},
 	{
-		name: "snapshot-scan-reads-current-rows", promise: 2, path: "internal/core/session/scan/scan.go", needsOnlySimulator: true,
+		name: "snapshot-scan-reads-current-rows", promise: 2, path: "internal/core/session/scan/scan.go", detectors: []*detector{simulatorDetector},
 		original:    "c.request.CutTimestamp != 0",
 		replacement: "false",
 	},
@@ -37,12 +37,12 @@ var snapshotMutations = []mutation{
 		replacement: "cut.preservedBytes = cut.timestamp,",
 	},
 	{
-		name: "snapshot-omits-active-holds", promise: 2, path: "internal/core/txn/cut/view.go", needsOnlySimulator: true,
+		name: "snapshot-omits-active-holds", promise: 2, path: "internal/core/txn/cut/view.go", detectors: []*detector{simulatorDetector},
 		original:    "selection.EndKey = keyspace.EndedHoldPrefix",
 		replacement: "",
 	},
 	{
-		name: "snapshot-page-exceeds-its-prefix", promise: 1, path: "internal/core/txn/cut/view.go", needsOnlySimulator: true,
+		name: "snapshot-page-exceeds-its-prefix", promise: 1, path: "internal/core/txn/cut/view.go", detectors: []*detector{simulatorDetector},
 		original:    "cmp.Or(page.NextKey, selection.EndKey)",
 		replacement: "cmp.Or(page.NextKey, keyspace.SystemPrefix)",
 	},

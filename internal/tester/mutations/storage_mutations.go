@@ -1,13 +1,13 @@
 package main
 
-var storageMutations = []mutation{
+var storageMutations = []definition{
 	{
-		name: "aio-write-never-syncs", promise: 1, path: "internal/disk/wal/aio_linux.go", needsProcesses: true,
+		name: "aio-write-never-syncs", promise: 1, path: "internal/disk/wal/aio_linux.go", detectors: []*detector{processDetector},
 		original:    "unix.O_DIRECT|unix.O_DSYNC",
 		replacement: "unix.O_DIRECT",
 	},
 	{
-		name: "blocking-write-never-syncs", promise: 1, path: "internal/disk/wal/writer.go", needsLogTests: true,
+		name: "blocking-write-never-syncs", promise: 1, path: "internal/disk/wal/writer.go", detectors: []*detector{logDetector},
 		original:    "err = file.SyncData()",
 		replacement: "err = nil",
 	},

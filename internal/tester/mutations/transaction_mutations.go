@@ -1,6 +1,6 @@
 package main
 
-var transactionMutations = []mutation{
+var transactionMutations = []definition{
 	{
 		name: "new-leader-lacks-announcements", promise: 3, path: "internal/core/txn/read/reader.go",
 		original:    " || !r.manager.RecoverAnnouncements()",
@@ -82,7 +82,7 @@ var transactionMutations = []mutation{
 		replacement: "needsBatch := 0, false",
 	},
 	{
-		name: "reject-on-deposed-leader", promise: 5, path: "internal/core/txn/commit/participant.go", needsOneRoundTests: true,
+		name: "reject-on-deposed-leader", promise: 5, path: "internal/core/txn/commit/participant.go", detectors: []*detector{simulatorDetector, oneRoundDetector},
 		original:    "p.log.SendAfterLeadershipCheck(b.coordinator, message)",
 		replacement: "p.Sender.Send(b.coordinator, message)",
 	},
