@@ -8,6 +8,7 @@ import (
 	"github.com/puckett-rail/puckett/client"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/net/pki"
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
 	"github.com/puckett-rail/puckett/internal/tester/clienttest"
 	"github.com/puckett-rail/puckett/kv"
@@ -15,7 +16,7 @@ import (
 
 func TestReadRoleCannotDelayWriters(t *testing.T) {
 	config := clustertest.StartLayout(t, clusterfile.Layout{ShardCount: 1, ForceTLS: true}).GetConfig()
-	t.Setenv(clusterfile.TokenFileVariable, config.GetTokenDirectory().GetRolePath(wire.RoleRead))
+	t.Setenv(pki.TokenFileVariable, config.GetTokenDirectory().GetRolePath(wire.RoleRead))
 	c := clienttest.Open(t, config.Path)
 	if _, err := c.Read(t.Context(), "key"); err != nil {
 		t.Fatal(err)

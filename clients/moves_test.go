@@ -14,6 +14,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/base/retry"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/net/pki"
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
 )
 
@@ -54,7 +55,7 @@ func TestIdleClientsFollowMovesAndTokenFile(t *testing.T) {
 	runCommand(t, config.GetDirectory(), clusterCommand+"remove-hosts . --hosts 127.0.0.1,127.0.0.2,127.0.0.3")
 	expectCommits("after the moves")
 
-	former, err := config.LoadClientCredentialsWithOptions(clusterfile.ClientOptions{TokenPath: tokenPath})
+	former, err := config.LoadClientCredentialsWithOptions(pki.ClientOptions{TokenPath: tokenPath})
 	requireSuccess(t, errors.Join(err, os.WriteFile(tokenPath, []byte("the-next-token-of-the-write-role"), 0o600)))
 	expectCommits("during the rotation")
 	store, err := client.Open(config.Path, client.Config{Token: former.Token})

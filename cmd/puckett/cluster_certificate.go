@@ -10,6 +10,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/base/fileutil"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/net/pki"
 )
 
 const day = 24 * time.Hour
@@ -21,7 +22,7 @@ func newClusterCertificateCommand() *cobra.Command {
 // addExpiryFlag adds --days, from which it sets expiry before the command runs.
 func addExpiryFlag(command *cobra.Command, expiry *time.Time) {
 	const maxDayCount = 36500
-	dayCount := command.Flags().Int("days", int(clusterfile.DefaultCertificateLifetime/day), "lifetime of the certificate")
+	dayCount := command.Flags().Int("days", int(pki.DefaultCertificateLifetime/day), "lifetime of the certificate")
 	command.PreRunE = func(*cobra.Command, []string) error {
 		if *dayCount < 1 || *dayCount > maxDayCount {
 			return fmt.Errorf("--days is %d, expected 1 to %d", *dayCount, maxDayCount)

@@ -27,6 +27,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/disk/storage"
 	"github.com/puckett-rail/puckett/internal/disk/wal"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/net/pki"
 	"github.com/puckett-rail/puckett/internal/net/placement"
 	"github.com/puckett-rail/puckett/internal/node/admin"
 	"github.com/puckett-rail/puckett/internal/node/server"
@@ -64,7 +65,7 @@ type node struct {
 	tuning      Tuning
 	descriptors descriptorBudget
 	processors  *processorScaler
-	credentials *clusterfile.ServerCredentials
+	credentials *pki.ServerCredentials
 	// configured is the cluster file at the start. In Cluster, a destination has already replaced its source.
 	configured *clusterfile.Config
 	// locations is at least as current as configured.

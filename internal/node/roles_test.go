@@ -7,6 +7,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/net/pki"
 	"github.com/puckett-rail/puckett/internal/net/tokens"
 	"github.com/puckett-rail/puckett/internal/net/transport"
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
@@ -60,7 +61,7 @@ func (responseCollector) HandleDisconnect(wire.Address) {}
 
 // sendRequests returns the codes by the index of their requests, up to the answer to a final probe. A denial is never later than that.
 func sendRequests(t *testing.T, config *clusterfile.Config, role wire.Role, requests []wire.Request) responseCollector {
-	credentials, err := config.LoadClientCredentialsWithOptions(clusterfile.ClientOptions{TokenPath: config.GetTokenDirectory().GetRolePath(role)})
+	credentials, err := config.LoadClientCredentialsWithOptions(pki.ClientOptions{TokenPath: config.GetTokenDirectory().GetRolePath(role)})
 	requireSuccess(t, err)
 	connection, err := transport.New(transport.Config{
 		ClusterID: config.ClusterID.String(), Placement: config.NewPlacementTable(), DialTLS: credentials.DialTLS, GetToken: credentials.ReadToken,

@@ -1,5 +1,5 @@
-// Package clusterfile reads and writes cluster.yaml, which names every node of a cluster, and the
-// credentials next to it. Nodes and clients read the same file.
+// Package clusterfile reads and writes cluster.yaml, which names every node of a cluster.
+// Nodes and clients read the same file.
 //
 // A loaded Config is valid: every replica appears once, no two listeners share an address, the
 // replicas of a shard are on different hosts unless there is only one, and a cluster with a host
@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -18,6 +19,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/net/pki"
 	"github.com/puckett-rail/puckett/internal/net/placement"
 )
 
@@ -45,8 +47,8 @@ type Config struct {
 	Incoming []Node
 	// Tuning holds named switches, which package node parses.
 	Tuning map[string]string
-	// CredentialsDirectory is empty for a loopback cluster without TLS.
-	CredentialsDirectory string
+	// Files has the credentials.
+	pki.Files
 	// RestorePoint is zero unless the cluster was restored from a backup. The cluster has every
 	// commit that its source acknowledged before that time; later ones are unknown to it.
 	RestorePoint time.Time
@@ -88,8 +90,17 @@ func (n *Node) GetEntry() placement.Entry {
 // GetResize returns the change that planned Incoming. It stays until its command has finished.
 func (c *Config) GetResize() Resize { return c.document.Resize }
 
-// IsSecure reports whether the cluster uses TLS and tokens.
-func (c *Config) IsSecure() bool { return c.CredentialsDirectory != "" }
+// ListConfigurationFiles returns the paths of the cluster file and of the files in the credentials directory.
+func (c *Config) ListConfigurationFiles() []string {
+	paths := []string{c.Path}
+	entries, _ := os.ReadDir(c.CredentialsDirectory) // Loading the credentials reports the error.
+	for _, entry := range entries {
+		if !entry.IsDir() {
+			paths = append(paths, filepath.Join(c.CredentialsDirectory, entry.Name()))
+		}
+	}
+	return paths
+}
 
 // GetDirectory returns the directory of the cluster file.
 func (c *Config) GetDirectory() string { return filepath.Dir(c.Path) }

@@ -177,7 +177,4 @@ func setFlowStyle(element *yaml.Node) {
 	}
 }
 
-const (
-	publicFileMode  = 0o644
-	privateFileMode = 0o600
-)
+const publicFileMode = 0o644

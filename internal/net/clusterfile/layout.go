@@ -11,6 +11,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/net/pki"
 )
 
 const (
@@ -21,8 +22,7 @@ const (
 	// PortsPerNode is the number of consecutive ports of a node: HTTP, then binary.
 	PortsPerNode = 2
 
-	defaultDataDirectory        = "data"
-	defaultCredentialsDirectory = "credentials"
+	defaultDataDirectory = "data"
 )
 
 // Layout describes a new cluster.
@@ -67,7 +67,7 @@ func New(directory string, layout Layout) (*Config, error) {
 		Hosts:         layout.assignNodes(),
 	}
 	if layout.ForceTLS || layout.SourceCredentials != "" || slices.ContainsFunc(layout.Hosts, func(host string) bool { return !IsLoopback(host) }) {
-		source.CredentialsDirectory = defaultCredentialsDirectory
+		source.CredentialsDirectory = pki.DefaultDirectoryName
 	}
 	return buildConfig(path, &source)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/net/pki"
 	"github.com/puckett-rail/puckett/internal/net/placement"
 )
 
@@ -35,6 +36,7 @@ func buildConfig(path string, source *document) (*Config, error) {
 		Sources:      source.Sources,
 		document:     *source,
 	}
+	config.Files = pki.Files{ClusterID: clusterID.String(), Hosts: config.GetHosts()}
 	if source.CredentialsDirectory != "" {
 		config.CredentialsDirectory = config.ResolvePath(source.CredentialsDirectory)
 	}

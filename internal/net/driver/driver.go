@@ -12,6 +12,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/session"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/net/pki"
 	"github.com/puckett-rail/puckett/internal/net/placement"
 	"github.com/puckett-rail/puckett/internal/net/transport"
 )
@@ -21,7 +22,7 @@ var ErrClosed = errors.New("client is closed")
 
 // Config configures a Pool. The zero value selects the defaults.
 type Config struct {
-	Credentials clusterfile.ClientOptions
+	Credentials pki.ClientOptions
 	LoopCount   int
 	// MaxQueuedBytes is divided among the loops.
 	MaxQueuedBytes int

@@ -4,22 +4,22 @@ import (
 	"context"
 	"net/http"
 
-	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/net/pki"
 )
 
 const (
-	// CredentialsPath answers a clusterfile.CredentialStatus, on a gateway too. It is open to a reader.
+	// CredentialsPath answers a pki.CredentialStatus, on a gateway too. It is open to a reader.
 	CredentialsPath = PathPrefix + "credentials"
 	// AuditMessage is the log message of a request that requires the admin role.
 	AuditMessage = "administrative request"
 )
 
 // NewCredentialsHandler returns the handler for CredentialsPath.
-func NewCredentialsHandler(credentials *clusterfile.ServerCredentials) http.Handler {
-	return serveQuery(func(context.Context) (clusterfile.CredentialStatus, error) { return credentials.GetStatus(), nil })
+func NewCredentialsHandler(credentials *pki.ServerCredentials) http.Handler {
+	return serveQuery(func(context.Context) (pki.CredentialStatus, error) { return credentials.GetStatus(), nil })
 }
 
 // GetCredentialStatus describes the credentials that the server uses.
-func (c Client) GetCredentialStatus(ctx context.Context) (clusterfile.CredentialStatus, error) {
-	return queryJSON[clusterfile.CredentialStatus](ctx, c, http.MethodGet, CredentialsPath)
+func (c Client) GetCredentialStatus(ctx context.Context) (pki.CredentialStatus, error) {
+	return queryJSON[pki.CredentialStatus](ctx, c, http.MethodGet, CredentialsPath)
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/disk/storage"
 	"github.com/puckett-rail/puckett/internal/disk/wal"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/net/pki"
 	"github.com/puckett-rail/puckett/internal/net/transport"
 )
 
@@ -54,13 +55,13 @@ type Status struct {
 	// event loop waits for the disk, only Role, Leader and Reason are set.
 	replica.Status
 
-	Txn         txn.Status                   `json:"txn"`
-	Storage     storage.Statistics           `json:"storage"`
-	Log         wal.Statistics               `json:"log"`
-	Transport   transport.Statistics         `json:"transport"`
-	Loop        eventloop.Statistics         `json:"loop"`
-	Process     Process                      `json:"process"`
-	Credentials clusterfile.CredentialStatus `json:"credentials,omitzero"`
+	Txn         txn.Status           `json:"txn"`
+	Storage     storage.Statistics   `json:"storage"`
+	Log         wal.Statistics       `json:"log"`
+	Transport   transport.Statistics `json:"transport"`
+	Loop        eventloop.Statistics `json:"loop"`
+	Process     Process              `json:"process"`
+	Credentials pki.CredentialStatus `json:"credentials,omitzero"`
 
 	// InDoubtIDs identifies all the attempts that Txn.InDoubtCount counts.
 	InDoubtIDs []string `json:"in_doubt_ids"`

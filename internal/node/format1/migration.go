@@ -24,6 +24,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/disk/storage"
 	"github.com/puckett-rail/puckett/internal/disk/wal"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/net/pki"
 	"github.com/puckett-rail/puckett/internal/node/admin"
 	"github.com/puckett-rail/puckett/internal/node/monitor"
 )
@@ -44,7 +45,7 @@ var errOtherShardCount = errors.New("has recorded shard_count")
 type Config struct {
 	Cluster     *clusterfile.Config
 	Self        wire.Address
-	Credentials *clusterfile.Credentials
+	Credentials *pki.Credentials
 	Logger      *slog.Logger
 
 	FS                           vfs.FS

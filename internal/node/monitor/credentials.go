@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/net/pki"
 )
 
 // expiryWarningPeriod is how long before its expiry a certificate causes a warning.
@@ -18,7 +19,7 @@ const expiryWarningPeriod = 30 * 24 * time.Hour
 // NodeCredentials describes the credentials of a node on Host.
 type NodeCredentials struct {
 	Host string
-	clusterfile.CredentialStatus
+	pki.CredentialStatus
 }
 
 // AcceptsToken reports whether the node accepts the token called name.

@@ -5,16 +5,16 @@ import (
 	"testing"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/net/pki"
 )
 
 func TestCredentialWarningsNameTheHosts(t *testing.T) {
 	now := time.Date(2030, 6, 1, 0, 0, 0, 0, time.UTC)
-	valid := clusterfile.CredentialStatus{CertificateExpiry: now.AddDate(0, 0, 31), CAExpiry: now.AddDate(1, 0, 0), TokenNames: []string{"read", "write"}}
+	valid := pki.CredentialStatus{CertificateExpiry: now.AddDate(0, 0, 31), CAExpiry: now.AddDate(1, 0, 0), TokenNames: []string{"read", "write"}}
 	if warnings := ListCredentialWarnings([]NodeCredentials{{"a", valid}, {"b", valid}}, now); warnings != nil {
 		t.Errorf("the warnings are %q, expected none", warnings)
 	}
-	outdated := clusterfile.CredentialStatus{CertificateExpiry: now.AddDate(0, 0, -1), CAExpiry: now.AddDate(0, 0, 29), TokenNames: []string{"read"}, ReloadError: "a\nb"}
+	outdated := pki.CredentialStatus{CertificateExpiry: now.AddDate(0, 0, -1), CAExpiry: now.AddDate(0, 0, 29), TokenNames: []string{"read"}, ReloadError: "a\nb"}
 	expected := []string{
 		"on b, c, ca.pem expires on 2030-06-30; run 'puckett cluster certificate renew', and copy the file there",
 		`on b, c, earlier credentials are in use because of the error "a\nb"`,

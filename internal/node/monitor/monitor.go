@@ -14,6 +14,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/net/pki"
 	"github.com/puckett-rail/puckett/internal/net/placement"
 	"github.com/puckett-rail/puckett/internal/net/transport"
 	"github.com/puckett-rail/puckett/internal/node/admin"
@@ -32,12 +33,12 @@ type Monitor struct {
 	config atomic.Pointer[clusterfile.Config]
 	// mergeMutex serializes the changes of config.
 	mergeMutex  sync.Mutex
-	credentials *clusterfile.Credentials
+	credentials *pki.Credentials
 	httpClient  *http.Client
 }
 
 // New returns a monitor that authenticates with credentials. It connects on demand.
-func New(config *clusterfile.Config, credentials *clusterfile.Credentials) *Monitor {
+func New(config *clusterfile.Config, credentials *pki.Credentials) *Monitor {
 	httpTransport := &http.Transport{TLSClientConfig: credentials.DialTLS, IdleConnTimeout: time.Minute}
 	monitor := &Monitor{credentials: credentials, httpClient: &http.Client{Transport: httpTransport}}
 	monitor.config.Store(config)

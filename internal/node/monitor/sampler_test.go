@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/net/pki"
 	"github.com/puckett-rail/puckett/internal/node/admin"
 )
 
@@ -28,7 +29,7 @@ func TestIncompatibleNodesAreNeitherReadyNorServing(t *testing.T) {
 		t.Cleanup(server.Close)
 		config.Nodes[index].HTTPAddress = server.Listener.Addr().String()
 	}
-	overview := NewSampler(New(config, &clusterfile.Credentials{})).GetOverview()
+	overview := NewSampler(New(config, &pki.Credentials{})).GetOverview()
 	shard := overview.Shards[0]
 	if overview.ReadyNodeCount != 0 || overview.ServingShardCount != 0 || shard.State != ShardUnavailable {
 		t.Errorf("%d nodes are ready, %d shards serve and shard 0 is %s, expected 0, 0 and %s",

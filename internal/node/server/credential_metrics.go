@@ -3,7 +3,7 @@ package server
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/net/pki"
 )
 
 // newCredentialCollectors returns nothing for a cluster without TLS.
@@ -11,7 +11,7 @@ func newCredentialCollectors(config Config) []prometheus.Collector {
 	if !config.Cluster.IsSecure() {
 		return nil
 	}
-	newGauge := func(options prometheus.GaugeOpts, getValue func(clusterfile.CredentialStatus) int64) prometheus.Collector {
+	newGauge := func(options prometheus.GaugeOpts, getValue func(pki.CredentialStatus) int64) prometheus.Collector {
 		options.Name = metricPrefix + options.Name
 		return prometheus.NewGaugeFunc(options, func() float64 { return float64(getValue(config.Credentials.GetStatus())) })
 	}
@@ -25,9 +25,9 @@ func newCredentialCollectors(config Config) []prometheus.Collector {
 		prometheus.NewCounterFunc(prometheus.CounterOpts{
 			Name: metricPrefix + "token_denials_total", Help: "Requests and connections with a revoked or unknown token, and HTTP requests whose token has too low a role.",
 		}, func() float64 { return float64(config.Credentials.DenialCount.Load()) }),
-		newGauge(describeExpiry("server"), func(status clusterfile.CredentialStatus) int64 { return status.CertificateExpiry.Unix() }),
-		newGauge(describeExpiry("ca"), func(status clusterfile.CredentialStatus) int64 { return status.CAExpiry.Unix() }),
+		newGauge(describeExpiry("server"), func(status pki.CredentialStatus) int64 { return status.CertificateExpiry.Unix() }),
+		newGauge(describeExpiry("ca"), func(status pki.CredentialStatus) int64 { return status.CAExpiry.Unix() }),
 		newGauge(prometheus.GaugeOpts{Name: "credentials_reload_failed", Help: "1 while a token or certificate file is invalid, and an earlier content is in use."},
-			func(status clusterfile.CredentialStatus) int64 { return int64(min(len(status.ReloadError), 1)) }),
+			func(status pki.CredentialStatus) int64 { return int64(min(len(status.ReloadError), 1)) }),
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/base/logfile"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/net/pki"
 	"github.com/puckett-rail/puckett/internal/node/admin"
 	"github.com/puckett-rail/puckett/internal/node/monitor"
 )
@@ -34,7 +35,7 @@ const (
 // Config describes a server.
 type Config struct {
 	Cluster     *clusterfile.Config
-	Credentials *clusterfile.ServerCredentials
+	Credentials *pki.ServerCredentials
 	Self        wire.Address
 	// Node is nil for a gateway.
 	Node   admin.Node

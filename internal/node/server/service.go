@@ -17,7 +17,7 @@ import (
 	puckettv1 "github.com/puckett-rail/puckett/api/puckett/v1"
 	"github.com/puckett-rail/puckett/client"
 	"github.com/puckett-rail/puckett/internal/core/session"
-	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/net/pki"
 	"github.com/puckett-rail/puckett/internal/node/apiwire"
 	"github.com/puckett-rail/puckett/internal/node/monitor"
 	"github.com/puckett-rail/puckett/kv"
@@ -40,7 +40,7 @@ type storeService struct {
 	monitor *monitor.Monitor
 	// refreshTime is when ListNodes last asked the nodes for moves, in Unix milliseconds.
 	refreshTime atomic.Int64
-	credentials *clusterfile.Credentials
+	credentials *pki.Credentials
 	loopCount   int
 	isGateway   bool
 	metrics     *callMetrics

@@ -8,6 +8,7 @@ import (
 	"github.com/puckett-rail/puckett/client"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/net/pki"
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
 	"github.com/puckett-rail/puckett/internal/tester/clienttest"
 	"github.com/puckett-rail/puckett/kv"
@@ -22,7 +23,7 @@ func TestNoClientReadsOrAcknowledgesTheFeedOfABackup(t *testing.T) {
 	clienttest.Commit(t, clienttest.Open(t, source.Path), kv.Put("key", nil))
 	head := readLogHead(t, directory)
 	for role := wire.RoleRead; role <= wire.RoleAdmin; role++ {
-		t.Setenv(clusterfile.TokenFileVariable, source.GetTokenDirectory().GetRolePath(role))
+		t.Setenv(pki.TokenFileVariable, source.GetTokenDirectory().GetRolePath(role))
 		c := clienttest.Open(t, source.Path)
 		subscription, readErr := c.Subscribe(t.Context(), client.FeedPosition{Name: head.FeedName})
 		if readErr == nil {

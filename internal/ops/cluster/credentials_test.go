@@ -24,7 +24,7 @@ import (
 	"github.com/puckett-rail/puckett/client"
 	"github.com/puckett-rail/puckett/internal/base/fileutil"
 	"github.com/puckett-rail/puckett/internal/base/retry"
-	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/net/pki"
 	"github.com/puckett-rail/puckett/internal/node/admin"
 	"github.com/puckett-rail/puckett/internal/ops/cluster"
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
@@ -58,7 +58,7 @@ func startSecureInstallation(t *testing.T) *secureInstallation {
 	t.Cleanup(ports.Release)
 	gateway := exec.CommandContext(t.Context(), clustertest.GetExecutable(t), "gateway", "--cluster", ".", "--cores", "1",
 		"--listen", fmt.Sprint("127.0.0.1:", ports.BasePort), "--tls-certificate", "gateway.pem", "--tls-key", "gateway-key.pem")
-	gateway.Dir, gateway.Env, gateway.Stderr = i.gatewayDirectory, []string{clusterfile.TokenFileVariable + "=" + tokenPath, "GOGC=100"}, t.Output()
+	gateway.Dir, gateway.Env, gateway.Stderr = i.gatewayDirectory, []string{pki.TokenFileVariable + "=" + tokenPath, "GOGC=100"}, t.Output()
 	requireNoError(t, gateway.Start())
 	t.Cleanup(func() { _ = gateway.Wait() }) // The end of the test has killed it.
 	i.urls = []string{fmt.Sprint("https://localhost:", i.config.Nodes[0].HTTPPort), fmt.Sprint("https://localhost:", ports.BasePort)}
@@ -270,7 +270,7 @@ func TestRotationAndRenewalUnderLoadFailNoRequest(t *testing.T) {
 		i.waitUntil(url+" presents and reports the renewed certificate", func() bool {
 			metrics, certificate := i.fetchMetrics(url, firstToken)
 			expected := fmt.Sprintf(`puckett_certificate_expiry_timestamp_seconds{certificate="server"} %g`, float64(certificate.NotAfter.Unix()))
-			return time.Until(certificate.NotAfter) > clusterfile.DefaultCertificateLifetime && strings.Contains(metrics, expected)
+			return time.Until(certificate.NotAfter) > pki.DefaultCertificateLifetime && strings.Contains(metrics, expected)
 		})
 	}
 
@@ -352,10 +352,10 @@ func TestAdministrativeRequestsAreLoggedWithTheTokenName(t *testing.T) {
 		}
 	}
 	for name, role := range map[string]string{"on-call": "admin", "reports": "read"} {
-		t.Setenv(clusterfile.TokenVariable, strings.TrimSpace(i.requireCommand("token add", name, "--role", role)))
+		t.Setenv(pki.TokenVariable, strings.TrimSpace(i.requireCommand("token add", name, "--role", role)))
 		_, _ = i.runCommand("force-rejoin", "0.0", "--accept-data-loss") // The node is not waiting, so the action fails.
 		expected := fmt.Sprintf(`token=%s action="POST /admin/force-rejoin" allowed=%t`, name, role == "admin")
-		if log := i.readFile("logs/0.0.log"); !strings.Contains(log, expected) || strings.Contains(log, os.Getenv(clusterfile.TokenVariable)) {
+		if log := i.readFile("logs/0.0.log"); !strings.Contains(log, expected) || strings.Contains(log, os.Getenv(pki.TokenVariable)) {
 			t.Errorf("the log is %q, expected %q and no secret", log, expected)
 		}
 	}

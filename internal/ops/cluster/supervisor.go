@@ -11,6 +11,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/net/pki"
 	"github.com/puckett-rail/puckett/internal/node"
 	"github.com/puckett-rail/puckett/internal/node/monitor"
 )
@@ -36,7 +37,7 @@ const (
 	NoCredentials
 )
 
-func (k CredentialsKind) loadCredentials(config *clusterfile.Config) (*clusterfile.Credentials, error) {
+func (k CredentialsKind) loadCredentials(config *clusterfile.Config) (*pki.Credentials, error) {
 	switch k {
 	case NodeCredentials:
 		credentials, err := config.LoadNodeCredentials(nil)
@@ -45,7 +46,7 @@ func (k CredentialsKind) loadCredentials(config *clusterfile.Config) (*clusterfi
 		}
 		return &credentials.Credentials, nil
 	case NoCredentials:
-		return &clusterfile.Credentials{}, nil
+		return &pki.Credentials{}, nil
 	default:
 		return config.LoadClientCredentials()
 	}

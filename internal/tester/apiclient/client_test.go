@@ -11,6 +11,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/net/driver"
+	"github.com/puckett-rail/puckett/internal/net/pki"
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
 	"github.com/puckett-rail/puckett/internal/tester/apiclient"
 	"github.com/puckett-rail/puckett/internal/tester/workload"
@@ -153,7 +154,7 @@ func TestUnknownIsReportedOnlyAfterSending(t *testing.T) {
 
 func TestInvalidTokenIsAnError(t *testing.T) {
 	config := clustertest.StartLayout(t, clusterfile.Layout{ShardCount: 1, ForceTLS: true}).GetConfig()
-	t.Setenv(clusterfile.TokenVariable, "not one of the tokens")
+	t.Setenv(pki.TokenVariable, "not one of the tokens")
 	for _, protocol := range protocols {
 		apiClient := openClient(t, config, protocol, workload.Network{})
 		if _, err := commitOperations(t, apiClient, "denied", kv.Delete("key")); err == nil || !strings.Contains(err.Error(), "unauthenticated") {

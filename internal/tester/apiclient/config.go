@@ -20,6 +20,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/net/pki"
 	"github.com/puckett-rail/puckett/internal/tester/workload"
 )
 
@@ -82,7 +83,7 @@ func drawRoundTrip(network workload.Network) time.Duration {
 // target is the address of a node or gateway, with the credentials for it.
 type target struct {
 	address     string
-	credentials *clusterfile.Credentials
+	credentials *pki.Credentials
 	// maxCallCount limits the unary calls in flight on one link.
 	maxCallCount int
 }

@@ -1,4 +1,4 @@
-package clusterfile
+package pki
 
 import (
 	"crypto/tls"
@@ -16,21 +16,21 @@ func setClockOffset(t *testing.T, offset time.Duration) {
 }
 
 func TestTrustDoesNotDependOnTheClock(t *testing.T) {
-	config, original := newSecureConfig(t)
+	files, original := newFiles(t)
 	for _, offset := range []time.Duration{-48 * time.Hour, -60 * year, 11 * year} {
 		setClockOffset(t, offset)
 		// The first release reissued the node certificate by the clock, so its period can lie outside the CA's.
-		authority, err := tls.LoadX509KeyPair(config.getCredentialPath(caCertificateFile), config.getCredentialPath(caKeyFile))
+		authority, err := tls.LoadX509KeyPair(files.getCredentialPath(caCertificateFile), files.getCredentialPath(caKeyFile))
 		if err != nil {
 			t.Fatal(err)
 		}
 		template := *original.certificate.Load().Leaf
 		template.NotBefore, template.NotAfter, template.PublicKey = wallclock.Now(), wallclock.Now().Add(time.Hour), nil
-		if err := writeCertificate(&template, &authority, config.getCredentialPath(nodeCertificateFile), config.getCredentialPath(nodeKeyFile)); err != nil {
+		if err := writeCertificate(&template, &authority, files.getCredentialPath(nodeCertificateFile), files.getCredentialPath(nodeKeyFile)); err != nil {
 			t.Fatal(err)
 		}
-		node, nodeErr := config.LoadNodeCredentials(nil)
-		client, clientErr := config.LoadClientCredentials()
+		node, nodeErr := files.LoadNodeCredentials(nil)
+		client, clientErr := files.LoadClientCredentials()
 		if nodeErr != nil || clientErr != nil {
 			t.Fatalf("offset %v: loading the credentials failed with %v and %v", offset, nodeErr, clientErr)
 		}
@@ -43,7 +43,7 @@ func TestTrustDoesNotDependOnTheClock(t *testing.T) {
 }
 
 func TestStandardVerificationSeesTheShiftedClock(t *testing.T) {
-	_, node := newSecureConfig(t)
+	_, node := newFiles(t)
 	standardTLS := node.DialTLS.Clone()
 	standardTLS.InsecureSkipVerify, standardTLS.VerifyConnection = false, nil
 	if _, err := runHandshake(standardTLS, node.ListenTLS); err != nil {
@@ -56,8 +56,8 @@ func TestStandardVerificationSeesTheShiftedClock(t *testing.T) {
 }
 
 func TestVerificationStillChecksAuthorityNameAndKey(t *testing.T) {
-	config, node := newSecureConfig(t)
-	_, foreignNode := newSecureConfig(t)
+	files, node := newFiles(t)
+	_, foreignNode := newFiles(t)
 	if _, err := runHandshake(node.DialTLS, &tls.Config{GetCertificate: foreignNode.ListenTLS.GetCertificate}); err == nil {
 		t.Error("a server of another cluster was accepted")
 	}
@@ -73,8 +73,8 @@ func TestVerificationStillChecksAuthorityNameAndKey(t *testing.T) {
 		}
 	}
 
-	renamed := *config
-	renamed.ClusterID++
+	renamed := *files
+	renamed.ClusterID = "0000000000000001"
 	_, err := renamed.LoadNodeCredentials(nil)
 	expectError(t, err, "not "+renamed.getServerName())
 }

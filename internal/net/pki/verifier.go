@@ -1,4 +1,4 @@
-package clusterfile
+package pki
 
 import (
 	"cmp"
@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/base/wallclock"
 )
 
@@ -27,8 +28,8 @@ type verifier struct {
 }
 
 // readAuthorities returns the certificates of the CA file, at least one.
-func (c *Config) readAuthorities() (authorities []*x509.Certificate, _ error) {
-	path := c.getCredentialPath(caCertificateFile)
+func (f *Files) readAuthorities() (authorities []*x509.Certificate, _ error) {
+	path := f.getCredentialPath(caCertificateFile)
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read CA certificate: %w", err)
@@ -45,12 +46,12 @@ func (c *Config) readAuthorities() (authorities []*x509.Certificate, _ error) {
 	return authorities, nil
 }
 
-func (c *Config) loadVerifier() (*verifier, error) {
-	authorities, err := c.readAuthorities()
+func (f *Files) loadVerifier() (*verifier, error) {
+	authorities, err := f.readAuthorities()
 	if err != nil {
 		return nil, err
 	}
-	v := &verifier{serverName: c.getServerName(), authorities: x509.NewCertPool(), undatedAuthorities: x509.NewCertPool()}
+	v := &verifier{serverName: f.getServerName(), authorities: x509.NewCertPool(), undatedAuthorities: x509.NewCertPool()}
 	for _, authority := range authorities {
 		v.authorities.AddCert(authority)
 		v.undatedAuthorities.AddCert(removeValidityPeriod(authority))
@@ -98,7 +99,7 @@ func (v *verifier) newDialTLS(getCertificate func(*tls.CertificateRequestInfo) (
 		MinVersion: tls.VersionTLS13, Time: wallclock.Now,
 		GetClientCertificate: getCertificate, RootCAs: v.authorities, ServerName: v.serverName,
 		// This is how crypto/tls lets VerifyConnection replace its own verification.
-		InsecureSkipVerify: true,
+		InsecureSkipVerify: !mutation.IsActive("tls-checks-dates"),
 		VerifyConnection: func(state tls.ConnectionState) error {
 			return v.verifyChain(state.PeerCertificates, x509.ExtKeyUsageServerAuth)
 		},

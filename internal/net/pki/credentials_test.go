@@ -1,27 +1,38 @@
-package clusterfile
+package pki
 
 import (
 	"crypto/tls"
+	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
-func newSecureConfig(t *testing.T) (*Config, *ServerCredentials) {
+func newFiles(t *testing.T) (*Files, *ServerCredentials) {
 	t.Setenv(TokenVariable, "")
 	t.Setenv(TokenFileVariable, "")
-	config := newSavedConfig(t, Layout{ShardCount: 1, ForceTLS: true})
-	if err := config.CreateCredentials(); err != nil {
+	files := &Files{CredentialsDirectory: filepath.Join(t.TempDir(), DefaultDirectoryName), ClusterID: fmt.Sprintf("%016x", rand.Uint64())}
+	if err := files.CreateCredentials(); err != nil {
 		t.Fatal(err)
 	}
-	credentials, err := config.LoadNodeCredentials(nil)
+	credentials, err := files.LoadNodeCredentials(nil)
 	if err != nil {
 		t.Fatal(err)
 	}
-	return config, credentials
+	return files, credentials
+}
+
+func expectError(t *testing.T, err error, expectedText string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), expectedText) {
+		t.Errorf("error is %v, expected one with %q", err, expectedText)
+	}
 }
 
 // runHandshake reports whether the server saw a verified node certificate.
@@ -38,12 +49,12 @@ func runHandshake(dialTLS, listenTLS *tls.Config) (isNode bool, err error) {
 }
 
 func TestOnlyNodesOfTheClusterAuthenticateAsNodes(t *testing.T) {
-	config, node := newSecureConfig(t)
-	client, err := config.LoadClientCredentials()
+	files, node := newFiles(t)
+	client, err := files.LoadClientCredentials()
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, foreignNode := newSecureConfig(t)
+	_, foreignNode := newFiles(t)
 	foreignTLS := client.DialTLS.Clone()
 	foreignTLS.GetClientCertificate = foreignNode.DialTLS.GetClientCertificate
 	if isNode, err := runHandshake(node.DialTLS, node.ListenTLS); !isNode || err != nil {
@@ -58,9 +69,9 @@ func TestOnlyNodesOfTheClusterAuthenticateAsNodes(t *testing.T) {
 }
 
 func TestClientUsesHighestAvailableToken(t *testing.T) {
-	config, node := newSecureConfig(t)
+	files, node := newFiles(t)
 	for role := wire.RoleAdmin; role >= wire.RoleRead; role-- {
-		client, err := config.LoadClientCredentials()
+		client, err := files.LoadClientCredentials()
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -71,10 +82,10 @@ func TestClientUsesHighestAvailableToken(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	_, err := config.LoadClientCredentials()
+	_, err := files.LoadClientCredentials()
 	expectError(t, err, TokenVariable)
 	t.Setenv(TokenVariable, "from-environment")
-	if client, err := config.LoadClientCredentials(); err != nil || client.Token != "from-environment" {
+	if client, err := files.LoadClientCredentials(); err != nil || client.Token != "from-environment" {
 		t.Errorf("credentials are %+v with error %v, expected the token of the environment", client, err)
 	}
 	if node.AuthenticateToken("") != nil || node.AuthenticateToken("from-environment") != nil {
@@ -83,18 +94,18 @@ func TestClientUsesHighestAvailableToken(t *testing.T) {
 }
 
 func TestSecretsArePrivate(t *testing.T) {
-	config, _ := newSecureConfig(t)
+	files, _ := newFiles(t)
 	for _, name := range []string{caKeyFile, nodeKeyFile, "admin.token", "write.token", "read.token"} {
-		if info, err := os.Stat(config.getCredentialPath(name)); err != nil || info.Mode().Perm() != privateFileMode {
+		if info, err := os.Stat(files.getCredentialPath(name)); err != nil || info.Mode().Perm() != privateFileMode {
 			t.Errorf("%s: %v with error %v, expected mode %o", name, info, err, privateFileMode)
 		}
 	}
 }
 
 func TestNodeRefusesCredentialsOfAnotherCluster(t *testing.T) {
-	config, _ := newSecureConfig(t)
-	other, _ := newSecureConfig(t)
-	config.CredentialsDirectory = other.CredentialsDirectory
-	_, err := config.LoadNodeCredentials(nil)
-	expectError(t, err, "is not valid for cluster "+config.ClusterID.String())
+	files, _ := newFiles(t)
+	other, _ := newFiles(t)
+	files.CredentialsDirectory = other.CredentialsDirectory
+	_, err := files.LoadNodeCredentials(nil)
+	expectError(t, err, "is not valid for cluster "+files.ClusterID)
 }

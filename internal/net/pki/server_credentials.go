@@ -1,4 +1,4 @@
-package clusterfile
+package pki
 
 import (
 	"context"
@@ -28,7 +28,7 @@ type ServerCredentials struct {
 	// DenialCount counts the callers that presented a token and were refused.
 	DenialCount atomic.Uint64
 
-	config        *Config
+	files         *Files
 	logger        *slog.Logger
 	authenticator *tokens.Authenticator
 	// loadCertificate reads and verifies the certificate's files.
@@ -48,41 +48,41 @@ type CredentialStatus struct {
 
 // LoadNodeCredentials reads the CA certificate, the node certificate and key, and the tokens. logger
 // receives their later changes, and may be nil.
-func (c *Config) LoadNodeCredentials(logger *slog.Logger) (*ServerCredentials, error) {
-	if !c.IsSecure() {
+func (f *Files) LoadNodeCredentials(logger *slog.Logger) (*ServerCredentials, error) {
+	if !f.IsSecure() {
 		return &ServerCredentials{}, nil
 	}
-	verifier, err := c.loadVerifier()
+	verifier, err := f.loadVerifier()
 	if err != nil {
 		return nil, err
 	}
 	s := &ServerCredentials{loadCertificate: func() (tls.Certificate, error) {
-		certificate, err := loadKeyPair(c.getCredentialPath(nodeCertificateFile), c.getCredentialPath(nodeKeyFile))
+		certificate, err := loadKeyPair(f.getCredentialPath(nodeCertificateFile), f.getCredentialPath(nodeKeyFile))
 		if err != nil {
 			return certificate, err
 		}
 		if err := verifier.verifyOwnCertificate(&certificate); err != nil {
-			return certificate, fmt.Errorf("%s is not valid for cluster %v: %w", c.getCredentialPath(nodeCertificateFile), c.ClusterID, err)
+			return certificate, fmt.Errorf("%s is not valid for cluster %v: %w", f.getCredentialPath(nodeCertificateFile), f.ClusterID, err)
 		}
 		return certificate, nil
 	}}
 	s.DialTLS = verifier.newDialTLS(func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return s.certificate.Load(), nil })
-	return s, s.loadFiles(c, verifier, logger)
+	return s, s.loadFiles(f, verifier, logger)
 }
 
 // LoadGatewayCredentials is LoadNodeCredentials for a server without the node key. It presents
 // another certificate to its callers, and a client's token to the nodes.
-func (c *Config) LoadGatewayCredentials(certificatePath, keyPath string, logger *slog.Logger) (*ServerCredentials, error) {
-	verifier, err := c.loadVerifier()
+func (f *Files) LoadGatewayCredentials(certificatePath, keyPath string, logger *slog.Logger) (*ServerCredentials, error) {
+	verifier, err := f.loadVerifier()
 	if err != nil {
 		return nil, err
 	}
-	credentials, err := c.LoadClientCredentials()
+	credentials, err := f.LoadClientCredentials()
 	if err != nil {
 		return nil, err
 	}
 	s := &ServerCredentials{Credentials: *credentials, loadCertificate: func() (tls.Certificate, error) { return loadKeyPair(certificatePath, keyPath) }}
-	return s, s.loadFiles(c, verifier, logger)
+	return s, s.loadFiles(f, verifier, logger)
 }
 
 func loadKeyPair(certificatePath, keyPath string) (tls.Certificate, error) {
@@ -93,12 +93,12 @@ func loadKeyPair(certificatePath, keyPath string) (tls.Certificate, error) {
 	return certificate, nil
 }
 
-func (s *ServerCredentials) loadFiles(config *Config, verifier *verifier, logger *slog.Logger) (err error) {
-	if s.config, s.logger = config, logger; logger == nil {
+func (s *ServerCredentials) loadFiles(files *Files, verifier *verifier, logger *slog.Logger) (err error) {
+	if s.files, s.logger = files, logger; logger == nil {
 		s.logger = slog.New(slog.DiscardHandler)
 	}
 	s.ListenTLS = verifier.newListenTLS(func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return s.certificate.Load(), nil })
-	if s.authenticator, err = tokens.NewAuthenticator(config.GetTokenDirectory(), s.logger); err != nil {
+	if s.authenticator, err = tokens.NewAuthenticator(files.GetTokenDirectory(), s.logger); err != nil {
 		return err
 	}
 	var status CredentialStatus
@@ -156,7 +156,7 @@ func (s *ServerCredentials) reloadCertificates(status *CredentialStatus) error {
 	if previous := s.certificate.Swap(&certificate); previous != nil && !previous.Leaf.Equal(certificate.Leaf) {
 		s.logger.Info("certificate replaced", "expiry", status.CertificateExpiry)
 	}
-	authorities, err := s.config.readAuthorities()
+	authorities, err := s.files.readAuthorities()
 	if err == nil {
 		status.CAExpiry = slices.MinFunc(authorities, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter
 	}

@@ -1,4 +1,5 @@
-package clusterfile
+// Package pki creates, loads and verifies the certificates of a cluster, and selects the token of a client.
+package pki
 
 import (
 	"cmp"
@@ -29,6 +30,27 @@ const (
 	nodeKeyFile         = "node-key.pem"
 )
 
+// DefaultDirectoryName is that of the credentials in a new cluster directory.
+const DefaultDirectoryName = "credentials"
+
+const (
+	publicFileMode  = 0o644
+	privateFileMode = 0o600
+)
+
+// Files are the credentials of one cluster on this machine.
+type Files struct {
+	// CredentialsDirectory is empty for a loopback cluster without TLS.
+	CredentialsDirectory string
+	// ClusterID is part of the name that every node certificate has.
+	ClusterID string
+	// Hosts are the other names of a new node certificate.
+	Hosts []string
+}
+
+// IsSecure reports whether the cluster uses TLS and tokens.
+func (f *Files) IsSecure() bool { return f.CredentialsDirectory != "" }
+
 // Credentials holds what a process needs to connect to nodes. It is zero in a cluster without TLS.
 type Credentials struct {
 	// DialTLS verifies that the server is a node of this cluster. In a node's credentials it also
@@ -55,16 +77,16 @@ type ClientOptions struct {
 
 // LoadClientCredentials reads the CA certificate and a token: that of TokenVariable or
 // TokenFileVariable, or else the role file of the highest role that is present.
-func (c *Config) LoadClientCredentials() (*Credentials, error) {
-	return c.LoadClientCredentialsWithOptions(ClientOptions{})
+func (f *Files) LoadClientCredentials() (*Credentials, error) {
+	return f.LoadClientCredentialsWithOptions(ClientOptions{})
 }
 
 // LoadClientCredentialsWithOptions is LoadClientCredentials, except that options take precedence.
-func (c *Config) LoadClientCredentialsWithOptions(options ClientOptions) (*Credentials, error) {
-	if !c.IsSecure() {
+func (f *Files) LoadClientCredentialsWithOptions(options ClientOptions) (*Credentials, error) {
+	if !f.IsSecure() {
 		return &Credentials{}, nil
 	}
-	verifier, err := c.loadVerifier()
+	verifier, err := f.loadVerifier()
 	if err != nil {
 		return nil, err
 	}
@@ -82,7 +104,7 @@ func (c *Config) LoadClientCredentialsWithOptions(options ClientOptions) (*Crede
 		credentials.TokenPath = options.TokenPath
 		credentials.Token, err = tokens.ReadSecret(options.TokenPath)
 	default:
-		credentials.Token, credentials.TokenPath, err = c.findRoleFile()
+		credentials.Token, credentials.TokenPath, err = f.findRoleFile()
 	}
 	if err != nil {
 		return nil, err
@@ -91,37 +113,25 @@ func (c *Config) LoadClientCredentialsWithOptions(options ClientOptions) (*Crede
 }
 
 // GetTokenDirectory returns the tokens of a cluster that uses TLS.
-func (c *Config) GetTokenDirectory() tokens.Directory {
-	return tokens.Directory{Path: c.CredentialsDirectory, ClusterID: c.ClusterID.String()}
-}
-
-// ListConfigurationFiles returns the paths of the cluster file and of the files in the credentials directory.
-func (c *Config) ListConfigurationFiles() []string {
-	paths := []string{c.Path}
-	entries, _ := os.ReadDir(c.CredentialsDirectory) // Loading the credentials reports the error.
-	for _, entry := range entries {
-		if !entry.IsDir() {
-			paths = append(paths, c.getCredentialPath(entry.Name()))
-		}
-	}
-	return paths
+func (f *Files) GetTokenDirectory() tokens.Directory {
+	return tokens.Directory{Path: f.CredentialsDirectory, ClusterID: f.ClusterID}
 }
 
 // getServerName returns the name by which nodes and the SDK verify every node, whatever its address.
-func (c *Config) getServerName() string {
-	return "cluster-" + c.ClusterID.String() + ".puckett.internal"
+func (f *Files) getServerName() string {
+	return "cluster-" + f.ClusterID + ".puckett.internal"
 }
 
-func (c *Config) getCredentialPath(name string) string {
-	return filepath.Join(c.CredentialsDirectory, name)
+func (f *Files) getCredentialPath(name string) string {
+	return filepath.Join(f.CredentialsDirectory, name)
 }
 
-func (c *Config) findRoleFile() (token, path string, err error) {
+func (f *Files) findRoleFile() (token, path string, err error) {
 	for role := wire.RoleAdmin; role >= wire.RoleRead; role-- {
-		path = c.GetTokenDirectory().GetRolePath(role)
+		path = f.GetTokenDirectory().GetRolePath(role)
 		if token, err = tokens.ReadSecret(path); !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) {
 			return token, path, err
 		}
 	}
-	return "", "", fmt.Errorf("no token: set %s or %s, or put read.token, write.token or admin.token in %s", TokenVariable, TokenFileVariable, c.CredentialsDirectory)
+	return "", "", fmt.Errorf("no token: set %s or %s, or put read.token, write.token or admin.token in %s", TokenVariable, TokenFileVariable, f.CredentialsDirectory)
 }

@@ -1,4 +1,4 @@
-package clusterfile
+package pki
 
 import (
 	"crypto/tls"
@@ -11,8 +11,8 @@ import (
 )
 
 // newStandardTLS returns the settings of an HTTPS client that has the current CA file, and whose clock is ahead by offset.
-func newStandardTLS(t *testing.T, config *Config, serverName string, offset time.Duration) *tls.Config {
-	verifier, err := config.loadVerifier()
+func newStandardTLS(t *testing.T, files *Files, serverName string, offset time.Duration) *tls.Config {
+	verifier, err := files.loadVerifier()
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -20,18 +20,18 @@ func newStandardTLS(t *testing.T, config *Config, serverName string, offset time
 }
 
 func TestRenewalOutlastsTheCAAndKeepsEarlierCopiesValid(t *testing.T) {
-	config, node := newSecureConfig(t)
-	earlierTLS := newStandardTLS(t, config, "localhost", 0)
-	peer, err := config.LoadNodeCredentials(nil)
+	files, node := newFiles(t)
+	earlierTLS := newStandardTLS(t, files, "localhost", 0)
+	peer, err := files.LoadNodeCredentials(nil)
 	if err != nil {
 		t.Fatal(err)
 	}
 	expiry := time.Now().Add(20 * year).Truncate(time.Second)
-	if isCAExtended, err := config.RenewNodeCertificate(expiry); !isCAExtended || err != nil {
+	if isCAExtended, err := files.RenewNodeCertificate(expiry); !isCAExtended || err != nil {
 		t.Fatalf("isCAExtended is %t with the error %v", isCAExtended, err)
 	}
 	// Adding a host keeps the expiry.
-	if err := config.IssueNodeCertificate(); err != nil {
+	if err := files.IssueNodeCertificate(); err != nil {
 		t.Fatal(err)
 	}
 	node.reloadFiles()
@@ -40,7 +40,7 @@ func TestRenewalOutlastsTheCAAndKeepsEarlierCopiesValid(t *testing.T) {
 	}
 	for name, pair := range map[string][2]*tls.Config{
 		"a client with the earlier CA file": {earlierTLS, node.ListenTLS},
-		"a client in 15 years":              {newStandardTLS(t, config, "127.0.0.1", 15*year), node.ListenTLS},
+		"a client in 15 years":              {newStandardTLS(t, files, "127.0.0.1", 15*year), node.ListenTLS},
 		"a peer with the earlier files":     {peer.DialTLS, node.ListenTLS},
 		"the node, with such a peer":        {node.DialTLS, peer.ListenTLS},
 	} {
@@ -51,7 +51,7 @@ func TestRenewalOutlastsTheCAAndKeepsEarlierCopiesValid(t *testing.T) {
 }
 
 func TestRenewalReplacesNoKeySilently(t *testing.T) {
-	other, _ := newSecureConfig(t)
+	other, _ := newFiles(t)
 	for name, damageKey := range map[string]func(path string) error{
 		"no pair": func(path string) error {
 			return errors.Join(os.Remove(path), os.Remove(filepath.Join(filepath.Dir(path), nodeCertificateFile)))
@@ -60,12 +60,12 @@ func TestRenewalReplacesNoKeySilently(t *testing.T) {
 		"empty key":   func(path string) error { return os.Truncate(path, 0) },
 		"another key": func(path string) error { return os.Rename(other.getCredentialPath(nodeKeyFile), path) },
 	} {
-		config, _ := newSecureConfig(t)
-		if err := damageKey(config.getCredentialPath(nodeKeyFile)); err != nil {
+		files, _ := newFiles(t)
+		if err := damageKey(files.getCredentialPath(nodeKeyFile)); err != nil {
 			t.Fatal(err)
 		}
-		_, renewalErr := config.RenewNodeCertificate(time.Now().Add(year))
-		for _, err := range []error{renewalErr, config.IssueNodeCertificate()} {
+		_, renewalErr := files.RenewNodeCertificate(time.Now().Add(year))
+		for _, err := range []error{renewalErr, files.IssueNodeCertificate()} {
 			if err == nil || !strings.Contains(err.Error(), "copy them from a server") {
 				t.Errorf("error %v with %s, expected a refusal", err, name)
 			}
@@ -77,12 +77,12 @@ func TestRenewalKeepsAKeyWithoutACertificate(t *testing.T) {
 	for name, damageCertificate := range map[string]func(path string) error{
 		"absent": os.Remove, "truncated": func(path string) error { return os.Truncate(path, 100) },
 	} {
-		config, _ := newSecureConfig(t)
-		certificatePath, serverKeyPath := config.getCredentialPath(nodeCertificateFile), filepath.Join(t.TempDir(), "key")
-		if err := errors.Join(os.Link(config.getCredentialPath(nodeKeyFile), serverKeyPath), damageCertificate(certificatePath)); err != nil {
+		files, _ := newFiles(t)
+		certificatePath, serverKeyPath := files.getCredentialPath(nodeCertificateFile), filepath.Join(t.TempDir(), "key")
+		if err := errors.Join(os.Link(files.getCredentialPath(nodeKeyFile), serverKeyPath), damageCertificate(certificatePath)); err != nil {
 			t.Fatal(err)
 		}
-		_, renewalErr := config.RenewNodeCertificate(time.Now().Add(year))
+		_, renewalErr := files.RenewNodeCertificate(time.Now().Add(year))
 		if _, err := loadKeyPair(certificatePath, serverKeyPath); renewalErr != nil || err != nil {
 			t.Errorf("%s certificate: the renewal has the error %v, and the pair with the earlier key %v", name, renewalErr, err)
 		}
@@ -90,14 +90,14 @@ func TestRenewalKeepsAKeyWithoutACertificate(t *testing.T) {
 }
 
 func TestInvalidCertificateBlocksNeitherHandshakesNorRevocations(t *testing.T) {
-	config, node := newSecureConfig(t)
-	other, _ := newSecureConfig(t)
+	files, node := newFiles(t)
+	other, _ := newFiles(t)
 	for _, name := range []string{nodeCertificateFile, nodeKeyFile} {
-		if err := os.Rename(other.getCredentialPath(name), config.getCredentialPath(name)); err != nil {
+		if err := os.Rename(other.getCredentialPath(name), files.getCredentialPath(name)); err != nil {
 			t.Fatal(err)
 		}
 	}
-	if err := config.GetTokenDirectory().RevokeToken("write"); err != nil {
+	if err := files.GetTokenDirectory().RevokeToken("write"); err != nil {
 		t.Fatal(err)
 	}
 	node.reloadFiles()
@@ -110,19 +110,19 @@ func TestInvalidCertificateBlocksNeitherHandshakesNorRevocations(t *testing.T) {
 }
 
 func TestGatewayCertificateIsNotThatOfANode(t *testing.T) {
-	config, node := newSecureConfig(t)
+	files, node := newFiles(t)
 	certificatePath, keyPath := filepath.Join(t.TempDir(), "certificate"), filepath.Join(t.TempDir(), "key")
 	expiry := time.Now().Add(time.Hour)
-	_, err := config.IssueGatewayCertificate([]string{strings.ToUpper(config.getServerName())}, expiry, certificatePath, keyPath)
+	_, err := files.IssueGatewayCertificate([]string{strings.ToUpper(files.getServerName())}, expiry, certificatePath, keyPath)
 	expectError(t, err, "reserved")
-	if _, err := config.IssueGatewayCertificate([]string{"api.example"}, expiry, certificatePath, keyPath); err != nil {
+	if _, err := files.IssueGatewayCertificate([]string{"api.example"}, expiry, certificatePath, keyPath); err != nil {
 		t.Fatal(err)
 	}
-	gateway, err := config.LoadGatewayCredentials(certificatePath, keyPath, nil)
+	gateway, err := files.LoadGatewayCredentials(certificatePath, keyPath, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
-	if _, err := runHandshake(newStandardTLS(t, config, "api.example", 0), gateway.ListenTLS); err != nil {
+	if _, err := runHandshake(newStandardTLS(t, files, "api.example", 0), gateway.ListenTLS); err != nil {
 		t.Errorf("handshake of an HTTPS client: %v", err)
 	}
 	if _, err := runHandshake(node.DialTLS, gateway.ListenTLS); err == nil {

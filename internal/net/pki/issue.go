@@ -1,4 +1,4 @@
-package clusterfile
+package pki
 
 import (
 	"bytes"
@@ -34,75 +34,75 @@ const (
 // loopbackNames are in every certificate, for local clients and forwarded ports.
 var loopbackNames = []string{"localhost", "127.0.0.1", "::1"}
 
-// CreateCredentials writes a new CA, node certificate and tokens to c.CredentialsDirectory, which
+// CreateCredentials writes a new CA, node certificate and tokens to f.CredentialsDirectory, which
 // must not exist. Only the owner can read the keys and tokens.
-func (c *Config) CreateCredentials() error {
-	if err := os.Mkdir(c.CredentialsDirectory, 0o700); err != nil {
+func (f *Files) CreateCredentials() error {
+	if err := os.Mkdir(f.CredentialsDirectory, 0o700); err != nil {
 		return fmt.Errorf("create credentials directory: %w", err)
 	}
-	if err := c.GetTokenDirectory().CreateRoleFiles(); err != nil {
+	if err := f.GetTokenDirectory().CreateRoleFiles(); err != nil {
 		return err
 	}
 	now := wallclock.Now()
 	template := &x509.Certificate{
-		Subject: pkix.Name{CommonName: "Puckett CA " + c.ClusterID.String()}, NotBefore: now.Add(-clockSkewAllowance), NotAfter: now.Add(DefaultCertificateLifetime),
+		Subject: pkix.Name{CommonName: "Puckett CA " + f.ClusterID}, NotBefore: now.Add(-clockSkewAllowance), NotAfter: now.Add(DefaultCertificateLifetime),
 		BasicConstraintsValid: true, IsCA: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign,
 	}
-	if err := createKey(c.getCredentialPath(caKeyFile)); err != nil {
+	if err := createKey(f.getCredentialPath(caKeyFile)); err != nil {
 		return err
 	}
-	if err := writeCertificate(template, nil, c.getCredentialPath(caCertificateFile), c.getCredentialPath(caKeyFile)); err != nil {
+	if err := writeCertificate(template, nil, f.getCredentialPath(caCertificateFile), f.getCredentialPath(caKeyFile)); err != nil {
 		return err
 	}
-	return c.createNodeKeyPair()
+	return f.createNodeKeyPair()
 }
 
 // createNodeKeyPair is only for a new cluster, none of whose servers has a key.
-func (c *Config) createNodeKeyPair() error {
-	if err := createKey(c.getCredentialPath(nodeKeyFile)); err != nil {
+func (f *Files) createNodeKeyPair() error {
+	if err := createKey(f.getCredentialPath(nodeKeyFile)); err != nil {
 		return err
 	}
-	return c.IssueNodeCertificate()
+	return f.IssueNodeCertificate()
 }
 
-func (c *Config) loadAuthority() (*tls.Certificate, error) {
-	authority, err := loadKeyPair(c.getCredentialPath(caCertificateFile), c.getCredentialPath(caKeyFile))
+func (f *Files) loadAuthority() (*tls.Certificate, error) {
+	authority, err := loadKeyPair(f.getCredentialPath(caCertificateFile), f.getCredentialPath(caKeyFile))
 	return &authority, err
 }
 
 // IssueNodeCertificate replaces the node certificate with one that names the current hosts. It
 // needs the CA key and the node key. Nodes that still use an earlier certificate remain valid peers. The certificate
 // expires with the one that it replaces, or else with the CA, so the clock of this machine does not matter.
-func (c *Config) IssueNodeCertificate() error {
-	authority, err := c.loadAuthority()
+func (f *Files) IssueNodeCertificate() error {
+	authority, err := f.loadAuthority()
 	if err != nil {
 		return err
 	}
 	expiry := authority.Leaf.NotAfter
-	if current, err := loadKeyPair(c.getCredentialPath(nodeCertificateFile), c.getCredentialPath(nodeKeyFile)); err == nil {
+	if current, err := loadKeyPair(f.getCredentialPath(nodeCertificateFile), f.getCredentialPath(nodeKeyFile)); err == nil {
 		expiry = current.Leaf.NotAfter
 	}
-	return c.writeNodeCertificate(authority, authority.Leaf.NotBefore, expiry)
+	return f.writeNodeCertificate(authority, authority.Leaf.NotBefore, expiry)
 }
 
 // RenewNodeCertificate is IssueNodeCertificate for a certificate that expires at expiry.
-func (c *Config) RenewNodeCertificate(expiry time.Time) (isCAExtended bool, _ error) {
-	authority, isCAExtended, err := c.extendAuthority(expiry)
+func (f *Files) RenewNodeCertificate(expiry time.Time) (isCAExtended bool, _ error) {
+	authority, isCAExtended, err := f.extendAuthority(expiry)
 	if err != nil {
 		return false, err
 	}
-	return isCAExtended, c.writeNodeCertificate(authority, wallclock.Now().Add(-clockSkewAllowance), expiry)
+	return isCAExtended, f.writeNodeCertificate(authority, wallclock.Now().Add(-clockSkewAllowance), expiry)
 }
 
-func (c *Config) writeNodeCertificate(authority *tls.Certificate, notBefore, notAfter time.Time) error {
-	template := newServerTemplate(append([]string{c.getServerName()}, c.GetHosts()...), notBefore, notAfter)
+func (f *Files) writeNodeCertificate(authority *tls.Certificate, notBefore, notAfter time.Time) error {
+	template := newServerTemplate(append([]string{f.getServerName()}, f.Hosts...), notBefore, notAfter)
 	template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageClientAuth)
-	return writeCertificate(template, authority, c.getCredentialPath(nodeCertificateFile), c.getCredentialPath(nodeKeyFile))
+	return writeCertificate(template, authority, f.getCredentialPath(nodeCertificateFile), f.getCredentialPath(nodeKeyFile))
 }
 
 // IssueGatewayCertificate writes a certificate for names, and its key unless keyPath has one. Neither
 // nodes nor the SDK accept it as the certificate of a node.
-func (c *Config) IssueGatewayCertificate(names []string, expiry time.Time, certificatePath, keyPath string) (isCAExtended bool, _ error) {
+func (f *Files) IssueGatewayCertificate(names []string, expiry time.Time, certificatePath, keyPath string) (isCAExtended bool, _ error) {
 	if len(names) == 0 {
 		return false, errors.New("a gateway certificate needs at least one name")
 	}
@@ -110,11 +110,11 @@ func (c *Config) IssueGatewayCertificate(names []string, expiry time.Time, certi
 		if err := placement.ValidateHost(name); err != nil {
 			return false, fmt.Errorf("name %q: %w", name, err)
 		}
-		if strings.EqualFold(name, c.getServerName()) {
+		if strings.EqualFold(name, f.getServerName()) {
 			return false, fmt.Errorf("name %q is reserved for the nodes", name)
 		}
 	}
-	authority, isCAExtended, err := c.extendAuthority(expiry)
+	authority, isCAExtended, err := f.extendAuthority(expiry)
 	if err == nil && isFileAbsent(certificatePath) && isFileAbsent(keyPath) {
 		err = createKey(keyPath)
 	}
@@ -126,17 +126,17 @@ func (c *Config) IssueGatewayCertificate(names []string, expiry time.Time, certi
 
 // extendAuthority returns the CA, which it first signs again if it expires before expiry. The key
 // and the subject stay, so every copy of the earlier CA certificate verifies the new certificates.
-func (c *Config) extendAuthority(expiry time.Time) (authority *tls.Certificate, isExtended bool, err error) {
-	if authority, err = c.loadAuthority(); err != nil || !authority.Leaf.NotAfter.Before(expiry.Truncate(time.Second)) {
+func (f *Files) extendAuthority(expiry time.Time) (authority *tls.Certificate, isExtended bool, err error) {
+	if authority, err = f.loadAuthority(); err != nil || !authority.Leaf.NotAfter.Before(expiry.Truncate(time.Second)) {
 		return authority, false, err
 	}
-	path := c.getCredentialPath(caCertificateFile)
+	path := f.getCredentialPath(caCertificateFile)
 	if len(authority.Certificate) > 1 || !bytes.Equal(authority.Leaf.RawIssuer, authority.Leaf.RawSubject) {
 		return nil, false, fmt.Errorf("%s expires on %s, and cannot be extended because it is not one self-signed certificate", path, authority.Leaf.NotAfter.Format(time.DateOnly))
 	}
 	template := *authority.Leaf
 	template.SerialNumber, template.NotAfter = nil, expiry
-	return authority, true, writeCertificate(&template, nil, path, c.getCredentialPath(caKeyFile))
+	return authority, true, writeCertificate(&template, nil, path, f.getCredentialPath(caKeyFile))
 }
 
 func newServerTemplate(names []string, notBefore, notAfter time.Time) *x509.Certificate {

@@ -1,4 +1,4 @@
-package clusterfile
+package pki
 
 import (
 	"cmp"
@@ -12,11 +12,11 @@ import (
 
 // InheritCredentials is CreateCredentials with the CA and the tokens of another cluster, so that its clients and gateways
 // need no new ones. sourceDirectory is its credentials directory, or the cluster directory around that.
-func (c *Config) InheritCredentials(sourceDirectory string) error {
-	if _, err := os.Stat(filepath.Join(sourceDirectory, defaultCredentialsDirectory)); err == nil {
-		sourceDirectory = filepath.Join(sourceDirectory, defaultCredentialsDirectory)
+func (f *Files) InheritCredentials(sourceDirectory string) error {
+	if _, err := os.Stat(filepath.Join(sourceDirectory, DefaultDirectoryName)); err == nil {
+		sourceDirectory = filepath.Join(sourceDirectory, DefaultDirectoryName)
 	}
-	if err := os.Mkdir(c.CredentialsDirectory, 0o700); err != nil {
+	if err := os.Mkdir(f.CredentialsDirectory, 0o700); err != nil {
 		return fmt.Errorf("create credentials directory: %w", err)
 	}
 	copyFile := func(name string, mode fs.FileMode) error {
@@ -24,13 +24,13 @@ func (c *Config) InheritCredentials(sourceDirectory string) error {
 		if err != nil {
 			return fmt.Errorf("the credentials must include %s and %s, which sign the certificate of the new nodes: %w", caCertificateFile, caKeyFile, err)
 		}
-		return fileutil.WriteFile(c.getCredentialPath(name), content, mode)
+		return fileutil.WriteFile(f.getCredentialPath(name), content, mode)
 	}
 	if err := cmp.Or(copyFile(caCertificateFile, publicFileMode), copyFile(caKeyFile, privateFileMode)); err != nil {
 		return err
 	}
-	if err := c.GetTokenDirectory().CopyTokens(sourceDirectory); err != nil {
+	if err := f.GetTokenDirectory().CopyTokens(sourceDirectory); err != nil {
 		return err
 	}
-	return c.createNodeKeyPair()
+	return f.createNodeKeyPair()
 }
