@@ -30,9 +30,7 @@ type (
 func (c *Client) CommitAsync(options CallOptions, transactionID string, operations []kv.Operation, done func(kv.Outcome, error)) {
 	err := kv.ValidateTransactionID(transactionID)
 	if err == nil {
-		if err = transact.ValidateOperations(operations); err != nil && c.answerInvalidHold(options, transactionID, operations, &session.ReadSet{}, err, done) {
-			return
-		}
+		err = transact.ValidateOperations(operations)
 	}
 	if err == nil {
 		shard := c.shardMap.GetTransactionShard(transactionID)
@@ -50,17 +48,6 @@ func (c *Client) CommitAsync(options CallOptions, transactionID string, operatio
 	if err != nil {
 		done(session.GetFailedOutcome(err, options.WasUnknown))
 	}
-}
-
-// answerInvalidHold returns false, and does not call done, unless an earlier release may have committed operations, which have the error err.
-func (c *Client) answerInvalidHold(options CallOptions, transactionID string, operations []kv.Operation, reads *session.ReadSet, err error, done func(kv.Outcome, error)) bool {
-	request := transact.NewInvalidHoldRequest(operations, reads, err)
-	if request != nil {
-		c.postTransactionCall(options, transactionID, done, func(s *session.Session, options CallOptions) {
-			s.AnswerInvalidHold(options, transactionID, request, done)
-		})
-	}
-	return request != nil
 }
 
 // CheckOverload returns the RetryAfter with which a commit of transactionID would now be refused as

@@ -107,13 +107,8 @@ func (c *Client) CommitFetched(ctx context.Context, token []byte, transactionID 
 	if err := kv.ValidateTransactionID(transactionID); err != nil {
 		return kv.Outcome{}, token, err
 	}
-	if invalidErr := transact.ValidateOperations(operations); invalidErr != nil {
-		outcome, err = markCanceled(driver.Await(ctx, func(done func(kv.Outcome, error)) {
-			if reads, err := c.decodeToken(token); err != nil || !c.answerInvalidHold(c.getOptions(ctx), transactionID, operations, reads, invalidErr, done) {
-				done(kv.Outcome{}, invalidErr)
-			}
-		}))
-		return outcome, token, err
+	if err := transact.ValidateOperations(operations); err != nil {
+		return kv.Outcome{}, token, err
 	}
 	if operations == nil {
 		operations = []kv.Operation{} // For runStep, nil means a step other than a commit.

@@ -3,11 +3,8 @@ package client_test
 import (
 	"context"
 	"errors"
-	"slices"
 	"testing"
-	"time"
 
-	"github.com/puckett-rail/puckett/client"
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
 	"github.com/puckett-rail/puckett/internal/tester/clienttest"
 	"github.com/puckett-rail/puckett/kv"
@@ -43,20 +40,6 @@ func TestCanceledStepReturnsRetryToken(t *testing.T) {
 		requireRetryTokenIsInvalid(t, c, retryToken)
 		if outcome, _, err := c.CommitFetched(t.Context(), fetchRow(retryToken), "order", kv.Delete("row")); !outcome.IsRerun {
 			t.Errorf("with the token of a canceled %s, the retry returned %+v and error %v, expected IsRerun", step, outcome, err)
-		}
-	}
-}
-
-// An earlier release may have committed such a request. With a negative timeout the lookup is refused, and so is the request.
-func TestInvalidHoldIsReportedOnlyAfterALookup(t *testing.T) {
-	c := clienttest.Open(t, clustertest.Start(t, 1).GetConfig().Path)
-	operations := slices.Repeat([]kv.Operation{kv.ExtendHold("hold", time.Minute)}, kv.MaxExtensionCount+1)
-	for timeout, isInvalid := range map[time.Duration]bool{time.Minute: true, -1: false} {
-		view := c.WithOptions(client.CallOptions{Timeout: timeout})
-		_, commitErr := view.Commit(t.Context(), "cart", operations...)
-		_, _, fetchedErr := view.CommitFetched(t.Context(), nil, "cart", operations...)
-		if errors.Is(commitErr, kv.ErrInvalid) != isInvalid || errors.Is(fetchedErr, kv.ErrInvalid) != isInvalid {
-			t.Errorf("with the timeout %v, Commit returned %v and CommitFetched %v; expected ErrInvalid: %v", timeout, commitErr, fetchedErr, isInvalid)
 		}
 	}
 }

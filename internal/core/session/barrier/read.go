@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/session/exchange"
@@ -203,7 +204,7 @@ func (c *readGroup) requestRows(advanceDuration time.Duration) {
 			if shard.isAnswered = true; response.Code == wire.CodeOK && len(response.Fetched) == len(shard.positions) {
 				shard.fetched = append(shard.fetched, response.Fetched...)
 			}
-			if c.timestamp != 0 {
+			if c.timestamp != 0 || mutation.IsActive("barrier-read-ends-before-confirmation") {
 				c.finishReads()
 			}
 		})

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/session/exchange"
 	"github.com/puckett-rail/puckett/internal/core/wire"
@@ -36,7 +37,7 @@ func (r *Reader) respondAfterBroadcast(scope exchange.Scope, request wire.Reques
 		if b.method != request.Method || b.timestamp != request.CutTimestamp {
 			continue
 		}
-		if hasStarted = true; b.waiters == nil || r.waitingBytes >= maxWaitingBytes {
+		if hasStarted = true; b.waiters == nil || r.waitingBytes >= maxWaitingBytes || mutation.IsActive("snapshot-read-ignores-renewal-in-progress") {
 			continue
 		}
 		if isInProgress = true; b.deadline <= deadline {
@@ -96,7 +97,7 @@ func (r *Reader) broadcastRequest(request wire.Request, readShard keyspace.Shard
 		}
 	}
 	for shard := range keyspace.ShardID(r.router.GetShardCount()) {
-		if shard == readShard && request.Method == wire.MethodCutRenew {
+		if shard == readShard && request.Method == wire.MethodCutRenew || mutation.IsActive("snapshot-read-precedes-its-renewals") {
 			finishShard(shard, false)
 			continue
 		}

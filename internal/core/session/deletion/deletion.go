@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/session/exchange"
 	"github.com/puckett-rail/puckett/internal/core/session/scan"
 	"github.com/puckett-rail/puckett/internal/core/session/transact"
@@ -79,6 +80,9 @@ func (d *Deleter) BeginDeletion(options exchange.Options, prefix string, done fu
 		}
 		deletion.Timestamp = highestClock + exchange.ClockMargin
 		request := wire.Request{Method: wire.MethodBeginDeletion, Prefix: prefix, MinTimestamp: deletion.Timestamp}
+		if mutation.IsActive("deletion-advances-no-clock") {
+			request.MinTimestamp = 0
+		}
 		d.router.CallAllShards(scope, request, func(_ uint64, err error) { done(deletion, err) })
 	})
 }
@@ -142,7 +146,7 @@ func (d *pageDeletion) runAttempt(a *transact.Attempt) {
 	transact.FetchCommitted(a, d.keys, func(reads []kv.Entry) {
 		rowCount := 0
 		for _, read := range reads {
-			if d.isSelected(&read.Row) {
+			if d.isSelected(&read.Row) || mutation.IsActive("deletion-trusts-its-scan") && read.Row.Exists() {
 				a.Write(kv.Delete(read.Key))
 				rowCount++
 			}

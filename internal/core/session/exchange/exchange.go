@@ -6,6 +6,7 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/flow"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/wire"
@@ -106,7 +107,7 @@ type exchange struct {
 // isUnknown reports whether the exchange writes and cannot be reported as refused.
 func (e *exchange) isUnknown() bool {
 	isWrite := e.method == wire.MethodCommit || e.method == wire.MethodResolve
-	return isWrite && (e.WasUnknown || e.unansweredSends != 0)
+	return isWrite && (e.WasUnknown || e.unansweredSends != 0 && !mutation.IsActive("report-unknown-as-refused"))
 }
 
 // StartExchange copies request, after setting its ID, Timeout and ClusterID. It trusts request.MinTimestamp, and checks spec.MinTimestamp.
@@ -121,7 +122,9 @@ func (r *Router) StartExchange(spec Spec, request *wire.Request) {
 	request.MinTimestamp, request.ClusterID = max(trustedTimestamp, spec.MinTimestamp), r.config.ClusterID
 	r.buffer = request.Append(r.buffer[:0])
 	// A call on several shards passes request again.
-	request.MinTimestamp = trustedTimestamp
+	if !mutation.IsActive("second-shard-trusts-min-timestamp") {
+		request.MinTimestamp = trustedTimestamp
+	}
 	e.payload = append(e.payload, r.buffer...)
 	e.size = int32(len(e.payload)) + int32(unsafe.Sizeof(*e))
 	r.countQueuedBytes(e, int(e.size))
@@ -133,7 +136,7 @@ func (r *Router) StartExchange(spec Spec, request *wire.Request) {
 		r.failExchange(e, kv.RefusalTimeout)
 	case !spec.IsContinuation && e.method != wire.MethodResolve && e.method != wire.MethodGetOutcome && r.isFull(route, e):
 		r.failExchange(e, kv.RefusalOverloaded)
-	case !r.timestamps.isReached(spec.MinTimestamp):
+	case !r.timestamps.isReached(spec.MinTimestamp) && !mutation.IsActive("min-timestamp-is-not-checked"):
 		r.checkMinTimestamp(e)
 	case now < spec.StartTime:
 		r.exchanges.setDueTime(e, spec.StartTime)
@@ -268,7 +271,7 @@ func (r *Router) handleResponse(route *route, replica int, response *wire.Respon
 		e.unansweredSends &^= 1 << sendNumber
 	}
 	// Another shard may have decided a pending attempt, and answered its client. So a lookup is repeated until the decision arrives.
-	isPending := response.Outcome.Status == kv.StatusPending
+	isPending := response.Outcome.Status == kv.StatusPending && (e.IsContinuation || !mutation.IsActive("lookup-returns-pending"))
 	// A quick refusal is no sign of spare capacity.
 	if isLatestCopy && e.holdsWindow && (response.Code == wire.CodeOK || response.IsCongested) {
 		route.recordResponse(r.config.Clock(), e.sendTime, response.IsCongested)

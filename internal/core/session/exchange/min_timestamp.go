@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -81,7 +82,7 @@ func (r *Router) startClockCheck() {
 			case err != nil && e.MinTimestamp > c.highestTimestamp+silentShardMargin:
 				e.needsClockCheck, e.lastRefusal = true, kv.RefusalUnavailable
 				r.exchanges.setDueTime(e, r.config.Clock()+clockCheckInterval)
-			case err != nil || c.isReached(e.MinTimestamp):
+			case err != nil && !mutation.IsActive("silent-shard-makes-min-timestamp-invalid") || c.isReached(e.MinTimestamp):
 				// A shard that did not answer may have returned the timestamp, and must not block calls to the others.
 				r.exchanges.setDueTime(e, e.StartTime)
 			default:

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/kv"
@@ -22,7 +23,7 @@ type feedCursor struct {
 // encode returns the fields and a checksum, which covers clusterID too.
 func (c *feedCursor) encode(clusterID uint64) string {
 	fields := fmt.Sprintf("%s.%d.%d.%x.%x", c.name, c.partition, c.partitionCount, c.start, c.checkpoint.Timestamp)
-	if c.checkpoint.TransactionID != "" {
+	if c.checkpoint.TransactionID != "" && !mutation.IsActive("feed-cursor-omits-transaction-id") {
 		fields += fmt.Sprintf("-%x", c.checkpoint.TransactionID)
 	}
 	return fmt.Sprintf("%s.%016x", fields, xxhash.Sum64String(fields)^clusterID)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/session/exchange"
@@ -185,7 +186,9 @@ func (c *Client) deleteListedFeed(scope exchange.Scope, name string, feedID uint
 		}
 		// A later feed then starts above the ID in every earlier deletion, also one that reached only some shards.
 		round := c.newFeedRound(wire.MethodFeedDelete, request)
-		round.minTimestamp = max(request.Start, catalog.present)
+		if !mutation.IsActive("feed-deletion-keeps-clocks") {
+			round.minTimestamp = max(request.Start, catalog.present)
+		}
 		c.runFeedRound(scope, round, done)
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/session/exchange"
@@ -272,7 +273,7 @@ func (f *Reader) findBatchEnd(byteLimit int) (count int, _ format.FeedCheckpoint
 	// completeCount entries end with the last one of a timestamp.
 	completeCount := 0
 	for byteCount := 0; count < len(f.ready); count++ {
-		if count > 0 && f.ready[count].Timestamp > f.ready[count-1].Timestamp {
+		if count > 0 && (f.ready[count].Timestamp > f.ready[count-1].Timestamp || mutation.IsActive("feed-checkpoint-divides-timestamp")) {
 			completeCount = count
 		}
 		switch byteCount += f.ready[count].CountBytes(); {

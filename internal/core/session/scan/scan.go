@@ -8,6 +8,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/session/cut"
@@ -108,7 +109,7 @@ func (s *Scanner) scanShards(options exchange.Options, firstShard keyspace.Shard
 }
 
 func (c *scanCall) requestPage(shard keyspace.ShardID, startKey string, handler exchange.Handler) {
-	if c.request.StartKey = startKey; c.request.CutTimestamp != 0 {
+	if c.request.StartKey = startKey; c.request.CutTimestamp != 0 && !mutation.IsActive("snapshot-scan-reads-current-rows") {
 		c.request.Method = wire.MethodCutScan
 		c.scanner.snapshots.CallSnapshot(c.scope, shard, c.request, func(response *wire.Response) { handler.HandleResponse(int(shard), response, false) })
 		return
@@ -181,7 +182,9 @@ func (c *scanCall) mergePage() (Page, error) {
 		slices.SortFunc(c.entries, func(a, b kv.Entry) int { return strings.Compare(a.Key, b.Key) })
 	}
 	if c.refusal != nil {
-		c.entries = slices.DeleteFunc(c.entries, func(entry kv.Entry) bool { return entry.Key >= c.refusedKey })
+		c.entries = slices.DeleteFunc(c.entries, func(entry kv.Entry) bool {
+			return entry.Key >= c.refusedKey && !mutation.IsActive("merged-page-passes-in-doubt-row")
+		})
 		if len(c.entries) == 0 {
 			return Page{}, c.refusal
 		}

@@ -4,12 +4,10 @@ import (
 	"errors"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/session"
 	"github.com/puckett-rail/puckett/internal/core/session/exchange"
-	"github.com/puckett-rail/puckett/internal/core/session/transact"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/tester/sessiontest"
 	"github.com/puckett-rail/puckett/kv"
@@ -109,28 +107,5 @@ func TestRecordedOutcomeTakesPrecedenceOverConflict(t *testing.T) {
 	}
 	if result = commitWithConflict(func(uint64) wire.Response { return wire.Response{Code: wire.CodeIDExpired} }); !errors.Is(result.Err, exchange.ErrIDExpired) {
 		t.Errorf("the result is %+v, expected ErrIDExpired", result)
-	}
-}
-
-func TestInvalidHoldYieldsToItsRecordedOutcome(t *testing.T) {
-	// Format 2 accepted a hold that replaces its counter.
-	operations := []kv.Operation{kv.Add("seats", -1), kv.SetCounter("seats", 5), kv.Hold(time.Minute)}
-	requestHash, _ := format.HashRequest(nil, operations, nil)
-	request := transact.NewInvalidHoldRequest(operations, &session.ReadSet{}, transact.ValidateOperations(operations))
-	for _, c := range []struct {
-		lookup         wire.Response
-		expectedStatus kv.Status
-		isInvalid      bool
-	}{
-		{lookup: newRecordedResponse(requestHash, ""), expectedStatus: kv.StatusCommitted},
-		{lookup: sessiontest.NewRefusalResponse(kv.RefusalOverloaded), expectedStatus: kv.StatusRefused},
-		{lookup: newRecordedResponse(requestHash+1, ""), isInvalid: true},
-		{lookup: sessiontest.NewOutcomeResponse(kv.StatusNotFound), isInvalid: true},
-	} {
-		h, result := sessiontest.NewHarness(t, session.Config{}), &sessiontest.OutcomeResult{}
-		h.AnswerInvalidHold(session.Options{}, "id", request, result.SetResult)
-		h.SendResponse(h.TakeRequest(wire.MethodGetOutcome), c.lookup)
-		sessiontest.RequireEqual(t, "status", result.Status, c.expectedStatus)
-		sessiontest.RequireEqual(t, "is ErrInvalid", errors.Is(result.Err, kv.ErrInvalid), c.isInvalid)
 	}
 }

@@ -27,7 +27,7 @@ func appendShard(token []byte, shard *keyspace.ShardID) []byte {
 
 // DecodeReadSet decodes the result of Encode, and shares token. An empty token is a new transaction.
 //
-// The reads of a token from another cluster, or from format 1, are stale. Such a token is not an
+// The reads of a token from another cluster are stale. Such a token is not an
 // error: its commit may be the retry of one that has an outcome, and must then be a duplicate.
 func DecodeReadSet(token []byte, clusterID uint64, shardCount int) (*ReadSet, error) {
 	reads := &ReadSet{}
@@ -53,10 +53,8 @@ func DecodeReadSet(token []byte, clusterID uint64, shardCount int) (*ReadSet, er
 		}
 		reads.stamps = append(reads.stamps, stamp)
 	}
-	var isOwnToken bool
-	if r.HasMore() {
-		isOwnToken, reads.fingerprint = r.ReadFixed() == clusterID, r.ReadFixed()
-	}
+	isOwnToken := r.ReadFixed() == clusterID
+	reads.fingerprint = r.ReadFixed()
 	if !isOwnToken {
 		reads.invalidateReads()
 	} else if int(highestShard) >= shardCount {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/session/commit"
 	"github.com/puckett-rail/puckett/internal/core/session/exchange"
@@ -212,7 +213,7 @@ func (a *Attempt) Finish(err error) {
 func FetchCommitted(a *Attempt, keys []string, done func([]kv.Entry)) {
 	t := a.transaction
 	a.Fetch(keys, func([]kv.Row, error) {
-		if !t.reads.hasHandoff() {
+		if !t.reads.hasHandoff() || mutation.IsActive("deletion-accepts-handed-off-row") {
 			done(a.record.Reads)
 			return
 		}
