@@ -8,6 +8,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/base/mutation"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
 )
 
@@ -25,6 +27,9 @@ func visitRows(data []byte, visit func(key string, value []byte) bool) error {
 		key, value := reader.ReadString(), reader.ReadBytes()
 		if !reader.HasMore() && reader.Finish() != nil {
 			break
+		}
+		if mutation.IsActive("state-transfer-forgets-ids") && keyspace.GetKeyClass(key) == keyspace.OutcomeKey {
+			continue
 		}
 		if !visit(key, value) {
 			return nil
