@@ -1,6 +1,10 @@
 package main
 
+var diskStateDetector = newTestDetector("disk states", "./internal/core/replica/rejoin")
+
 var storageMutations = []definition{
+	{name: "write-record-is-ignored", promise: 1, detectors: []*detector{diskStateDetector}},
+	{name: "relocated-disk-keeps-its-incarnation", promise: 1, detectors: []*detector{diskStateDetector}},
 	{
 		name: "aio-write-never-syncs", promise: 1, path: "internal/disk/wal/aio_linux.go", detectors: []*detector{processDetector},
 		original:    "unix.O_DIRECT|unix.O_DSYNC",
