@@ -3,6 +3,8 @@ package replica
 import (
 	"math"
 	"time"
+
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 )
 
 // noCatchUpIndex is logRetention.catchUpIndex if no follower is catching up.
@@ -39,7 +41,9 @@ func (f *follower) checkCatchUpProgress() {
 	}
 	if f.stall.stalledIndex > 0 && f.matchIndex >= f.stall.stalledIndex {
 		f.stall.stalledIndex = 0
-		f.stall.lateInstallCount++
+		if !mutation.IsActive("late-installation-keeps-stall-timeout") {
+			f.stall.lateInstallCount++
+		}
 	}
 	if !f.isCatchingUp() && f.matchIndex > transfers.lastIndex {
 		f.stall.lateInstallCount = 0
@@ -48,7 +52,7 @@ func (f *follower) checkCatchUpProgress() {
 	timeout := max(f.options.MaxRetainedLogAge, maxStartOffset+f.getStateTransferTimeout()) << f.stall.lateInstallCount
 	f.stall.isStalled = f.now-f.stall.progressTime >= timeout
 	switch {
-	case !f.stall.isStalled || transfers.current == nil:
+	case !f.stall.isStalled || transfers.current == nil || mutation.IsActive("stalled-state-transfer-continues"):
 	case transfers.current.isDelivered():
 		// It retains no table, and a new transfer would discard what the follower has staged.
 		f.stall.stalledIndex = transfers.lastIndex

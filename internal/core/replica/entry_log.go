@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/format"
 )
 
@@ -56,8 +57,8 @@ func recoverEntryLog(now time.Duration, file Log, recovered *Recovered, checkpoi
 		return log
 	}
 	// A checkpoint that an accepted loss has abandoned is older than the log, even if its index is higher.
-	empty.hasGap = isOtherRecoveryEpoch || checkpoint.index < log.baseIndex || format.GetRecoveryEpoch(checkpoint.term) < format.GetRecoveryEpoch(log.getLastPosition().term)
-	if !empty.hasGap {
+	empty.hasGap = isOtherRecoveryEpoch || checkpoint.index < log.baseIndex || !mutation.IsActive("trust-abandoned-store") && format.GetRecoveryEpoch(checkpoint.term) < format.GetRecoveryEpoch(log.getLastPosition().term)
+	if !empty.hasGap || mutation.IsActive("discard-log-before-handshake") {
 		file.Reset()
 	}
 	return empty
@@ -71,7 +72,8 @@ func continuesOtherRecoveryEpoch(recovered *Recovered, checkpoint position) bool
 	}
 	first := recovered.Entries[0]
 	firstRecoveryEpoch, checkpointRecoveryEpoch := format.GetRecoveryEpoch(first.Term), format.GetRecoveryEpoch(checkpoint.term)
-	return first.Size > 0 && firstRecoveryEpoch > checkpointRecoveryEpoch || firstRecoveryEpoch < checkpointRecoveryEpoch
+	return !mutation.IsActive("trust-log-after-abandoned-store") && first.Size > 0 && firstRecoveryEpoch > checkpointRecoveryEpoch ||
+		!mutation.IsActive("trust-earlier-history-after-abandoned-store") && firstRecoveryEpoch < checkpointRecoveryEpoch
 }
 
 func (l *entryLog) getSlot(index uint64) *entrySlot { return &l.slots[index-l.baseIndex] }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 )
 
@@ -65,7 +66,7 @@ func decodeExclusionReport(reader *codec.Reader) (exclusionReport, error) {
 // synced: a leader with a slow disk could otherwise commit an entry on its two followers, reboot
 // without the entry in phaseConfirmed, and then complete the handshake of a partner that lost it.
 func (e *exclusion) isFenced(peer int) bool {
-	return e.state.exclusion.excludesReplica(peer) || e.writer.syncedExclusion.excludesReplica(peer)
+	return e.state.exclusion.excludesReplica(peer) || e.writer.syncedExclusion.excludesReplica(peer) && !mutation.IsActive("drop-fence-before-sync")
 }
 
 // isExcluded reports whether a peer ignores this replica.
@@ -109,7 +110,9 @@ func (e *exclusion) handleReport(from int, report *exclusionReport) (isReadmitte
 	case !own.isActive():
 	case own.excludesReplica(from):
 		// Its report has waited for a sync, so it can answer a handshake again.
-		if own != revoked {
+		if own != revoked && mutation.IsActive("readmit-without-partner") {
+			e.setState(own.getNextEpoch())
+		} else if own != revoked {
 			e.setState(revoked)
 		}
 	case report.state >= revoked:
@@ -143,21 +146,27 @@ func (e *exclusion) answerExclusion(from int, reported exclusionState) {
 func (e *exclusion) sendReport(to int) {
 	report := exclusionReport{state: e.state.exclusion, term: e.state.term, last: e.log.getLastPosition()}
 	// A replica that lost data may have acknowledged entries up to its minimum log position.
-	if minLogPosition := e.rejoin.getMinLogPosition(); report.last.isBefore(minLogPosition) {
+	if minLogPosition := e.rejoin.getMinLogPosition(); report.last.isBefore(minLogPosition) && !mutation.IsActive("report-omits-floor") {
 		report.last = minLogPosition
 	}
 	deferred := deferredMessage{to: to, receiverIncarnation: e.state.incarnations[to].number, kind: kindExclusionReport, payload: report.encodeBody()}
-	if !e.writer.deferUntilSynced(deferred) {
+	if mutation.IsActive("report-before-sync") || !e.writer.deferUntilSynced(deferred) {
 		e.sender.sendBody(to, deferred.kind, deferred.payload)
 	}
 }
 
 func (e *exclusion) canConfirm() bool {
 	report := e.partnerReport
-	// A handshake request may have revoked the exclusion since the report. The fence must be synced
-	// first, or isFenced could end while a write with phaseConfirmed is still pending.
-	return report != nil && e.state.exclusion.getPhase() == phaseFenced && e.writer.syncedExclusion == e.state.exclusion &&
-		e.state.term >= report.term && !e.log.getLastPosition().isBefore(report.last)
+	if report == nil {
+		return false
+	}
+	// A handshake request may have revoked the exclusion since the report.
+	isFenced := e.state.exclusion.getPhase() == phaseFenced || mutation.IsActive("confirm-after-revocation")
+	// Otherwise exclusion.isFenced could end while a write with phaseConfirmed is still pending.
+	isFenceSynced := e.writer.syncedExclusion == e.state.exclusion || mutation.IsActive("confirm-before-fence-sync")
+	coversTerm := e.state.term >= report.term || mutation.IsActive("confirm-with-lower-term")
+	coversLog := !e.log.getLastPosition().isBefore(report.last) || mutation.IsActive("confirm-with-short-log")
+	return isFenced && isFenceSynced && coversTerm && coversLog
 }
 
 func (e *exclusion) advanceExclusion() (next time.Duration) {

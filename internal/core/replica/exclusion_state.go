@@ -1,6 +1,9 @@
 package replica
 
-import "github.com/puckett-rail/puckett/internal/core/keyspace"
+import (
+	"github.com/puckett-rail/puckett/internal/base/mutation"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+)
 
 // exclusionPhase is one survivor's step in the exclusion of the third replica. The other survivor
 // is its partner.
@@ -62,12 +65,19 @@ func (s exclusionState) bindsReplica(replica int) bool {
 // the copy: the copy has its earlier commits, and the other disk its later ones.
 func isPairSufficient(own, other exclusionState, third int) bool {
 	highest := max(own, other)
-	return highest.getPhase() == phaseConfirmed && highest.excludesReplica(third)
+	if mutation.IsActive("outdated-exclusion-suffices") {
+		highest = own
+	}
+	isConfirmed := highest.getPhase() == phaseConfirmed || mutation.IsActive("unconfirmed-exclusion-suffices") && highest.getPhase() == phaseFenced
+	return isConfirmed && highest.excludesReplica(third)
 }
 
 // provesOldDisk reports whether a replica in state s, with partnerIncarnationNumber, has confirmed the exclusion of third
 // and knows a later incarnation of its partner than diskIncarnationNumber. The partner's disk is then the one that has lost
 // data, so its exclusion state counts as that of an empty disk, however high it is.
 func (s exclusionState) provesOldDisk(third int, partnerIncarnationNumber, diskIncarnationNumber uint64) bool {
+	if mutation.IsActive("current-disk-counts-as-old") {
+		partnerIncarnationNumber++
+	}
 	return isPairSufficient(s, 0, third) && diskIncarnationNumber < partnerIncarnationNumber
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
@@ -22,20 +23,20 @@ func (r *Replica) handleHandshake(from int, reader *codec.Reader) {
 	}
 	if !r.rejoin.isRetired && message.incarnations[from] == r.state.incarnations[from] {
 		r.followRecoveryEpoch(format.GetRecoveryEpoch(message.term))
-		if r.rejoin.hasLostSource(from, &message) {
+		if r.rejoin.hasLostSource(from, &message) && !mutation.IsActive("lowered-floor-keeps-history") {
 			// A lower minimum log position would count as the shard's data. The handshake begins a new recovery epoch, or finds that no data is left.
 			r.stopRaft()
 			r.rejoin.startHandshake()
 		}
 		r.rejoin.lowerMinLogPosition(from, &message)
 	}
-	if !r.rejoin.isRetired && r.rejoin.handleMessage(from, &message) {
+	if (!r.rejoin.isRetired || mutation.IsActive("retired-holder-answers")) && r.rejoin.handleMessage(from, &message) {
 		r.startRaft()
 	}
 }
 
 func (r *Replica) advanceHandshake() (next time.Duration) {
-	if r.rejoin.isRetired {
+	if r.rejoin.isRetired && !mutation.IsActive("retired-holder-requests") {
 		return never
 	}
 	if r.rejoin.completeHandshakeIfProven() {
@@ -48,21 +49,26 @@ func (r *Replica) advanceHandshake() (next time.Duration) {
 // checkProgress compares the progress in header with what this replica has and knows, and reports
 // whether the message may be handled.
 func (r *Replica) checkProgress(from int, kind wire.Kind, header *header) bool {
-	if r.rejoin.isRolledBack(header) {
+	if r.rejoin.isRolledBack(header) && !mutation.IsActive("marker-overrides-evidence") {
 		r.distrustDisk(from)
 		return false
 	}
 	// The message is delayed, or its sender was rolled back and must be shown the evidence. A leader
 	// whose memory was restored could otherwise send other entries at the same index and term.
 	// A sender in an earlier recovery epoch learns of this one from the same notice.
-	if header.progress[from].isBefore(r.state.progress[from]) || r.rejoin.isOfEarlierRecoveryEpoch(header.progress[from].term) {
+	isOutdated := header.progress[from].isBefore(r.state.progress[from]) && !mutation.IsActive("accept-outdated-progress")
+	if isOutdated || r.rejoin.isOfEarlierRecoveryEpoch(header.progress[from].term) {
 		if kind != kindProgressNotice {
 			r.sender.sendBody(from, kindProgressNotice, nil)
 		}
 		return false
 	}
 	r.followRecoveryEpoch(format.GetRecoveryEpoch(header.progress[from].term))
-	r.rejoin.mergeProgress(header)
+	if mutation.IsActive("ignore-relayed-progress") {
+		r.state.progress[from] = header.progress[from]
+	} else {
+		r.rejoin.mergeProgress(header)
+	}
 	return true
 }
 
@@ -123,7 +129,7 @@ func (r *Replica) mergeIncarnations(from int, message *handshakeMessage) {
 			r.rejoin.startHandshake()
 		}
 		r.rejoin.proposeIncarnation(reported.number + 1)
-		r.rejoin.isRetired = reported.getGeneration() > r.generation
+		r.rejoin.isRetired = reported.getGeneration() > r.generation && !mutation.IsActive("former-holder-proposes-again")
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 )
 
 // follower is a leader's view of one peer.
@@ -33,7 +35,7 @@ func (f *follower) sendRequest(message *raftpb.Message) {
 	switch {
 	case message.GetType() == raftpb.MsgApp && f.fragments.isSending():
 		// It would overtake the fragments, and be rejected.
-	case countEntryBytes(message) > f.options.MaxAppendBytes:
+	case countEntryBytes(message) > f.options.MaxAppendBytes && !mutation.IsActive("unfragmented-append"):
 		f.fragments.startAppend(message)
 	default:
 		f.lastRequestTime, f.silentSince = f.now, min(f.silentSince, f.now)

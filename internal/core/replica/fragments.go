@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 )
 
 // Invariant: a leader can replicate every entry of its log, whatever its size. Raft repeats an append until it
@@ -154,7 +155,7 @@ func (r *fragmentReceiver) handleFragment(leader int, term uint64, reader *codec
 	if id != r.id {
 		r.id, r.data, r.receivedBytes = id, make([]byte, 0, size), 0
 	}
-	if offset == r.receivedBytes && len(fragment) <= cap(r.data)-len(r.data) {
+	if (offset == r.receivedBytes || mutation.IsActive("accept-fragment-at-any-offset")) && len(fragment) <= cap(r.data)-len(r.data) {
 		r.data, r.receivedBytes = append(r.data, fragment...), offset+len(fragment)
 		if len(r.data) == cap(r.data) {
 			message, r.data = r.data, nil

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
@@ -61,7 +62,7 @@ func (c *leadershipChecker) handleConfirmation(from int, reader *codec.Reader) {
 
 func (r *Replica) answerLeadershipCheck(from int, reader *codec.Reader) {
 	term, sequence := reader.ReadUint(), reader.ReadUint()
-	if reader.Finish() == nil && term == r.state.term && r.writer.hasSyncedJoin() {
+	if reader.Finish() == nil && (term == r.state.term || mutation.IsActive("follower-confirms-an-earlier-term")) && r.writer.hasSyncedJoin() {
 		r.sender.sendCheckMessage(from, kindLeadershipConfirmation, term, sequence)
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
@@ -157,7 +158,7 @@ func (w *logWriter) startSync() {
 	w.state.progress[w.self] = computeProgress(w.state, w.log.getLastPosition())
 	w.pending = append(w.pending, pendingSync{w.state.sequence, w.log.getLastIndex(), w.state.progress[w.self], w.state.exclusion, w.now})
 	saved := *w.state
-	if w.log.hasGap {
+	if w.log.hasGap && !mutation.IsActive("save-abandoned-commit-index") {
 		// The index of an abandoned checkpoint must not commit the file's entries, which a start with the current store recovers.
 		saved.commit = min(saved.commit, w.recoveredCommitIndex)
 	}
@@ -169,7 +170,7 @@ func (w *logWriter) startSync() {
 // deferUntilSynced returns false if all writes so far are durable, and the caller must send the
 // message itself. A full queue drops the messages for peers.
 func (w *logWriter) deferUntilSynced(deferred deferredMessage) (isDeferred bool) {
-	if w.isSynced() {
+	if w.isSynced() || mutation.IsActive("acknowledge-before-sync") && deferred.message.GetType() == raftpb.MsgAppResp {
 		return false
 	}
 	deferred.sequence = w.state.sequence

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
@@ -40,7 +41,9 @@ func (r *Replica) OverrideRejoin(now time.Duration) error {
 		r.exclusion.setState(r.state.exclusion.getNextEpoch())
 	}
 	r.rejoin.overrideWait()
-	r.rejoin.enterRecoveryEpoch(r.rejoin.getNextRecoveryEpoch())
+	if !mutation.IsActive("override-keeps-history") {
+		r.rejoin.enterRecoveryEpoch(r.rejoin.getNextRecoveryEpoch())
+	}
 	r.startRaft()
 	return nil
 }
@@ -62,11 +65,13 @@ func (r *Replica) followRecoveryEpoch(recoveryEpoch format.RecoveryEpoch) {
 // enterRecoveryEpoch moves to the first term of recovery epoch. The Raft node must be stopped.
 func (r *rejoin) enterRecoveryEpoch(recoveryEpoch format.RecoveryEpoch) {
 	r.logger.Warn("the shard may have lost committed transactions; entering a new history", "history", recoveryEpoch)
-	r.saveRecoveryEpoch(recoveryEpoch)
+	if !mutation.IsActive("history-is-not-recorded") {
+		r.saveRecoveryEpoch(recoveryEpoch)
+	}
 	r.state.raiseTerm(recoveryEpoch.GetFirstTerm(), r.self)
 	r.writer.isDirty = true
 	// The partner may have dropped its fence, so this disk no longer has every commit.
-	if r.state.exclusion.isActive() {
+	if r.state.exclusion.isActive() && !mutation.IsActive("exclusion-survives-history") {
 		r.state.exclusion = r.state.exclusion.withPhase(phaseRevoked)
 	}
 	if r.handshake != nil {
@@ -103,7 +108,7 @@ func (r *Replica) checkAcknowledgedTerm(from int, response *raftpb.Message) bool
 	switch {
 	case response.GetReject() || acknowledged.term == 0 || acknowledged.index < r.log.baseIndex:
 		return true
-	case acknowledged.index <= r.log.getLastIndex() && r.log.getPosition(acknowledged.index) == acknowledged:
+	case acknowledged.index <= r.log.getLastIndex() && (r.log.getPosition(acknowledged.index) == acknowledged || mutation.IsActive("abandoned-entry-is-accepted")):
 		return true
 	case r.rejoin.isOfEarlierRecoveryEpoch(acknowledged.term):
 		r.sender.sendBody(from, kindAbandonment, acknowledged.appendTo(codec.AppendUint(nil, r.state.term)))

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 )
@@ -60,14 +61,15 @@ type handshake struct {
 func (r *rejoin) verifyDisk(marker restartMarker, appliedIndex uint64) (isTrusted bool) {
 	last := r.log.getLastPosition()
 	// The saved commit index can precede the log's truncation, so it does not reveal every gap.
-	hasOlderStore := r.log.hasGap || r.state.commit > last.index
+	hasOlderStore := r.log.hasGap && !mutation.IsActive("ignore-gap-before-log") || r.state.commit > last.index
 	// Each start detects a gap again, and the current store closes it, so only discardLogAfterGap records it as a loss.
 	r.state.hasLostWrites = r.state.hasLostWrites || hasOlderStore && !r.log.hasGap || marker.isAheadOf(r.state, r.self)
 	// A new instance needs a handshake even with the latest disk, so that the peers ignore the former one.
 	diskGeneration := r.state.incarnations[r.self].getGeneration()
-	isTrusted = marker.isSatisfiedBy(r.state, r.self) && !hasOlderStore && diskGeneration == r.generation
-	r.isRetired = diskGeneration > r.generation
-	if hasOlderStore && r.state.exclusion.getPhase() == phaseConfirmed {
+	isLogCurrent := marker.isSatisfiedBy(r.state, r.self) || mutation.IsActive("trust-old-disk") && r.state.term > 0
+	isTrusted = isLogCurrent && (!hasOlderStore || mutation.IsActive("trust-older-store")) && (diskGeneration == r.generation || mutation.IsActive("new-holder-trusts-marker"))
+	r.isRetired = diskGeneration > r.generation && !mutation.IsActive("holder-ignores-later-disk")
+	if hasOlderStore && r.state.exclusion.getPhase() == phaseConfirmed && !mutation.IsActive("older-store-stays-confirmed") {
 		// Unlike a copy of the whole disk, this one lacks commits from before the confirmation.
 		r.state.exclusion = r.state.exclusion.withPhase(phaseFenced)
 	}
@@ -86,7 +88,9 @@ func (r *rejoin) verifyDisk(marker restartMarker, appliedIndex uint64) (isTruste
 
 func (r *rejoin) startHandshake() {
 	// The marker is erased first, or the writes of this handshake could make an old disk satisfy it.
-	r.writer.storeMarker(restartMarker{startCount: r.writer.marker.startCount})
+	if !mutation.IsActive("handshake-keeps-marker") {
+		r.writer.storeMarker(restartMarker{startCount: r.writer.marker.startCount})
+	}
 	// The recovered state may not be durable yet, and replies report it.
 	r.writer.isDirty = true
 	r.proposeIncarnation(r.state.incarnations[r.self].number + 1)
@@ -94,8 +98,11 @@ func (r *rejoin) startHandshake() {
 }
 
 func (r *rejoin) proposeIncarnation(number uint64) {
+	if !mutation.IsActive("incarnation-omits-generation") {
+		number = max(number, r.generation.getFirstIncarnationNumber())
+	}
 	r.handshake = &handshake{
-		proposal:        incarnation{number: max(number, r.generation.getFirstIncarnationNumber()), nonce: r.random.Uint64()},
+		proposal:        incarnation{number: number, nonce: r.random.Uint64()},
 		singleReplyTime: r.now + r.options.ElectionTimeout,
 		retryTime:       r.now, retryInterval: r.options.HeartbeatInterval / 2,
 	}
@@ -150,10 +157,10 @@ func (r *rejoin) handleMessage(from int, message *handshakeMessage) (isComplete 
 	r.discardExclusionOfOldDisk(from, message)
 	switch {
 	case message.isRequest:
-		if isCurrent {
+		if isCurrent && !mutation.IsActive("handshake-keeps-exclusion") {
 			r.revokeInsufficientExclusion(from, message.exclusion)
 		}
-		if !r.wouldRepeatAcceptance(message) {
+		if !r.wouldRepeatAcceptance(message) || mutation.IsActive("replacement-accepts-later-loss") {
 			r.answerRequest(from)
 		}
 	case message.isReply:
@@ -273,16 +280,16 @@ func (r *rejoin) hasSufficientReply(peer int) bool {
 // next request makes peer revoke that exclusion.
 func (r *rejoin) hasUsableReply(peer int) bool {
 	reply := r.handshake.replies[peer]
-	return reply != nil && (!reply.exclusion.bindsReplica(r.self) || r.hasSufficientReply(peer))
+	return reply != nil && (!reply.exclusion.bindsReplica(r.self) || r.hasSufficientReply(peer) || mutation.IsActive("accept-binding-reply"))
 }
 
 func (r *rejoin) completeHandshakeIfProven() (isComplete bool) {
 	peers := r.getPeers()
 	hasBothReplies := r.hasUsableReply(peers[0]) && r.hasUsableReply(peers[1])
-	hasSufficientReply := !r.isRecoveryEpochUnknown && (r.hasSufficientReply(peers[0]) || r.hasSufficientReply(peers[1]))
-	if (hasBothReplies || hasSufficientReply && r.now >= r.handshake.singleReplyTime) && r.isGroupInitialized() && !r.needsCurrentDisks() {
+	hasSufficientReply := (!r.isRecoveryEpochUnknown || mutation.IsActive("reinstalled-machine-trusts-one-peer")) && (r.hasSufficientReply(peers[0]) || r.hasSufficientReply(peers[1]))
+	if (hasBothReplies || hasSufficientReply && r.now >= r.handshake.singleReplyTime) && r.isGroupInitialized() && (!r.needsCurrentDisks() || mutation.IsActive("outdated-disks-serve")) {
 		hasTwoLosses := r.hasLostData() && slices.ContainsFunc(r.handshake.replies[:], func(reply *handshakeMessage) bool { return reply != nil && reply.hasLostData })
-		if r.completeHandshake(); hasTwoLosses {
+		if r.completeHandshake(); hasTwoLosses && !mutation.IsActive("two-empty-disks-keep-history") {
 			r.enterRecoveryEpoch(r.getNextRecoveryEpoch())
 		}
 	}
@@ -299,12 +306,14 @@ func (r *rejoin) recoverExclusion() exclusionState {
 		if reply == nil {
 			continue
 		}
-		highest = max(highest, reply.exclusion)
+		if !mutation.IsActive("handshake-keeps-old-epoch") {
+			highest = max(highest, reply.exclusion)
+		}
 		if r.hasSufficientReply(peer) {
 			fenced = max(fenced, own, reply.exclusion.withPhase(phaseFenced))
 		}
 	}
-	if fenced.isActive() {
+	if fenced.isActive() && !mutation.IsActive("handshake-drops-fence") {
 		return fenced
 	}
 	if highest.isActive() {
@@ -344,7 +353,7 @@ func (r *rejoin) needsCurrentDisks() bool {
 // discardLogAfterGap discards the entries that the store cannot reach. That removes the evidence of the loss,
 // so a state record with hasLostWrites precedes it.
 func (r *rejoin) discardLogAfterGap() {
-	r.state.hasLostWrites, r.writer.isDirty = true, true
+	r.state.hasLostWrites, r.writer.isDirty = r.state.hasLostWrites || !mutation.IsActive("discard-log-without-evidence"), true
 	r.writer.startSync()
 	r.log.discardEntries(r.log.getLastPosition())
 }
@@ -404,7 +413,9 @@ func (r *rejoin) hasRejoined() bool {
 
 // isMissingData reports whether the disk is known to be empty, rolled back or still catching up. All
 // the evidence is on the disk, so a reboot does not conceal it.
-func (r *rejoin) isMissingData() bool { return r.hasLostData() || !r.hasReachedMinLogPositions() }
+func (r *rejoin) isMissingData() bool {
+	return r.hasLostData() || !r.hasReachedMinLogPositions() && !mutation.IsActive("partial-catch-up-counts-as-data")
+}
 
 // hasLostData reports whether the disk is known to have been empty or rolled back, and has not caught up since.
 func (r *rejoin) hasLostData() bool { return !r.state.isInitialized || r.lacksWrites() }
@@ -415,7 +426,7 @@ func (r *rejoin) lacksWrites() bool { return r.state.hasLostWrites || r.log.hasG
 // checkOverride fails unless overrideWait would end a wait.
 func (r *rejoin) checkOverride() error {
 	switch {
-	case r.isRetired:
+	case r.isRetired && !mutation.IsActive("override-revives-retired-holder"):
 		return errors.New("override rejoin: the replica has moved to another host")
 	case r.handshake == nil && r.hasReachedMinLogPositions():
 		return errors.New("override rejoin: the replica is not waiting to rejoin")

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
 )
 
@@ -170,7 +171,7 @@ func (s *stateTransferSender) checkProgress(matchIndex uint64, isSilent bool) {
 		for _, chunk := range stream.window {
 			s.sendChunk(chunk)
 		}
-		if len(stream.window) == 0 && stream.isReading {
+		if len(stream.window) == 0 && stream.isReading && !mutation.IsActive("state-transfer-silent-during-read") {
 			// A read that passes many deleted keys can outlast the timeout of both ends. The follower
 			// acknowledges a repeated chunk 0, and without data that cannot start a transfer.
 			s.sendChunk(stream.beginChunkAt(0))

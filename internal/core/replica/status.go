@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
@@ -153,7 +154,7 @@ func (r *Replica) explainWait() string {
 		return "no leader is elected"
 	case r.log.getPosition(r.state.commit).term != r.state.term:
 		return fmt.Sprintf("no entry of term %d is known to be committed", r.state.term)
-	case r.isBehindLeader():
+	case r.isBehindLeader() && !mutation.IsActive("ready-behind-leader"):
 		return fmt.Sprintf("receiving the log: at index %d of %d", r.state.commit, r.commitLag.leaderIndex)
 	case r.applier.applied.term != r.state.term || r.applier.countBacklogBytes(r.state.commit) > maxTransferLagBytes:
 		return fmt.Sprintf("applying the log: at index %d of %d", r.applier.applied.index, r.state.commit)
