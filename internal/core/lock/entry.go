@@ -5,6 +5,7 @@ import (
 	"strings"
 	"unsafe"
 
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/base/pool"
 	"github.com/puckett-rail/puckett/internal/base/prefetch"
 	"github.com/puckett-rail/puckett/kv"
@@ -150,7 +151,7 @@ func (e *Entry) removeHolder(c *claim) {
 // reserveUnits adds amount to the escrow sum of c's direction.
 func (e *Entry) reserveUnits(c *claim, amount int64) {
 	switch {
-	case c.mode != ModeDelta:
+	case c.mode != ModeDelta, mutation.IsActive("escrow-reserves-nothing") && c.isDecrease:
 	case c.isDecrease:
 		e.pendingDecrease += amount
 	default:

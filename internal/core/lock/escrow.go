@@ -1,6 +1,9 @@
 package lock
 
-import "github.com/puckett-rail/puckett/kv"
+import (
+	"github.com/puckett-rail/puckett/internal/base/mutation"
+	"github.com/puckett-rail/puckett/kv"
+)
 
 // evaluateEscrow runs a delta claim on the lowest and the highest outcome of the counter's
 // undecided deltas. It returns a failure only if both fail at the same step, and makes the claim
@@ -14,7 +17,7 @@ func (t *Table) evaluateEscrow(c *claim) kv.Failure {
 		worst, best = best, worst
 	}
 	failure := c.applySteps(&worst, kv.UndecidedTimestamp)
-	if failure.Reason == kv.FailureNone || failure == c.applySteps(&best, kv.UndecidedTimestamp) {
+	if failure.Reason == kv.FailureNone || failure == c.applySteps(&best, kv.UndecidedTimestamp) || mutation.IsActive("sold-out-for-reserved-units") {
 		return failure
 	}
 	t.setNeedsUnits(c, true)

@@ -1,6 +1,9 @@
 package lock
 
-import "github.com/puckett-rail/puckett/kv"
+import (
+	"github.com/puckett-rail/puckett/internal/base/mutation"
+	"github.com/puckett-rail/puckett/kv"
+)
 
 // evaluateRequest decides whether r can hold all its locks now. It grants nothing.
 func (t *Table) evaluateRequest(r *Request) Verdict {
@@ -12,7 +15,7 @@ func (t *Table) evaluateRequest(r *Request) Verdict {
 	if r.OutcomeKey != "" {
 		if outcome := &r.claims[0]; len(outcome.entry.holders) > 0 {
 			return outcome.waitForHolders()
-		} else if t.GetRow(outcome.entry).Exists() {
+		} else if t.GetRow(outcome.entry).Exists() && (!mutation.IsActive("ignore-recorded-outcome") || len(r.Steps) == 0) {
 			return Duplicate
 		}
 	}
@@ -30,7 +33,7 @@ func (t *Table) evaluateRequest(r *Request) Verdict {
 		switch verdict = max(verdict, claimVerdict); {
 		case claimVerdict == Failed && r.OutcomeKey != "":
 			return Granted
-		case claimVerdict == Failed && r.ListsFailures:
+		case claimVerdict == Failed && r.ListsFailures && !mutation.IsActive("expiry-learns-one-failure-of-a-shard"):
 			verdictOnFailure = Failed
 		case claimVerdict >= Conflict:
 			return claimVerdict
@@ -112,7 +115,7 @@ func (t *Table) evaluateGuards(c *claim, joinsChain bool) Verdict {
 		t.GetRow(entry)
 		row = entry.getProjectedRow()
 		failure = c.applySteps(&row, kv.UndecidedTimestamp)
-	case c.mode == ModeDelta && entry.getHolderMode() != ModeExclusive && t.GetRow(entry).Kind == kv.RowCounter:
+	case c.mode == ModeDelta && (entry.getHolderMode() != ModeExclusive || mutation.IsActive("escrow-ignores-prepared-put")) && t.GetRow(entry).Kind == kv.RowCounter:
 		failure = t.evaluateEscrow(c)
 	case !entry.hasWriter(), entry.getHolderMode() == ModeDelta && c.failsAfterAnyDeltas(t.GetRow(entry)):
 		row = *t.GetRow(entry)
@@ -147,12 +150,13 @@ func (t *Table) evaluateGuards(c *claim, joinsChain bool) Verdict {
 func (c *claim) failsAfterAnyDeltas(counter *kv.Row) bool {
 	step := &c.request.Steps[c.firstStep]
 	isStale := step.Version.Timestamp != counter.Version.Timestamp || step.Version.DeltaCount < counter.Version.DeltaCount
-	return step.Kind == kv.OperationCheckAbsent || step.Kind == kv.OperationCheckVersion && isStale
+	return step.Kind == kv.OperationCheckAbsent || step.Kind == kv.OperationCheckVersion && isStale ||
+		mutation.IsActive("check-ignores-pending-deltas") && step.Kind == kv.OperationAdd
 }
 
 // waitForHolders returns the verdict of a claim that needs the entry's holders to finish.
 func (c *claim) waitForHolders() Verdict {
-	if c.entry.inDoubtCount == 0 {
+	if c.entry.inDoubtCount == 0 || mutation.IsActive("wait-for-in-doubt-holder") {
 		c.isBlockedByOrder = true
 		return Waiting
 	}
@@ -168,7 +172,7 @@ func (c *claim) isBehindOthers() bool {
 	if c.entry.hasAdvisoryConflict(c) {
 		return true
 	}
-	return c.entry.queue != nil && !c.hasAdvisoryLock() && c.entry.queue.hasOlderConflict(c)
+	return c.entry.queue != nil && !c.hasAdvisoryLock() && c.entry.queue.hasOlderConflict(c) && !mutation.IsActive("new-arrival-overtakes-waiter")
 }
 
 func (c *claim) hasAdvisoryLock() bool {

@@ -3,6 +3,7 @@ package lock
 import (
 	"slices"
 
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/base/pool"
 )
 
@@ -61,7 +62,9 @@ func (t *Table) notifySuccessors(c *claim, hasCommitted bool) {
 		if hasCommitted {
 			return
 		}
-		successor.request.isInvalidated = true
+		if !mutation.IsActive("handoff-survives-abort") {
+			successor.request.isInvalidated = true
+		}
 	}
 }
 

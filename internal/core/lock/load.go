@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"strings"
 
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/base/pool"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/kv"
@@ -153,7 +154,7 @@ func (t *Table) finishLoad(entry *Entry, row kv.Row) {
 			t.loadedRequests = append(t.loadedRequests, waiter)
 		}
 	}
-	if !entry.hasFullRow() {
+	if !entry.hasFullRow() || mutation.IsActive("load-overwrites-later-write") {
 		entry.setLoadedRow(row, keepsLargeValue)
 	}
 	delete(t.loads, entry)

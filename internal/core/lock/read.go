@@ -5,6 +5,7 @@ import (
 	"iter"
 	"math"
 
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -98,6 +99,9 @@ func (t *Table) FetchRow(r *Request, key string) (FetchedRow, *Entry) {
 func (t *Table) getToken(entry *Entry) ReadSetToken {
 	row := t.GetRow(entry)
 	if !row.Exists() {
+		if mutation.IsActive("absent-version-omits-term") {
+			return ReadSetToken{Count: uint64(entry.deleteCount) << 1}
+		}
 		return ReadSetToken{Term: t.term, Count: uint64(entry.deleteCount) << 1}
 	}
 	return ReadSetToken{Term: t.term, Timestamp: row.Version.Timestamp, Count: row.Version.DeltaCount}
@@ -120,7 +124,7 @@ func (t *Table) ValidateReads(reads []ReadStamp) bool {
 	areCurrent := true
 	for _, read := range reads {
 		entry := t.PinKey(read.Key)
-		if entry.hasWriter() || read.Token != t.getToken(entry) {
+		if entry.hasWriter() && !mutation.IsActive("read-ignores-prepared-writer") || read.Token != t.getToken(entry) {
 			t.addContention(entry, conflictWeight)
 			areCurrent = false
 		}
@@ -157,7 +161,7 @@ func (t *Table) AreReadsUsable(r *Request) bool {
 // isReadUsable reports whether the claim has no read, a current one, or one handed off by the
 // entry's last holder.
 func (t *Table) isReadUsable(c *claim) bool {
-	return c.read == nil || t.isReadCurrent(c.entry, *c.read) || c.entry.isHandoffToken(*c.read, t.term)
+	return c.read == nil || t.isReadCurrent(c.entry, *c.read) || c.entry.isHandoffToken(*c.read, t.term) || mutation.IsActive("skip-validation")
 }
 
 // ListWriters yields the requests with a prepared delta or exclusive lock on the entry.
@@ -176,6 +180,9 @@ func (w Write) GetLastOperation() *kv.Operation {
 // GetDelta returns the sum and number of the additions of a write under a delta lock, and otherwise 0, 0.
 func (w Write) GetDelta() (sum int64, count uint64) {
 	if w.usage != nil {
+		if mutation.IsActive("barrier-read-undoes-a-whole-block") {
+			return w.claim.delta, w.usage.Count
+		}
 		return w.usage.Delta, w.usage.Count
 	}
 	c := w.claim

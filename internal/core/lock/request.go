@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/base/prefetch"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/kv"
@@ -268,8 +269,9 @@ func (c *claim) addStep(stepIndex int32) {
 	c.entry.needsValue = c.entry.needsValue || step.readsHoldValue()
 
 	isDecrease := step.Number < 0
+	isAddition := step.Kind == kv.OperationAdd || mutation.IsActive("set-bounds-takes-delta-lock") && step.Kind == kv.OperationSetBounds
 	switch {
-	case step.Kind == kv.OperationAdd && c.read == nil && (isFirst || c.mode == ModeDelta && c.isDecrease == isDecrease):
+	case isAddition && c.read == nil && (isFirst || c.mode == ModeDelta && c.isDecrease == isDecrease):
 		c.mode, c.isDecrease = ModeDelta, isDecrease
 		c.delta += step.Number
 	case c.hasWrite:

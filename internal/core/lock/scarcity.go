@@ -3,6 +3,8 @@ package lock
 import (
 	"math"
 	"time"
+
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 )
 
 // A counter is scarce once a delta has had to wait for its units. A request with AwaitsVotes is then deferred: it
@@ -85,10 +87,20 @@ func (r *Request) TakesScarceUnits() bool {
 // isRejected, its transaction has failed elsewhere and has no reads, so it needs only its outcome row.
 func (t *Table) ResumeRequest(r *Request, isRejected bool, now time.Duration) Verdict {
 	if r.AwaitsVotes = false; r.state != stateDeferred {
+		if mutation.IsActive("resumed-request-skips-its-guards") {
+			t.dequeueRequest(r)
+			t.grantLocks(r)
+			return Granted
+		}
 		return t.evaluateWaiter(r)
 	}
 	for index := range r.claims {
-		if c := &r.claims[index]; isRejected && c.entry.Key != r.OutcomeKey {
+		c := &r.claims[index]
+		isUnneeded := isRejected && c.entry.Key != r.OutcomeKey
+		if mutation.IsActive("resumed-request-drops-its-contended-keys") {
+			isUnneeded = c.entry.contentionScore > 0
+		}
+		if isUnneeded {
 			c.mode = ModeNone
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/puckett-rail/puckett/internal/base/hashtable"
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/base/pool"
 	"github.com/puckett-rail/puckett/internal/core/flow"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
@@ -158,6 +159,9 @@ func (t *Table) BuildClaims(r *Request) {
 		c := &r.claims[index]
 		if r.IsDryRun && c.read != nil {
 			c.mode = ModeShared
+			if mutation.IsActive("trial-validates-no-read") {
+				c.read = nil
+			}
 		}
 		if c.mode != ModeDelta {
 			c.entry.blockBackoff = t.blockBackoff
@@ -221,7 +225,11 @@ func (t *Table) grantLocks(r *Request) {
 	}
 	r.state = stateHolding
 	for index := range r.claims {
-		if c := &r.claims[index]; c.mode != ModeNone {
+		c := &r.claims[index]
+		if mutation.IsActive("drop-read-locks-at-prepare") && c.mode == ModeShared && !r.isAdvisory {
+			c.mode = ModeNone
+		}
+		if c.mode != ModeNone {
 			c.entry.addHolder(c)
 		}
 	}
@@ -257,6 +265,10 @@ func (w Write) GetEntry() *Entry { return w.claim.entry }
 func (w Write) ApplyTo(row *kv.Row, timestamp uint64) {
 	if w.usage != nil {
 		row.Counter += w.usage.Delta
+		if mutation.IsActive("block-counts-as-one-addition") {
+			row.Version.DeltaCount++
+			return
+		}
 		row.Version.DeltaCount += w.usage.Count
 	} else if failure := w.claim.applySteps(row, timestamp); failure.Reason != kv.FailureNone {
 		panic("commit: operation on locked key " + failure.Key + " failed with " + failure.Reason.String())
@@ -284,9 +296,11 @@ func (t *Table) CommitWrites(r *Request, timestamp uint64, beforeWrite func(Writ
 			entry.isLoaded = true
 		}
 		Write{claim: c}.ApplyTo(t.GetRow(entry), timestamp)
-		t.gap.skipCounts(&entry.row)
+		if !mutation.IsActive("history-repeats-delta-counts") {
+			t.gap.skipCounts(&entry.row)
+		}
 		entry.copyValue()
-		if !entry.row.Exists() {
+		if !entry.row.Exists() && !mutation.IsActive("absent-row-has-no-version") {
 			*t.getDeleteCount(entry)++
 			entry.deleteCount = *t.getDeleteCount(entry)
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/txn/batchlog"
 	"github.com/puckett-rail/puckett/internal/core/txn/commit"
@@ -116,7 +117,7 @@ func (b *Barrier) coversDecision(operations []kv.Operation) bool {
 	}
 	for index := range operations {
 		if operation := &operations[index]; operation.Kind.IsWrite() {
-			if _, isCovered := slices.BinarySearch(b.keyHashes, wire.HashKey(operation.Key)); isCovered {
+			if _, isCovered := slices.BinarySearch(b.keyHashes, wire.HashKey(operation.Key)); isCovered && !mutation.IsActive("barrier-read-defers-no-decision") {
 				return true
 			}
 		}
@@ -134,7 +135,7 @@ func (table *Table) findBarrier(request *env.Request) *Barrier {
 // ArmBarrier adds the barrier of an arm request at a timestamp above the clock, or refuses the request and returns nil.
 func (table *Table) ArmBarrier(request *env.Request, timestamp uint64, deferralTimeout time.Duration) *Barrier {
 	switch {
-	case table.manager.IsRecovering():
+	case table.manager.IsRecovering() && !mutation.IsActive("barrier-is-armed-during-recovery"):
 		// An earlier leader may have answered a commit whose timestamp is above this clock.
 		table.SendRefusal(request.ReplyTo, kv.RefusalUnavailable, 0)
 		return nil
@@ -144,12 +145,26 @@ func (table *Table) ArmBarrier(request *env.Request, timestamp uint64, deferralT
 	}
 	b := &Barrier{
 		client: request.ReplyTo.Client, owner: request.Owner, timestamp: timestamp,
-		keyHashes: slices.Sorted(slices.Values(request.KeyHashes)), coversAllKeys: request.Method != wire.MethodBarrierReadArm,
+		keyHashes: slices.Sorted(slices.Values(request.KeyHashes)), coversAllKeys: coversAllKeys(request),
 		isPrivileged: request.GetRequiredRole() != wire.RoleRead,
 		deadline:     table.Now + min(request.Timeout, maxBarrierLifetime), deferralTimeout: min(deferralTimeout, maxDeferralTimeout), deferralStart: env.Never,
 	}
 	table.barriers = append(table.barriers, b)
 	return b
+}
+
+// coversAllKeys reports whether the barrier of an arm request defers the decisions on every key.
+func coversAllKeys(request *env.Request) bool {
+	switch {
+	case request.Method == wire.MethodBarrierReadArm:
+		return false
+	case request.Method == wire.MethodBarrierArm:
+		return !mutation.IsActive("restore-point-defers-no-decision")
+	case wire.IsReaderCut(request.CutTimestamp):
+		return !mutation.IsActive("full-barrier-defers-no-decision")
+	default:
+		return !mutation.IsActive("cut-defers-no-decision")
+	}
 }
 
 // HandleArm arms a barrier on all keys, for a restore point.
@@ -190,6 +205,10 @@ func (table *Table) HandleRelease(request *env.Request) {
 		return
 	}
 	table.endBarrier(b, barrierReleased)
+	if mutation.IsActive("barrier-is-released-without-batch") {
+		table.SendResponse(request.ReplyTo, &wire.Response{})
+		return
+	}
 	table.log.RespondAfterBatch(request.ReplyTo, &wire.Response{})
 }
 
@@ -230,7 +249,9 @@ func (table *Table) DeferDecision(id protocol.AttemptID, timestamp uint64, opera
 func (table *Table) GetResolvedTimestamp() uint64 {
 	resolved := table.log.GetClock()
 	for _, d := range table.deferrals {
-		resolved = min(resolved, d.timestamp-1)
+		if !mutation.IsActive("feed-resolves-past-deferred-decision") {
+			resolved = min(resolved, d.timestamp-1)
+		}
 	}
 	return resolved
 }
@@ -238,6 +259,9 @@ func (table *Table) GetResolvedTimestamp() uint64 {
 // AdvanceBarriers abandons the barriers that have timed out, and resumes the deferred decisions.
 func (table *Table) AdvanceBarriers() {
 	for _, b := range slices.Backward(table.barriers) {
+		if mutation.IsActive("barrier-survives-its-deferral-timeout") && table.Now >= b.deadline && b.deferralStart != env.Never {
+			b.keyHashes, b.coversAllKeys, b.deferralStart, b.deadline, table.hasChanged = nil, false, env.Never, table.Now+time.Second, true
+		}
 		if table.Now >= b.deadline {
 			table.endBarrier(b, barrierAbandoned)
 		}

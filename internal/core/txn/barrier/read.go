@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/txn/batchlog"
 	"github.com/puckett-rail/puckett/internal/core/txn/commit"
@@ -188,9 +189,13 @@ func (read *barrierRead) rewindRow(entry *lock.Entry, row kv.Row) kv.Row {
 		switch {
 		case record.timestamp <= read.barrier.timestamp:
 		case record.previousRow != nil:
-			row = *record.previousRow
+			if !mutation.IsActive("barrier-read-keeps-later-put") {
+				row = *record.previousRow
+			}
 		default:
-			row.Counter -= record.delta
+			if !mutation.IsActive("barrier-read-keeps-later-delta") {
+				row.Counter -= record.delta
+			}
 			row.Version.DeltaCount -= record.deltaCount
 		}
 	}
@@ -210,7 +215,8 @@ func (r *Reader) sendRows(read *barrierRead) {
 		return
 	}
 	r.Counters.BarrierReads++
-	if r.log.IsApplied(lastDecisionBatch) && r.manager.AreAbortsDurable() {
+	areDecisionsDurable := r.log.IsApplied(lastDecisionBatch) || mutation.IsActive("barrier-read-reveals-an-unlogged-decision")
+	if areDecisionsDurable && (r.manager.AreAbortsDurable() || mutation.IsActive("barrier-read-trusts-an-abort")) {
 		r.SendResponse(read.replyTo, &response)
 	} else {
 		// An own decision can follow the batch of the release, if another barrier has deferred it.

@@ -1,6 +1,9 @@
 package commit
 
-import "github.com/puckett-rail/puckett/kv"
+import (
+	"github.com/puckett-rail/puckett/internal/base/mutation"
+	"github.com/puckett-rail/puckett/kv"
+)
 
 // markCounterUpdates sets IsUpdate in each put_counter whose transaction has read the row or checked its version.
 func (t *transaction) markCounterUpdates() {
@@ -21,7 +24,7 @@ func (t *transaction) markCounterUpdates() {
 		case kv.OperationCheckVersion:
 			isObserved[operation.Key] = true
 		case kv.OperationPutCounter:
-			operation.IsUpdate = isObserved[operation.Key]
+			operation.IsUpdate = isObserved[operation.Key] && !mutation.IsActive("update-replaces-counter")
 		default:
 		}
 	}

@@ -2,6 +2,7 @@ package commit
 
 import (
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
 	"github.com/puckett-rail/puckett/internal/core/wire"
@@ -49,6 +50,10 @@ func (p *participant) handleEarlyCommit(id protocol.AttemptID, r *codec.Reader) 
 	b.locks.Handler = b
 	p.locks.BuildClaims(&b.locks)
 	p.locks.RestoreLocks(&b.locks)
-	p.log.ReplaceRecord(protocol.RecordPrepare, b.recordIndex, b.encodePrepareRecord())
+	if mutation.IsActive("early-commit-ends-the-branch") {
+		b.abortBranch()
+	} else if !mutation.IsActive("early-commit-keeps-the-logged-steps") {
+		p.log.ReplaceRecord(protocol.RecordPrepare, b.recordIndex, b.encodePrepareRecord())
+	}
 	p.log.SealIfFull()
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
@@ -15,7 +16,7 @@ import (
 // reserveBlocks replaces the vote of shard with charges and returns true, if blocks have all that t needs of shard.
 // A recall wounds regardless of age, so only a first attempt uses blocks.
 func (t *transaction) reserveBlocks(shard keyspace.ShardID) bool {
-	if t.attemptCount > 1 || shard == t.outcomeShard || t.hasReadsOn(shard) {
+	if t.attemptCount > 1 || shard == t.outcomeShard || t.hasReadsOn(shard) && !mutation.IsActive("block-replaces-validation") {
 		return false
 	}
 	return t.coordinator.features.Escrow.ReserveUnits(&t.charges, shard, t.operations, t.keyShards)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/txn/admission"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
@@ -92,7 +93,11 @@ func (t *transaction) acceptIntentVote(p *voter, v *protocol.Vote) bool {
 		// rejectIntent withdraws.
 	case v.Kind.IsFinal():
 		if v.Kind == protocol.VoteRedirect {
-			t.coordinator.SendResponse(t.replyTo, &wire.Response{Code: wire.CodeEarlyRedirect, Leader: wire.NoLeader, Shard: p.shard, AdditionHash: v.AdditionHash})
+			code := wire.CodeEarlyRedirect
+			if mutation.IsActive("early-redirect-had-no-effect") {
+				code = wire.CodeRedirect
+			}
+			t.coordinator.SendResponse(t.replyTo, &wire.Response{Code: code, Leader: wire.NoLeader, Shard: p.shard, AdditionHash: v.AdditionHash})
 		}
 		retained := *v
 		retained.Failure.Key = strings.Clone(v.Failure.Key)
@@ -112,7 +117,11 @@ func (t *transaction) withdrawIntent(resume func(*transaction)) {
 	c.Counters.Withdrawals++
 	c.log.ForgetRecord(t.intent.recordIndex)
 	c.log.ScheduleBatch(0)
-	c.suspendAttempt(suspension{transaction: t, batch: c.log.GetOpenSequence(), resume: resume, isWithdrawal: true})
+	batch := c.log.GetOpenSequence()
+	if mutation.IsActive("abort-before-withdrawal-is-durable") {
+		batch = t.intent.batch
+	}
+	c.suspendAttempt(suspension{transaction: t, batch: batch, resume: resume, isWithdrawal: true})
 }
 
 func (c *coordinator) suspendAttempt(s suspension) {
@@ -142,7 +151,7 @@ func (c *coordinator) resumeAttempts() {
 // commitIntent ends an attempt whose participants have all prepared.
 func (t *transaction) commitIntent() {
 	c := t.coordinator
-	if !c.log.IsApplied(t.intent.batch) {
+	if !c.log.IsApplied(t.intent.batch) && !mutation.IsActive("answer-before-intent-is-durable") {
 		c.suspendAttempt(suspension{transaction: t, batch: t.intent.batch, resume: (*transaction).commitIntent})
 		return
 	}
@@ -154,8 +163,11 @@ func (t *transaction) commitIntent() {
 		t.decideAttempt()
 		return
 	}
-	if t.deferDecision(timestamp) {
+	if !mutation.IsActive("one-round-decision-is-not-deferred") && t.deferDecision(timestamp) {
 		return
+	}
+	if mutation.IsActive("one-round-timestamp-from-clock") {
+		timestamp = c.log.TakeTimestamp()
 	}
 	c.Counters.Committed++
 	c.Counters.OneRoundCommits++
@@ -172,7 +184,9 @@ func (t *transaction) rejectIntent() {
 	c, outcome := t.coordinator, t.getRejectionOutcome()
 	c.Counters.Rejected++
 	result := t.recordResult(&outcome, t.takeDecisionTimestamp())
-	c.writer.writeOutcome(&t.locks, &result)
+	if !mutation.IsActive("intent-rejection-is-not-recorded") {
+		c.writer.writeOutcome(&t.locks, &result)
+	}
 	t.withdrawIntent((*transaction).answerRejection)
 	c.log.SealIfFull()
 }
@@ -189,6 +203,9 @@ func (t *transaction) answerRejection() {
 func (t *transaction) appendIntentRecord(buffer []byte) []byte {
 	c, record := t.coordinator, &t.coordinator.intentScratch
 	record.ID, record.Outcome, record.Charges = t.id, t.getCommitOutcome(t.intent.ownVote), t.charges
+	if mutation.IsActive("intent-omits-reservations") {
+		record.Charges = nil
+	}
 	record.Participants, record.Operations = record.Participants[:0], nil
 	for index := range t.voters {
 		if p := &t.voters[index]; p.isPending() {

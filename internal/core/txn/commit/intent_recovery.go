@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/txn/batchlog"
@@ -119,7 +120,9 @@ func (table *recoveryTable) sweepRecoveries() {
 			}
 		}
 	}
-	table.updateBlockDoubts()
+	if !mutation.IsActive("block-in-recovery-is-never-in-doubt") {
+		table.updateBlockDoubts()
+	}
 }
 
 // handleInquiry answers after a batch, which makes the fence and any earlier vote durable.
@@ -128,25 +131,32 @@ func (p *participant) handleInquiry(from wire.Address, id protocol.AttemptID, r 
 	if r.Finish() != nil {
 		return
 	}
-	p.log.AdvanceClock(fence)
+	if !mutation.IsActive("inquiry-sets-no-fence") {
+		p.log.AdvanceClock(fence)
+	}
 	answer := protocol.Vote{Kind: protocol.VoteAbsent}
-	if b := p.findBranch(id); b != nil && b.locks.IsHolding() && !b.locks.HasFailed() {
+	if b := p.findBranch(id); b != nil && b.locks.IsHolding() && (!b.locks.HasFailed() || mutation.IsActive("inquiry-ignores-failed-guard")) {
 		answer, b.reportedDoubt = protocol.Vote{Kind: protocol.VotePrepared, Timestamp: b.voteTimestamp}, doubt
 	}
 	p.Scratch = answer.AppendTo(p.Scratch[:0])
+	if mutation.IsActive("inquiry-is-answered-at-once") {
+		p.Sender.Send(from, protocol.AppendListElement([]byte{byte(protocol.KindVote)}, id, p.Scratch))
+		return
+	}
 	p.log.SendVoteAfterBatch(from, id, p.Scratch)
 }
 
 func (table *recoveryTable) countVote(attempt *recovery, shard keyspace.ShardID, v *protocol.Vote) {
 	index := slices.IndexFunc(attempt.voters, func(p voter) bool { return p.shard == shard && p.isPending() })
 	// Any other vote answers the original prepare, a late copy of which may have been granted since.
-	if index < 0 || v.Kind != protocol.VotePrepared && v.Kind != protocol.VoteAbsent || v.Failure.Reason != kv.FailureNone {
+	hasFailure := v.Failure.Reason != kv.FailureNone && !mutation.IsActive("recovery-counts-vote-with-failure")
+	if index < 0 || v.Kind != protocol.VotePrepared && v.Kind != protocol.VoteAbsent || hasFailure {
 		return
 	}
 	table.finishVoter(&attempt.voters[index], voterPrepared)
 	attempt.highestVote = max(attempt.highestVote, v.Timestamp)
 	switch timestamp, mayCommit := protocol.GetImplicitTimestamp(attempt.outcome.Timestamp, attempt.highestVote); {
-	case v.Kind == protocol.VoteAbsent || !mayCommit:
+	case v.Kind == protocol.VoteAbsent && !mutation.IsActive("recovery-commits-absent-participant"), !mayCommit, mutation.IsActive("recovery-presumes-abort"):
 		table.abortAttempt(attempt)
 	case !slices.ContainsFunc(attempt.voters, func(p voter) bool { return p.isPending() }):
 		table.commitAttempt(attempt, timestamp)
@@ -175,10 +185,13 @@ func (table *recoveryTable) commitAttempt(attempt *recovery, timestamp uint64) {
 	attempt.outcome.Timestamp = timestamp
 	result := protocol.DecisionResult{Timestamp: timestamp, IsCommitted: true, Outcome: format.AppendOutcome(nil, &attempt.outcome)}
 	table.Counters.RecoveredAdditions += uint64(len(attempt.charges))
+	if mutation.IsActive("recovery-spends-no-block") {
+		table.coordinator.settleCharges(&attempt.charges, &protocol.DecisionResult{})
+	}
 	table.coordinator.settleCharges(&attempt.charges, &result)
 	table.decisions.addDecision(attempt.id, attempt.voters, table.Shard, &result)
 	own := table.takeOwnBranch(attempt)
-	if attempt.operations != nil {
+	if attempt.operations != nil && !mutation.IsActive("feed-omits-recovered-commit") {
 		table.features.Feeds.AddEntry(own.locks.OutcomeKey[len(keyspace.OutcomePrefix):], attempt.operations, result)
 	}
 	own.finishBranch(&result)
@@ -194,6 +207,10 @@ func (table *recoveryTable) abortAttempt(attempt *recovery) {
 		p := &attempt.voters[index]
 		table.finishVoter(p, voterFinished)
 		table.Scratch = table.BeginMessage(protocol.KindAbort, attempt.id)
+		if mutation.IsActive("recovery-reveals-abort-at-once") {
+			table.Sender.Send(table.peers.GetLeader(p.shard), table.Scratch)
+			continue
+		}
 		table.log.SendAfterBatch(table.peers.GetLeader(p.shard), table.Scratch, 0)
 	}
 }

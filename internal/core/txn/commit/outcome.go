@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/txn/admission"
 	"github.com/puckett-rail/puckett/internal/core/txn/env"
@@ -14,9 +15,10 @@ func (t *transaction) decideIfReady() {
 	if t.hasDeferredVoter {
 		t.resumeDeferredVoters()
 	}
+	hasOwnVerdict := t.hasOwnVerdict || mutation.IsActive("decide-before-own-units")
 	// An internal transaction waits for all votes, so that one attempt finds the failures of every shard.
 	switch {
-	case t.holdsOutcomeRow && (t.isRejectedWithoutLocks() && !t.isInternal() || t.hasOwnVerdict && t.pendingVoteCount == 0 && !t.locks.HasPredecessor()):
+	case t.holdsOutcomeRow && (t.isRejectedWithoutLocks() && !t.isInternal() || hasOwnVerdict && t.pendingVoteCount == 0 && !t.locks.HasPredecessor()):
 		t.decideAttempt()
 	case t.isWounded && t.awaitsOwnUnits():
 		t.HandleWound()
@@ -39,7 +41,7 @@ func (t *transaction) decideAttempt() {
 	switch err := kv.ValidateUnusedTransactionID(t.getTransactionID()); {
 	case err != nil && !t.isInternal():
 		t.answerWithoutDecision(env.NewInvalidResponse(err))
-	case t.locks.IsDryRun && t.failure.Reason == kv.FailureNone:
+	case t.locks.IsDryRun && t.failure.Reason == kv.FailureNone && !mutation.IsActive("trial-commits"):
 		t.repeatAfterDryRun()
 	case t.deferDecision(t.takeDecisionTimestamp()):
 	case t.expansion != nil && t.reviewExpansion():
@@ -110,10 +112,13 @@ func (t *transaction) decideOutcome() {
 			}
 		}
 	}
-	if t.isInternal() {
+	switch {
+	case t.isInternal():
 		t.expansion.ObserveDecision()
 		c.log.ScheduleBatch(0)
-	} else {
+	case mutation.IsActive("answer-before-commit"):
+		c.SendResponse(t.replyTo, &response)
+	default:
 		c.log.RespondAfterBatch(t.replyTo, &response)
 	}
 	c.admission.ReturnTicketAfterBatch(&t.ticket)

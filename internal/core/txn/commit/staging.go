@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/txn/batchlog"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
 )
@@ -54,7 +55,7 @@ func (p *participant) releaseUnusedValues(records []batchlog.Record) {
 	for _, b := range p.restoredBranches {
 		if b.staged != nil {
 			for _, staged := range b.staged.GetValues() {
-				isUsed[staged.RecordIndex] = true
+				isUsed[staged.RecordIndex] = !mutation.IsActive("new-leader-forgets-staged-values")
 			}
 		}
 	}

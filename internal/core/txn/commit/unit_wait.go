@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/txn/admission"
 	"github.com/puckett-rail/puckett/kv"
@@ -48,6 +49,9 @@ func (t *transaction) deferVoter(p *voter) {
 	if t.allowsDeferral {
 		t.coordinator.Counters.DeferredPrepares++
 		t.setState(p, voterDeferred)
+		if mutation.IsActive("deferred-vote-is-final") {
+			t.setState(p, voterFinished)
+		}
 		if t.hasDeferredVoter = true; p.shard == t.outcomeShard {
 			t.announceWait()
 		}
@@ -72,6 +76,12 @@ func (t *transaction) resumeDeferredVoters() {
 	for index := range t.voters {
 		switch p := &t.voters[index]; {
 		case p.state != voterDeferred:
+		case t.needsVote(p) && mutation.IsActive("resumed-prepare-omits-steps"):
+			failure := t.failure
+			t.failure.Reason = kv.FailureRowExists
+			t.setState(p, voterAsked)
+			t.sendPrepare(p)
+			t.failure = failure
 		case t.needsVote(p):
 			t.setState(p, voterAsked)
 			t.sendPrepare(p)

@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/txn/batchlog"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
@@ -20,7 +21,7 @@ type rowWriter struct {
 // applyDecision applies a decision to the locks that an attempt holds on this shard, and releases them.
 func (w *rowWriter) applyDecision(request *lock.Request, result *protocol.DecisionResult, isOwnDecision bool) {
 	w.log.AdvanceClock(result.Timestamp)
-	if request.OutcomeKey != "" {
+	if request.OutcomeKey != "" && (result.IsCommitted || !mutation.IsActive("record-only-commits")) {
 		w.writeOutcome(request, result)
 	}
 	switch {
@@ -34,6 +35,9 @@ func (w *rowWriter) applyDecision(request *lock.Request, result *protocol.Decisi
 }
 
 func (w *rowWriter) commitSteps(request *lock.Request, result *protocol.DecisionResult, isOwnDecision bool) {
+	if mutation.IsActive("late-decision-restarts-timeout") {
+		result.MinAge = 0
+	}
 	for index := range request.Steps {
 		step := &request.Steps[index]
 		if w.log.AddPendingBytes(len(step.Value)); step.Kind.IsHoldKind() {
@@ -46,7 +50,8 @@ func (w *rowWriter) commitSteps(request *lock.Request, result *protocol.Decision
 			// The step has only the new deadline, but the batch gets the whole row.
 			w.log.AddPendingBytes(len(w.locks.GetRow(entry).Value))
 		}
-		w.recordWrite(entry, write, timestamp, result.HasCommitRecord && protocol.IsValueStep(write.GetLastOperation()))
+		isDerived := result.HasCommitRecord && (protocol.IsValueStep(write.GetLastOperation()) || mutation.IsActive("commit-record-replaces-every-row"))
+		w.recordWrite(entry, write, timestamp, isDerived)
 		// A commit in one round was durable before its record.
 		if isOwnDecision && !result.HasCommitRecord {
 			entry.DecisionBatch = w.log.GetOpenSequence()

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
 	"github.com/puckett-rail/puckett/kv"
@@ -17,6 +18,9 @@ type WriterList []protocol.AttemptID
 
 func (p *participant) listWriters(isSelected func(*branch) bool) (writers WriterList) {
 	for _, b := range p.branches.Select(func(b *branch) bool { return b.locks.IsHolding() && isSelected(b) }) {
+		if mutation.IsActive("scan-ignores-blocks") && b.locks.IsBlock {
+			continue
+		}
 		writers = append(writers, b.id)
 	}
 	return writers
@@ -24,9 +28,13 @@ func (p *participant) listWriters(isSelected func(*branch) bool) (writers Writer
 
 // ListWritersUpTo returns the attempts that may still commit at or below timestamp.
 func (m *Manager) ListWritersUpTo(timestamp uint64) WriterList {
-	writers := m.participant.listWriters(func(b *branch) bool { return b.voteTimestamp <= timestamp })
+	writers := m.participant.listWriters(func(b *branch) bool {
+		return b.voteTimestamp <= timestamp && !mutation.IsActive("cut-ignores-prepared-writer")
+	})
 	for _, t := range m.coordinator.transactions.Select(func(t *transaction) bool { return t.mayCommitBy(timestamp) }) {
-		writers = append(writers, t.id)
+		if !mutation.IsActive("cut-ignores-intent") {
+			writers = append(writers, t.id)
+		}
 	}
 	return writers
 }
@@ -34,10 +42,10 @@ func (m *Manager) ListWritersUpTo(timestamp uint64) WriterList {
 // AppendRowWriters appends the writers of entry that may still commit at or below timestamp, and recalls the escrow blocks among them.
 func (m *Manager) AppendRowWriters(writers WriterList, entry *lock.Entry, timestamp uint64) WriterList {
 	for writer := range entry.ListWriters() {
-		if b, isBranch := writer.Handler.(*branch); isBranch && b.voteTimestamp <= timestamp {
+		if b, isBranch := writer.Handler.(*branch); isBranch && b.voteTimestamp <= timestamp && !mutation.IsActive("barrier-read-ignores-prepared-writer") {
 			writers = append(writers, b.id)
 			b.recallBlock()
-		} else if own, isOwn := writer.Handler.(*transaction); isOwn && own.mayCommitBy(timestamp) {
+		} else if own, isOwn := writer.Handler.(*transaction); isOwn && own.mayCommitBy(timestamp) && !mutation.IsActive("barrier-read-ignores-intent") {
 			writers = append(writers, own.id)
 		}
 	}
@@ -56,7 +64,7 @@ func (m *Manager) ListPreparedWriters(startKey, endKey string) WriterList {
 // findFirstWrite returns the lowest key from startKey that the branch writes, or endKey if that is lower.
 func (b *branch) findFirstWrite(startKey, endKey string) string {
 	for index := range b.locks.Steps {
-		if step := &b.locks.Steps[index]; step.Kind.IsWrite() && step.Key >= startKey {
+		if step := &b.locks.Steps[index]; step.Kind.IsWrite() && step.Key >= startKey && !mutation.IsActive("scan-ignores-prepared-writer") {
 			endKey = min(endKey, step.Key)
 		}
 	}
@@ -124,5 +132,6 @@ func (m *Manager) ResumeDecision(id protocol.AttemptID) {
 }
 
 func (t *transaction) mayCommitBy(timestamp uint64) bool {
-	return t.intent != nil && t.intent.ownVote <= timestamp || t.decisionTimestamp != 0 && t.decisionTimestamp <= timestamp
+	return t.intent != nil && t.intent.ownVote <= timestamp ||
+		t.decisionTimestamp != 0 && t.decisionTimestamp <= timestamp && !mutation.IsActive("barrier-read-ignores-deferred-decision")
 }

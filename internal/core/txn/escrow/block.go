@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
@@ -90,7 +91,8 @@ type block struct {
 // findBlock returns a block for the addition, in a state from first to blockRenewing, or nil.
 func (table *Table) findBlock(shard keyspace.ShardID, addition *kv.Operation, first blockState) *block {
 	for _, b := range table.shardBlocks[shard] {
-		if b.key == addition.Key && b.isDecrease == (addition.Number < 0) && first <= b.state && b.state <= blockRenewing {
+		hasDirection := b.isDecrease == (addition.Number < 0) || mutation.IsActive("block-serves-both-directions")
+		if b.key == addition.Key && hasDirection && first <= b.state && b.state <= blockRenewing {
 			return b
 		}
 	}
@@ -150,7 +152,9 @@ func (table *Table) HandleVote(shard keyspace.ShardID, id protocol.AttemptID, ki
 	switch {
 	case b == nil || b.state != blockRequested || !kind.IsFinal():
 	case kind == protocol.VotePrepared:
-		table.log.AdvanceClock(timestamp)
+		if !mutation.IsActive("block-vote-does-not-advance-clock") {
+			table.log.AdvanceClock(timestamp)
+		}
 		b.state, b.grantTime, b.deadline = blockOpen, table.Now, table.Now+blockLifetime
 		if b.predecessor != nil {
 			table.closeBlock(b.predecessor)
@@ -182,7 +186,7 @@ func (table *Table) closeBlock(b *block) {
 	if b.state == blockClosed {
 		return
 	}
-	if b.chargeCount > 0 {
+	if b.chargeCount > 0 && !mutation.IsActive("block-closes-with-reservations") {
 		b.state, b.deadline = blockClosing, env.Never
 		return
 	}
@@ -207,7 +211,7 @@ func (table *Table) HandleQuery(from wire.Address, id protocol.AttemptID, isWoun
 	case id.GetTerm() < table.Term:
 		table.sendDoubt(from, b)
 	case isWound:
-		if table.closeBlock(b); b.state == blockClosing {
+		if table.closeBlock(b); b.state == blockClosing && !mutation.IsActive("recall-wounds-no-reservation") {
 			table.manager.WoundChargers(b.id)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/txn/env"
@@ -27,7 +28,11 @@ func (table *Table) ReserveUnits(charges *[]protocol.Charge, shard keyspace.Shar
 			continue
 		}
 		b := table.findBlock(shard, operation, blockOpen)
-		if b == nil || operation.Kind != kv.OperationAdd || operation.IsReversal() || !b.hasUnits(operation.Number) ||
+		if mutation.IsActive("block-is-spent-before-its-vote") {
+			b = table.findBlock(shard, operation, blockRequested)
+		}
+		isAddition := operation.Kind == kv.OperationAdd || mutation.IsActive("block-serves-any-operation")
+		if b == nil || !isAddition || operation.IsReversal() || !b.hasUnits(operation.Number) ||
 			slices.ContainsFunc((*charges)[start:], func(other protocol.Charge) bool { return table.getChargedBlock(other).key == b.key }) {
 			*charges = (*charges)[:start]
 			return false
@@ -50,7 +55,7 @@ func (table *Table) getChargedBlock(charge protocol.Charge) *block {
 }
 
 func (b *block) hasUnits(delta int64) bool {
-	return lock.GetMagnitude(delta) <= b.units-b.takenUnits && len(b.usages) < maxUsageCount
+	return (lock.GetMagnitude(delta) <= b.units-b.takenUnits || mutation.IsActive("block-is-overspent")) && len(b.usages) < maxUsageCount
 }
 
 // SettleCharges implements commit.Escrow.
@@ -72,7 +77,7 @@ func (table *Table) SettleCharges(charges []protocol.Charge, isCommitted bool, t
 func (table *Table) logUsage(b *block, delta int64, timestamp uint64) {
 	isFirst := len(b.usages) == 0
 	index := slices.IndexFunc(b.usages, func(usage lock.BlockUsage) bool {
-		return usage.Timestamp/wire.BarrierAlignment == timestamp/wire.BarrierAlignment
+		return usage.Timestamp/wire.BarrierAlignment == timestamp/wire.BarrierAlignment || mutation.IsActive("block-usage-spans-a-barrier")
 	})
 	if index < 0 {
 		index, b.usages = len(b.usages), append(b.usages, lock.BlockUsage{})
@@ -82,7 +87,7 @@ func (table *Table) logUsage(b *block, delta int64, timestamp uint64) {
 	table.Counters.BlockAdditions++
 	if table.Scratch = codec.AppendUint(table.appendResult(b.id.AppendTo(table.Scratch[:0]), b), uint64(b.shard)); isFirst {
 		b.recordIndex = table.log.AddRecord(protocol.RecordDecision, table.Scratch)
-	} else {
+	} else if !mutation.IsActive("block-logs-only-its-first-addition") {
 		table.log.ReplaceRecord(protocol.RecordDecision, b.recordIndex, table.Scratch)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"unsafe"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/base/pool"
 	"github.com/puckett-rail/puckett/internal/core/flow"
 	"github.com/puckett-rail/puckett/internal/core/format"
@@ -52,9 +53,9 @@ type expansion struct {
 	// foundHolds are the active rows of the first releases in requested, or that of an expiry.
 	foundHolds []format.ActiveHold
 	// foundBytes is the charge of foundHolds in the result of getBudget.
-	foundBytes  int32
-	isProbing   bool
-	hasTimeouts bool
+	foundBytes      int32
+	isLookingUpHold bool
+	hasTimeouts     bool
 	// refusal is the response after commit.ReviewRefuse.
 	refusal *wire.Response
 	// recheck is nil unless the hold lookups are being repeated.
@@ -123,7 +124,7 @@ func (h *expansion) Release() {
 func (h *expansion) isExpiry() bool { return h.expiry != nil }
 
 // IsLookingUpHold implements commit.Expansion.
-func (h *expansion) IsLookingUpHold() bool { return h.isProbing }
+func (h *expansion) IsLookingUpHold() bool { return h.isLookingUpHold }
 
 // MayRetryFailure implements commit.Expansion.
 func (h *expansion) MayRetryFailure() bool { return len(h.foundHolds) > 0 }
@@ -143,7 +144,7 @@ func (h *expansion) GetRefusal() *wire.Response { return h.refusal }
 // ObserveFailures records the failed reversals among failures. The expiry returns the other units, and the end row lists these.
 func (h *expansion) ObserveFailures(failures []kv.Failure, timestamp uint64) {
 	for _, failure := range failures {
-		if h.isProbing || failure.OperationIndex < holdEndOperationCount {
+		if h.isLookingUpHold || failure.OperationIndex < holdEndOperationCount {
 			continue
 		}
 		// An attempt that follows a wound has the same operations, and so reports a failure again.
@@ -162,14 +163,14 @@ func (h *expansion) ObserveDecision() {
 // Expand implements commit.Expansion.
 func (h *expansion) Expand(buffer []kv.Operation) []kv.Operation {
 	foundCount := 0
-	h.operations, h.requestedIndexes, h.buffer, h.isProbing = buffer[:0], h.requestedIndexes[:0], h.buffer[:0], false
+	h.operations, h.requestedIndexes, h.buffer, h.isLookingUpHold = buffer[:0], h.requestedIndexes[:0], h.buffer[:0], false
 	for index := 0; index < len(h.requested) && h.hasReads; index++ {
 		// The lowest of all failures rejects such a transaction, so an ended hold precedes its second reversal.
 		if operation := &h.requested[index]; operation.Kind == kv.OperationReleaseHold {
 			h.appendExpansion(index, kv.CheckAbsent(keyspace.EndedHoldPrefix+operation.Key))
 		}
 	}
-	for index := 0; index < len(h.requested) && !h.isProbing; index++ {
+	for index := 0; index < len(h.requested) && !h.isLookingUpHold; index++ {
 		switch operation := &h.requested[index]; {
 		case !operation.Kind.IsHoldKind():
 			h.appendExpansion(index, *operation)
@@ -187,7 +188,9 @@ func (h *expansion) Expand(buffer []kv.Operation) []kv.Operation {
 			foundCount++
 		default:
 			// Without the reversal, the guards of the other operations could fail wrongly.
-			h.operations, h.requestedIndexes, h.isProbing = h.operations[:0], h.requestedIndexes[:0], true
+			if !mutation.IsActive("probe-keeps-the-other-operations") {
+				h.operations, h.requestedIndexes, h.isLookingUpHold = h.operations[:0], h.requestedIndexes[:0], true
+			}
 			h.appendHoldEnd(index, &kv.HoldStatus{State: kv.HoldReleased}, kv.CheckAbsent)
 		}
 	}
@@ -216,7 +219,14 @@ func (h *expansion) appendHoldEnd(index int, status *kv.HoldStatus, newLastOpera
 	activeKey := h.formatKey(keyspace.ActiveHoldPrefix, operation.Key)
 	operation.Key = h.formatKey(keyspace.EndedHoldPrefix, operation.Key)
 	operation.Value = h.takeAppendedBytes(format.AppendHoldStatus(h.buffer, status))
-	h.appendExpansion(index, operation, kv.CheckExists(activeKey), newLastOperation(activeKey))
+	switch isConfirmation := operation.Kind == kv.OperationConfirmHold; {
+	case mutation.IsActive("absent-hold-is-confirmed") && isConfirmation:
+		h.appendExpansion(index, operation, kv.Delete(activeKey), newLastOperation(activeKey))
+	case mutation.IsActive("ended-hold-ends-again") && isConfirmation:
+		h.appendExpansion(index, kv.Put(operation.Key, operation.Value), kv.Delete(activeKey))
+	default:
+		h.appendExpansion(index, operation, kv.CheckExists(activeKey), newLastOperation(activeKey))
+	}
 }
 
 func (h *expansion) appendReversal(index int, hold *format.ActiveHold) {
@@ -224,7 +234,12 @@ func (h *expansion) appendReversal(index int, hold *format.ActiveHold) {
 	if h.isExpiry() {
 		_, shardTime, _ := h.expirer.peers.GetShardTime()
 		status = kv.HoldStatus{State: kv.HoldExpired, Deadline: hold.Deadline, ExpiryTime: shardTime, FailedReversals: h.failedReversals}
-		hold.Reversal = slices.DeleteFunc(hold.Reversal, func(addition kv.Operation) bool { return addition.Number == 0 })
+		hold.Reversal = slices.DeleteFunc(hold.Reversal, func(addition kv.Operation) bool {
+			return addition.Number == 0 || mutation.IsActive("failed-reversal-skips-all-others") && len(h.failedReversals) > 0
+		})
+	}
+	if mutation.IsActive("failed-reversal-is-silent") {
+		status = kv.HoldStatus{State: status.State}
 	}
 	h.appendHoldEnd(index, &status, kv.Delete)
 	h.appendExpansion(index, hold.Reversal...)
@@ -232,7 +247,7 @@ func (h *expansion) appendReversal(index int, hold *format.ActiveHold) {
 
 // ReviewAttempt restates any failure for the requested operations if it returns commit.ReviewDecide.
 func (h *expansion) ReviewAttempt(operations []kv.Operation, failure *kv.Failure, failureTimestamp *uint64) commit.Review {
-	if h.isExpiry() && h.expiry.isCanceled {
+	if h.isExpiry() && h.expiry.isCanceled && !mutation.IsActive("started-expiry-ignores-extension") {
 		// An extension has replaced the timer. None can commit from here on, because the expiry has locked the active row.
 		return commit.ReviewAbandon
 	}
@@ -265,7 +280,7 @@ func (h *expansion) ReviewAttempt(operations []kv.Operation, failure *kv.Failure
 		return commit.ReviewDecide
 	case h.isExpiry():
 		// ObserveFailures has removed the failed reversals.
-	case !h.hasReads && h.reversesKey(failure.Key):
+	case !h.hasReads && h.reversesKey(failure.Key) && !mutation.IsActive("release-reports-second-reversal"):
 		h.recheck, h.foundHolds = &failureRecheck{*failure, *failureTimestamp, len(h.foundHolds)}, nil
 	default:
 		return commit.ReviewDecide

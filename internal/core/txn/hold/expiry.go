@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/base/pool"
 	"github.com/puckett-rail/puckett/internal/core/flow"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
@@ -90,13 +91,16 @@ func (e *Expirer) CountHolds() (activeCount, overdueCount int) {
 // ObserveStep receives each hold operation that commits on this shard, at least minAge after its decision.
 func (e *Expirer) ObserveStep(step *lock.Step, minAge time.Duration) {
 	holdID, timeout := keyspace.GetHoldID(step.Key), time.Duration(step.Number)
-	if step.Kind != kv.OperationHold {
+	if step.Kind != kv.OperationHold && (step.Kind != kv.OperationExtendHold || !mutation.IsActive("extension-keeps-timer")) {
 		e.cancelTimer(holdID)
 	}
 	switch counters := e.getBatchCounters(); step.Kind {
 	case kv.OperationHold:
 		counters.Holds++
 		e.newHoldCount++
+		if mutation.IsActive("pause-shortens-hold") {
+			minAge += e.GetTime() - e.Now
+		}
 		e.addTimer(holdID, timeout, e.GetTime()+timeout-minAge)
 	case kv.OperationExtendHold:
 		counters.ExtendedHolds++
@@ -124,8 +128,18 @@ func (e *Expirer) scanActiveRows() {
 // restoreTimer adds the timer of a hold of an earlier term, from the key and value of its active row or extension.
 func (e *Expirer) restoreTimer(key string, value []byte) {
 	hold := mustDecodeActiveHold(value)
-	shardTime, _, _ := e.peers.GetShardTime()
-	e.addTimer(keyspace.GetHoldID(key), hold.Timeout, e.GetTime()+min(max(hold.Deadline.Sub(shardTime), 0), hold.Timeout))
+	shardTime, latestTime, _ := e.peers.GetShardTime()
+	if mutation.IsActive("new-leader-trusts-the-faster-clock") {
+		shardTime = latestTime
+	}
+	delay := max(hold.Deadline.Sub(shardTime), 0)
+	if !mutation.IsActive("late-clock-keeps-holds") {
+		delay = min(delay, hold.Timeout)
+	}
+	if mutation.IsActive("new-leader-expires-holds-at-once") {
+		delay = 0
+	}
+	e.addTimer(keyspace.GetHoldID(key), hold.Timeout, e.GetTime()+delay)
 }
 
 // RestoreTimers follows the commit of a restored branch. Its client may have been answered in an
@@ -148,7 +162,7 @@ func (e *Expirer) advanceRestoration() {
 	for index := range e.restoredSteps {
 		e.restoreTimer(e.restoredSteps[index].Key, e.restoredSteps[index].Value)
 	}
-	if e.restoredSteps = nil; e.scanKey != "" && !e.isScanning {
+	if e.restoredSteps = nil; e.scanKey != "" && !e.isScanning && !mutation.IsActive("new-leader-forgets-holds") {
 		e.scanActiveRows()
 	}
 }
@@ -199,5 +213,7 @@ func (e *Expirer) startExpiry(timer *holdTimer) {
 // finishExpiry follows every end of the expiry's transaction.
 func (e *Expirer) finishExpiry(timer *holdTimer) {
 	e.runningCount--
-	e.scheduleTimer(timer, e.Now+expiryRetryDelay)
+	if !mutation.IsActive("refused-expiry-is-not-repeated") {
+		e.scheduleTimer(timer, e.Now+expiryRetryDelay)
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
@@ -61,6 +62,7 @@ func (t *LookupTable) LookUpHold(request *env.Request, outcome *kv.Outcome) {
 func (t *LookupTable) answerHoldLookup(query lookup) (isAnswered bool) {
 	key := query.active.Key
 	row, hasWriter := t.locks.PeekRow(key)
+	hasWriter = hasWriter && !mutation.IsActive("hold-lookup-ignores-prepared-end")
 	if !row.Exists() {
 		key, row = query.ended.Key, *t.locks.GetRow(query.ended)
 	} else if hasWriter && t.Now < query.deadline {
