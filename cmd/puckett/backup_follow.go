@@ -72,6 +72,10 @@ func (f *followFlags) followBackup(command *cobra.Command, config *clusterfile.C
 		OnNewCopy: func(reason string) { fmt.Fprintf(log, "Taking a new full copy: %s.\n", reason) },
 		OnStart:   func(name string) { feedName = name },
 		OnRetry:   func(cause error) { fmt.Fprintf(log, "Retrying: %v\n", cause) },
+		OnFileChange: func(cause error) {
+			lastPoint.Store(nil)
+			fmt.Fprintf(log, "Verifying the backup: %v.\n", cause)
+		},
 		OnRestorePoint: func(point backup.RestorePoint) {
 			lastPoint.Store(&point)
 			reportFirstPoint()
@@ -89,7 +93,7 @@ func (f *followFlags) followBackup(command *cobra.Command, config *clusterfile.C
 	return nil
 }
 
-// serveBackupLag serves one gauge, which is infinite before the first restore point.
+// serveBackupLag serves one gauge, which is infinite while lastPoint is nil.
 func serveBackupLag(address string, lastPoint *atomic.Pointer[backup.RestorePoint]) (stopServer func(), _ error) {
 	listener, err := net.Listen("tcp", address)
 	if err != nil {

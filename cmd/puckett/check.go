@@ -30,8 +30,8 @@ of load generators that ran against one cluster. The exit status is 0 only for t
 			return result.Err()
 		},
 	}
-	command.Flags().StringVar(&jsonPath, "report", "", "write the report to this JSON `file`")
-	command.Flags().StringVar(&htmlPath, "html", "", "write the report to this HTML `file`")
+	command.Flags().StringVar(&jsonPath, "report", "", "write the report to this JSON `FILE`")
+	command.Flags().StringVar(&htmlPath, "html", "", "write the report to this HTML `FILE`")
 	return command
 }
 

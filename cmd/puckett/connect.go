@@ -25,7 +25,7 @@ type clientFlags struct {
 
 func (f *clientFlags) addFlags(command *cobra.Command) {
 	flags := command.Flags()
-	flags.StringVar(&f.clusterPath, "cluster", "", "cluster file or its directory (default $"+clusterfile.PathVariable+")")
+	flags.StringVar(&f.clusterPath, "cluster", "", "cluster `FILE` or its directory (default $"+clusterfile.PathVariable+")")
 	flags.BoolVar(&f.isJSON, "json", false, "print JSON, one object per line")
 }
 
@@ -53,6 +53,9 @@ func newClientCommand(use, summary string, checkArguments cobra.PositionalArgs, 
 		}
 		if checkArguments(command, arguments) != nil {
 			return fmt.Errorf("%d arguments, expected '%s %s'", len(arguments), command.Parent().CommandPath(), use)
+		}
+		if err := checkLocalPaths(command, arguments); err != nil {
+			return err
 		}
 		c, err := flags.openClient()
 		if err != nil {

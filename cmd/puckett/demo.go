@@ -46,9 +46,9 @@ func newDemoCommand() *cobra.Command {
 		},
 	}
 	flags := command.Flags()
-	flags.StringVar(&outputs.htmlPath, "html", "puckett-demo.html", "write the HTML report to this file")
+	flags.StringVar(&outputs.htmlPath, "html", "puckett-demo.html", "write the HTML report to this `FILE`")
 	allowEmptyValues(command, "html") // An empty path disables the report.
-	flags.StringVar(&outputs.reportPath, "report", "", "write the JSON report to this file")
+	flags.StringVar(&outputs.reportPath, "report", "", "write the JSON report to this `FILE`")
 	flags.StringVar(&options.Temporary.ParentDirectory, "data-directory", "", dataDirectoryUsage)
 	return command
 }

@@ -20,6 +20,13 @@ func newRootCommand() *cobra.Command {
 		Version:       getVersion(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
+		PersistentPreRunE: func(command *cobra.Command, arguments []string) error {
+			// newClientCommand parses its flags later.
+			if command.DisableFlagParsing {
+				return nil
+			}
+			return checkLocalPaths(command, arguments)
+		},
 	}
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see '%s --help'", err, command.CommandPath())

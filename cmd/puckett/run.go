@@ -24,7 +24,7 @@ import (
 const (
 	defaultRunShardCount = 48
 	defaultAPINodeCount  = 12
-	dataDirectoryUsage   = "directory that holds the cluster's data during the run (default $TMPDIR)"
+	dataDirectoryUsage   = "keep the cluster's data in this `DIR` during the run (default $TMPDIR)"
 )
 
 // temporaryClusterFlags describe a cluster that the run starts, and so exclude --cluster.
@@ -59,8 +59,8 @@ func newRunCommand() *cobra.Command {
 	flags.StringToStringVar(&temporary.Layout.Tuning, "tune", nil, "tuning switch as name=value")
 	flags.BoolVar(&temporary.Layout.ForceTLS, "tls", false, "use TLS and tokens, as a cluster beyond loopback does")
 	flags.StringVar(&temporary.ParentDirectory, "data-directory", "", dataDirectoryUsage)
-	flags.StringVar(&temporary.LogDirectory, "log-directory", "", "directory that receives the nodes' logs")
-	flags.StringVar(&f.options.ClusterFile, "cluster", "", "use this running cluster, which must be empty or hold only earlier runs")
+	flags.StringVar(&temporary.LogDirectory, "log-directory", "", "write the nodes' logs to this `DIR`")
+	flags.StringVar(&f.options.ClusterFile, "cluster", "", "use the running cluster of this `FILE`, which must be empty or hold only earlier runs")
 	flags.StringVar(&f.generator, "generator", "0/1", "with --cluster: run share I of N of the load, as I/N; needs --history")
 	flags.BoolVar(&f.options.HasExternalFaults, "external-faults", false, "with --cluster: faults are injected from outside while the streams run")
 	flags.Float64Var(&f.rateScale, "rate-scale", 1, "multiply each rate and count")
@@ -73,10 +73,10 @@ func newRunCommand() *cobra.Command {
 	flags.BoolVar(&f.options.FollowsBackup, "follow-backup", false, "run a continuous backup, and report its lag")
 	flags.DurationSliceVar(&f.options.RestoreTimes, "restore-at", nil, "run a continuous backup, and check its restore point at each of these times")
 	flags.IntVar(&f.options.FeedConsumerCount, "feed-consumers", 0, "read a change feed with this many consumers, check it, and report its lag")
-	flags.StringVar(&f.outputs.reportPath, "report", "", "write the JSON report to this file")
-	flags.StringVar(&f.outputs.htmlPath, "html", "", "write the HTML report to this file")
-	flags.StringVar(&f.outputs.historyPath, "history", "", "write the history to this file, for 'puckett check'")
-	flags.StringVar(&f.options.ProfileDirectory, "profile-directory", "", "write CPU profiles of two leaders, a follower, a gateway and the generator here")
+	flags.StringVar(&f.outputs.reportPath, "report", "", "write the JSON report to this `FILE`")
+	flags.StringVar(&f.outputs.htmlPath, "html", "", "write the HTML report to this `FILE`")
+	flags.StringVar(&f.outputs.historyPath, "history", "", "write the history to this `FILE`, for 'puckett check'")
+	flags.StringVar(&f.options.ProfileDirectory, "profile-directory", "", "write CPU profiles of two leaders, a follower, a gateway and the generator to this `DIR`")
 	for _, name := range temporaryClusterFlags {
 		command.MarkFlagsMutuallyExclusive("cluster", name)
 	}

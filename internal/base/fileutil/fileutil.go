@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 )
 
 // SyncDirectory makes the entries of the directory at path durable.
@@ -82,7 +83,7 @@ func FillDirectory(path string, mode fs.FileMode, fill func() error) error {
 }
 
 func fillLockedDirectory(path string, fill func() error) error {
-	names, err := listEntries(path)
+	names, err := listContent(path)
 	if err != nil {
 		return err
 	}
@@ -95,19 +96,28 @@ func fillLockedDirectory(path string, fill func() error) error {
 	return nil
 }
 
-// listEntries returns the names in directory other than lockFileName.
-func listEntries(directory string) (names []string, _ error) {
+// recoveryDirectoryName is the directory that mkfs creates in the root of an ext4 volume, for fsck.
+const recoveryDirectoryName = "lost+found"
+
+// ListEntries returns the names in directory, except for what a new file system has at its mount point.
+func ListEntries(directory string) (names []string, _ error) {
 	entries, err := os.ReadDir(directory)
 	for _, entry := range entries {
-		if entry.Name() != lockFileName {
+		if entry.Name() != recoveryDirectoryName || !entry.IsDir() {
 			names = append(names, entry.Name())
 		}
 	}
 	return names, err
 }
 
+// listContent is ListEntries without lockFileName.
+func listContent(directory string) ([]string, error) {
+	names, err := ListEntries(directory)
+	return slices.DeleteFunc(names, func(name string) bool { return name == lockFileName }), err
+}
+
 func removeEntries(directory string) error {
-	names, err := listEntries(directory)
+	names, err := listContent(directory)
 	for _, name := range names {
 		err = errors.Join(err, os.RemoveAll(filepath.Join(directory, name)))
 	}

@@ -79,3 +79,16 @@ func TestFillRefusesADirectoryThatIsBeingFilled(t *testing.T) {
 	}
 	requireEntryCount(t, directory, 1)
 }
+
+func TestFillAcceptsAMountPointAndKeepsItsRecoveryDirectory(t *testing.T) {
+	directory := t.TempDir()
+	if err := os.Mkdir(filepath.Join(directory, recoveryDirectoryName), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	for _, expected := range []error{errInjected, nil} {
+		if err := FillDirectory(directory, 0o700, func() error { return expected }); !errors.Is(err, expected) {
+			t.Errorf("error is %v, expected %v", err, expected)
+		}
+		requireEntryCount(t, directory, 1)
+	}
+}

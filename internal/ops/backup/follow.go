@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -50,6 +51,8 @@ type FollowOptions struct {
 	OnStart func(feedName string)
 	// OnRestorePoint receives the latest durable restore point, first that of an earlier call.
 	OnRestorePoint func(RestorePoint)
+	// OnFileChange reports that the last restore point may be invalid, until the next call of OnRestorePoint.
+	OnFileChange func(cause error)
 	// OnRetry receives the refusal that delays the backup.
 	OnRetry func(cause error)
 }
@@ -61,7 +64,7 @@ type follower struct {
 	directory string
 	// Each loop has connections of its own, so that no page prolongs the time for which shards hold answers.
 	feedLoop, pointLoop, copyLoop *driver.Loop
-	// file is the log of backup set, which is the last one.
+	// file is the log of backupSet, which is the last one.
 	backupSet *backupSet
 	file      *os.File
 	// head describes what is written, which is durable only as of syncTime.
@@ -69,11 +72,13 @@ type follower struct {
 	syncTime time.Time
 	// durableCursors has the latest cursor that is durable and not acknowledged.
 	durableCursors chan string
-	// lastCopy is that of backup set, unless uncopied has that backup set or its copy is in progress.
+	// lastCopy is that of backupSet, unless uncopied has that backup set or its copy is in progress.
 	lastCopy atomic.Pointer[fullCopy]
 	uncopied chan *backupSet
 	// obsolete has the backup sets whose deletion waits for a reader, oldest first.
 	obsolete []*backupSet
+	// immutableFileInfos is what checkRequiredFiles last found at each path.
+	immutableFileInfos map[string]fs.FileInfo
 
 	mutex sync.Mutex
 	// points are not written yet, and ascend.
@@ -94,6 +99,10 @@ func Follow(ctx context.Context, cluster *clusterfile.Config, directory string, 
 		return fmt.Errorf("%w; expected no other command on it, such as another 'backup --follow'", err)
 	}
 	defer unlock()
+	lockedDirectory, err := os.Stat(directory)
+	if err != nil {
+		return err
+	}
 	f := &follower{FollowOptions: options, cluster: cluster, directory: directory, feedLoop: pool.GetLoopByIndex(0), pointLoop: pool.GetLoopByIndex(1), copyLoop: pool.GetLoopByIndex(2)}
 	defer func() { _ = f.file.Close() }() // Only what has been synced counts.
 	if err := f.openLastBackupSet(); err != nil {
@@ -104,8 +113,14 @@ func Follow(ctx context.Context, cluster *clusterfile.Config, directory string, 
 	}
 	f.reportRestorePoint()
 	for isRepeatedCopy := false; ; {
+		if err = f.followFeed(ctx); errors.Is(err, errFileChanged) {
+			if err := f.reopenDirectory(lockedDirectory, err); err != nil {
+				return err
+			}
+			continue
+		}
 		// An expiry during the first copy, or during two in a row, means that MaxBytes is too low. An outage can prolong any one.
-		if err = f.followFeed(ctx); f.head.Cursor == "" && (f.backupSet.number == 0 || isRepeatedCopy) {
+		if f.head.Cursor == "" && (f.backupSet.number == 0 || isRepeatedCopy) {
 			return err
 		}
 		isRepeatedCopy = f.head.Cursor == ""
@@ -333,6 +348,10 @@ func (f *follower) writeFrame(encoded []byte, cursor string, points []loggedPoin
 		return nil
 	}
 	if err := f.file.Sync(); err != nil {
+		return err
+	}
+	// This precedes the head, which must not describe the bytes of a replaced log.
+	if err := f.checkRequiredFiles(); err != nil {
 		return err
 	}
 	if err := writeHead(f.backupSet.directory, f.head); err != nil {

@@ -68,7 +68,7 @@ func (f *follower) openLastBackupSet() error {
 	return f.resumeLog(slices.DeleteFunc(backupSets, (*backupSet).isUnused))
 }
 
-// resumeLog continues the log of the last of backup sets, unless its new restore points could not be restored whole.
+// resumeLog continues the log of the last of backupSets, unless its new restore points could not be restored whole.
 func (f *follower) resumeLog(backupSets []*backupSet) error {
 	opened, err := openLastState(f.directory, backupSets)
 	switch {
@@ -93,14 +93,14 @@ func (f *follower) resumeLog(backupSets []*backupSet) error {
 
 // startBackup stores the feed's name before the feed exists.
 func (f *follower) startBackup() error {
-	entries, err := os.ReadDir(f.directory)
+	names, err := fileutil.ListEntries(f.directory)
 	if err != nil {
 		return err
 	}
-	for _, entry := range entries {
+	for _, name := range names {
 		// A crash may have left a part of the first head.
-		if !strings.HasPrefix(entry.Name(), headName) {
-			return fmt.Errorf("directory %s contains %q, expected an empty directory or a continuous backup", f.directory, entry.Name())
+		if !strings.HasPrefix(name, headName) {
+			return fmt.Errorf("directory %s contains %q, expected an empty directory or a continuous backup", f.directory, name)
 		}
 	}
 	f.head = head{ClusterID: f.cluster.ClusterID.String(), FeedName: generateFeedName()}
