@@ -19,10 +19,12 @@ import (
 const (
 	format2Directory = "testdata/format-2"
 	format3Directory = "testdata/format-3"
+	format4Directory = "testdata/format-4"
 )
 
 func TestFormat2ClusterFileIsValid(t *testing.T) { testStoredClusterFile(t, format2Directory) }
 func TestFormat3ClusterFileIsValid(t *testing.T) { testStoredClusterFile(t, format3Directory) }
+func TestFormat4ClusterFileIsValid(t *testing.T) { testStoredClusterFile(t, format4Directory) }
 
 func testStoredClusterFile(t *testing.T, directory string) {
 	stored, err := clusterfile.Load(directory)
@@ -39,6 +41,9 @@ func TestFormat2ClusterServes(t *testing.T) {
 }
 func TestFormat3ClusterServes(t *testing.T) {
 	testStoredClusterContent(t, format3Directory, "format 3")
+}
+func TestFormat4ClusterServes(t *testing.T) {
+	testStoredClusterContent(t, format4Directory, "format 4")
 }
 
 func testStoredClusterContent(t *testing.T, directory, storedIdentitySuffix string) {

@@ -25,6 +25,10 @@ const hostFileName = "host"
 // node. It has all that decides which rows they hold. It differs from every identity of an earlier
 // format, so that an earlier release refuses the directory and does not quarantine it as corrupt.
 func formatIdentity(cluster *clusterfile.Config, self wire.Address) string {
+	return formatFormat4Identity(cluster, self) + ", and by format 5"
+}
+
+func formatFormat4Identity(cluster *clusterfile.Config, self wire.Address) string {
 	return formatFormat3Identity(cluster, self) + ", and by format 4"
 }
 
@@ -126,6 +130,8 @@ func inspectDirectory(cluster *clusterfile.Config, self wire.Address) (format.Ve
 		version = format.Version2
 	case identity == formatFormat3Identity(cluster, self):
 		version = format.Version3
+	case identity == formatFormat4Identity(cluster, self):
+		version = format.Version4
 	case identity != formatIdentity(cluster, self):
 		return 0, fmt.Errorf("data directory %s belongs to %s, but %s describes %s",
 			directory, identity, cluster.Path, formatIdentity(cluster, self))

@@ -35,15 +35,22 @@ func AppendBytes[T string | []byte](buffer []byte, data T) []byte {
 	return append(AppendCount(buffer, len(data)), data...)
 }
 
-// AppendFlags appends up to eight flags as one byte, the first in bit 0.
+// maxFlagCount is the number of flags that fit in a varint.
+const maxFlagCount = 64
+
+// AppendFlags appends flags as an unsigned varint, the first in bit 0. The first seven take one byte, and a flag that is
+// added later changes the encoding only where it is set. It panics for more than maxFlagCount flags.
 func AppendFlags(buffer []byte, flags ...bool) []byte {
-	var encoded byte
+	if len(flags) > maxFlagCount {
+		panic("codec: more than 64 flags")
+	}
+	var encoded uint64
 	for index, flag := range flags {
 		if flag {
 			encoded |= 1 << index
 		}
 	}
-	return append(buffer, encoded)
+	return binary.AppendUvarint(buffer, encoded)
 }
 
 // Reader decodes a buffer. After the first error every method returns a zero value, and Finish
@@ -87,9 +94,9 @@ func (r *Reader) ReadUint8() uint8 {
 	return r.data[r.offset-1]
 }
 
-// ReadFlags reads the byte that AppendFlags wrote.
+// ReadFlags reads what AppendFlags wrote, and ignores the flags after those in flags.
 func (r *Reader) ReadFlags(flags ...*bool) {
-	encoded := r.ReadUint8()
+	encoded := r.ReadUint()
 	for index, flag := range flags {
 		*flag = encoded&(1<<index) != 0
 	}

@@ -24,3 +24,20 @@ func FuzzReadUintAgreesWithUvarint(f *testing.F) {
 		}
 	})
 }
+
+func TestEveryFlagSurvivesARoundTrip(t *testing.T) {
+	for setIndex := range maxFlagCount {
+		var expected, actual [maxFlagCount]bool
+		var targets []*bool
+		for index := range actual {
+			targets = append(targets, &actual[index])
+		}
+		expected[setIndex] = true
+		encoded := AppendFlags(nil, expected[:]...)
+		r := NewReader(encoded)
+		r.ReadFlags(targets...)
+		if err := r.Finish(); err != nil || actual != expected || (len(encoded) == 1) != (setIndex < 7) {
+			t.Errorf("flag %d is encoded as %x, and decoded as %v with error %v", setIndex, encoded, actual, err)
+		}
+	}
+}

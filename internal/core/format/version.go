@@ -16,12 +16,14 @@ const (
 	Version3
 	// Version4 adds the records and fields that docs/storage-format.md marks with format 4.
 	Version4
+	// Version5 adds the records and fields that docs/storage-format.md marks with format 5.
+	Version5
 )
 
 const (
 	// CurrentVersion is the highest version that this build reads and writes.
-	CurrentVersion = Version4
+	CurrentVersion = Version5
 	// MinPeerVersion is supported by every node that this build accepts as a peer. A leader raises its
 	// shard to this version before it handles a request.
-	MinPeerVersion = Version4
+	MinPeerVersion = Version5
 )

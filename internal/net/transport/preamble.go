@@ -8,11 +8,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 )
 
-const (
-	protocolMagic = "PUCKETT"
-	// firstReleaseVersion is the only protocol version of the first release.
-	firstReleaseVersion = 1
-)
+const protocolMagic = "PUCKETT"
 
 // VersionRange is an inclusive range of protocol versions. A version covers the handshake after the
 // preambles, the frames and all messages.
@@ -23,7 +19,7 @@ type VersionRange struct {
 
 // GetSupportedVersions returns the protocol versions of this build. A release that changes the
 // protocol raises Max. If it keeps the previous version, the upgrade can roll.
-func GetSupportedVersions() VersionRange { return VersionRange{Min: 5, Max: 5} }
+func GetSupportedVersions() VersionRange { return VersionRange{Min: 6, Max: 6} }
 
 // String returns "version 2" or "versions 2 to 3".
 func (r VersionRange) String() string {
@@ -35,11 +31,7 @@ func (r VersionRange) String() string {
 
 // CheckPeerVersions fails with ErrWrongProtocol unless this build supports one of peerVersions.
 func CheckPeerVersions(peerVersions VersionRange) error {
-	switch supported := GetSupportedVersions(); {
-	case peerVersions.Max <= firstReleaseVersion:
-		return fmt.Errorf("%w: the peer is the format 1 release (800296e) with protocol version %d, and this build supports %v; "+
-			"stop all nodes, and start them and all clients with one build", ErrWrongProtocol, firstReleaseVersion, supported)
-	case max(supported.Min, peerVersions.Min) > min(supported.Max, peerVersions.Max):
+	if supported := GetSupportedVersions(); max(supported.Min, peerVersions.Min) > min(supported.Max, peerVersions.Max) {
 		return fmt.Errorf("%w: the peer supports protocol %v, and this build supports %v; "+
 			"stop all nodes, and start them and all Go clients with one build", ErrWrongProtocol, peerVersions, supported)
 	}
@@ -47,8 +39,7 @@ func CheckPeerVersions(peerVersions VersionRange) error {
 }
 
 // preamble is the first message in each direction: protocolMagic, one byte with versions.Min, and a
-// frame with the other fields. The first release compares that byte with its own version and names
-// both. Every later version keeps this layout, and may only append fields.
+// frame with the other fields. Every later version keeps this layout, and may only append fields.
 type preamble struct {
 	versions  VersionRange
 	clusterID string
@@ -63,9 +54,6 @@ func (p *preamble) encodeBlock() []byte {
 }
 
 func decodePreamble(minVersion uint8, block []byte) (preamble, error) {
-	if minVersion <= firstReleaseVersion {
-		return preamble{versions: VersionRange{minVersion, minVersion}}, nil
-	}
 	reader := codec.NewReader(block)
 	message := preamble{versions: VersionRange{minVersion, reader.ReadUint8()}, clusterID: reader.ReadString(), nodeCount: reader.ReadUint()}
 	reader.ReadFlags(&message.usesTLS)

@@ -11,36 +11,36 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
-// encodeFirstReleasePreamble returns what a node or client of the first release sends first.
-func encodeFirstReleasePreamble(clusterID string) []byte {
+// encodeEarlierPreamble returns what a node or client of an unsupported release sends first.
+func encodeEarlierPreamble(clusterID string) []byte {
 	var output buffer
-	output.appendBytes([]byte(protocolMagic + "\x01"))
-	appendFrame(&output, &frameHeader{}, codec.AppendFlags(codec.AppendBytes(nil, clusterID), false))
+	output.appendBytes([]byte(protocolMagic + "\x05"))
+	appendFrame(&output, &frameHeader{}, codec.AppendFlags(codec.AppendUint(codec.AppendBytes([]byte{5}, clusterID), 3), false))
 	return output.data
 }
 
-func TestDialerOfFirstReleaseReceivesTheVersion(t *testing.T) {
+func TestDialerOfEarlierReleaseReceivesTheVersion(t *testing.T) {
 	c := newTestCluster(t, 3, Config{})
 	conn, err := net.Dial("tcp", c.addresses[0])
 	requireNoError(t, err)
 	defer conn.Close()
-	_, err = conn.Write(encodeFirstReleasePreamble(c.config.ClusterID))
+	_, err = conn.Write(encodeEarlierPreamble(c.config.ClusterID))
 	requireNoError(t, err)
 	// ReadAll would fail after a reset, which can discard the reply.
-	if reply, err := io.ReadAll(conn); err != nil || !strings.HasPrefix(string(reply), protocolMagic+"\x05") {
-		t.Errorf("reply is %q with error %v, expected the magic and version 5", reply, err)
+	if reply, err := io.ReadAll(conn); err != nil || !strings.HasPrefix(string(reply), protocolMagic+"\x06") {
+		t.Errorf("reply is %q with error %v, expected the magic and version 6", reply, err)
 	}
 	c.waitUntil("the node counts the refusal", func() bool { return c.nodes[0].GetStatistics().RefusedConnections == 1 })
 }
 
-func TestListenerOfFirstReleaseIsRefusedByName(t *testing.T) {
+func TestListenerOfEarlierReleaseIsRefusedByName(t *testing.T) {
 	c := newTestCluster(t, 3, Config{})
 	listener := openListener(t, "127.0.0.1:0")
 	defer listener.Close()
 	go func() {
 		if conn, err := listener.Accept(); err == nil {
 			defer conn.Close()
-			_, _ = conn.Write(encodeFirstReleasePreamble(c.config.ClusterID)) // The client's result decides.
+			_, _ = conn.Write(encodeEarlierPreamble(c.config.ClusterID)) // The client's result decides.
 			_, _ = io.Copy(io.Discard, conn)
 		}
 	}()
@@ -49,8 +49,8 @@ func TestListenerOfFirstReleaseIsRefusedByName(t *testing.T) {
 	})
 	client.Send(0, makeMessage(wire.KindRequest, 1))
 	c.waitForDisconnect(client, 0)
-	if err := client.GetRefusal(0); !errors.Is(err, ErrWrongProtocol) || !strings.Contains(err.Error(), "format 1 release (800296e)") {
-		t.Errorf("refusal is %v, expected one that names the release", err)
+	if err := client.GetRefusal(0); !errors.Is(err, ErrWrongProtocol) || !strings.Contains(err.Error(), "the peer supports protocol version 5") {
+		t.Errorf("refusal is %v, expected one that names the version", err)
 	}
 }
 

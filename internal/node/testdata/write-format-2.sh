@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
-# Writes a killed two-shard cluster with a binary of format 2 (commit 242fc60) or format 3 (commit 540ed0f). It also
+# Writes a killed two-shard cluster with a binary of format 2 (commit 242fc60), 3 (540ed0f) or 4 (ac32cf6). It also
 # writes a backup and a continuous backup of that cluster into the test data of internal/ops/backup.
 #
-#	./write-format-2.sh /path/to/puckett format-2|format-3 BASE_PORT
+#	./write-format-2.sh /path/to/puckett format-2|format-3|format-4 BASE_PORT
 #
 # clienttest.RequireFormat2Content describes the rows, outcomes and holds. Those with the suffix 1 are in checkpoints and
 # in the full copy of the continuous backup, and those with the suffix 2 in the logs and in its changes.

@@ -8,8 +8,8 @@ import (
 )
 
 // internal/node/testdata/write-format-2.sh wrote these backups of two shards.
-func TestFormat2And3BackupsAreRestoredWhole(t *testing.T) {
-	for _, name := range []string{"format-2", "format-2-continuous", "format-3", "format-3-continuous"} {
+func TestFormat2To4BackupsAreRestoredWhole(t *testing.T) {
+	for _, name := range []string{"format-2", "format-2-continuous", "format-3", "format-3-continuous", "format-4", "format-4-continuous"} {
 		t.Run(name, func(t *testing.T) {
 			opened, err := backup.Open("testdata/" + name)
 			requireNoError(t, err)
