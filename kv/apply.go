@@ -1,5 +1,7 @@
 package kv
 
+import "github.com/puckett-rail/puckett/internal/base/mutation"
+
 // Apply executes operation on the row as part of a transaction that commits at timestamp. If a
 // guard fails it returns the reason and leaves the row unchanged. A bytes row shares
 // operation.Value.
@@ -13,6 +15,9 @@ func (r *Row) Apply(operation *Operation, timestamp uint64) FailureReason {
 	case OperationSetBounds:
 		if reason := r.checkCounter(); reason != FailureNone {
 			return reason
+		}
+		if mutation.IsActive("set-bounds-keeps-version") {
+			timestamp = r.Version.Timestamp
 		}
 		return r.storeCounter(operation, r.Counter, timestamp)
 	case OperationAdd:
@@ -96,7 +101,7 @@ func (r *Row) addDelta(operation *Operation, timestamp uint64) FailureReason {
 func AddWithinBounds(value, delta, minimum, maximum int64) (int64, FailureReason) {
 	sum := value + delta
 	switch {
-	case delta > 0 && sum < value:
+	case delta > 0 && sum < value && !mutation.IsActive("addition-wraps-around"):
 		return value, FailureAboveMaximum
 	case delta < 0 && sum > value, sum < minimum:
 		return value, FailureBelowMinimum

@@ -4,6 +4,8 @@ package kv
 import (
 	"fmt"
 	"math"
+
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 )
 
 // OperationKind selects the effect of an Operation.
@@ -90,7 +92,7 @@ func (o *Operation) IsBlind() bool {
 	case OperationPut, OperationDelete, OperationHold:
 		return true
 	case OperationPutCounter:
-		return !o.KeepsMin && !o.KeepsMax && !o.IsUpdate
+		return (!o.KeepsMin && !o.KeepsMax || mutation.IsActive("put-that-keeps-bounds-is-blind")) && !o.IsUpdate
 	case OperationAdd, OperationSetBounds, OperationCheckExists, OperationCheckAbsent, OperationCheckVersion,
 		OperationConfirmHold, OperationReleaseHold, OperationExpireHold, OperationExtendHold:
 	}

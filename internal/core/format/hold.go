@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -28,7 +29,10 @@ type ActiveHold struct {
 
 // GuardReversal makes each addition fail on a counter that is newer than timestamp, that of the hold's active row.
 func (h *ActiveHold) GuardReversal(timestamp uint64) {
-	for index := 0; index < len(h.Reversal) && !h.IsUnguarded; index++ {
+	if h.IsUnguarded != mutation.IsActive("reversal-credits-replaced-counter") {
+		return
+	}
+	for index := range h.Reversal {
 		h.Reversal[index].Version.Timestamp = timestamp
 	}
 }
@@ -60,6 +64,9 @@ func BuildReversal(reversal, operations []kv.Operation) ([]kv.Operation, error) 
 		sum, reason := kv.AddWithinBounds(-reversal[index].Number, addition.Number, -math.MaxInt64, math.MaxInt64)
 		if reason != kv.FailureNone {
 			return nil, fmt.Errorf("%w: the reversal of the hold's additions to key %q overflows 64 bits", kv.ErrInvalid, addition.Key)
+		}
+		if mutation.IsActive("reversal-ignores-repeated-keys") {
+			sum = addition.Number
 		}
 		reversal[index].Number = -sum
 	}

@@ -4,6 +4,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -16,6 +17,9 @@ const ForeignTermFlag = 1 << 63
 // for reuse.
 func HashRequest(scratch []byte, operations []kv.Operation, reads []lock.ReadStamp) (uint64, []byte) {
 	scratch = codec.AppendList(scratch[:0], operations, AppendOperation)
+	if mutation.IsActive("hash-omits-operations") {
+		scratch = codec.AppendCount(scratch[:0], len(operations))
+	}
 	scratch = codec.AppendList(scratch, reads, appendHashedRead)
 	return xxhash.Sum64(scratch), scratch
 }

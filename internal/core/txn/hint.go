@@ -3,6 +3,7 @@ package txn
 import (
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/txn/env"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -43,6 +44,10 @@ func (l *leader) applyHint(request *env.Request) bool {
 		return true
 	}
 	l.peers.PingAllLeaders()
+	if mutation.IsActive("spent-clock-budget-ends-feeds") {
+		l.SendInvalid(request.ReplyTo, kv.ErrInvalid)
+		return false
+	}
 	l.SendRefusal(request.ReplyTo, kv.RefusalUnavailable, 0)
 	return false
 }

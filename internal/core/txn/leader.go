@@ -3,6 +3,7 @@ package txn
 import (
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/flow"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/txn/admission"
@@ -158,7 +159,9 @@ func (l *leader) advanceTime() time.Duration {
 		l.peers.WatchPeers()
 		l.commits.SweepAttempts()
 		l.reader.SweepFetches()
-		l.blocks.SweepBlocks()
+		if !mutation.IsActive("block-never-expires") {
+			l.blocks.SweepBlocks()
+		}
 	}
 	if l.locks.HasWaiters() && l.Now >= l.nextWound {
 		l.nextWound = l.Now + lock.WoundGrace

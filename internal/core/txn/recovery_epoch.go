@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
@@ -25,10 +26,14 @@ const (
 // moves the clock above them and expires all feeds.
 func (l *leader) continueRecoveryEpoch(start protocol.RecoveryEpochStart) {
 	if recoveryEpoch := format.GetRecoveryEpoch(l.Term); recoveryEpoch > start.RecoveryEpoch {
-		l.log.AdvanceClock(computeFirstTimestamp(l.log.GetClock(), l.GetUnixMilliseconds(), start.RecoveryEpoch, recoveryEpoch))
+		if !mutation.IsActive("history-keeps-clock") {
+			l.log.AdvanceClock(computeFirstTimestamp(l.log.GetClock(), l.GetUnixMilliseconds(), start.RecoveryEpoch, recoveryEpoch))
+		}
 		start = protocol.RecoveryEpochStart{RecoveryEpoch: recoveryEpoch, Timestamp: l.log.GetClock()}
 		l.log.AddStateRecord(start.AppendRecord(nil))
-		l.feeds.ExpireAllFeeds()
+		if !mutation.IsActive("history-keeps-feeds") {
+			l.feeds.ExpireAllFeeds()
+		}
 	}
 	l.locks.SetDeltaCountGap(lock.DeltaCountGap{EndTimestamp: start.Timestamp, EndCount: uint64(start.RecoveryEpoch) << deltaCountShift})
 }
@@ -38,6 +43,9 @@ func (l *leader) continueRecoveryEpoch(start protocol.RecoveryEpochStart) {
 // the wall clock is behind, the result rises with recovery epoch instead, whose number is recorded outside the log.
 func computeFirstTimestamp(clock, unixMilliseconds uint64, logRecoveryEpoch, recoveryEpoch format.RecoveryEpoch) uint64 {
 	recoveryEpochTimestamp := recoveryEpoch.GetEndMilliseconds() << recoveryEpochClockShift
+	if mutation.IsActive("history-trusts-wall-clock") {
+		recoveryEpochTimestamp = 0
+	}
 	if timestamp := min(unixMilliseconds, maxRecoveryEpochMilliseconds) << recoveryEpochClockShift; timestamp > clock && timestamp+minRecoveryEpochClockAdvance > recoveryEpochTimestamp {
 		return timestamp
 	}

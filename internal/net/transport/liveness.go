@@ -1,6 +1,10 @@
 package transport
 
-import "time"
+import (
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/base/mutation"
+)
 
 // The kernel's timeouts miss a connection whose bytes a proxy acknowledges and then discards, and a Unix
 // socket has none. So a node or relay answers all input with some output, if necessary an empty frame
@@ -53,7 +57,7 @@ func (e *endpoint) checkLiveness() {
 			continue
 		}
 		hasUnsentBytes := len(c.unsent.data) > 0
-		if c.isReceiptDue && !hasUnsentBytes {
+		if c.isReceiptDue && !hasUnsentBytes && !mutation.IsActive("omit-receipts") {
 			c.writeEmptyFrame(flagReceipt)
 		}
 		c.isReceiptDue = false
@@ -62,7 +66,7 @@ func (e *endpoint) checkLiveness() {
 		}
 		e.scheduleLivenessCheck()
 		if !c.isInputExpected && !hasUnsentBytes {
-			if c.idleCheckCount++; c.idleCheckCount <= maxIdleCheckCount {
+			if c.idleCheckCount++; c.idleCheckCount <= maxIdleCheckCount || mutation.IsActive("skip-idle-probe") {
 				continue
 			}
 			c.expectInput()
@@ -72,6 +76,8 @@ func (e *endpoint) checkLiveness() {
 			continue
 		}
 		e.config.Logger.Warn("closing silent connection", "peer", getNode(p.address).String(), "timeout", maxSilentCheckCount*livenessCheckInterval)
-		e.disconnectPeer(p)
+		if !mutation.IsActive("keep-silent-connection") {
+			e.disconnectPeer(p)
+		}
 	}
 }

@@ -2,6 +2,7 @@ package batchlog
 
 import (
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
@@ -46,10 +47,15 @@ func (s *State) applyCommit(r *codec.Reader, rows rowstore.Rows) {
 			r.Fail()
 			return
 		}
-		intent.Outcome.Timestamp = timestamp
+		if !mutation.IsActive("commit-record-keeps-vote-timestamp") {
+			intent.Outcome.Timestamp = timestamp
+		}
 		s.rowScratch = format.AppendOutcome(s.rowScratch[:0], &intent.Outcome)
 		rows.Put(s.commitScratch.branch.OutcomeKey, s.rowScratch)
 		content.Kind, content.commitTimestamp = protocol.RecordDecision, timestamp
+		if mutation.IsActive("commit-record-leaves-no-decision") {
+			content.Kind, content.commitTimestamp = protocol.RecordForget, 0
+		}
 	default:
 		r.Fail()
 	}

@@ -2,6 +2,7 @@ package batchlog
 
 import (
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
@@ -23,13 +24,18 @@ type checkQueue struct {
 // lock.Entry.DecisionBatch of its rows. The leader executes ahead of its log, so the message must wait for the open
 // batch instead if a crash could undo one of its rows or timestamps.
 func (log *Log) AllowsLeadershipCheck(lastDecisionBatch uint64) bool {
-	return log.IsApplied(lastDecisionBatch) && log.clock <= log.state.GetReservedClock() && len(log.checks.unconfirmed) < maxUnconfirmedBytes
+	isReserved := log.clock <= log.state.GetReservedClock() || mutation.IsActive("bounds-exceed-the-reserved-timestamps")
+	return log.IsApplied(lastDecisionBatch) && isReserved && len(log.checks.unconfirmed) < maxUnconfirmedBytes
 }
 
 // SendAfterLeadershipCheck sends payload once the next check has succeeded.
 func (log *Log) SendAfterLeadershipCheck(to wire.Address, payload []byte) {
 	queue := &log.checks
-	queue.unconfirmed = codec.AppendUint(codec.AppendUint(queue.unconfirmed, queue.lastSequence+1), uint64(to))
+	sequence := queue.lastSequence + 1
+	if mutation.IsActive("bounds-use-an-earlier-check") {
+		sequence--
+	}
+	queue.unconfirmed = codec.AppendUint(codec.AppendUint(queue.unconfirmed, sequence), uint64(to))
 	queue.unconfirmed, queue.needsCheck = codec.AppendBytes(queue.unconfirmed, payload), true
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/flow"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/txn/env"
@@ -142,7 +143,7 @@ func (index stagedValueIndex) findValue(key string, row *kv.Row) *protocol.Stage
 	if len(index) == 0 {
 		return nil
 	}
-	if staged := index[key]; staged != nil && bytes.Equal(staged.Value, row.Value) {
+	if staged := index[key]; staged != nil && (bytes.Equal(staged.Value, row.Value) || mutation.IsActive("staged-value-replaces-later-write") && len(row.Value) > 0) {
 		return staged
 	}
 	return nil

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/txn/barrier"
@@ -290,7 +291,9 @@ func (t *Table) ObserveWrite(entry *lock.Entry, write lock.Write, timestamp uint
 		case timestamp <= cut.timestamp && isPreserved && write != (lock.Write{}):
 			// Deltas commute, so this one was decided after a delta with a later timestamp.
 			row := protocol.MustDecodeStoredValue(entry.Key, value)
-			write.ApplyTo(&row, timestamp)
+			if !mutation.IsActive("backup-misses-late-delta") {
+				write.ApplyTo(&row, timestamp)
+			}
 			cut.preserved[strings.Clone(entry.Key)] = format.AppendRow(nil, &row)
 		}
 	}
@@ -327,7 +330,9 @@ func (t *Table) AdvanceCuts() {
 // captureCut logs the preserved rows and the open record. A batch applies its rows after its records,
 // so the open batch is sealed first: the view that the record opens then has every write so far.
 func (t *Table) captureCut(cut *armedCut) {
-	t.log.SealBatch()
+	if !mutation.IsActive("cut-opens-before-its-rows") {
+		t.log.SealBatch()
+	}
 	for _, key := range slices.Sorted(maps.Keys(cut.preserved)) {
 		t.Scratch = appendCutRow(t.Scratch[:0], cut.timestamp, key, cut.preserved[key])
 		t.log.AddStateRecord(t.Scratch)

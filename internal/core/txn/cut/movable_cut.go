@@ -3,6 +3,7 @@ package cut
 import (
 	"slices"
 
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/txn/barrier"
 	"github.com/puckett-rail/puckett/internal/core/txn/env"
 	"github.com/puckett-rail/puckett/internal/core/wire"
@@ -33,7 +34,10 @@ func (t *Table) MoveCut(request *env.Request) (isHandled bool) {
 		return true
 	}
 	if timestamp != cut.timestamp {
-		cut.timestamp, cut.preserved, cut.preservedBytes = timestamp, map[string][]byte{}, 0
+		cut.preserved, cut.preservedBytes = map[string][]byte{}, 0
+		if !mutation.IsActive("moved-cut-keeps-its-timestamp") {
+			cut.timestamp = timestamp
+		}
 	}
 	cut.isMovable, cut.replyTo = false, request.ReplyTo
 	cut.advanceRequest = &env.Request{Request: wire.Request{Owner: request.Owner, CutTimestamp: timestamp}, ReplyTo: request.ReplyTo}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
@@ -95,7 +96,7 @@ func (t *ViewTable) handleScan(request *env.Request, view *cutView) {
 	selection := rowstore.Range{StartKey: strings.Clone(request.StartKey), EndKey: rowstore.KeyLimit, RowLimit: request.Limit, ByteLimit: env.MaxPageBytes}
 	if isReaderCut {
 		selection, pageCount = read.SelectClientRows(request), &t.readerPageCount
-		if request.Prefix == keyspace.ActiveHoldPrefix {
+		if request.Prefix == keyspace.ActiveHoldPrefix && !mutation.IsActive("snapshot-omits-active-holds") {
 			selection.EndKey = keyspace.EndedHoldPrefix
 		}
 	}
@@ -119,6 +120,9 @@ func (v *cutView) findPreserved(key string) int {
 // rewindPage turns a page of the store's view into a page at the cut's timestamp, without system keys.
 func (v *cutView) rewindPage(selection rowstore.Range, page rowstore.Page) rowstore.Page {
 	endIndex := v.findPreserved(cmp.Or(page.NextKey, selection.EndKey))
+	if mutation.IsActive("snapshot-page-exceeds-its-prefix") {
+		endIndex = v.findPreserved(cmp.Or(page.NextKey, keyspace.SystemPrefix))
+	}
 	current, preserved := page.Rows, v.preserved[min(v.findPreserved(selection.StartKey), endIndex):endIndex]
 	if len(preserved) == 0 && selection.EndKey <= keyspace.SystemPrefix {
 		return page
@@ -139,6 +143,9 @@ func (v *cutView) rewindPage(selection rowstore.Range, page rowstore.Page) rowst
 			result.NextKey = row.Key
 			break
 		}
+		if mutation.IsActive("backup-omits-holds") && keyspace.GetKeyClass(row.Key) == keyspace.HoldKey {
+			continue
+		}
 		if len(row.Value) > 0 && keyspace.GetKeyClass(row.Key) != keyspace.SystemKey {
 			result.Rows = append(result.Rows, row)
 			byteCount += len(row.Key) + len(row.Value)
@@ -154,7 +161,7 @@ func (t *ViewTable) HandleViewRequest(request *env.Request) {
 	case wire.IsReaderCut(timestamp) && t.IsServing && t.state.GetClock() >= timestamp && !slices.Contains(*t.open, timestamp):
 		// A leader whose clock has passed the cut has applied its open record, if any client received the cut.
 		t.SendResponse(request.ReplyTo, &wire.Response{Code: wire.CodeCutClosed, Leader: wire.NoLeader})
-	case view == nil && timestamp != t.discardedTimestamp && !slices.Contains(*t.open, timestamp):
+	case view == nil && timestamp != t.discardedTimestamp && !slices.Contains(*t.open, timestamp) && !mutation.IsActive("lagging-replica-has-lost-the-cut"):
 		// The open record may have committed although this replica has not applied it.
 		t.SendRefusal(request.ReplyTo, kv.RefusalInDoubt, 0)
 	case view == nil:
@@ -183,7 +190,8 @@ func (t *ViewTable) handleRead(request *env.Request, view *cutView) {
 	var storedIndexes []int
 	valueBytes := 0
 	for index, key := range request.Keys {
-		if position := view.findPreserved(key); position < len(view.preserved) && view.preserved[position].Key == key {
+		position := view.findPreserved(key)
+		if position < len(view.preserved) && view.preserved[position].Key == key && !mutation.IsActive("snapshot-key-read-ignores-preserved-row") {
 			value := view.preserved[position].Value
 			fetched[index].Row = protocol.DecodeFoundValue(key, value, len(value) > 0)
 			valueBytes += len(fetched[index].Row.Value)

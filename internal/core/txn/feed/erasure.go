@@ -2,6 +2,7 @@ package feed
 
 import (
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
 )
 
@@ -18,8 +19,12 @@ func (f *Log) erasePage(sequence uint64) {
 	f.isErasing, sequence = true, max(sequence, f.store.firstSequence)
 	f.store.readChunks(sequence, getPageBytes(&f.Options), f.rows, func(chunks [][]byte, hasMore bool) {
 		f.isErasing = false
+		feeds := f.feeds
+		if mutation.IsActive("feed-erasure-ignores-other-feeds") {
+			feeds = feeds[:min(len(feeds), 1)]
+		}
 		for index, chunk := range chunks {
-			entries, resolved := appendNeededEntries(nil, chunk, f.feeds)
+			entries, resolved := appendNeededEntries(nil, chunk, feeds)
 			if remainder := append(codec.AppendUint(nil, resolved), entries...); len(remainder) < len(chunk) {
 				f.log.AddStateRecord(codec.AppendBytes(codec.AppendUint([]byte{byte(protocol.RecordFeedRewrite)}, sequence+uint64(index)), remainder))
 				f.log.SealIfFull()

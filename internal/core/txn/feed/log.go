@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
 	"github.com/puckett-rail/puckett/internal/core/txn/barrier"
@@ -117,9 +118,15 @@ func (f *Log) AddEntry(transactionID string, operations []byte, result protocol.
 // getResolvedTimestamp returns the highest timestamp at or below which this shard will decide nothing more.
 // It ignores the intents from before isRecording, which commit at or below every Feed.RecordingStart.
 func (f *Log) getResolvedTimestamp() uint64 {
-	resolved := min(f.barriers.GetResolvedTimestamp(), f.manager.GetLowestRecoveryVote())
+	resolved := f.barriers.GetResolvedTimestamp()
+	if !mutation.IsActive("feed-resolves-past-recovery") {
+		resolved = min(resolved, f.manager.GetLowestRecoveryVote())
+	}
 	for ; len(f.intents) > 0; f.intents = f.intents[1:] {
 		if ownVote, hasIntent := f.manager.GetIntentVote(f.intents[0]); hasIntent {
+			if mutation.IsActive("feed-resolves-past-intent") {
+				return resolved
+			}
 			return min(resolved, ownVote)
 		}
 	}
@@ -178,6 +185,9 @@ func getLowestAcknowledged(feeds []format.Feed) uint64 {
 	for index := range feeds {
 		if feed := &feeds[index]; !feed.IsExpired {
 			acknowledged = min(acknowledged, feed.Acknowledged.Timestamp)
+			if mutation.IsActive("feed-trims-to-fastest-consumer") {
+				acknowledged = feed.Acknowledged.Timestamp
+			}
 		}
 	}
 	return acknowledged

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/txn/env"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
@@ -50,7 +51,7 @@ func (f *Log) checkFeed(replyTo env.ReplyAddress, request *wire.FeedRequest) *fo
 		response.Failure = wire.FeedFailureBackup
 	case feed.Start == 0 || feed.Start != request.Start:
 		response.Failure = wire.FeedFailureOtherStart
-	case feed.IsExpired:
+	case feed.IsExpired && !mutation.IsActive("expired-feed-has-gap"):
 		response.Failure = wire.FeedFailureExpired
 	default:
 		return feed
@@ -75,7 +76,7 @@ func (f *Log) getEpoch() wire.FeedEpoch {
 func (f *Log) handleList(request *env.Request) {
 	response := wire.FeedResponse{Timestamp: f.log.GetClock(), Epoch: f.getEpoch()}
 	response.Retention = wire.Retention{MinIDTime: f.state.GetMinIDTime(), OutcomeRetention: f.Options.OutcomeRetention, ErasureTime: f.Options.ErasureTime}
-	if f.manager.IsRecovering() {
+	if f.manager.IsRecovering() && !mutation.IsActive("feed-present-ignores-recovery") {
 		// The previous leader may have told a client of a commit above this clock.
 		response.Timestamp = f.getIntentLimit()
 	}
@@ -100,6 +101,9 @@ func (f *Log) handleCreate(request *env.Request) {
 	case feed == nil:
 		// The intents that are already logged lack their operations.
 		start := f.getIntentLimit()
+		if mutation.IsActive("feed-starts-below-earlier-intent") {
+			start = f.log.GetClock() + 1
+		}
 		f.feeds = append(f.feeds, format.Feed{Feed: definition.Feed, HasOutcomes: definition.HasOutcomes, RecordingStart: start, Acknowledged: format.FeedCheckpoint{Timestamp: start}})
 		feed = &f.feeds[len(f.feeds)-1]
 		f.logFeeds()
@@ -114,7 +118,7 @@ func (f *Log) handleCreate(request *env.Request) {
 // handleStart completes a creation. MinTimestamp has advanced the clock, so every later decision is above the start.
 func (f *Log) handleStart(request *env.Request) {
 	feed := f.findFeed(request.Feed.Name)
-	if feed == nil || feed.RecordingStart != request.Feed.RecordingStart {
+	if feed == nil || feed.RecordingStart != request.Feed.RecordingStart && !mutation.IsActive("feed-start-ignores-identity") {
 		f.respondAfterBatch(request.ReplyTo, wire.FeedResponse{Failure: wire.FeedFailureSuperseded})
 		return
 	}
@@ -153,8 +157,10 @@ func (f *Log) acknowledgeCheckpoint(replyTo env.ReplyAddress, feed *format.Feed,
 }
 
 func (f *Log) handleDelete(request *env.Request) {
-	f.deletionCount++
-	if feed := f.findFeed(request.Feed.Name); feed != nil && feed.RecordingStart <= request.Feed.Start {
+	if !mutation.IsActive("feed-creation-ignores-deletion") {
+		f.deletionCount++
+	}
+	if feed := f.findFeed(request.Feed.Name); feed != nil && (feed.RecordingStart <= request.Feed.Start || mutation.IsActive("feed-deletion-ignores-identity")) {
 		f.feeds = slices.DeleteFunc(f.feeds, func(feed format.Feed) bool { return feed.Name == request.Feed.Name })
 		f.logFeeds()
 	}
@@ -214,7 +220,7 @@ func (f *Log) readPage(replyTo env.ReplyAddress, request *wire.FeedRequest, minT
 		for _, chunk := range chunks {
 			response.Entries, response.Timestamp = appendNeededEntries(response.Entries, chunk, feeds)
 		}
-		if response.NextSequence, response.HasMore = sequence+uint64(len(chunks)), hasMore; !response.HasMore {
+		if response.NextSequence, response.HasMore = sequence+uint64(len(chunks)), hasMore; !hasMore || mutation.IsActive("feed-page-resolves-later-pages") {
 			response.Timestamp = resolved
 		}
 		f.scratch = response.Entries

@@ -7,6 +7,7 @@ import (
 	"sort"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
@@ -198,7 +199,7 @@ func (s *Store) readChunks(sequence uint64, pageBytes int, rows rowstore.Scanner
 		for index, row := range page.Rows {
 			chunks[index] = row.Value
 		}
-		done(chunks, page.NextKey != "" || hasRecent)
+		done(chunks, page.NextKey != "" || hasRecent && !mutation.IsActive("feed-page-of-rows-ends-the-feed"))
 	})
 }
 
@@ -229,7 +230,11 @@ func (s *Store) AppendMetadata(buffer []byte) []byte {
 	}
 	buffer = append(appendFeedsRecord(buffer, s.feeds), byte(protocol.RecordFeedSegments))
 	buffer = codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, s.firstSequence), s.nextSequence), s.endOffset)
-	buffer = codec.AppendList(buffer, s.segments, func(buffer []byte, segment *feedSegment) []byte {
+	segments := s.segments
+	if mutation.IsActive("checkpoint-omits-feed-segments") {
+		segments = nil
+	}
+	buffer = codec.AppendList(buffer, segments, func(buffer []byte, segment *feedSegment) []byte {
 		return codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, segment.firstSequence), segment.offset), segment.highestTimestamp)
 	})
 	buffer = slices.Grow(buffer, s.recentBytes+binary.MaxVarintLen32*(len(s.recentChunks)+1))

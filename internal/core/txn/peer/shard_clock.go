@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
@@ -36,6 +37,7 @@ type clockSample struct {
 // addClockSample ignores the answer to a ping of an earlier process, whose monotonic clock had another origin.
 func (t *Table) addClockSample(replica int, unixMilliseconds uint64, pingTime time.Duration) {
 	_, isOwnPing := slices.BinarySearch(t.shardClock.pingTimes, pingTime)
+	isOwnPing = isOwnPing || mutation.IsActive("shard-time-trusts-any-pong") && pingTime <= t.Now
 	if sample := &t.shardClock.samples[replica]; pingTime > sample.pingTime && isOwnPing {
 		*sample = clockSample{unixMilliseconds: unixMilliseconds, pingTime: pingTime, pongTime: t.GetTime()}
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/kv"
@@ -83,7 +84,7 @@ func (k VoteKind) IsFinal() bool { return k < VoteBlocked }
 
 // CanDecideOutcome reports whether a final answer can follow from a vote of this kind.
 func (k VoteKind) CanDecideOutcome() bool {
-	return k == VotePrepared || k == VoteFailed || k == VoteDuplicate || k == VoteExpiredID
+	return k == VotePrepared || k == VoteFailed || k == VoteDuplicate || k == VoteExpiredID && !mutation.IsActive("expiry-vote-precedes-its-batch")
 }
 
 // Vote has the fields that its Kind describes.

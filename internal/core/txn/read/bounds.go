@@ -1,6 +1,7 @@
 package read
 
 import (
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/txn/env"
 )
 
@@ -13,6 +14,9 @@ func (r *Reader) handleBounds(request *env.Request) {
 		bounds, decisionBatch := r.locks.GetBounds(key)
 		bounds.Timestamp, lastDecisionBatch = r.log.TakeTimestamp(), max(lastDecisionBatch, decisionBatch)
 		response.Bounds = append(response.Bounds, bounds)
+	}
+	if mutation.IsActive("bounds-reveal-an-unlogged-decision") {
+		lastDecisionBatch = 0
 	}
 	if r.log.AllowsLeadershipCheck(lastDecisionBatch) {
 		r.log.SendAfterLeadershipCheck(request.ReplyTo.Client, r.EncodeResponse(request.ReplyTo, response))

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/base/pool"
 	"github.com/puckett-rail/puckett/internal/core/flow"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
@@ -204,7 +205,7 @@ func (f *fetch) HandleVerdict(verdict lock.Verdict) {
 	r.Counters.Reads++
 	response := &r.response
 	*response = wire.Response{Fetched: pool.ResetSlice(response.Fetched), Timestamp: r.log.GetClock()}
-	byteCount, needsBatch := 0, f.isConfirmed
+	byteCount, needsBatch := 0, f.isConfirmed && !mutation.IsActive("read-from-deposed-leader")
 	for _, key := range f.keys {
 		fetched, entry := r.locks.FetchRow(&f.locks, key)
 		// Outside a lock queue, a Transact function sees only durably decided rows.
@@ -233,7 +234,11 @@ func (f *fetch) HandleVerdict(verdict lock.Verdict) {
 		r.SendResponse(f.replyTo, response)
 	}
 	f.grantTime, f.locks.RevocationTime = r.Now, r.Now+f.lockTimes.getContendedLease(r.Now, f.abortCount)
-	if f.deadline = r.Now + getLease(f.abortCount); f.isConfirmed || !f.locks.HasLocks() {
+	f.deadline = r.Now + getLease(f.abortCount)
+	if mutation.IsActive("lease-never-expires") {
+		f.locks.RevocationTime, f.deadline = env.Never, env.Never
+	}
+	if f.isConfirmed || !f.locks.HasLocks() {
 		f.removeFetch()
 		return
 	}
@@ -401,9 +406,9 @@ func (r *Reader) handleGetOutcome(request *env.Request) {
 			r.holdLookups.LookUpHold(request, &outcome)
 			return
 		}
-	} else if hasWriter || r.locks.HasWaiter(keyspace.OutcomePrefix+request.TransactionID) || r.manager.IsAnnounced(request.TransactionID) || !r.manager.RecoverAnnouncements() {
+	} else if hasWriter || r.locks.HasWaiter(keyspace.OutcomePrefix+request.TransactionID) || r.mayWaitElsewhere(request.TransactionID) {
 		outcome.Status = kv.StatusPending
-	} else if r.ids.ExpireID(request.TransactionID) {
+	} else if !mutation.IsActive("expired-id-is-not-found") && r.ids.ExpireID(request.TransactionID) {
 		r.log.RespondAfterBatch(request.ReplyTo, retention.NewExpiredIDResponse())
 		return
 	} else if err := kv.ValidateUnusedTransactionID(request.TransactionID); err != nil {
@@ -411,6 +416,12 @@ func (r *Reader) handleGetOutcome(request *env.Request) {
 		return
 	}
 	r.log.RespondAfterBatch(request.ReplyTo, &wire.Response{Outcome: outcome})
+}
+
+// mayWaitElsewhere reports whether another shard has announced a request with transactionID, or has yet to repeat its announcements.
+func (r *Reader) mayWaitElsewhere(transactionID string) bool {
+	return !mutation.IsActive("lookup-ignores-announcements") && r.manager.IsAnnounced(transactionID) ||
+		!mutation.IsActive("new-leader-lacks-announcements") && !r.manager.RecoverAnnouncements()
 }
 
 // StepDown sends the clients of unanswered fetches to the next leader.

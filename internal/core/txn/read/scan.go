@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/base/pool"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
@@ -71,7 +72,7 @@ func (s *Scanner) HandleScan(request *env.Request) {
 		return
 	}
 	selection := SelectClientRows(request)
-	if strings.HasPrefix(request.Prefix, keyspace.OutcomePrefix+keyspace.ImportIDPrefix) {
+	if strings.HasPrefix(request.Prefix, keyspace.OutcomePrefix+keyspace.ImportIDPrefix) && !mutation.IsActive("scan-omits-import-ids") {
 		selection.EndKey = request.Prefix + "\xff"
 	}
 	writers := s.manager.ListPreparedWriters(selection.StartKey, selection.EndKey)
@@ -119,7 +120,7 @@ func (s *Scanner) readPage(page *pageRequest) {
 	s.readingCount++
 	s.rows.BeginScan(page.selection, func(stored rowstore.Page) {
 		s.readingCount--
-		if page.doubt != kv.RefusalNone && stored.NextKey == "" {
+		if page.doubt != kv.RefusalNone && stored.NextKey == "" && !mutation.IsActive("scan-ends-at-in-doubt-row") {
 			// Even an empty page tells the session up to which key it can return the rows of other shards.
 			stored.NextKey = page.selection.EndKey
 		}

@@ -4,6 +4,7 @@ import (
 	"math"
 	"strings"
 
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/wire"
@@ -21,7 +22,7 @@ func (x *IDExpiry) MarkExpiredHoldID(failure *kv.Failure) {
 		return
 	}
 	if holdID, isActiveRow := strings.CutPrefix(failure.Key, keyspace.ActiveHoldPrefix); isActiveRow {
-		if idTime, isUUIDv7 := format.GetIDTime(holdID); isUUIDv7 && idTime < x.minIDTime {
+		if idTime, isUUIDv7 := format.GetIDTime(holdID); isUUIDv7 && idTime < x.minIDTime && !mutation.IsActive("deleted-hold-is-not-found") {
 			failure.Reason = FailureHoldIDExpired
 		}
 	}

@@ -2,6 +2,7 @@
 package retention
 
 import (
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/txn/batchlog"
@@ -38,7 +39,14 @@ func (x *IDExpiry) expireIDBefore(transactionID string, endTime uint64) (isExpir
 	idTime, isUUIDv7 := format.GetIDTime(transactionID)
 	if isExpired = isUUIDv7 && idTime < endTime; isExpired && idTime >= x.minIDTime {
 		x.minIDTime = idTime + 1
-		x.log.AddStateRecord(protocol.AppendTimeRecord(nil, protocol.RecordMinIDTime, x.minIDTime))
+		if mutation.IsActive("cutoff-becomes-permanent") {
+			x.minIDTime = x.cutoff
+		}
+		loggedTime := x.minIDTime
+		if mutation.IsActive("expiry-is-not-logged") {
+			loggedTime = 0
+		}
+		x.log.AddStateRecord(protocol.AppendTimeRecord(nil, protocol.RecordMinIDTime, loggedTime))
 	}
 	return isExpired
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
@@ -101,8 +102,11 @@ func (s *Sweeper) updateCutoff() {
 	clocks[s.Self.GetReplica()] = s.GetUnixMilliseconds()
 	slices.Sort(clocks[:])
 	medianClock := clocks[keyspace.ReplicaCount/2]
+	if mutation.IsActive("retention-follows-the-highest-clock") {
+		medianClock = clocks[keyspace.ReplicaCount-1]
+	}
 	cutoff := s.subtractRetention(medianClock)
-	if s.highestCutoff > 0 {
+	if s.highestCutoff > 0 && !mutation.IsActive("clock-jump-expires-recent-ids") {
 		cutoff = min(cutoff, s.highestCutoff+uint64((maxRaiseSpeed*(s.Now-s.lastRaiseTime)).Milliseconds()))
 	}
 	if cutoff/loggedCutoffResolution > s.highestCutoff/loggedCutoffResolution {
@@ -110,6 +114,9 @@ func (s *Sweeper) updateCutoff() {
 	}
 	s.ids.cutoff, s.highestCutoff, s.lastRaiseTime = cutoff, max(s.highestCutoff, cutoff), s.Now
 	s.ids.requestCutoff = min(cutoff, s.subtractRetention(s.peers.GetSteadyClock()))
+	if mutation.IsActive("request-follows-a-clock-jump") {
+		s.ids.requestCutoff = cutoff
+	}
 }
 
 func (s *Sweeper) subtractRetention(unixMilliseconds uint64) uint64 {
@@ -127,7 +134,7 @@ func (s *Sweeper) beginPage() {
 	s.rows.BeginScan(selection, func(page rowstore.Page) {
 		// In this order, one record raises the minimum ID time for the whole page.
 		for _, row := range slices.Backward(page.Rows) {
-			if transactionID := row.Key[len(prefix):]; s.ids.expireIDBefore(transactionID, s.ids.getEndTime()) {
+			if transactionID := row.Key[len(prefix):]; mutation.IsActive("sweep-deletes-permanent-outcome") || s.ids.expireIDBefore(transactionID, s.ids.getEndTime()) {
 				s.deleteUnlessGuarded(row.Key, guardPrefix, transactionID)
 			}
 		}
@@ -145,7 +152,7 @@ func (s *Sweeper) beginPage() {
 // the cutoff. The deletion bypasses the lock table: the row never changes, and a request may treat it as present for longer.
 func (s *Sweeper) deleteUnlessGuarded(key, guardPrefix, transactionID string) {
 	s.readRow(guardPrefix+transactionID, func(_ []byte, isGuarded bool) {
-		if !isGuarded {
+		if !isGuarded || mutation.IsActive("sweep-deletes-outcome-of-active-hold") {
 			// One write replaces the active row with the end row, so this order of reads finds one of them.
 			endKey := keyspace.EndedHoldPrefix + transactionID
 			s.readRow(endKey, func(value []byte, found bool) {
