@@ -47,10 +47,11 @@ for port in $(seq "$base_port" 2 $((base_port + 4))); do
 	curl -fsS -X PUT "http://127.0.0.1:$port/admin/faults" -H 'Content-Type: application/json' -d '{"network":{"drop_outbound":[3,4,5]}}'
 done
 for number in $(seq 0 7); do printf 'put_counter in-doubt/%d 1000 0 none ' "$number"; done | xargs "$puckett" commit --id in-doubt --timeout 2s &
-for port in $(seq "$base_port" 2 $((base_port + 4))); do
-	timeout 1 sh -c "until curl -fsS http://127.0.0.1:$port/admin/status | grep '\"prepared_count\":1' >/dev/null; do sleep 0.01; done"
-done
-cat "$PUCKETT_CLUSTER"/run/*.pid | xargs kill -KILL
+# The coordinator withdraws the intent once it has found shard 0 silent, so the kill must follow the two records at once.
+process_ids=$(cat "$PUCKETT_CLUSTER"/run/{1,0}.*.pid)
+status_urls="http://127.0.0.1:[$base_port-$((base_port + 10)):2]/admin/status"
+timeout 1 sh -c "until [ \$(curl -fsS '$status_urls' | grep -cE '\"(prepared|decision)_count\":1') -ge 5 ]; do :; done"
+xargs kill -KILL <<<"$process_ids"
 wait
 "$puckett" cluster down "$PUCKETT_CLUSTER"
-rm -r "$PUCKETT_CLUSTER"/{run,logs}
+rm -rf "$PUCKETT_CLUSTER"/{run,logs}

@@ -1,5 +1,5 @@
 format_version: 1
-cluster_id: 582a160283fceda6
+cluster_id: 7683d604633018e2
 shard_count: 2
 data_directory: data
 tuning:
