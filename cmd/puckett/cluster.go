@@ -14,7 +14,6 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
-	"github.com/puckett-rail/puckett/internal/node"
 	"github.com/puckett-rail/puckett/internal/ops/cluster"
 )
 
@@ -42,6 +41,7 @@ func newClusterCommand() *cobra.Command {
 		newClusterCancelMovesCommand(),
 		newClusterReplaceHostCommand(),
 		newClusterForceRejoinCommand(),
+		newClusterEraseUnusedCommand(),
 		newClusterTokenCommand(),
 		newClusterCertificateCommand(),
 	)
@@ -166,14 +166,6 @@ func newClusterUpCommand() *cobra.Command {
 			}
 			return startInstances(ctx, command.OutOrStdout(), supervisor, nodes.Instances)
 		})
-	// A machine that has been removed from the cluster has no node that could erase its directories.
-	command.PreRun = func(command *cobra.Command, arguments []string) {
-		if config, err := clusterfile.Load(arguments[0]); err == nil {
-			if _, err := cluster.SelectLocalNodes(config, command.Flag("host").Value.String()); err != nil {
-				node.EraseUnusedDirectories(command.Context(), config, newLogger(command, false))
-			}
-		}
-	}
 	addSupervisorFlags(command, &options)
 	command.Flags().DurationVar(&timeout, "timeout", 10*time.Minute, "longest wait for the nodes to serve")
 	return command
@@ -262,7 +254,7 @@ func newClusterReplaceHostCommand() *cobra.Command {
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Replaced %s by %s in %s.\n", oldHost, newHost, config.Path)
 			fmt.Fprintln(command.OutOrStdout(), "Running nodes and clients learn of the new machine when it starts.")
-			fmt.Fprintf(command.OutOrStdout(), "Copy it and any credentials, but no data, to %s, and run there:\n  puckett cluster up %s\n", newHost, directory)
+			fmt.Fprintf(command.OutOrStdout(), "Copy it and any credentials except ca-key.pem, but no data, to %s, and run there:\n  puckett cluster up %s\n", newHost, directory)
 			return nil
 		},
 	}

@@ -96,7 +96,7 @@ func printPlan(output io.Writer, planned *clusterfile.Config, directory string) 
 		return clusterfile.IsLoopback(host) || !slices.ContainsFunc(planned.Incoming, func(destination clusterfile.Node) bool { return destination.Host == host })
 	})
 	if len(remoteHosts) > 0 {
-		fmt.Fprintf(output, "Copy that file, and to a new host also the credentials but no data, and run 'puckett cluster up %s' on: %s\n", directory, strings.Join(remoteHosts, ", "))
+		fmt.Fprintf(output, "Copy that file, and to a new host also the credentials except ca-key.pem, but no data, and run 'puckett cluster up %s' on: %s\n", directory, strings.Join(remoteHosts, ", "))
 	}
 }
 

@@ -2,8 +2,9 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -97,7 +98,7 @@ func formatAcceptingHosts(nodes []monitor.NodeCredentials, name string) string {
 
 func newTokenRevokeCommand() *cobra.Command {
 	var timeout time.Duration
-	command := newCredentialsCommand("revoke DIR NAME", "Revoke a token; exit with 1 while a node still accepts it",
+	command := newCredentialsCommand("revoke DIR NAME", "Revoke a token; exit with 1 until every node has confirmed that it refuses it",
 		func(command *cobra.Command, config *clusterfile.Config, arguments []string) error {
 			clusterMonitor, err := openNodeMonitor(command.Context(), config)
 			if err != nil {
@@ -107,31 +108,41 @@ func newTokenRevokeCommand() *cobra.Command {
 			if err := directory.RevokeToken(name); err != nil {
 				return err
 			}
-			answerCount, acceptingHosts := waitUntilTokenRefused(command.Context(), clusterMonitor, name, timeout)
-			if acceptingHosts != "" {
-				err = fmt.Errorf("nodes on %s still accept token %q: copy %s to them and to every gateway, and run this command again", acceptingHosts, name, directory.GetListPath())
+			if err := waitUntilTokenRefused(command.Context(), clusterMonitor, name, timeout); err != nil {
+				return fmt.Errorf("%w: copy %s to those hosts and to every gateway, and run this command again", err, directory.GetListPath())
 			}
-			if err = errors.Join(err, command.Context().Err()); err != nil {
-				return err
-			}
-			fmt.Fprintf(command.OutOrStdout(), "Revoked token %q. %d nodes refuse it.\n", name, answerCount)
-			if silentCount := len(config.Nodes) - answerCount; silentCount > 0 {
-				fmt.Fprintf(command.OutOrStdout(), "%d nodes did not answer. They refuse it once their host has %s.\n", silentCount, directory.GetListPath())
-			}
+			fmt.Fprintf(command.OutOrStdout(), "Revoked token %q. %d nodes refuse it. A gateway refuses it once it has %s.\n", name, len(config.Nodes), directory.GetListPath())
 			return nil
 		})
 	command.Flags().DurationVar(&timeout, "timeout", 5*time.Second, "longest wait for the nodes to refuse the token")
 	return command
 }
 
-// waitUntilTokenRefused returns the hosts whose nodes accept the token called name after timeout.
-func waitUntilTokenRefused(ctx context.Context, clusterMonitor *monitor.Monitor, name string, timeout time.Duration) (answerCount int, acceptingHosts string) {
+// waitUntilTokenRefused returns the result of checkTokenRefused once that is nil, or after timeout.
+func waitUntilTokenRefused(ctx context.Context, clusterMonitor *monitor.Monitor, name string, timeout time.Duration) error {
 	const pollInterval = 100 * time.Millisecond
 	for deadline := time.Now().Add(timeout); ; {
-		nodes := clusterMonitor.QueryCredentials(ctx)
-		acceptingHosts = formatAcceptingHosts(nodes, name)
-		if acceptingHosts == "" || time.Now().After(deadline) || retry.Sleep(ctx, pollInterval) != nil {
-			return len(nodes), acceptingHosts
+		err := checkTokenRefused(clusterMonitor.GetConfig(), clusterMonitor.QueryCredentials(ctx), name)
+		if err == nil || time.Now().After(deadline) || retry.Sleep(ctx, pollInterval) != nil {
+			return err
 		}
 	}
+}
+
+// checkTokenRefused fails unless each node of config has answered, and none of answers accepts the token called name.
+func checkTokenRefused(config *clusterfile.Config, answers []monitor.NodeCredentials, name string) error {
+	if hosts := formatAcceptingHosts(answers, name); hosts != "" {
+		return fmt.Errorf("nodes on %s still accept token %q", hosts, name)
+	}
+	silentCounts := map[string]int{}
+	for _, node := range slices.Concat(config.Nodes, config.Incoming) {
+		silentCounts[node.Host]++
+	}
+	for _, answer := range answers {
+		silentCounts[answer.Host]--
+	}
+	if hosts := slices.DeleteFunc(config.GetHosts(), func(host string) bool { return silentCounts[host] == 0 }); len(hosts) > 0 {
+		return fmt.Errorf("the revocation is saved, but nodes on %s do not answer, and may still accept token %q", strings.Join(hosts, ", "), name)
+	}
+	return nil
 }

@@ -122,8 +122,8 @@ func (n *node) ReserveMove(_ context.Context, reservation admin.Reservation) err
 	switch {
 	case n.getMove().Phase != "":
 		return n.checkIsSourceFor(destination)
-	case destination.Generation != own.Generation+1:
-		return fmt.Errorf("the destination has generation %d, expected %d", destination.Generation, own.Generation+1)
+	case destination.Generation <= own.Generation:
+		return fmt.Errorf("the destination has generation %d, expected at least %d", destination.Generation, own.Generation+1)
 	}
 	return n.saveMove(admin.Move{Phase: admin.MoveReserved, Source: own, Destination: destination, PlannedMoveCount: reservation.PlannedMoveCount})
 }

@@ -114,7 +114,7 @@ func Run(ctx context.Context, config Config) error {
 	err := fileutil.ResolveErrorPaths(runNode(ctx, config))
 	if errors.Is(err, ErrMoved) {
 		// The machine may have no other node.
-		EraseUnusedDirectories(ctx, config.Cluster.Reload(), config.Logger)
+		eraseInBackground(ctx, config.Cluster.Reload(), config.Logger)
 	}
 	return err
 }
@@ -194,9 +194,6 @@ func newNode(config Config) (*node, error) {
 	}
 	if len(config.TestOptions) > 0 {
 		n.Logger.Warn("running with test options", "test_options", config.TestOptions)
-	}
-	if ignored := listIgnoredSwitches(config.Cluster.Tuning); len(ignored) > 0 {
-		n.Logger.Warn("ignoring removed switches and test options in the cluster file; delete them", "file", config.Cluster.Path, "options", ignored)
 	}
 	n.processors = newProcessorScaler(CountHostNodes(n.Cluster, n.Self))
 	n.applyDefaultCatchUpRate()

@@ -12,7 +12,6 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/core/txn"
-	"github.com/puckett-rail/puckett/internal/core/txn/env"
 	"github.com/puckett-rail/puckett/internal/disk/storage"
 	"github.com/puckett-rail/puckett/internal/disk/wal"
 	"github.com/puckett-rail/puckett/internal/net/transport"
@@ -24,9 +23,6 @@ const (
 	// testOptionTag marks a field that only reproduces a failure or serves a test. Config.TestOptions sets it.
 	testOptionTag = "test"
 )
-
-// removedSwitches are those of released cluster files that no longer exist. A node ignores them.
-var removedSwitches = []string{"disable_half_pace", "disable_pacing", "max_pace", "pace_per_shard", "paces_per_proposal", "relay_interval"}
 
 // Tuning has the options of every component of a node. The zero value selects the defaults. Each
 // field of the options is a tuning switch or a test option, and switchTag or testOptionTag has its name.
@@ -40,39 +36,19 @@ type Tuning struct {
 }
 
 // ParseTuning converts the tuning map of a cluster file and the test options of a node. An unknown
-// name or a bad value is an error. It ignores the names of listIgnoredSwitches.
+// name or a bad value is an error.
 func ParseTuning(fileTuning, testOptions map[string]string) (Tuning, error) {
 	var tuning Tuning
-	switches := maps.Clone(fileTuning)
-	for _, name := range listIgnoredSwitches(fileTuning) {
-		delete(switches, name)
+	if _, misplaced := SplitTuning(fileTuning); len(misplaced) > 0 {
+		return Tuning{}, fmt.Errorf("tuning: a cluster file cannot set the test options %v; pass them to puckett run --tune or puckett node --test-option",
+			slices.Sorted(maps.Keys(misplaced)))
 	}
-	err := errors.Join(setFields(tuning.getFields(switchTag), switches), setFields(tuning.getFields(testOptionTag), testOptions))
+	err := errors.Join(setFields(tuning.getFields(switchTag), fileTuning), setFields(tuning.getFields(testOptionTag), testOptions))
 	if err = errors.Join(err, tuning.validateValues()); err != nil {
 		return Tuning{}, fmt.Errorf("tuning: %w", err)
 	}
 	tuning.deriveErasure()
 	return tuning, nil
-}
-
-// listIgnoredSwitches returns the names in fileTuning that were switches in an earlier release, and
-// have been removed or become test options.
-func listIgnoredSwitches(fileTuning map[string]string) []string {
-	testFields := new(Tuning).getFields(testOptionTag)
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(fileTuning)), func(name string) bool {
-		_, isTestOption := testFields[name]
-		return !isTestOption && !slices.Contains(removedSwitches, name)
-	})
-}
-
-// CheckNewTuning verifies the tuning map of a new cluster file, which may not have a name that nodes ignore.
-func CheckNewTuning(fileTuning map[string]string) error {
-	if ignored := listIgnoredSwitches(fileTuning); len(ignored) > 0 {
-		return fmt.Errorf("tuning: %v are removed switches or test options, which a cluster file cannot set; "+
-			"pass a test option to puckett run --tune or puckett node --test-option", ignored)
-	}
-	_, err := ParseTuning(fileTuning, nil)
-	return err
 }
 
 // SplitTuning separates the test options in values from all other names. Without other names, switches
@@ -142,7 +118,7 @@ func parseSwitch(field reflect.Value, text string) error {
 		if err != nil {
 			return errors.New("expected true or false")
 		}
-		field.SetBool(value != (field.Type() == reflect.TypeFor[env.NegatedSwitch]()))
+		field.SetBool(value)
 	default:
 		field.SetString(text)
 	}

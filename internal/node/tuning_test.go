@@ -1,8 +1,11 @@
 package node
 
 import (
+	"errors"
+	"fmt"
 	"maps"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -10,6 +13,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/txn"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 )
 
 func TestParseTuningSetsEachKindOfSwitch(t *testing.T) {
@@ -36,13 +40,28 @@ func TestParseTuningNamesBadSwitch(t *testing.T) {
 }
 
 func TestClusterFileCannotSetTestOptions(t *testing.T) {
-	fileTuning := map[string]string{"concurrency": "optimistic", "disable_in_doubt_refusal": "true", "max_pace": "3ms"}
-	if tuning, err := ParseTuning(fileTuning, nil); err != nil || tuning != (Tuning{}) {
-		t.Errorf("existing file: tuning %+v and error %v, expected the defaults", tuning, err)
+	if _, err := ParseTuning(map[string]string{"concurrency": "optimistic"}, nil); err == nil || !strings.Contains(err.Error(), "test options [concurrency]") {
+		t.Errorf("error %v, expected one that names the test option", err)
 	}
-	if err := CheckNewTuning(fileTuning); err == nil || !strings.Contains(err.Error(), "concurrency") {
-		t.Errorf("new file: error %v, expected one that names the test option", err)
+}
+
+// parseReleasedTuning returns the tuning of a cluster file of the formats 1 to 4 that sets one switch.
+func parseReleasedTuning(t *testing.T, name, value string) Tuning {
+	t.Helper()
+	content, err := os.ReadFile("testdata/format-1/cluster.yaml")
+	path := filepath.Join(t.TempDir(), clusterfile.FileName)
+	if err = errors.Join(err, os.WriteFile(path, fmt.Appendf(content, "tuning: {%s: %q}\n", name, value), 0o600)); err != nil {
+		t.Fatal(err)
 	}
+	config, err := clusterfile.Load(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	tuning, err := ParseTuning(config.Tuning, nil)
+	if err != nil {
+		t.Errorf("%s=%s: %v", name, value, err)
+	}
+	return tuning
 }
 
 func TestEveryReleasedSwitchIsAccepted(t *testing.T) {
@@ -57,17 +76,15 @@ func TestEveryReleasedSwitchIsAccepted(t *testing.T) {
 			relay_count retained_log_bytes segment_bytes`,
 	} {
 		for name := range strings.FieldsSeq(names) {
-			if _, err := ParseTuning(map[string]string{name: value}, nil); err != nil {
-				t.Error(err)
-			}
+			parseReleasedTuning(t, name, value)
 		}
 	}
 }
 
-func TestEscrowBlocksAreOffUnlessTheirSwitchIsFalse(t *testing.T) {
+func TestEscrowBlocksOfAReleasedFileAreOffUnlessTheirSwitchIsFalse(t *testing.T) {
 	for value, expected := range map[string]bool{"true": false, "false": true} {
-		if tuning, err := ParseTuning(map[string]string{"disable_escrow_blocks": value}, nil); err != nil || bool(tuning.Txn.AllowsEscrowBlocks) != expected {
-			t.Errorf("disable_escrow_blocks=%s gives %+v and error %v, expected AllowsEscrowBlocks %v", value, tuning.Txn, err, expected)
+		if tuning := parseReleasedTuning(t, "disable_escrow_blocks", value); tuning.Txn.AllowsEscrowBlocks != expected {
+			t.Errorf("disable_escrow_blocks=%s gives %+v, expected AllowsEscrowBlocks %v", value, tuning.Txn, expected)
 		}
 	}
 }
@@ -87,7 +104,7 @@ func TestOperationsPageListsEverySwitch(t *testing.T) {
 	if !slices.Equal(documented, expected) {
 		t.Errorf("the page lists %v, expected %v", documented, expected)
 	}
-	if err := CheckNewTuning(defaults); err != nil {
+	if _, err := ParseTuning(defaults, nil); err != nil {
 		t.Errorf("documented defaults: %v", err)
 	}
 }

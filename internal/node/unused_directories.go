@@ -47,17 +47,22 @@ func (n *node) eraseDirectoriesPeriodically(ctx context.Context) {
 		return
 	}
 	for delay := rand.N(interval); retry.Sleep(ctx, delay) == nil; delay = interval {
-		EraseUnusedDirectories(ctx, n.configured.Reload(), n.Logger)
+		eraseInBackground(ctx, n.configured.Reload(), n.Logger)
 	}
 }
 
 // EraseUnusedDirectories deletes the rows that an interrupted move or the copy of a restored cluster has left on this
-// machine, if their replica has rejoined its shard on other files. It does nothing without erasure_time, and logs its errors.
-func EraseUnusedDirectories(ctx context.Context, cluster *clusterfile.Config, logger *slog.Logger) {
+// machine, if their replica has rejoined its shard on other files.
+func EraseUnusedDirectories(ctx context.Context, cluster *clusterfile.Config, logger *slog.Logger) error {
+	return errors.Join(finishDirectoryErasures(cluster), eraseSupersededDirectories(ctx, cluster, logger))
+}
+
+// eraseInBackground is EraseUnusedDirectories for a node. It does nothing without erasure_time, and logs its errors.
+func eraseInBackground(ctx context.Context, cluster *clusterfile.Config, logger *slog.Logger) {
 	if tuning, err := ParseTuning(cluster.Tuning, nil); err != nil || tuning.Txn.ErasureTime == 0 {
 		return
 	}
-	if err := errors.Join(finishDirectoryErasures(cluster), eraseSupersededDirectories(ctx, cluster, logger)); err != nil {
+	if err := EraseUnusedDirectories(ctx, cluster, logger); err != nil {
 		logger.Warn("cannot erase an unused data directory", "error", err)
 	}
 }

@@ -58,7 +58,7 @@ func TestParseRejectsInvalidDocument(t *testing.T) {
 		{validDocument, "", "empty"},
 		{validDocument, validDocument + "---\n" + validDocument, "more than one"},
 		{"shard_count", "shards", "shards"},
-		{"format_version: 1", "format_version: 2", "format_version is 2"},
+		{"format_version: 1", "format_version: 3", "format_version is 3"},
 		{"00000000000000ab", "ab", "cluster_id"},
 		{"shard_count: 1", "shard_count: 2", "node 1.0 is on no host"},
 		{"shard_count: 1", "shard_count: 5000", "shard count is 5000"},

@@ -20,7 +20,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/net/placement"
 )
 
-const formatVersion = 1
+const formatVersion = 2
 
 // document is the YAML form of a cluster file. Relative paths start at the file's directory.
 type document struct {
@@ -128,6 +128,7 @@ func parseConfig(path string, content []byte) (*Config, error) {
 	if err := strictyaml.Decode(content, &parsed); err != nil {
 		return nil, err
 	}
+	parsed.migrateVersion1()
 	if err := parsed.validateRecoveryEpochs(); err != nil {
 		return nil, err
 	}

@@ -67,7 +67,7 @@ func (c *Config) validateIncoming() error {
 
 func validateHeader(source *document) (ID, error) {
 	if source.FormatVersion != formatVersion {
-		return 0, fmt.Errorf("format_version is %d, expected %d", source.FormatVersion, formatVersion)
+		return 0, fmt.Errorf("format_version is %d, expected 1 to %d", source.FormatVersion, formatVersion)
 	}
 	var clusterID ID
 	if err := clusterID.UnmarshalText([]byte(source.ClusterID)); err != nil {

@@ -377,3 +377,19 @@ func TestCommandsReportOutdatedCredentials(t *testing.T) {
 	requireNoError(t, os.WriteFile(i.config.GetTokenDirectory().GetListPath(), []byte(operator.readFile("credentials/tokens.json")), 0o600))
 	operator.requireCommand("token revoke", "write", "--timeout", "1m")
 }
+
+func TestRevocationFailsWhileAHostDoesNotAnswer(t *testing.T) {
+	t.Parallel()
+	i := newInstallation(t, 1, 3, "--tls")
+	i.requireCommand("up")
+	requireNoError(t, i.processes.Kill(2))
+	i.waitUntil("the command names only the silent host", func() bool {
+		output, err := i.runCommand("token revoke", "write", "--timeout", "0")
+		if err == nil {
+			t.Fatalf("the command succeeded with %q, expected a failure", output)
+		}
+		return strings.Contains(output, `nodes on 127.0.0.3 do not answer, and may still accept token "write"`)
+	})
+	i.requireCommand("up")
+	i.expectOutput("3 nodes refuse it", "token revoke", "write", "--timeout", "1m")
+}

@@ -32,7 +32,7 @@ func Initialize(directory string, layout clusterfile.Layout) (*clusterfile.Confi
 // InitializeWithStores is Initialize for a cluster that starts with rows. It calls buildStores
 // while no node has a log.
 func InitializeWithStores(directory string, layout clusterfile.Layout, buildStores func(*clusterfile.Config) error) (*clusterfile.Config, error) {
-	if err := node.CheckNewTuning(layout.Tuning); err != nil {
+	if _, err := node.ParseTuning(layout.Tuning, nil); err != nil {
 		return nil, err
 	}
 	config, err := clusterfile.New(directory, layout)

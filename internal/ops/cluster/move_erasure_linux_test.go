@@ -2,7 +2,6 @@ package cluster_test
 
 import (
 	"errors"
-	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -27,7 +26,7 @@ func (i *installation) waitForErasure(directory string) {
 
 func (i *installation) expectNoErasure(directory string) {
 	i.t.Helper()
-	if node.EraseUnusedDirectories(i.t.Context(), i.loadConfig(), slog.New(slog.DiscardHandler)); !hasReplicaFiles(directory) {
+	if i.requireCommand("erase-unused"); !hasReplicaFiles(directory) {
 		i.t.Fatalf("%s was erased, but its move still needs it", directory)
 	}
 }
@@ -45,16 +44,23 @@ func TestFilesOfACrashedSourceAreErasedAfterTheTakeover(t *testing.T) {
 	m.waitForErasure(m.getSourceDirectory())
 	m.requireCommand("add-hosts", "--hosts", "127.0.0.4")
 
-	// These commands fail on a machine that has no node any more.
-	for _, arguments := range [][]string{{"cluster", "up"}, {"node", "--id", m.destination.Address.String(), "--cluster"}} {
-		removedMachine := m.copyInstallation()
-		directory := filepath.Join(removedMachine.directory, "data", m.destination.Address.String())
-		requireNoError(t, os.CopyFS(directory, os.DirFS(sealedCopy)))
-		arguments = append(arguments, removedMachine.directory, "--host", "127.0.0.9")
-		waitUntil(newContext(t), t, func() bool {
-			return exec.CommandContext(t.Context(), clustertest.GetExecutable(t), arguments...).Run() != nil && !hasReplicaFiles(directory)
-		})
+	// A machine that has no node any more.
+	removedMachine := m.copyInstallation()
+	directory := filepath.Join(removedMachine.directory, "data", m.destination.Address.String())
+	requireNoError(t, os.CopyFS(directory, os.DirFS(sealedCopy)))
+	if removedMachine.expectFailure("is not in", "up", "--host", "127.0.0.9"); !hasReplicaFiles(directory) {
+		t.Fatalf("a failed 'cluster up' has erased %s", directory)
 	}
+	waitUntil(newContext(t), t, func() bool {
+		removedMachine.requireCommand("erase-unused")
+		return !hasReplicaFiles(directory)
+	})
+	requireNoError(t, errors.Join(os.RemoveAll(directory), os.CopyFS(directory, os.DirFS(sealedCopy))))
+	waitUntil(newContext(t), t, func() bool {
+		command := exec.CommandContext(t.Context(), clustertest.GetExecutable(t),
+			"node", "--id", m.destination.Address.String(), "--cluster", removedMachine.directory, "--host", "127.0.0.9")
+		return command.Run() != nil && !hasReplicaFiles(directory)
+	})
 	m.verifyKeys()
 }
 
@@ -93,8 +99,12 @@ func TestCopyOfADestinationThatMissedTheCancellationIsErased(t *testing.T) {
 				m.copyClusterFile(machine.directory)
 			}
 			waitUntil(newContext(t), t, func() bool {
-				_, err := machine.runCommand("up", "--host", "127.0.0.4")
-				return (err == nil) == hasPlan && !hasReplicaFiles(machine.destination.DataDirectory)
+				if hasPlan {
+					machine.requireCommand("up", "--host", "127.0.0.4")
+				} else {
+					machine.requireCommand("erase-unused")
+				}
+				return !hasReplicaFiles(machine.destination.DataDirectory)
 			})
 			m.verifyKeys()
 		})

@@ -17,9 +17,6 @@ const (
 	ConcurrencyLocking ConcurrencyMode = "locking"
 )
 
-// NegatedSwitch is an option whose name in the cluster file says the opposite, so that its default there is true.
-type NegatedSwitch bool
-
 // Options are the switches of the transaction layer. The zero value selects the defaults.
 // A field with the tag "test" is a test option, which a cluster file cannot set.
 type Options struct {
@@ -48,7 +45,7 @@ type Options struct {
 	// AllowsEscrowBlocks lets coordinators spend a hot counter's units without the vote of its shard, which otherwise limits
 	// it to about 300,000 additions a second. It gives up promise 3: such a transaction commits while that shard is
 	// unreachable. Turn it on only for a counter near that rate (journal/default-commit-path.md).
-	AllowsEscrowBlocks NegatedSwitch `yaml:"disable_escrow_blocks"`
+	AllowsEscrowBlocks bool `yaml:"enable_escrow_blocks"`
 	// OutcomeRetention, unless it is 0, is the age from which a transaction ID that is a UUIDv7 expires, and its
 	// outcome is deleted. It bounds the store's growth. It is off by default because a later retry cannot learn
 	// its outcome (journal/retention.md).

@@ -51,10 +51,10 @@ func newBlockPolicy(options *env.Options, shardCount int) blockPolicy {
 func (table *Table) AllowsOffer(request *lock.Request) bool {
 	policy := &table.policy
 	headroomFactor := 2 * policy.initialAdditionCount * policy.headroomFactor
-	return request.AllowsBlocks(policy.minHolderCount, policy.minRate, headroomFactor) && !request.IsBlock && bool(table.Options.AllowsEscrowBlocks)
+	return request.AllowsBlocks(policy.minHolderCount, policy.minRate, headroomFactor) && !request.IsBlock && table.Options.AllowsEscrowBlocks
 }
 
 // AllowsGrant implements commit.EscrowPolicy.
 func (table *Table) AllowsGrant(request *lock.Request) bool {
-	return bool(table.Options.AllowsEscrowBlocks) && request.AllowsBlocks(0, 0, table.policy.headroomFactor)
+	return table.Options.AllowsEscrowBlocks && request.AllowsBlocks(0, 0, table.policy.headroomFactor)
 }
