@@ -20,17 +20,21 @@ func LockDirectory(path string, mode fs.FileMode) (unlock func(), _ error) {
 	return unlock, err
 }
 
-// LockFile opens path with openFlags, and applies the flock operation to it. If the previous holder of the lock has
-// removed the file, the error is fs.ErrNotExist.
+// LockFile is OpenLocked for a caller that needs only the lock.
 func LockFile(path string, openFlags, operation int) (unlock func(), _ error) {
-	file, err := os.OpenFile(path, openFlags, 0)
+	file, err := OpenLocked(path, openFlags, operation)
 	if err != nil {
 		return nil, err
 	}
-	unlock = func() {
-		// A child process shares the lock between its fork and its exec, so closing the file may not release it.
-		_ = syscall.Flock(int(file.Fd()), syscall.LOCK_UN)
-		_ = file.Close() // Nothing was written.
+	return func() { closeLocked(file) }, nil
+}
+
+// OpenLocked opens path with openFlags, and applies the flock operation to it. The lock lasts until the file and all
+// inherited copies of it are closed. If the previous holder of the lock has removed the file, the error is fs.ErrNotExist.
+func OpenLocked(path string, openFlags, operation int) (*os.File, error) {
+	file, err := os.OpenFile(path, openFlags, 0o600)
+	if err != nil {
+		return nil, err
 	}
 	if err = syscall.Flock(int(file.Fd()), operation); err == nil {
 		locked, lockedErr := file.Stat()
@@ -40,8 +44,14 @@ func LockFile(path string, openFlags, operation int) (unlock func(), _ error) {
 		}
 	}
 	if err != nil {
-		unlock()
+		closeLocked(file)
 		return nil, fmt.Errorf("lock %s: %w", path, err)
 	}
-	return unlock, nil
+	return file, nil
+}
+
+func closeLocked(file *os.File) {
+	// A child process shares the lock between its fork and its exec, so closing the file may not release it.
+	_ = syscall.Flock(int(file.Fd()), syscall.LOCK_UN)
+	_ = file.Close() // Nothing was written.
 }

@@ -43,14 +43,11 @@ func (c *Config) applyMoveCache(content []byte) *Config {
 // SaveMoves makes Load return at least the generations of entries. It fails instead of waiting
 // while another process saves.
 func (c *Config) SaveMoves(entries []placement.Entry) error {
-	directory, err := os.Open(c.GetDirectory())
+	unlock, err := fileutil.LockFile(c.GetDirectory(), os.O_RDONLY, syscall.LOCK_EX|syscall.LOCK_NB)
 	if err != nil {
-		return fmt.Errorf("open cluster directory: %w", err)
+		return fmt.Errorf("lock cluster directory: %w", err)
 	}
-	defer directory.Close()
-	if err := syscall.Flock(int(directory.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		return fmt.Errorf("lock %s: %w", c.GetDirectory(), err)
-	}
+	defer unlock()
 	table := c.Reload().NewPlacementTable()
 	table.MergeEntries(entries)
 	content, err := json.Marshal(moveCache{ClusterID: c.ClusterID.String(), Entries: table.GetRevision().GetMovedEntries(nil)})

@@ -225,14 +225,11 @@ func (d Directory) RevokeToken(name string) error {
 
 // editList locks the directory, so that concurrent commands lose no change.
 func (d Directory) editList(edit func(*list) error) error {
-	directory, err := os.Open(d.Path)
+	unlock, err := fileutil.LockFile(d.Path, os.O_RDONLY, syscall.LOCK_EX)
 	if err != nil {
-		return fmt.Errorf("open credentials directory: %w", err)
+		return fmt.Errorf("lock credentials directory: %w", err)
 	}
-	defer directory.Close()
-	if err := syscall.Flock(int(directory.Fd()), syscall.LOCK_EX); err != nil {
-		return fmt.Errorf("lock %s: %w", d.Path, err)
-	}
+	defer unlock()
 	stored, err := d.readList()
 	if err != nil {
 		return err

@@ -19,9 +19,9 @@ type RejoinResult struct {
 
 // ForceRejoin makes node continue without the peer that it waits for, and records the shard's new recovery epoch in the cluster file if it can.
 func (s *Supervisor) ForceRejoin(ctx context.Context, node wire.Address) (result RejoinResult, _ error) {
-	lockFile, lockErr := s.acquireLock(ctx, clusterFileLock)
+	unlockClusterFile, lockErr := s.acquireLock(ctx, clusterFileLock)
 	if lockErr == nil {
-		defer func() { _ = unlockFile(lockFile) }() // The lock also ends with the process.
+		defer unlockClusterFile()
 	} else if ctx.Err() != nil {
 		return result, lockErr
 	}

@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+
+	"github.com/puckett-rail/puckett/internal/base/fileutil"
 )
 
 // pidFileVariable is set in the environment of a process whose first inherited file is its PID file.
@@ -19,18 +21,13 @@ var errAlreadyRunning = errors.New("the node is already running")
 // lockPIDFile opens, locks and empties a PID file. The lock lasts until the returned file and all
 // inherited copies of it are closed.
 func lockPIDFile(path string) (*os.File, error) {
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
-	if err != nil {
+	file, err := fileutil.OpenLocked(path, os.O_RDWR|os.O_CREATE, syscall.LOCK_EX|syscall.LOCK_NB)
+	if errors.Is(err, syscall.EWOULDBLOCK) {
+		return nil, errAlreadyRunning
+	} else if err != nil {
 		return nil, fmt.Errorf("open PID file: %w", err)
 	}
-	isLocked, err := tryLock(file, syscall.LOCK_EX)
-	if err == nil && !isLocked {
-		err = errAlreadyRunning
-	}
-	if err == nil {
-		err = file.Truncate(0)
-	}
-	if err != nil {
+	if err := file.Truncate(0); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return file, nil
@@ -58,31 +55,21 @@ func RecordOwnPID() error {
 	return writePID(inheritedPIDFile, os.Getpid())
 }
 
-func tryLock(file *os.File, mode int) (isLocked bool, err error) {
-	err = syscall.Flock(int(file.Fd()), mode|syscall.LOCK_NB)
-	if err != nil && !errors.Is(err, syscall.EWOULDBLOCK) {
-		return false, fmt.Errorf("lock %s: %w", file.Name(), err)
-	}
-	return err == nil, nil
-}
-
 // readLivePID returns the PID in a locked PID file, or 0 if its process has ended.
 func readLivePID(path string) (int, error) {
-	file, err := os.Open(path)
+	switch unlock, err := fileutil.LockFile(path, os.O_RDONLY, syscall.LOCK_SH|syscall.LOCK_NB); {
+	case err == nil:
+		unlock()
+		return 0, nil
+	case errors.Is(err, fs.ErrNotExist):
+		return 0, nil
+	case !errors.Is(err, syscall.EWOULDBLOCK):
+		return 0, fmt.Errorf("open PID file: %w", err)
+	}
+	content, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return 0, nil
 	} else if err != nil {
-		return 0, fmt.Errorf("open PID file: %w", err)
-	}
-	defer file.Close()
-	if isLocked, err := tryLock(file, syscall.LOCK_SH); err != nil {
-		return 0, err
-	} else if isLocked {
-		// Closing is not sufficient: a child that is forked meanwhile shares the lock until it calls exec.
-		return 0, syscall.Flock(int(file.Fd()), syscall.LOCK_UN)
-	}
-	content, err := io.ReadAll(file)
-	if err != nil {
 		return 0, fmt.Errorf("read PID file: %w", err)
 	}
 	pid, err := strconv.Atoi(strings.TrimSpace(string(content)))

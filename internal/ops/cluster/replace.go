@@ -39,11 +39,11 @@ type Replacement struct {
 // It also refuses unless both peers of each moved node have their data: a commit is on two disks,
 // and the old host's may be the last of them.
 func (s *Supervisor) ReplaceHost(ctx context.Context, replacement Replacement) (*clusterfile.Config, error) {
-	lockFile, err := s.acquireLock(ctx, clusterFileLock)
+	unlockClusterFile, err := s.acquireLock(ctx, clusterFileLock)
 	if err != nil {
 		return nil, err
 	}
-	defer func() { _ = unlockFile(lockFile) }() // The lock also ends with the process.
+	defer unlockClusterFile()
 	s.RefreshPlacement(ctx)
 	config := s.GetConfig()
 	if _, err := config.ReplaceHost(replacement.OldHost, replacement.NewHost); err != nil {

@@ -122,11 +122,7 @@ func (s *Supervisor) lockForResize() (unlock func(), err error) {
 	// A context that has ended makes the lock fail instead of waiting.
 	ctx, cancel := context.WithCancelCause(context.Background())
 	cancel(ErrMoveInProgress)
-	lockFile, err := s.acquireLock(ctx, clusterFileLock)
-	if err != nil {
-		return nil, err
-	}
-	return func() { _ = unlockFile(lockFile) }, nil // The lock also ends with the process.
+	return s.acquireLock(ctx, clusterFileLock)
 }
 
 // planResize returns the saved plan of resize, without the moves that are complete.
