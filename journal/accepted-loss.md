@@ -25,7 +25,7 @@ A replica that hears of a later history moves to its first term. Everything else
 | Abandoned entries | A follower's acknowledgement carries the entry's term. If the leader lacks that entry, the follower moves its files to `corrupt/` and starts empty. Raft replaces uncommitted entries as usual, so a peer that lost nothing keeps its files. |
 | A confirmed exclusion | A new history revokes it. |
 | Timestamps | The first batch moves the clock to the Unix time in milliseconds times 2^20, or [by the number of the history](bugs/wrong-clock-repeated-timestamps.md) if the wall clock is behind. |
-| Versions of counters | An addition changes only the delta count. A counter from an earlier history continues at the history times 2^32. |
+| Versions of counters | An addition changes only the delta count. A counter from an earlier history continues with the history in the high 32 bits of that count. |
 | Feed positions | The first batch expires every feed. A continuous backup then takes a new full copy. |
 
 **The history is also stored outside the data directory.** Let A override an exclusion, commit with C, and lose its disk. B returns with its confirmed exclusion.
@@ -57,4 +57,4 @@ passed, and it runs 100 by default. The `TestAcceptedLoss` scenarios run it with
 
 `TestSeedsPassWithAnAcceptedLossDuringTheWorkload` runs the random workload through the loss, and requires that its IDs resolve and its locks end. A second workload, on other keys, starts when the shard resumes, and must pass the checker.
 In 35 of 2,000 seeds, the absent replica discarded its files before the further lost disk had caught up. Two replicas then lack data, so another history begins, although the third has every commit.
-The checker's replay does not model that jump of the delta counts, so such runs ignore the violations of `serializability` and `atomicity` that show a jumped count. Their outcomes must still be unchanged. `-custom-runs N` sets the number of seeds.
+The checker [models that jump of the delta counts](bugs/barrier-read-returned-unused-version.md), so those runs must pass it too. `-custom-runs N` sets the number of seeds.

@@ -47,11 +47,10 @@ func (t *Table) CommitBlock(block *Request, usages []BlockUsage, beforeWrite fun
 	c := &block.claims[0]
 	c.entry.lastWriterID = block.id
 	for index := range usages {
-		write := Write{claim: c, usage: &usages[index]}
+		write := Write{claim: c, usage: &usages[index], gap: &t.gap}
 		c.entry.writeRate += float32(write.usage.Count)
 		beforeWrite(write, write.usage.Timestamp)
 		write.ApplyTo(t.GetRow(c.entry), write.usage.Timestamp)
-		t.gap.skipCounts(&c.entry.row)
 	}
 	t.releaseLocks(block, true)
 }

@@ -1,19 +1,44 @@
 package lock
 
-import "github.com/puckett-rail/puckett/kv"
+import (
+	"math"
+
+	"github.com/puckett-rail/puckett/internal/base/mutation"
+	"github.com/puckett-rail/puckett/kv"
+)
 
 // DeltaCountGap keeps additions from repeating a version that a counter had in an abandoned recovery epoch of the
 // shard, where it may have had another value. The zero value has no effect.
+//
+// The gap replaces only the high 32 bits of a delta count. So the count after a set of additions is independent of their
+// order, which differs between the leader's row, a barrier read and a cut.
 type DeltaCountGap struct {
-	// A counter whose version is below EndTimestamp has a delta count of at least EndCount after its next write.
+	// A counter whose version is below EndTimestamp has a delta count of at least EndCount, a multiple of 2^32, after its next write.
 	EndTimestamp, EndCount uint64
 }
 
 // SetDeltaCountGap applies gap to all later writes.
 func (t *Table) SetDeltaCountGap(gap DeltaCountGap) { t.gap = gap }
 
-func (g *DeltaCountGap) skipCounts(row *kv.Row) {
-	if row.Version.Timestamp < g.EndTimestamp && row.Kind == kv.RowCounter {
-		row.Version.DeltaCount = max(row.Version.DeltaCount, g.EndCount)
+// skipCounts follows a write to row, whose version was previous.
+func (g *DeltaCountGap) skipCounts(row *kv.Row, previous kv.Version) {
+	if row.Version.Timestamp >= g.EndTimestamp || row.Kind != kv.RowCounter || mutation.IsActive("history-repeats-delta-counts") {
+		return
 	}
+	if row.Version.Timestamp != previous.Timestamp {
+		previous.DeltaCount = 0
+	}
+	if previous.DeltaCount < g.EndCount {
+		row.Version.DeltaCount += g.EndCount - previous.DeltaCount&^math.MaxUint32
+	}
+}
+
+// UndoDeltaCount removes a write of additionCount additions from deltaCount, which was previousCount before that write. If
+// no later addition remains, it removes a DeltaCountGap too.
+func UndoDeltaCount(deltaCount, additionCount, previousCount uint64) uint64 {
+	deltaCount -= additionCount
+	if uint32(deltaCount) == uint32(previousCount) && !mutation.IsActive("barrier-read-keeps-the-delta-count-gap") {
+		return previousCount
+	}
+	return deltaCount
 }

@@ -255,6 +255,7 @@ type Write struct {
 	claim *claim
 	// usage replaces the steps of a block.
 	usage *BlockUsage
+	gap   *DeltaCountGap
 }
 
 // GetEntry returns the entry of the row.
@@ -263,6 +264,7 @@ func (w Write) GetEntry() *Entry { return w.claim.entry }
 // ApplyTo makes the change to row, which is the entry's row or an earlier state of it that differs
 // only by deltas.
 func (w Write) ApplyTo(row *kv.Row, timestamp uint64) {
+	previous := row.Version
 	if w.usage != nil {
 		row.Counter += w.usage.Delta
 		if mutation.IsActive("block-counts-as-one-addition") {
@@ -273,6 +275,7 @@ func (w Write) ApplyTo(row *kv.Row, timestamp uint64) {
 	} else if failure := w.claim.applySteps(row, timestamp); failure.Reason != kv.FailureNone {
 		panic("commit: operation on locked key " + failure.Key + " failed with " + failure.Reason.String())
 	}
+	w.gap.skipCounts(row, previous)
 }
 
 // CommitWrites applies the steps of a holder at timestamp and releases it. It calls beforeWrite for each
@@ -291,14 +294,12 @@ func (t *Table) CommitWrites(r *Request, timestamp uint64, beforeWrite func(Writ
 			continue
 		}
 		entry.writeRate++
-		beforeWrite(Write{claim: c}, timestamp)
+		write := Write{claim: c, gap: &t.gap}
+		beforeWrite(write, timestamp)
 		if c.isBlind() {
 			entry.isLoaded = true
 		}
-		Write{claim: c}.ApplyTo(t.GetRow(entry), timestamp)
-		if !mutation.IsActive("history-repeats-delta-counts") {
-			t.gap.skipCounts(&entry.row)
-		}
+		write.ApplyTo(t.GetRow(entry), timestamp)
 		entry.copyValue()
 		if !entry.row.Exists() && !mutation.IsActive("absent-row-has-no-version") {
 			*t.getDeleteCount(entry)++

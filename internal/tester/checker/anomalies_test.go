@@ -28,6 +28,13 @@ var serializabilityAnomalies = []anomaly{
 		b.addTransfer()
 		b.addRead(30, 40, 11, beforeDebit)
 	}},
+	{"two versions of one state", []Property{PropertySerializability, PropertyCrossCheck}, "+4294967297", func(b *builder) {
+		b.addTransfer()
+		b.addRead(30, 40, 11, afterDebit)
+		skipped := afterDebit
+		skipped.Row.Version.DeltaCount += 1 << 32
+		b.addRead(50, 60, 12, skipped)
+	}},
 	{"stale read with an earlier timestamp", []Property{PropertyRealTimeOrder, PropertyCrossCheck}, `transaction "t"`, func(b *builder) {
 		b.addTransfer()
 		b.addRead(30, 40, 9, beforeDebit)

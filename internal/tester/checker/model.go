@@ -11,7 +11,8 @@ import (
 // deliberately does not call kv.Row.Apply.
 //
 // The version timestamp of an initial row is 0, which means unknown. The first observation fixes it,
-// and checkLoadVersion bounds it.
+// and checkLoadVersion bounds it. After an accepted loss, a write may raise the high 32 bits of a delta count. The first observation
+// after each write fixes those.
 
 // discrepancy is a way in which a step can contradict the model.
 type discrepancy struct {
@@ -191,15 +192,20 @@ func storeCounter(row *history.Row, counter history.Row) kv.FailureReason {
 		return kv.FailureAboveMaximum
 	}
 	*row = counter
+	row.IsUnobserved = true
 	return kv.FailureNone
 }
 
-// matchRow reports whether observed equals row, and learns an unknown version timestamp from it.
+// matchRow reports whether observed equals row, and learns the unknown parts of its version from it.
 func matchRow(row *history.Row, observed history.Row) bool {
 	expected := *row
 	if expected.Version.Timestamp == 0 {
 		expected.Version.Timestamp = observed.Version.Timestamp
 	}
+	if expected.IsUnobserved && observed.Version.DeltaCount > expected.Version.DeltaCount {
+		expected.Version.DeltaCount += (observed.Version.DeltaCount - expected.Version.DeltaCount) &^ math.MaxUint32
+	}
+	expected.IsUnobserved = false
 	if observed.CreationTimestamp = expected.CreationTimestamp; expected != observed {
 		return false
 	}
@@ -211,7 +217,9 @@ func matchRow(row *history.Row, observed history.Row) bool {
 // read a row before its writer has a timestamp.
 func matchRead(row *history.Row, observed history.Row, mayOmitVersion bool) bool {
 	if mayOmitVersion && observed.Version == (kv.Version{}) {
+		copied := *row
 		observed.Version = row.Version
+		return matchRow(&copied, observed)
 	}
 	return matchRow(row, observed)
 }

@@ -98,10 +98,11 @@ type epoch struct {
 }
 
 func (e *epoch) includeAddition(change rowChange, isRequired bool) {
-	delta, deltaCount := change.after.Counter-change.before.Counter, change.after.Version.DeltaCount-change.before.Version.DeltaCount
+	delta, deltaCount := change.after.Counter-change.before.Counter, countAdditions(change.before, change.after)
 	if isRequired {
 		e.required.Counter += delta
 		e.required.Version.DeltaCount += deltaCount
+		e.required.IsUnobserved = true
 		return
 	}
 	e.optionalCount += deltaCount
@@ -113,9 +114,14 @@ func (e *epoch) includeAddition(change rowChange, isRequired bool) {
 	e.magnitudeSum += min(magnitude, math.MaxUint64-e.magnitudeSum)
 }
 
+// countAdditions ignores the high 32 bits of the delta counts, which an accepted loss changes.
+func countAdditions(before, after history.Row) uint64 {
+	return uint64(uint32(after.Version.DeltaCount - before.Version.DeltaCount))
+}
+
 func (e *epoch) allowsRow(observed history.Row) bool {
 	expected := e.required
-	extraCount, difference := observed.Version.DeltaCount-expected.Version.DeltaCount, observed.Counter-expected.Counter
+	extraCount, difference := countAdditions(expected, observed), observed.Counter-expected.Counter
 	switch {
 	case extraCount == 0:
 	case extraCount == e.optionalCount:
@@ -126,5 +132,6 @@ func (e *epoch) allowsRow(observed history.Row) bool {
 		return false
 	}
 	expected.Version.DeltaCount += extraCount
+	expected.IsUnobserved = expected.IsUnobserved || extraCount > 0
 	return e.isVisible && matchRow(&expected, observed)
 }

@@ -66,12 +66,14 @@ func digestValue(content []byte) Value {
 
 // Row is a kv.Row in comparable form. The fields that its Kind does not use are zero.
 type Row struct {
-	Kind    kv.RowKind `json:"kind"`
-	Value   Value      `json:"value"`
-	Counter int64      `json:"counter"`
-	Min     int64      `json:"min"`
-	Max     int64      `json:"max"`
-	Version kv.Version `json:"-"`
+	Kind kv.RowKind `json:"kind"`
+	// IsUnobserved is not recorded. In the checker's model it is true from a write of a counter until its version is observed.
+	IsUnobserved bool       `json:"-"`
+	Value        Value      `json:"value"`
+	Counter      int64      `json:"counter"`
+	Min          int64      `json:"min"`
+	Max          int64      `json:"max"`
+	Version      kv.Version `json:"-"`
 	// CreationTimestamp is not recorded. In the checker's model it is the timestamp of the transaction that
 	// created or last replaced a counter, and 0 for an initial one.
 	CreationTimestamp uint64 `json:"-"`

@@ -67,6 +67,7 @@ var lossMutations = []definition{
 		original:    "\t\tl.feeds.ExpireAllFeeds()\n",
 		replacement: "",
 	},
+	{name: "barrier-read-keeps-the-delta-count-gap", promise: 1, detectors: []*detector{lossScenarioDetector}},
 	{
 		name: "history-repeats-delta-counts", promise: 1, path: "internal/core/lock/table.go", detectors: []*detector{lossScenarioDetector},
 		original:    "\t\tt.gap.skipCounts(&entry.row)\n",

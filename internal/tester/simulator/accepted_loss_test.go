@@ -3,14 +3,11 @@ package simulator
 import (
 	"fmt"
 	"math/rand/v2"
-	"regexp"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
-	"github.com/puckett-rail/puckett/internal/tester/checker"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -52,9 +49,7 @@ func runLossDuringWorkload(config Config, random *rand.Rand) error {
 	lossy.startBurst(3 * maxBurstSize)
 	lossy.RunFor(lossy.drawDuration(maxBurstSpread / 2))
 	shard := keyspace.ShardID(random.IntN(config.Cluster.ShardCount))
-	var resumedHistory format.RecoveryEpoch
 	lossy.RunAcceptedLoss(shard, func() {
-		resumedHistory = checked.GetRecoveryEpoch(shard)
 		loader := checked.AddClient(0)
 		checked.pollCluster(func() error {
 			load := checked.workload.loadRows(loader)
@@ -78,29 +73,7 @@ func runLossDuringWorkload(config Config, random *rand.Rand) error {
 	for _, transactionID := range checked.transactionIDs {
 		checked.expectAnswers(client.GetOutcome(transactionID))
 	}
-	if checked.GetRecoveryEpoch(shard) > resumedHistory {
-		return checked.checkHistoryWithoutReplay()
-	}
 	return checked.checkHistory()
-}
-
-// jumpedDeltaCountPattern matches a version whose delta count no workload reaches by additions.
-var jumpedDeltaCountPattern = regexp.MustCompile(`\d\+\d{10,}`)
-
-// checkHistoryWithoutReplay is for a run in which the absent replica discarded its files before the further disk had caught up.
-// That begins another history, whose jump of the delta counts the checker's replay does not model.
-func (r *run) checkHistoryWithoutReplay() error {
-	if err := r.checkHistory(); r.Err() != nil {
-		return err
-	}
-	result := checker.Check(r.history, checker.Options{WorkerCount: 1})
-	if result.Verdict == checker.VerdictFail && !slices.ContainsFunc(result.Violations, func(violation checker.Violation) bool {
-		return violation.Property != checker.PropertySerializability && violation.Property != checker.PropertyAtomicity ||
-			!jumpedDeltaCountPattern.MatchString(violation.String())
-	}) {
-		return nil
-	}
-	return result.Err()
 }
 
 // deleteWorkloadRows deletes each row that r.workload can have written.

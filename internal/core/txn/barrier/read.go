@@ -29,7 +29,7 @@ const (
 	MaxBarrierReadBytes      = 1 << 20
 	maxTotalBarrierReadBytes = 16 << 20
 	// undoRecordBytes approximates an undoRecord, and rowOverheadBytes a row without its value.
-	undoRecordBytes, rowOverheadBytes = 32, 64
+	undoRecordBytes, rowOverheadBytes = 40, 64
 )
 
 // Reader answers barrier reads: reads of a few rows as of the timestamp of a barrier that covers
@@ -71,10 +71,10 @@ type barrierRead struct {
 // undoRecord reverses one write.
 type undoRecord struct {
 	timestamp uint64
-	// previousRow is nil if the write only added deltaCount deltas with the sum delta.
-	previousRow *kv.Row
-	delta       int64
-	deltaCount  uint64
+	// previousRow is nil if the write only added deltaCount deltas with the sum delta, to a row with previousDeltaCount.
+	previousRow                    *kv.Row
+	delta                          int64
+	deltaCount, previousDeltaCount uint64
 }
 
 func (r *Reader) findRead(request *env.Request) *barrierRead {
@@ -175,7 +175,7 @@ func (r *Reader) ObserveWrite(entry *lock.Entry, write lock.Write, timestamp uin
 
 func newUndoRecord(row *kv.Row, write lock.Write, timestamp uint64) undoRecord {
 	if delta, deltaCount := write.GetDelta(); deltaCount > 0 {
-		return undoRecord{timestamp: timestamp, delta: delta, deltaCount: deltaCount}
+		return undoRecord{timestamp: timestamp, delta: delta, deltaCount: deltaCount, previousDeltaCount: row.Version.DeltaCount}
 	}
 	previousRow := *row
 	previousRow.Value = bytes.Clone(row.Value)
@@ -196,7 +196,7 @@ func (read *barrierRead) rewindRow(entry *lock.Entry, row kv.Row) kv.Row {
 			if !mutation.IsActive("barrier-read-keeps-later-delta") {
 				row.Counter -= record.delta
 			}
-			row.Version.DeltaCount -= record.deltaCount
+			row.Version.DeltaCount = lock.UndoDeltaCount(row.Version.DeltaCount, record.deltaCount, record.previousDeltaCount)
 		}
 	}
 	return row
