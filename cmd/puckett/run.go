@@ -28,7 +28,7 @@ const (
 )
 
 // temporaryClusterFlags describe a cluster that the run starts, and so exclude --cluster.
-var temporaryClusterFlags = []string{"shards", "tune", "tls", "data-directory", "log-directory"}
+var temporaryClusterFlags = []string{"shards", "hosts", "tune", "tls", "data-directory", "log-directory"}
 
 // runFlags are the flags of `puckett run`.
 type runFlags struct {
@@ -56,6 +56,7 @@ func newRunCommand() *cobra.Command {
 	}
 	flags, temporary := command.Flags(), &f.options.Temporary
 	flags.IntVar(&temporary.Layout.ShardCount, "shards", defaultRunShardCount, "number of shards, each with three nodes")
+	flags.IntVar(&temporary.HostCount, "hosts", 0, "treat the nodes as this many separate machines, with TCP, TLS and the defaults of a real deployment (default: 1, or as the workload needs)")
 	flags.StringToStringVar(&temporary.Layout.Tuning, "tune", nil, "tuning switch as name=value")
 	flags.BoolVar(&temporary.Layout.ForceTLS, "tls", false, "use TLS and tokens, as a cluster beyond loopback does")
 	flags.StringVar(&temporary.ParentDirectory, "data-directory", "", dataDirectoryUsage)

@@ -14,7 +14,7 @@ const remoteProposalsInFlight = 8
 
 // applyDefaultBatching lets commits overlap between machines, where they wait mostly for the network.
 func (n *node) applyDefaultBatching() {
-	if CountHostNodes(n.Cluster, n.Self) < len(n.Cluster.Nodes) {
+	if CountHostNodes(n.Cluster, n.Self) < len(n.Cluster.Nodes) || n.tuning.Transport.HasSeparateHosts {
 		n.tuning.Replica.MaxProposalsInFlight = cmp.Or(n.tuning.Replica.MaxProposalsInFlight, remoteProposalsInFlight)
 	}
 }

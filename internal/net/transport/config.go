@@ -84,6 +84,8 @@ type Options struct {
 	DisableRelays bool `yaml:"disable_relays"`
 	// UseOnlyTCP is a test option. The node opens no Unix socket, so that a test on one machine covers TCP.
 	UseOnlyTCP bool `test:"use_only_tcp"`
+	// HasSeparateHosts is a test option. Each loopback address counts as a machine, on which no client runs.
+	HasSeparateHosts bool `test:"separate_hosts"`
 	// RelayCount is a test option: the number of relays on each host, also of a small cluster.
 	RelayCount int `test:"relay_count"`
 }

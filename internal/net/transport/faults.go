@@ -21,8 +21,8 @@ type Faults struct {
 	// value. Each message is delayed by half of RoundTrip plus a random fraction of half of Jitter.
 	RoundTrip time.Duration `json:"round_trip,omitempty"`
 	Jitter    time.Duration `json:"jitter,omitempty"`
-	// Delay, plus a random fraction of DelayJitter, is added to each message that this node sends or
-	// receives.
+	// Links slow some of this node's connections. Delay and DelayJitter stand for one that includes all.
+	Links       []LinkFault   `json:"links,omitempty"`
 	Delay       time.Duration `json:"delay,omitempty"`
 	DelayJitter time.Duration `json:"delay_jitter,omitempty"`
 	// DropInbound and DropOutbound list the nodes from which and to which messages are silently
@@ -60,59 +60,79 @@ func (t *Transport) ResetConnections() error {
 
 // faultInjector applies one immutable Faults value, and counts the effects.
 type faultInjector struct {
-	faults            Faults
-	inbound, outbound dropFilter
-	counters          *counters
-}
-
-// dropFilter is one direction of a partition.
-type dropFilter struct {
-	nodes   []bool // by address; nil drops none
-	clients bool
+	faults   Faults
+	drops    [directionCount]addressFilter
+	links    []activeLinkFault
+	counters *counters
 }
 
 func newFaultInjector(faults Faults, nodeCount int, counters *counters) (*faultInjector, error) {
-	for _, duration := range []time.Duration{faults.RoundTrip, faults.Jitter, faults.Delay, faults.DelayJitter} {
-		if duration < 0 || duration > maxInjectedDelay {
-			return nil, fmt.Errorf("duration %v is outside 0s to %v", duration, maxInjectedDelay)
+	f := &faultInjector{faults: faults, counters: counters}
+	var inboundErr, outboundErr error
+	f.drops[inbound], inboundErr = newAddressFilter(faults.DropInbound, faults.DropClientInbound, nodeCount)
+	f.drops[outbound], outboundErr = newAddressFilter(faults.DropOutbound, faults.DropClientOutbound, nodeCount)
+	err := errors.Join(inboundErr, outboundErr, validateDelays(faults.RoundTrip, faults.Jitter))
+	links := faults.Links
+	if faults.Delay != 0 || faults.DelayJitter != 0 {
+		everyLink := LinkFault{IncludesClients: true, Delay: faults.Delay, Jitter: faults.DelayJitter}
+		for node := range wire.Address(nodeCount) {
+			everyLink.Nodes = append(everyLink.Nodes, node)
 		}
+		links = append(slices.Clip(links), everyLink)
 	}
-	for _, node := range slices.Concat(faults.DropInbound, faults.DropOutbound) {
-		if uint64(node) >= uint64(nodeCount) {
-			return nil, fmt.Errorf("node %v is outside a cluster of %d nodes", node, nodeCount)
-		}
+	for _, link := range links {
+		active, linkErr := newActiveLinkFault(link, nodeCount)
+		f.links, err = append(f.links, active), errors.Join(err, linkErr)
 	}
-	return &faultInjector{
-		faults: faults, counters: counters,
-		inbound:  newDropFilter(faults.DropInbound, faults.DropClientInbound, nodeCount),
-		outbound: newDropFilter(faults.DropOutbound, faults.DropClientOutbound, nodeCount),
-	}, nil
+	return f, err
 }
 
-func newDropFilter(nodes []wire.Address, clients bool, nodeCount int) dropFilter {
-	filter := dropFilter{clients: clients}
+func validateDelays(delays ...time.Duration) error {
+	for _, delay := range delays {
+		if delay < 0 || delay > maxInjectedDelay {
+			return fmt.Errorf("duration %v is outside 0s to %v", delay, maxInjectedDelay)
+		}
+	}
+	return nil
+}
+
+// addressFilter is a set of nodes, and all or no clients.
+type addressFilter struct {
+	nodes   []bool // by address; nil has none
+	clients bool
+}
+
+func newAddressFilter(nodes []wire.Address, clients bool, nodeCount int) (addressFilter, error) {
+	filter := addressFilter{clients: clients}
 	if len(nodes) > 0 {
 		filter.nodes = make([]bool, nodeCount)
 	}
 	for _, node := range nodes {
+		if uint64(node) >= uint64(nodeCount) {
+			return addressFilter{}, fmt.Errorf("node %v is outside a cluster of %d nodes", node, nodeCount)
+		}
 		filter.nodes[node] = true
 	}
-	return filter
+	return filter, nil
 }
 
 // matchesAddress treats a relay as the node that runs it.
-func (f *dropFilter) matchesAddress(address wire.Address) bool {
+func (f *addressFilter) matchesAddress(address wire.Address) bool {
 	if address.IsClient() {
 		return f.clients
 	}
 	return f.nodes != nil && f.nodes[getNode(address)]
 }
 
-func (f *faultInjector) dropsInbound(from wire.Address) bool { return f.dropsFrame(&f.inbound, from) }
+func (f *faultInjector) dropsInbound(from wire.Address) bool {
+	return f.dropsFrame(&f.drops[inbound], from)
+}
 
-func (f *faultInjector) dropsOutbound(to wire.Address) bool { return f.dropsFrame(&f.outbound, to) }
+func (f *faultInjector) dropsOutbound(to wire.Address) bool {
+	return f.dropsFrame(&f.drops[outbound], to)
+}
 
-func (f *faultInjector) dropsFrame(filter *dropFilter, address wire.Address) bool {
+func (f *faultInjector) dropsFrame(filter *addressFilter, address wire.Address) bool {
 	isDropped := filter.matchesAddress(address)
 	if isDropped {
 		f.counters.faultDrops.Add(1)
@@ -130,15 +150,6 @@ func (f *faultInjector) drawLatency() time.Duration {
 		f.counters.latencyDelays.Add(1)
 	}
 	return latency
-}
-
-// drawDelay returns the extra delay of one frame that enters or leaves this node.
-func (f *faultInjector) drawDelay() time.Duration {
-	delay := drawDuration(f.faults.Delay, f.faults.DelayJitter)
-	if delay > 0 {
-		f.counters.faultDelays.Add(1)
-	}
-	return delay
 }
 
 func drawDuration(base, jitter time.Duration) time.Duration {

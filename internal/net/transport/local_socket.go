@@ -25,6 +25,9 @@ type streamConn interface {
 
 // getLocalSocketName returns the Unix socket that stands for a TCP address. A name has at most 107 bytes.
 func (c *Config) getLocalSocketName(hostPort string) string {
+	if c.Options.HasSeparateHosts {
+		hostPort += "/" + c.Placement.GetRevision().Locations[c.Self].Host // Only the nodes of one host agree on this name.
+	}
 	return fmt.Sprintf("@puckett-%016x", xxhash.Sum64String(c.ClusterID+"/"+hostPort))
 }
 

@@ -27,12 +27,15 @@ type Statistics struct {
 	RelayFallbacks    uint64 `json:"relay_fallbacks"`
 	ForwardedSegments uint64 `json:"forwarded_segments"`
 	// FaultDrops counts the frames that an injected partition dropped, LatencyDelays those that
-	// Faults.RoundTrip delayed, FaultDelays those that Faults.Delay delayed, and FaultResets the
-	// connections that ResetConnections closed.
+	// Faults.RoundTrip delayed, and FaultResets the connections that ResetConnections closed.
 	FaultDrops    uint64 `json:"fault_drops"`
 	LatencyDelays uint64 `json:"latency_delays"`
-	FaultDelays   uint64 `json:"fault_delays"`
 	FaultResets   uint64 `json:"fault_resets"`
+	// FaultDelays counts the frames with messages that a LinkFault delayed, FaultLosses the writes and reads
+	// of which it lost a packet, and FaultThrottledBytes the data that has passed its limit on bandwidth.
+	FaultDelays         uint64 `json:"fault_delays"`
+	FaultLosses         uint64 `json:"fault_losses"`
+	FaultThrottledBytes uint64 `json:"fault_throttled_bytes"`
 }
 
 // counters is the concurrently readable form of Statistics.
@@ -43,30 +46,33 @@ type counters struct {
 	disconnects, refusedConnections, overflowDrops           atomic.Uint64
 	relayedSegments, relayFallbacks, forwardedSegments       atomic.Uint64
 	faultDrops, latencyDelays, faultDelays, faultResets      atomic.Uint64
+	faultLosses, faultThrottledBytes                         atomic.Uint64
 }
 
 // GetStatistics returns the counters. Any goroutine may call it.
 func (t *Transport) GetStatistics() Statistics {
 	c := &t.counters
 	return Statistics{
-		ConnectionCount:    uint64(c.connectionCount.Load()),
-		ClientCount:        uint64(c.clientCount.Load()),
-		MessagesSent:       c.messagesSent.Load(),
-		MessagesReceived:   c.messagesReceived.Load(),
-		BytesSent:          c.bytesSent.Load(),
-		BytesReceived:      c.bytesReceived.Load(),
-		Writes:             c.writes.Load(),
-		Reads:              c.reads.Load(),
-		Waits:              c.waits.Load(),
-		Disconnects:        c.disconnects.Load(),
-		RefusedConnections: c.refusedConnections.Load(),
-		OverflowDrops:      c.overflowDrops.Load(),
-		RelayedSegments:    c.relayedSegments.Load(),
-		RelayFallbacks:     c.relayFallbacks.Load(),
-		ForwardedSegments:  c.forwardedSegments.Load(),
-		FaultDrops:         c.faultDrops.Load(),
-		LatencyDelays:      c.latencyDelays.Load(),
-		FaultDelays:        c.faultDelays.Load(),
-		FaultResets:        c.faultResets.Load(),
+		ConnectionCount:     uint64(c.connectionCount.Load()),
+		ClientCount:         uint64(c.clientCount.Load()),
+		MessagesSent:        c.messagesSent.Load(),
+		MessagesReceived:    c.messagesReceived.Load(),
+		BytesSent:           c.bytesSent.Load(),
+		BytesReceived:       c.bytesReceived.Load(),
+		Writes:              c.writes.Load(),
+		Reads:               c.reads.Load(),
+		Waits:               c.waits.Load(),
+		Disconnects:         c.disconnects.Load(),
+		RefusedConnections:  c.refusedConnections.Load(),
+		OverflowDrops:       c.overflowDrops.Load(),
+		RelayedSegments:     c.relayedSegments.Load(),
+		RelayFallbacks:      c.relayFallbacks.Load(),
+		ForwardedSegments:   c.forwardedSegments.Load(),
+		FaultDrops:          c.faultDrops.Load(),
+		LatencyDelays:       c.latencyDelays.Load(),
+		FaultDelays:         c.faultDelays.Load(),
+		FaultLosses:         c.faultLosses.Load(),
+		FaultThrottledBytes: c.faultThrottledBytes.Load(),
+		FaultResets:         c.faultResets.Load(),
 	}
 }

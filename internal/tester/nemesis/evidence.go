@@ -71,6 +71,10 @@ func (i *injection) showsEffect(before, after *admin.Status) bool {
 		return hasIncreased(before.Transport.FaultDrops, after.Transport.FaultDrops)
 	case workload.FaultDelay:
 		return hasIncreased(before.Transport.FaultDelays, after.Transport.FaultDelays)
+	case workload.FaultPacketLoss:
+		return hasIncreased(before.Transport.FaultLosses, after.Transport.FaultLosses)
+	case workload.FaultBandwidth:
+		return hasIncreased(before.Transport.FaultThrottledBytes, after.Transport.FaultThrottledBytes)
 	case workload.FaultResetConnections:
 		return hasIncreased(before.Transport.FaultResets, after.Transport.FaultResets)
 	case workload.FaultClockSkew:

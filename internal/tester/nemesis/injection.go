@@ -26,6 +26,8 @@ type injection struct {
 	// nodes is in ascending order. It and targets do not change once the target is drawn.
 	nodes   []*nodeController
 	targets map[wire.Address]*targetNode
+	// bandwidthFile is the transport.LinkFault.BandwidthFile of all nodes.
+	bandwidthFile string
 	// hasEvidence is true once any of the nodes has shown the effect.
 	hasEvidence atomic.Bool
 }
@@ -34,7 +36,7 @@ type injection struct {
 type targetNode struct {
 	// baseline is the status before the injection. It is zero if the node did not answer.
 	baseline admin.Status
-	// cutPeers are the nodes from which a partition separates this one.
+	// cutPeers are the nodes from which a partition separates this one, or to which it has a bad link.
 	cutPeers []wire.Address
 	// copyDirectory holds the data for restore_old_disk, as of the log index copiedIndex.
 	copyDirectory string
@@ -71,7 +73,7 @@ func (i *injection) setNodes(nodes []*nodeController) {
 	for _, node := range nodes {
 		i.targets[node.address] = &targetNode{damageSeed: i.random.Uint64()}
 	}
-	if i.Kind == workload.FaultPartition {
+	if i.Kind == workload.FaultPartition || i.isLinkFault() {
 		for address, target := range i.targets {
 			target.cutPeers = i.selectCutPeers(address)
 		}
@@ -88,6 +90,12 @@ func (i *injection) runOnTarget(ctx context.Context, record *history.Fault) (err
 		if err := n.sleepUntil(ctx, i.scheduledStart); err != nil {
 			return err
 		}
+	}
+	if i.Kind == workload.FaultBandwidth {
+		if i.bandwidthFile, err = createBandwidthFile(); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, os.Remove(i.bandwidthFile)) }()
 	}
 	if i.Kind.IsDataLoss() {
 		releaseSlots, err := n.acquireRecoverySlots(ctx, i.nodes)
@@ -162,6 +170,10 @@ func (i *injection) applyOneTimeEffect(ctx context.Context, node *nodeController
 // addFaults adds the injection's lasting effect on a running node to faults.
 func (i *injection) addFaults(node wire.Address, faults *admin.Faults) {
 	network := &faults.Network
+	if i.isLinkFault() {
+		network.Links = append(network.Links, i.getLinkFault(node))
+		return
+	}
 	switch i.Kind {
 	case workload.FaultSlowDisk:
 		faults.Disk.SyncDelay += i.Delay

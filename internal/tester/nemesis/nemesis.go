@@ -63,7 +63,9 @@ func New(config Config) *Nemesis {
 
 // SetNetwork replaces the latency that is injected at every node, including nodes restarted later.
 func (n *Nemesis) SetNetwork(ctx context.Context, network workload.Network) error {
-	return runOnNodes(n.nodes, func(node *nodeController) error { return node.setNetwork(ctx, network) })
+	return runOnNodes(n.nodes, func(node *nodeController) error {
+		return node.setNetwork(ctx, n.getNetworkFaults(node.address, network))
+	})
 }
 
 // FindUnexpectedExit returns an error with the log excerpt of a node that is not running although

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/net/transport"
 	"github.com/puckett-rail/puckett/internal/node/admin"
 	"github.com/puckett-rail/puckett/internal/ops/cluster"
 	"github.com/puckett-rail/puckett/internal/tester/workload"
@@ -30,8 +31,9 @@ type nodeController struct {
 	// mutex is held during a whole transition. isStopped and isPaused change only under it.
 	mutex               sync.Mutex
 	isStopped, isPaused atomic.Bool
-	network             workload.Network
-	injections          []*injection
+	// network is the workload's latency, to which the injections add.
+	network    transport.Faults
+	injections []*injection
 	// expectedPID is that of the process at the start of the run or after the last injected kill. If it is 0, any process may run.
 	expectedPID int
 	// stopThrottle is nil unless slow_cpu is acting on the process.
@@ -81,7 +83,7 @@ func (c *nodeController) checkProcess() error {
 // ErrNodeExited is wrapped by the error that reports a node process that ended without a fault.
 var ErrNodeExited = errors.New("a node exited on its own")
 
-func (c *nodeController) setNetwork(ctx context.Context, network workload.Network) error {
+func (c *nodeController) setNetwork(ctx context.Context, network transport.Faults) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
@@ -198,8 +200,8 @@ func (c *nodeController) startProcess(ctx context.Context) error {
 
 // sendFaults gives the node the combination of its network, disk and clock faults.
 func (c *nodeController) sendFaults(ctx context.Context) error {
-	var faults admin.Faults
-	faults.Network.RoundTrip, faults.Network.Jitter = c.network.RoundTrip, c.network.Jitter
+	faults := admin.Faults{Network: c.network}
+	faults.Network.Links = slices.Clone(c.network.Links)
 	for _, active := range c.injections {
 		active.addFaults(c.address, &faults)
 	}

@@ -50,6 +50,10 @@ func (n *Nemesis) selectNodes(ctx context.Context, target workload.Target, rando
 		return drawSample(filterElements(replicas, isFollower), 1, random)
 	case workload.TargetZone:
 		return filterElements(n.nodes, func(node *nodeController) bool { return node.address.GetReplica() == target.Replica })
+	case workload.TargetHost:
+		config := n.Supervisor.GetConfig()
+		host := config.GetHosts()[target.Host]
+		return filterElements(n.nodes, func(node *nodeController) bool { return config.Nodes[node.address].Host == host })
 	case workload.TargetRandomNodes:
 		var candidates []*nodeController
 		for shardNodes := range slices.Chunk(n.nodes, keyspace.ReplicaCount) {

@@ -31,6 +31,9 @@ const (
 // TemporaryOptions describe the local cluster that a run starts.
 type TemporaryOptions struct {
 	Layout clusterfile.Layout
+	// HostCount, if it is above 1, divides the nodes among loopback addresses that count as separate machines. Those
+	// have the defaults, relays, TCP connections and TLS of a real deployment. The default is the fewest that the workload needs.
+	HostCount int
 	// ParentDirectory holds the cluster's directory. The default is the system's temporary directory.
 	ParentDirectory string
 	// LogDirectory, if set, receives a copy of every node's log before the cluster is removed.
@@ -49,7 +52,10 @@ func (r *run) openCluster(ctx context.Context, specification *workload.Workload)
 		}
 		return func() error { r.supervisor.CloseConnections(); return nil }, nil
 	}
-	layout := r.Temporary.Layout
+	layout, err := r.Temporary.getLayout(specification)
+	if err != nil {
+		return nil, err
+	}
 	if r.plan, err = workload.NewPlan(specification, layout.ShardCount); err != nil {
 		return nil, err
 	}
@@ -72,6 +78,9 @@ func (r *run) attachToCluster(ctx context.Context, specification *workload.Workl
 		return err
 	}
 	if r.plan, err = workload.NewPlan(specification, config.ShardCount); err != nil {
+		return err
+	}
+	if err := checkHostCount(specification, len(config.GetHosts())); err != nil {
 		return err
 	}
 	if r.supervisor, err = cluster.NewSupervisor(config, options); err != nil {
@@ -137,7 +146,7 @@ func (r *run) runWithLatency(ctx context.Context, phase func(context.Context) er
 	switch {
 	case errors.Is(err, admin.ErrFaultInjectionDisabled):
 		r.addNote(fmt.Sprintf("network.round_trip %v and network.jitter %v were not injected, because nodes run without --enable-fault-injection",
-			network.RoundTrip, network.Jitter))
+			max(network.RoundTrip, network.ZoneRoundTrip), network.Jitter))
 		return phase(ctx)
 	case err != nil:
 		err = fmt.Errorf("inject network latency: %w", err)

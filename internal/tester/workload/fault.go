@@ -25,6 +25,8 @@ const (
 	FaultFullDisk         FaultKind = "full_disk"
 	FaultPartition        FaultKind = "partition"
 	FaultDelay            FaultKind = "delay"
+	FaultPacketLoss       FaultKind = "packet_loss"
+	FaultBandwidth        FaultKind = "bandwidth"
 	FaultResetConnections FaultKind = "reset_connections"
 	FaultClockSkew        FaultKind = "clock_skew"
 )
@@ -75,6 +77,10 @@ type Fault struct {
 	Jitter time.Duration `yaml:"jitter"`
 	// CPUFraction is the share of each 10 ms for which slow_cpu lets the target run.
 	CPUFraction float64 `yaml:"cpu_fraction"`
+	// LossFraction is the share of the packets that packet_loss drops, in each direction.
+	LossFraction float64 `yaml:"fraction"`
+	// BytesPerSecond is what bandwidth lets the whole target send, and what it lets it receive.
+	BytesPerSecond int64 `yaml:"bytes_per_second"`
 	// Offset is the shift of a clock_skew. It may be negative.
 	Offset    time.Duration `yaml:"offset"`
 	Direction Direction     `yaml:"direction"`
@@ -93,6 +99,7 @@ const (
 	TargetFollower      TargetKind = "follower"
 	TargetShard         TargetKind = "shard"
 	TargetZone          TargetKind = "zone"
+	TargetHost          TargetKind = "host"
 	TargetRandomNodes   TargetKind = "random_nodes"
 	TargetRandomLeaders TargetKind = "random_leaders"
 	TargetRandomShards  TargetKind = "random_shards"
@@ -111,6 +118,8 @@ type Target struct {
 	Shard keyspace.ShardID
 	// Replica is set for node and zone.
 	Replica int
+	// Host is the index of a host in the cluster file.
+	Host int
 	// Count is set for the random kinds.
 	Count int
 
@@ -135,6 +144,8 @@ func (t *Target) UnmarshalText(text []byte) error {
 		err = t.parseShard(argument)
 	case TargetZone:
 		t.Replica, err = parseInteger("zone", argument, 0, keyspace.ReplicaCount-1)
+	case TargetHost:
+		t.Host, err = parseInteger("host", argument, 0, keyspace.SlotCount*keyspace.ReplicaCount-1)
 	case TargetRandomNodes, TargetRandomLeaders, TargetRandomShards:
 		t.Count, err = parseInteger("count", argument, 1, maxCount)
 	case TargetAllLeaders, TargetAll:
@@ -142,7 +153,7 @@ func (t *Target) UnmarshalText(text []byte) error {
 			err = fmt.Errorf("%s takes no argument", kind)
 		}
 	default:
-		err = fmt.Errorf("unknown kind %q, expected node, leader, follower, shard, zone, random_nodes, "+
+		err = fmt.Errorf("unknown kind %q, expected node, leader, follower, shard, zone, host, random_nodes, "+
 			"random_leaders, random_shards, all_leaders or all", kind)
 	}
 	if err != nil {

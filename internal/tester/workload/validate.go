@@ -85,6 +85,8 @@ func (w *Workload) validateSettings() error {
 		checkRange("dataset.hot_seats_per_row", d.HotSeatsPerRow, 0, maxBalance),
 		checkRange("dataset.order_bytes", d.OrderBytes, 0, kv.MaxValueBytes),
 		checkRange("network.round_trip", w.Network.RoundTrip, 0, time.Minute),
+		checkRange("network.zone_round_trip", cmp.Or(w.Network.ZoneRoundTrip, w.Network.RoundTrip), w.Network.RoundTrip, time.Minute),
+		checkRange("clients.zone", w.Clients.Zone, 0, keyspace.ReplicaCount-1),
 		checkRange("network.jitter", w.Network.Jitter, 0, time.Minute),
 		checkRange("clients.timeout", w.Clients.Timeout, time.Millisecond, maxTimeout),
 		checkRange("clients.duplicate_fraction", w.Clients.DuplicateFraction, 0, 1),
@@ -215,7 +217,8 @@ func (f *Fault) validateFields() error {
 	}
 	return cmp.Or(
 		checkChoice("kind", f.Kind, FaultKill, FaultPause, FaultPowerLoss, FaultWipeDisk, FaultRestoreOldDisk,
-			FaultCorruptDisk, FaultSlowDisk, FaultSlowCPU, FaultFullDisk, FaultPartition, FaultDelay, FaultResetConnections, FaultClockSkew),
+			FaultCorruptDisk, FaultSlowDisk, FaultSlowCPU, FaultFullDisk, FaultPartition, FaultDelay, FaultPacketLoss, FaultBandwidth,
+			FaultResetConnections, FaultClockSkew),
 		checkRange("start", f.Start, 0, maxDuration),
 		checkRange("duration", f.Duration, 0, maxDuration),
 		checkRange("every", cmp.Or(f.Every, time.Second), time.Millisecond, maxDuration),
@@ -238,6 +241,8 @@ func (f *Fault) validateParameters() error {
 		{"delay", f.Delay != 0, f.Kind == FaultSlowDisk || f.Kind == FaultDelay},
 		{"jitter", f.Jitter != 0, f.Kind == FaultDelay},
 		{"cpu_fraction", f.CPUFraction != 0, f.Kind == FaultSlowCPU},
+		{"fraction", f.LossFraction != 0, f.Kind == FaultPacketLoss},
+		{"bytes_per_second", f.BytesPerSecond != 0, f.Kind == FaultBandwidth},
 		{"offset", f.Offset != 0, f.Kind == FaultClockSkew},
 		{"direction", f.Direction != "", f.Kind == FaultPartition},
 		{"scope", f.Scope != "", f.Kind == FaultPartition},
@@ -262,6 +267,10 @@ func (f *Fault) validateParameters() error {
 		return errors.New("cpu_fraction is required")
 	case f.Kind == FaultSlowCPU:
 		return checkRange("cpu_fraction", f.CPUFraction, 0.01, 0.99)
+	case f.Kind == FaultPacketLoss:
+		return checkRange("fraction", f.LossFraction, 0.0001, 0.4)
+	case f.Kind == FaultBandwidth:
+		return checkRange("bytes_per_second", f.BytesPerSecond, 1000, 1<<40)
 	}
 	return nil
 }

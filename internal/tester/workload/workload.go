@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/strictyaml"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 )
 
 // Workload is the content of a workload file.
@@ -49,12 +50,16 @@ type Range struct {
 type Network struct {
 	RoundTrip time.Duration `yaml:"round_trip"`
 	Jitter    time.Duration `yaml:"jitter"`
+	// ZoneRoundTrip, unless it is 0, replaces RoundTrip between different zones.
+	ZoneRoundTrip time.Duration `yaml:"zone_round_trip"`
 }
 
 // Clients configures the callers of all streams.
 type Clients struct {
 	// Timeout limits one request, including its retries.
 	Timeout time.Duration `yaml:"timeout"`
+	// Zone is where the clients are, if Network.ZoneRoundTrip is set.
+	Zone int `yaml:"zone"`
 	// RetriesRefusals repeats a request that was refused as overloaded, after the delay that the refusal asks for.
 	RetriesRefusals bool `yaml:"retry_refusals"`
 	// DuplicateFraction is the fraction of transactions that are sent twice with one ID.
@@ -94,6 +99,20 @@ func (w *Workload) GetDuration() time.Duration {
 		duration = max(duration, w.Streams[index].GetEnd())
 	}
 	return duration
+}
+
+// GetMinHostCount returns the fewest hosts of a cluster that can run the workload.
+func (w *Workload) GetMinHostCount() int {
+	hostCount := 1
+	if w.Network.ZoneRoundTrip > 0 {
+		hostCount = keyspace.ReplicaCount
+	}
+	for index := range w.Faults {
+		if target := &w.Faults[index].Target; target.Kind == TargetHost {
+			hostCount = max(hostCount, (target.Host/keyspace.ReplicaCount+1)*keyspace.ReplicaCount)
+		}
+	}
+	return hostCount
 }
 
 // GetRowCount returns the number of loaded rows.
