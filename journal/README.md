@@ -133,6 +133,7 @@ The [manual](../docs/architecture.md) describes the present.
 | [simulator](simulator.md) | The deterministic simulator |
 | [mutations](mutations.md) | Mutations and scripted scenarios |
 | [nemesis](nemesis.md) | Faults on real processes |
+| [separate-hosts](separate-hosts.md) | The settings and bad links of several machines, on one |
 | [load-generator](load-generator.md) | The load generator |
 | [suspected-limits](suspected-limits.md) | Starvation, slow transfers, feed lag, slow links and drains on real processes |
 | [bugs/](bugs) | One file for each bug since format 3 |
