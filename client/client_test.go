@@ -81,6 +81,7 @@ func testConcurrentIncrements(t *testing.T, c *client.Client) {
 func testFunctionError(t *testing.T, c *client.Client) {
 	errTaken := errors.New("seat is taken")
 	takeSeat := func(txn *client.Txn) error {
+		txn.SetFingerprint("take the seat")
 		row, err := txn.Get("seat")
 		txn.Put("seat", []byte("taken"))
 		if row.Exists() {
@@ -102,6 +103,7 @@ func testRerunAndReuse(t *testing.T, c *client.Client) {
 	// takeFirstFreeSeat reads and writes other keys in a rerun, which sees its own commit.
 	takeFirstFreeSeat := func(train string) func(*client.Txn) error {
 		return func(txn *client.Txn) error {
+			txn.SetFingerprint(train)
 			for seat := 0; ; seat++ {
 				key := fmt.Sprint(train, "/", seat)
 				if row, err := txn.Get(key); err != nil || !row.Exists() {

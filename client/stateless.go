@@ -75,9 +75,7 @@ func runFinalStep(ctx context.Context, c *Client, transactionID string, token []
 // NewToken returns a token for the first step of a transaction, with the effect of Txn.SetFingerprint.
 func (c *Client) NewToken(fingerprint string) []byte {
 	var reads session.ReadSet
-	if fingerprint != "" {
-		reads.SetFingerprint(fingerprint)
-	}
+	reads.SetFingerprint(fingerprint)
 	return reads.Encode(c.clusterID)
 }
 

@@ -32,10 +32,12 @@ type transactEvent struct {
 // a conflict it runs function again, so function must have no side effects, and must tolerate
 // inconsistent reads in an attempt that will not commit.
 //
-// If function returns an error, nothing is written. Transact returns that error, with
-// kv.StatusNotFound, once the reads that caused it have validated. If transactionID already has an
-// outcome, Transact returns that instead, so a retry is safe even though it reads its own effects.
-// The outcome of another transaction is a *MismatchError; see Txn.SetFingerprint.
+// If function returns an error, nothing is written. Transact returns that error, with kv.StatusNotFound, once the
+// reads that caused it have validated. If an earlier request with transactionID could still commit, it first aborts
+// the ID, and the status is kv.StatusAborted.
+//
+// If transactionID already has an outcome, Transact returns that if this call has recorded it, or one with the same
+// fingerprint, or without fingerprints one with the same operations. Otherwise the error is a *MismatchError.
 func (c *Client) Transact(ctx context.Context, transactionID string, function func(*Txn) error) (kv.Outcome, error) {
 	events := make(chan transactEvent, 1)
 	c.TransactAsync(c.getOptions(ctx), transactionID, TransactCall{
@@ -77,16 +79,14 @@ func (t *Txn) takeState() func() {
 	operations, fingerprint := t.operations, t.fingerprint
 	t.operations = nil
 	return func() {
-		if fingerprint != "" {
-			t.attempt.SetFingerprint(fingerprint)
-		}
+		t.attempt.SetFingerprint(fingerprint)
 		t.attempt.Write(operations...)
 	}
 }
 
-// SetFingerprint describes the request that the transaction serves, such as its parameters. If the ID
-// has the outcome of another fingerprint, Transact returns a *MismatchError. The default is the set
-// of keys of the first read. It has no effect after that read.
+// SetFingerprint describes the request that the transaction serves, such as its parameters. Call it first in the
+// function. The outcome of an earlier call with the ID and the same fingerprint is then returned as a duplicate,
+// whatever the function does this time. Without a fingerprint, the operations must equal the recorded ones.
 func (t *Txn) SetFingerprint(fingerprint string) { t.fingerprint = fingerprint }
 
 // Get reads one key. See GetMany.

@@ -114,14 +114,17 @@ type Outcome struct {
 	IsRerun bool
 	// Refusal is set for StatusRefused. An outcome query with StatusUnknown may have its cause here.
 	Refusal RefusalReason
+	// IsIDChecked is true for StatusRefused if the ID's shard has confirmed, during the call, that the ID has no
+	// outcome. Otherwise an earlier call with the ID may have committed.
+	IsIDChecked bool
 	// RetryAfter is set for RefusalOverloaded. An earlier retry would probably be refused again.
 	RetryAfter time.Duration
 	// Timestamp orders a final outcome among conflicting calls. It does not follow real time among others.
 	Timestamp uint64
 	// RequestHash identifies the operations and reads that were committed or rejected.
 	RequestHash uint64
-	// Fingerprint identifies an interactive transaction through all its attempts. It is 0 for other
-	// requests, and for outcomes that format 1 recorded.
+	// Fingerprint is the hash of an interactive transaction's fingerprint or, without one, of its operations. It is 0
+	// for other requests, and for outcomes that format 1 recorded.
 	Fingerprint uint64
 	// Failure is set for StatusRejected.
 	Failure Failure

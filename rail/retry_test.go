@@ -80,6 +80,8 @@ func testConfirmationOfDeletedCart(t *testing.T, s rail.Service, order rail.Orde
 		t.Errorf("with an unused ID, the error is %v, expected ErrHoldNotFound", err)
 	}
 	s.Client = s.Client.WithOptions(client.CallOptions{WasUnknown: true})
-	expectResult(t, kv.StatusUnknown, kv.FailureNone)(s.Confirm(ctx, "another payment", "cart"))
-	expectResult(t, kv.StatusNotFound, kv.FailureNone)(s.Client.GetOutcome(ctx, "another payment"))
+	if _, err := s.Confirm(ctx, "another payment", "cart"); !errors.Is(err, rail.ErrHoldNotFound) {
+		t.Errorf("with WasUnknown, the error is %v, expected ErrHoldNotFound", err)
+	}
+	expectResult(t, kv.StatusAborted, kv.FailureNone)(s.Client.GetOutcome(ctx, "another payment"))
 }

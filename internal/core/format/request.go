@@ -30,19 +30,12 @@ func appendHashedRead(buffer []byte, read *lock.ReadStamp) []byte {
 	return AppendReadStamp(buffer, &hashed)
 }
 
-// HashFingerprint returns the kv.Outcome.Fingerprint of a set of distinct strings, in any order. It is never 0.
-func HashFingerprint(texts ...string) uint64 {
-	var sum uint64
-	for _, text := range texts {
-		sum += xxhash.Sum64String(text)
-	}
-	return max(sum, 1)
-}
+// HashFingerprint returns the kv.Outcome.Fingerprint of a transaction with fingerprint. It is never 0.
+func HashFingerprint(fingerprint string) uint64 { return max(xxhash.Sum64String(fingerprint), 1) }
 
-// IsRerun reports whether an interactive transaction with fingerprint may be the one that recorded
-// outcome. A fingerprint of 0 is unknown, and matches any other.
+// IsRerun reports whether outcome was recorded by an interactive transaction with fingerprint. A fingerprint of 0 matches none.
 func IsRerun(outcome *kv.Outcome, fingerprint uint64) bool {
-	return outcome.IsInteractive && (outcome.Fingerprint == fingerprint || outcome.Fingerprint == 0 || fingerprint == 0)
+	return outcome.IsInteractive && (fingerprint != 0 && outcome.Fingerprint == fingerprint || mutation.IsActive("reused-id-is-a-rerun"))
 }
 
 // AppendOwner appends owner.

@@ -11,7 +11,7 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-func TestFormat1OutcomeMatchesEveryFingerprint(t *testing.T) {
+func TestFormat1OutcomeMatchesNoFingerprint(t *testing.T) {
 	h := newHarness(t)
 	sendInteractive := func(transactionID, key string, fingerprint uint64) uint64 {
 		operations := []kv.Operation{kv.Delete(key)}
@@ -21,8 +21,8 @@ func TestFormat1OutcomeMatchesEveryFingerprint(t *testing.T) {
 	recorded := kv.Outcome{Status: kv.StatusCommitted, Timestamp: 1, IsInteractive: true}
 	h.stores[1].Put(keyspace.OutcomePrefix+oldID, format.AppendOutcome(nil, &recorded))
 	h.expectStatus(sendInteractive(newID, "a", 1), kv.StatusCommitted)
-	if response := h.waitForResponse(sendInteractive(oldID, "b", 2)); response.Code != wire.CodeOK || !response.Outcome.IsRerun {
-		t.Errorf("response %+v, expected a rerun", response)
+	if response := h.waitForResponse(sendInteractive(oldID, "b", 2)); response.Code != wire.CodeMismatch || response.Outcome.Status != kv.StatusCommitted {
+		t.Errorf("response %+v, expected a mismatch with the recorded outcome", response)
 	}
 	if response := h.waitForResponse(sendInteractive(newID, "b", 2)); response.Code != wire.CodeMismatch {
 		t.Errorf("response %+v, expected a mismatch", response)

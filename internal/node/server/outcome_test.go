@@ -73,22 +73,24 @@ func TestRerunIsDuplicateAndReuseIsError(t *testing.T) {
 		operations := `[{"add":{"key":"` + writtenKey + `","delta":1,"create":true}}]`
 		return e.expectCall("Commit", `{"transaction_id":"`+transactionID+`","token":`+token+`,"operations":`+operations+`}`, expectedCode, expectedFragments...)
 	}
-	firstToken := fetchToken(`"keys":["a","b"]`)
+	firstToken, staleToken := fetchToken(`"keys":["a","b"]`), fetchToken(`"keys":["a"],"fingerprint":"4 seats"`)
 	expectCommit("id", firstToken, "a", 200, `"status":"committed","duplicate":false`)
 	expectCommit("id", fetchToken(`"keys":["c"]`), "c", 409, `"already_exists"`, `"status":"committed"`)
-	expectCommit("id", fetchToken(`"keys":["a"]`), "a", 409, `"already_exists"`)
-	e.expectCall("Validate", `{"transaction_id":"id","token":`+fetchToken(`"keys":["c"]`)+`}`, 409, `"already_exists"`)
+	expectCommit("id", fetchToken(`"keys":["a","b"]`), "b", 409, `"already_exists"`)
+	e.expectCall("Validate", `{"transaction_id":"id","token":`+fetchToken(`"keys":["a","b"]`)+`}`, 409, `"already_exists"`)
 	expectCommit("id", firstToken, "a", 200, `"status":"committed","duplicate":true`, `"rerun":false`)
+	expectCommit("id", fetchToken(`"keys":["a"]`), "a", 200, `"status":"committed","duplicate":true`, `"rerun":true`)
 
 	// A rerun reads its own effects, and may then fetch and write other keys.
-	rerunToken := fetchToken(`"keys":["c"],"token":` + fetchToken(`"keys":["b","a","b"]`))
-	expectCommit("id", rerunToken, "c", 200, `"status":"committed","duplicate":true`, `"rerun":true`)
-	e.expectCall("Validate", `{"transaction_id":"id","token":`+rerunToken+`}`, 200, `"status":"committed","duplicate":true`)
+	expectCommit("rerun", fetchToken(`"keys":["g"],"fingerprint":"1 seat"`), "g", 200, `"status":"committed","duplicate":false`)
+	rerunToken := fetchToken(`"keys":["c"],"token":` + fetchToken(`"keys":["g"],"fingerprint":"1 seat"`))
+	expectCommit("rerun", rerunToken, "c", 200, `"status":"committed","duplicate":true`, `"rerun":true`)
+	e.expectCall("Validate", `{"transaction_id":"rerun","token":`+rerunToken+`}`, 200, `"status":"committed","duplicate":true`)
 
-	// A retry token keeps the fingerprint of the first attempt, whatever the next one fetches.
-	retryToken := extractField(t, expectCommit("retried", firstToken, "b", 200, `"conflict"`), "retry_token")
+	// A retry token keeps the fingerprint of the first attempt.
+	retryToken := extractField(t, expectCommit("retried", staleToken, "b", 200, `"conflict"`), "retry_token")
 	expectCommit("retried", fetchToken(`"keys":["d"],"token":`+retryToken), "d", 200, `"status":"committed","duplicate":false`)
-	expectCommit("retried", fetchToken(`"keys":["a","b"]`), "b", 200, `"status":"committed","duplicate":true`)
+	expectCommit("retried", fetchToken(`"keys":["a"],"fingerprint":"4 seats"`), "b", 200, `"status":"committed","duplicate":true`)
 
 	expectCommit("explicit", fetchToken(`"keys":["e"],"fingerprint":"2 seats"`), "e", 200, `"status":"committed","duplicate":false`)
 	expectCommit("explicit", fetchToken(`"keys":["f"],"fingerprint":"2 seats"`), "f", 200, `"status":"committed","duplicate":true`)

@@ -26,4 +26,8 @@ var sessionMutations = []definition{
 		original:    "Fingerprint: reads.fingerprint,",
 		replacement: "",
 	},
+	{name: "own-attempt-is-a-mismatch", promise: 4, detectors: []*detector{transactDetector}},
+	{name: "refusal-assumes-no-outcome", promise: 3, detectors: []*detector{scenarioDetector}},
 }
+
+var transactDetector = newTestDetector("transact tests", "./internal/core/session/transact")

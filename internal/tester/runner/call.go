@@ -104,6 +104,8 @@ func (c *call) submitInteractive(options client.CallOptions) {
 	c.attempts = nil
 	c.worker.client.TransactAsync(options, transactionID, client.TransactCall{
 		Run: func(attempt *client.Attempt) {
+			// The calls with one ID are copies of one request.
+			attempt.SetFingerprint(transactionID)
 			attempt.Fetch(keys, func(rows []kv.Row, err error) {
 				if err == nil {
 					attempt.Write(buildWrites(rows)...)

@@ -13,7 +13,7 @@ func TestRuleReusedIDIsNotARerun(t *testing.T) {
 		transactionID, firstKey, otherKey := f.NewTransactionID(0), f.NewKey("row/", 1), f.NewKey("row/", 1)
 		rewriteRow := func(key string) *simulator.Call {
 			return f.client.Transact(transactionID, simulator.Transaction{
-				Rounds: [][]string{{key}},
+				Rounds: [][]string{{key}}, Fingerprint: key,
 				Decide: func([]kv.Row) []kv.Operation { return []kv.Operation{kv.Put(key, nil)} },
 			})
 		}

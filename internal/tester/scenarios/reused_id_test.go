@@ -1,10 +1,8 @@
 package scenarios
 
 import (
-	"errors"
 	"testing"
 
-	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 	"github.com/puckett-rail/puckett/internal/tester/simulator"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -18,28 +16,36 @@ func TestAnotherTransactionWithTheSameFirstKeysIsAMismatch(t *testing.T) {
 			})
 		}
 		f.requireStatus(startRefund(100), kv.StatusCommitted)
-		other := startRefund(200)
-		f.AwaitCalls(other)
+		same, other := startRefund(100), startRefund(200)
+		f.AwaitCalls(same, other)
 		f.requireCounter(counter, 100)
-		var violation error
-		if other.Err == nil && other.Outcome.Status == kv.StatusCommitted {
-			violation = errors.New("the addition of 200 is reported as committed, and was not applied")
-		}
-		knownbug.ExpectFailure(t, "Without a fingerprint, a reused ID can pass for a retry", violation)
+		f.requireTrue(same.Err == nil && same.Outcome.IsDuplicate, "the same addition returned %+v with error %v, expected a duplicate", same.Outcome, same.Err)
+		f.requireTrue(other.IsMismatch() && other.Outcome.Status == kv.StatusCommitted, "the other addition returned %+v with error %v, expected a mismatch", other.Outcome, other.Err)
 	})
 }
 
-func TestNewCallWithACommittedIDIsNotRefused(t *testing.T) {
-	runOnce(t, newDefaultConfig(1), func(f *fixture) {
-		addition, transactionID := kv.Add(f.createCounter("counter/", 0, 0), 1), f.NewTransactionID(0)
-		f.requireStatus(f.client.Commit(transactionID, addition), kv.StatusCommitted)
-		f.IsolateNodes(getAddresses(f.GetGroup(0)...)...)
-		client := f.AddClient(0)
-		f.AwaitCalls(client.Read(addition.Key))
-		var violation error
-		if f.requireStatus(client.Commit(transactionID, addition), kv.StatusRefused, kv.StatusUnknown).Status == kv.StatusRefused {
-			violation = errors.New("the repeat of a committed request is refused")
+// The commit of a large value goes to the shard of that value, and a Transact begins at the shard of its read.
+func TestRefusalSaysWhetherItsIDWasChecked(t *testing.T) {
+	runOnce(t, newDefaultConfig(2), func(f *fixture) {
+		put := kv.Put(f.NewKey("row/", 1), make([]byte, 20_000))
+		transaction := simulator.Transaction{Rounds: [][]string{{put.Key}}, Fingerprint: "put", Decide: func([]kv.Row) []kv.Operation { return []kv.Operation{put} }}
+		starters := []func(*simulator.Client, string) *call{
+			func(c *simulator.Client, transactionID string) *call { return c.Commit(transactionID, put) },
+			func(c *simulator.Client, transactionID string) *call { return c.Transact(transactionID, transaction) },
 		}
-		knownbug.ExpectFailure(t, "A new call can be refused although its ID has committed", violation)
+		committedIDs := []string{f.NewTransactionID(0), f.NewTransactionID(0)}
+		for index, start := range starters {
+			f.requireStatus(start(f.client, committedIDs[index]), kv.StatusCommitted)
+		}
+		f.IsolateNodes(getAddresses(f.GetGroup(1)...)...)
+		client := f.AddClient(0)
+		for index, start := range starters {
+			repeated, reused := start(client, committedIDs[index]), start(client, committedIDs[1-index])
+			f.requireStatus(repeated, kv.StatusCommitted)
+			f.AwaitCalls(reused)
+			f.requireTrue(repeated.Err == nil && reused.IsMismatch(), "call %d has the errors %v and %v, expected none and a mismatch", index, repeated.Err, reused.Err)
+			checked, unchecked := f.requireStatus(start(client, f.NewTransactionID(0)), kv.StatusRefused), f.requireStatus(start(client, f.NewTransactionID(1)), kv.StatusRefused)
+			f.requireTrue(checked.IsIDChecked && !unchecked.IsIDChecked, "call %d returned %+v and %+v, expected IsIDChecked only in the first", index, checked, unchecked)
+		}
 	})
 }

@@ -43,6 +43,7 @@ type Call struct {
 	isMinTimestampWrong bool
 	// isDeclined is true if the last attempt of a Transact declined.
 	isDeclined bool
+	isAborting bool
 	interval   history.Interval
 	// record adds the finished call to the history.
 	record func()
@@ -168,6 +169,8 @@ var ErrDeclined = errors.New("the transaction function declined")
 type Transaction struct {
 	// Rounds has the keys of each fetch. They are distinct.
 	Rounds [][]string
+	// Fingerprint is empty for a transaction without one.
+	Fingerprint string
 	// ThinkTime passes after each fetch.
 	ThinkTime time.Duration
 	// Decide receives the rows of all rounds, and returns the operations to commit.
@@ -188,19 +191,34 @@ func (c *Client) Transact(transactionID string, transaction Transaction) *Call {
 			})
 			record.Outcome = kv.Outcome{Status: kv.StatusRefused}
 		}
-		c.scenario.recorder.RecordTransact(&record)
+		c.recordTransact(call, &record)
 	}
 	c.session.Transact(options, transactionID, session.TransactCall{
 		Run: func(attempt *session.Attempt) {
 			call.Rows = nil
+			attempt.SetFingerprint(transaction.Fingerprint)
 			c.runRounds(attempt, call, transaction)
 		},
 		Observe: func(attempt *session.AttemptRecord) {
 			record.Attempts = append(record.Attempts, history.Attempt{Hash: attempt.RequestHash, Reads: attempt.Reads, Operations: attempt.Operations})
 		},
-		Done: done,
+		ObserveAbort: call.markAborting,
+		Done:         done,
 	})
 	return call
+}
+
+// markAborting notes that a Transact resolves its own ID.
+func (c *Call) markAborting() { c.isAborting = true }
+
+// recordTransact adds record, the finished call, to the history.
+func (c *Client) recordTransact(call *Call, record *history.Transact) {
+	if call.isAborting {
+		c.scenario.recorder.RecordOutcomeQuery(&history.OutcomeQuery{
+			Interval: call.interval, TransactionID: record.TransactionID, IsResolve: true, Outcome: kv.Outcome{Status: kv.StatusUnknown},
+		})
+	}
+	c.scenario.recorder.RecordTransact(record)
 }
 
 func (c *Client) runRounds(attempt *session.Attempt, call *Call, remaining Transaction) {

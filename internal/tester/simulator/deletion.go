@@ -35,7 +35,7 @@ func (c *Client) DeletePage(transactionID string, deletion session.Deletion) *Ca
 		if record.Interval, record.Outcome = call.interval, call.Outcome; call.Outcome.Status == kv.StatusNotFound {
 			record.Outcome = kv.Outcome{Status: kv.StatusRefused}
 		}
-		c.scenario.recorder.RecordTransact(&record)
+		c.recordTransact(call, &record)
 	}
 	c.session.DeletePage(options, transactionID, deletion, session.DeletePageCall{
 		Observe: func(attempt *session.AttemptRecord) {
@@ -46,6 +46,7 @@ func (c *Client) DeletePage(transactionID string, deletion session.Deletion) *Ca
 				}
 			}
 		},
+		ObserveAbort: call.markAborting,
 		Done: func(page session.DeletedPage, err error) {
 			call.Page.NextStartAfter = page.NextStartAfter
 			done(page.Outcome, err)

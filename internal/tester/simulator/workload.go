@@ -217,6 +217,9 @@ func (w *workload) startTransact(client *Client, keys []string, decide func([]kv
 	if split := w.random.IntN(len(keys)); split > 0 {
 		transaction.Rounds = [][]string{keys[:split], keys[split:]}
 	}
+	if len(w.transactions)%2 == 0 {
+		transaction.Fingerprint = fmt.Sprint(keys)
+	}
 	transaction.ThinkTime = simcluster.DrawOne(w.random, 0, 0, 0, time.Millisecond, 10*time.Millisecond, 40*time.Millisecond)
 	return w.startTransaction(client, func(client *Client, id string) *Call { return client.Transact(id, transaction) })
 }

@@ -91,6 +91,8 @@ func (d *Deleter) BeginDeletion(options exchange.Options, prefix string, done fu
 type PageCall struct {
 	// Observe is that of transact.Call.
 	Observe func(*transact.AttemptRecord)
+	// ObserveAbort is that of transact.Call.
+	ObserveAbort func()
 	// Done receives a *RefusedError if the transaction was refused or is unknown.
 	Done func(DeletedPage, error)
 }
@@ -134,7 +136,7 @@ func (d *Deleter) DeletePage(options exchange.Options, transactionID string, del
 			}
 		}
 		options.Timeout = cmp.Or(deadline-d.router.GetTime(), -1)
-		d.transactions.Transact(options, transactionID, transact.Call{Run: p.runAttempt, Observe: p.observeAttempt, Done: p.finishPage})
+		d.transactions.Transact(options, transactionID, transact.Call{Run: p.runAttempt, Observe: p.observeAttempt, ObserveAbort: call.ObserveAbort, Done: p.finishPage})
 	})
 }
 

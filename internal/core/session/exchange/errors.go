@@ -53,12 +53,16 @@ type RefusedError struct {
 // Error names the reason.
 func (e *RefusedError) Error() string { return "request refused: " + e.Reason.String() }
 
-// MismatchError reports that a transaction ID has an outcome for other operations.
+// MismatchError reports that a transaction ID has an outcome for other operations, or for another fingerprint.
 type MismatchError struct{ Outcome kv.Outcome }
 
 // Error names the recorded status.
 func (e *MismatchError) Error() string {
-	return fmt.Sprintf("transaction ID was already used with other operations (recorded status: %v)", e.Outcome.Status)
+	message := fmt.Sprintf("transaction ID was already used with other operations (recorded status: %v)", e.Outcome.Status)
+	if e.Outcome.IsInteractive {
+		message += "; calls that repeat one read-then-write transaction need the same fingerprint"
+	}
+	return message
 }
 
 // NewRefusedError returns the refusal that outcome reports.

@@ -360,6 +360,9 @@ func (r *Router) finishExchange(e *exchange, response *wire.Response) {
 	handler, groupIndex, wasUnknown := e.Handler, int(e.GroupIndex), e.isUnknown()
 	if e.IsTransaction {
 		r.RecordCall(e.Shard, &e.Scope, getCommitStatus(response, wasUnknown))
+		if response.Code == wire.CodeRefused && !wasUnknown && NeedsIDCheck(response.Outcome.Refusal) {
+			handler = r.newIDCheckHandler(e)
+		}
 	}
 	r.exchanges.freeExchange(e)
 	handler.HandleResponse(groupIndex, response, wasUnknown)

@@ -15,6 +15,7 @@ func DecodeOutcome(response *wire.Response, wasUnknown bool) (outcome kv.Outcome
 		outcome = response.Outcome
 	case wire.CodeRefused:
 		outcome = NewRefusedOutcome(NewRefusedError(&response.Outcome), wasUnknown)
+		outcome.IsIDChecked = response.Outcome.IsIDChecked
 	case wire.CodeMismatch:
 		return kv.Outcome{}, GetError(response)
 	default:

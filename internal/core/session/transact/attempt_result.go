@@ -3,7 +3,6 @@ package transact
 import (
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/session/commit"
 	"github.com/puckett-rail/puckett/internal/core/session/exchange"
@@ -17,6 +16,8 @@ type attemptResult struct {
 	err     error
 	// isConflict says that another attempt may succeed, even if outcome is kv.StatusUnknown.
 	isConflict bool
+	// needsResolution says that the reads have validated, and that the ID has no outcome but may still get one.
+	needsResolution bool
 }
 
 // newFailedResult returns the result of an attempt that a failed round ended.
@@ -29,49 +30,42 @@ func newFailedResult(roundErr error, reads *ReadSet) attemptResult {
 // is then ready for another attempt with the same priority. It copies operations.
 func (r *Runner) CommitReadSet(options exchange.Options, reads *ReadSet, transactionID string, operations []kv.Operation, done commit.OutcomeCallback) {
 	scope, finish := r.beginFinalStep(options, reads, done)
-	var requestHash uint64
-	requestHash, r.hashBuffer = format.HashRequest(r.hashBuffer, operations, reads.stamps)
-	r.commitAttempt(scope, reads, transactionID, operations, func(c attemptResult) {
+	identity := r.identifyRequest(reads, operations)
+	r.commitAttempt(scope, reads, transactionID, operations, identity, func(c attemptResult) {
 		if !c.isConflict {
-			finish(c)
+			r.checkRefusal(scope, reads, transactionID, identity, c, finish)
 			return
 		}
 		// A repeated request conflicts with its own writes, and a coordinator other than the ID's shard reports
 		// that without asking for the outcome. Unlike Transact, the caller may not make another attempt.
-		r.lookUpOutcome(scope, transactionID, func(response *wire.Response) {
-			switch {
-			case response.Code != wire.CodeOK:
+		r.router.LookUpOutcome(scope, transactionID, func(lookup *wire.Response) {
+			result := reads.applyLookup(c, lookup, identity)
+			if lookup.Code != wire.CodeOK {
 				// A conflict would tell the caller that the ID has no outcome.
-				failed := newFailedResult(exchange.GetError(response), reads)
-				failed.outcome.AttemptCount = c.outcome.AttemptCount
-				finish(failed)
-			case !response.Outcome.Status.IsFinal():
-				finish(c)
-			case isRepeat(response, requestHash):
-				finish(attemptResult{outcome: getDuplicateOutcome(response, c.outcome.AttemptCount)})
-			default:
-				finish(getLookupResult(response, reads, 0))
+				result = newFailedResult(exchange.GetError(lookup), reads)
 			}
+			result.outcome.AttemptCount = c.outcome.AttemptCount
+			finish(result)
 		})
 	})
 }
 
-// isRepeat reports whether lookup has the outcome of the request with requestHash.
-func isRepeat(lookup *wire.Response, requestHash uint64) bool {
-	return lookup.Code == wire.CodeOK && lookup.Outcome.Status.IsFinal() && lookup.Outcome.RequestHash == requestHash
+// checkRefusal passes done result, after a lookup of transactionID if result is a refusal that allows one.
+func (r *Runner) checkRefusal(scope exchange.Scope, reads *ReadSet, transactionID string, identity requestIdentity, result attemptResult, done func(attemptResult)) {
+	if result.outcome.Status != kv.StatusRefused || !exchange.NeedsIDCheck(result.outcome.Refusal) {
+		done(result)
+		return
+	}
+	r.router.CheckID(scope, transactionID, func(lookup *wire.Response) { done(reads.applyLookup(result, lookup, identity)) })
 }
 
-// getDuplicateOutcome returns the outcome of lookup as a coordinator reports it to a repeated request.
-func getDuplicateOutcome(lookup *wire.Response, attemptCount int) kv.Outcome {
-	outcome := lookup.Outcome
-	outcome.IsDuplicate, outcome.AttemptCount, outcome.Hold = true, attemptCount, nil
-	return outcome
-}
-
-func (r *Runner) lookUpOutcome(scope exchange.Scope, transactionID string, done func(*wire.Response)) {
-	spec := exchange.Spec{Scope: scope, Shard: r.router.GetKeyspace().GetTransactionShard(transactionID), IsContinuation: true}
-	spec.Handler = exchange.HandlerFunc(func(_ int, response *wire.Response, _ bool) { done(response) })
-	r.router.StartExchange(spec, &wire.Request{Method: wire.MethodGetOutcome, TransactionID: transactionID})
+// applyLookup returns the outcome that lookup has found, or else the non-final result.
+func (r *ReadSet) applyLookup(result attemptResult, lookup *wire.Response, identity requestIdentity) attemptResult {
+	if lookup.Code == wire.CodeOK && lookup.Outcome.Status.IsFinal() {
+		return r.matchOutcome(lookup.Outcome, identity)
+	}
+	result.outcome.IsIDChecked = lookup.Code == wire.CodeOK && result.outcome.Status == kv.StatusRefused
+	return result
 }
 
 // beginFinalStep returns the scope of a step that can end the transaction of reads, and the receiver of its result.
@@ -84,16 +78,13 @@ func (r *Runner) beginFinalStep(options exchange.Options, reads *ReadSet, done c
 	}
 }
 
-func (r *Runner) commitAttempt(scope exchange.Scope, reads *ReadSet, transactionID string, operations []kv.Operation, done func(attemptResult)) {
+func (r *Runner) commitAttempt(scope exchange.Scope, reads *ReadSet, transactionID string, operations []kv.Operation, identity requestIdentity, done func(attemptResult)) {
 	if reads.owner == (lock.Owner{}) {
 		reads.owner = r.router.NewOwner()
 	}
-	if !reads.HasReads() {
-		reads.setFingerprintFromOperations(operations)
-	}
 	request := wire.Request{
 		Method: wire.MethodCommit, Owner: reads.owner, TransactionID: transactionID,
-		Operations: operations, Reads: reads.stamps, IsInteractive: true, Fingerprint: reads.fingerprint, IsPinned: reads.contentionScore > 0,
+		Operations: operations, Reads: reads.stamps, IsInteractive: true, Fingerprint: identity.fingerprint, IsPinned: reads.contentionScore > 0,
 	}
 	scope.WasUnknown = reads.wasUnknown
 	spec := exchange.Spec{Scope: scope, Shard: reads.contendedShard, IsContinuation: len(reads.stamps) > 0, RerunsConflicts: true}
@@ -103,6 +94,11 @@ func (r *Runner) commitAttempt(scope exchange.Scope, reads *ReadSet, transaction
 	reads.lastShard = spec.Shard
 	spec.Handler = exchange.HandlerFunc(func(_ int, response *wire.Response, wasUnknown bool) {
 		outcome, err := exchange.DecodeOutcome(response, wasUnknown)
+		if response.Code == wire.CodeMismatch {
+			// The coordinator does not know the transaction's earlier requests.
+			matched := reads.matchOutcome(response.Outcome, identity)
+			outcome, err = matched.outcome, matched.err
+		}
 		isConflict := response.Code == wire.CodeRefused && response.Outcome.Refusal == kv.RefusalConflict
 		if !outcome.Status.IsFinal() {
 			// The coordinator releases the locks, but only if the request reached it.
@@ -112,6 +108,7 @@ func (r *Runner) commitAttempt(scope exchange.Scope, reads *ReadSet, transaction
 			// The retry token of an expired ID must lead to that error, and not to kv.StatusUnknown forever.
 			// With a Message, the expired ID is that of a hold, and the transaction can still get an outcome.
 			reads.wasUnknown = wasUnknown && (response.Code != wire.CodeIDExpired || response.Message != "")
+			reads.addSentHash(identity.requestHash)
 			reads.restartAttempt()
 		}
 		done(attemptResult{outcome: outcome, err: err, isConflict: isConflict})
@@ -125,7 +122,9 @@ func (r *Runner) commitAttempt(scope exchange.Scope, reads *ReadSet, transaction
 // may be what the transaction read. Otherwise reads is ready for another attempt.
 func (r *Runner) ValidateReadSet(options exchange.Options, reads *ReadSet, transactionID string, done commit.OutcomeCallback) {
 	scope, finish := r.beginFinalStep(options, reads, done)
-	r.validateAttempt(scope, reads, transactionID, finish)
+	r.validateAttempt(scope, reads, transactionID, func(c attemptResult) {
+		r.checkRefusal(scope, reads, transactionID, requestIdentity{fingerprint: reads.fingerprint}, c, finish)
+	})
 }
 
 func (r *Runner) validateAttempt(scope exchange.Scope, reads *ReadSet, transactionID string, done func(attemptResult)) {
@@ -135,7 +134,7 @@ func (r *Runner) validateAttempt(scope exchange.Scope, reads *ReadSet, transacti
 			return
 		}
 		// The look-up follows the validation, so it finds every commit that the reads have observed.
-		r.lookUpOutcome(scope, transactionID, func(response *wire.Response) {
+		r.router.LookUpOutcome(scope, transactionID, func(response *wire.Response) {
 			c := getLookupResult(response, reads, timestamp)
 			reads.restartAttempt()
 			done(c)
@@ -144,23 +143,17 @@ func (r *Runner) validateAttempt(scope exchange.Scope, reads *ReadSet, transacti
 }
 
 func getLookupResult(response *wire.Response, reads *ReadSet, readTimestamp uint64) attemptResult {
-	recorded := response.Outcome
-	recorded.IsDuplicate, recorded.AttemptCount = true, 0
 	switch {
 	case response.Code != wire.CodeOK:
 		return newFailedResult(exchange.GetError(response), reads)
-	case recorded.Status == kv.StatusAborted:
-		return attemptResult{outcome: recorded}
-	case recorded.Status.IsFinal() && format.IsRerun(&recorded, reads.fingerprint):
-		recorded.IsRerun = true
-		return attemptResult{outcome: recorded}
-	case recorded.Status.IsFinal():
-		return attemptResult{err: &exchange.MismatchError{Outcome: recorded}}
+	case response.Outcome.Status.IsFinal():
+		response.Outcome.AttemptCount = 0
+		return reads.matchOutcome(response.Outcome, requestIdentity{fingerprint: reads.fingerprint})
 	case reads.wasUnknown:
 		// A delayed commit request of an earlier attempt can still arrive.
-		return attemptResult{outcome: kv.Outcome{Status: kv.StatusUnknown}}
+		return attemptResult{outcome: kv.Outcome{Status: kv.StatusUnknown}, needsResolution: true}
 	default:
-		return attemptResult{outcome: kv.Outcome{Status: kv.StatusNotFound, Timestamp: readTimestamp, RestorePoint: recorded.RestorePoint}}
+		return attemptResult{outcome: kv.Outcome{Status: kv.StatusNotFound, Timestamp: readTimestamp, RestorePoint: response.Outcome.RestorePoint}}
 	}
 }
 

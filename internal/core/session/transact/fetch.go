@@ -44,9 +44,6 @@ type fetchRound struct {
 // until CommitReadSet or ValidateReadSet confirms them. After an error, reads holds no locks and
 // is ready for another attempt. The caller must not modify keys before done runs.
 func (r *Runner) Fetch(options exchange.Options, reads *ReadSet, keys []string, done RowsCallback) {
-	if !reads.HasReads() {
-		reads.SetFingerprint(keys...)
-	}
 	scope := r.router.NewScope(options)
 	r.fetchRows(scope, reads, keys, wire.LockExclusive, func(rows []kv.Row, err error) {
 		if err != nil {
@@ -142,7 +139,7 @@ func (f *fetchRound) joinGroup() {
 	if f.policy == wire.LockShared {
 		owner.Priority++
 	}
-	*f.reads = ReadSet{owner: owner, abortCount: f.reads.abortCount, wasUnknown: f.reads.wasUnknown, fingerprint: f.reads.fingerprint}
+	f.reads.resetAttempt(owner, f.reads.abortCount)
 	f.sendRequests(r.router.GetTime()+delay, false)
 }
 

@@ -20,10 +20,10 @@ type ReadSet struct {
 	abortCount int
 	// wasUnknown is true if an earlier commit request of the transaction may still take effect.
 	wasUnknown bool
-	// fingerprint distinguishes a rerun from another transaction that reuses the ID. By default it
-	// comes from the keys of the first fetch, the only ones that cannot depend on the rows read. It is
-	// 0 until it is set, and then does not change.
+	// fingerprint identifies the transaction among the calls with its ID. It is 0 unless the caller has set one.
 	fingerprint uint64
+	// sentHashes are the request hashes of the transaction's last maxSentHashCount commit requests, oldest first.
+	sentHashes []uint64
 	// lastShard is the one that the transaction waited for last, or that failed it.
 	lastShard keyspace.ShardID
 
@@ -42,29 +42,13 @@ type ReadSet struct {
 	hasImportedLocks bool
 }
 
+// resetAttempt discards the state of the current attempt.
+func (r *ReadSet) resetAttempt(owner lock.Owner, abortCount int) {
+	*r = ReadSet{owner: owner, abortCount: abortCount, wasUnknown: r.wasUnknown, fingerprint: r.fingerprint, sentHashes: r.sentHashes, lastShard: r.lastShard}
+}
+
 // restartAttempt discards the reads after a conflict, and keeps the priority.
-func (r *ReadSet) restartAttempt() {
-	*r = ReadSet{owner: r.owner, abortCount: min(r.abortCount+1, math.MaxInt32), wasUnknown: r.wasUnknown, fingerprint: r.fingerprint, lastShard: r.lastShard}
-}
-
-// SetFingerprint derives the transaction's fingerprint from a set of texts, unless it has one.
-func (r *ReadSet) SetFingerprint(texts ...string) {
-	if r.fingerprint == 0 {
-		distinctTexts, _ := exchange.DeduplicateKeys(texts)
-		r.fingerprint = format.HashFingerprint(distinctTexts...)
-	}
-}
-
-// setFingerprintFromOperations is SetFingerprint for a transaction that commits without a fetch.
-func (r *ReadSet) setFingerprintFromOperations(operations []kv.Operation) {
-	if r.fingerprint == 0 {
-		keys := make([]string, len(operations))
-		for index := range operations {
-			keys[index] = operations[index].Key
-		}
-		r.SetFingerprint(keys...)
-	}
-}
+func (r *ReadSet) restartAttempt() { r.resetAttempt(r.owner, min(r.abortCount+1, math.MaxInt32)) }
 
 // MarkImported records that another session may have taken the current attempt's locks.
 func (r *ReadSet) MarkImported() { r.hasImportedLocks = len(r.lockedShards) > 0 }
@@ -83,8 +67,9 @@ func (r *ReadSet) IsRetry() bool { return r.abortCount > 0 }
 // AbandonStep prepares another attempt after a step that had no result, and returns whether a commit request of the
 // transaction may take effect. wasUnknown adds one that r does not record. operations are those of a commit step.
 func (r *ReadSet) AbandonStep(wasUnknown bool, operations []kv.Operation) bool {
-	if len(operations) > 0 && !r.HasReads() {
-		r.setFingerprintFromOperations(operations)
+	if operations != nil {
+		requestHash, _ := format.HashRequest(nil, operations, r.stamps)
+		r.addSentHash(requestHash)
 	}
 	r.wasUnknown = r.wasUnknown || wasUnknown
 	r.restartAttempt()

@@ -30,7 +30,10 @@ func startReads(h *sessiontest.Harness, keys ...string) *sessiontest.OutcomeResu
 		})
 	}
 	result := &sessiontest.OutcomeResult{}
-	h.Transact(session.Options{}, "id", session.TransactCall{Done: result.SetResult, Run: func(a *session.Attempt) { fetchKeys(a, keys) }})
+	h.Transact(session.Options{}, "id", session.TransactCall{Done: result.SetResult, Run: func(a *session.Attempt) {
+		a.SetFingerprint(keys[0])
+		fetchKeys(a, keys)
+	}})
 	return result
 }
 
@@ -82,6 +85,7 @@ func TestRecordedOutcomeTakesPrecedenceOverConflict(t *testing.T) {
 	key := sessiontest.GetKey(1, "stock")
 	commitWithConflict := func(buildLookupResponse func(requestHash uint64) wire.Response) *sessiontest.OutcomeResult {
 		h, reads, result := sessiontest.NewHarness(t, session.Config{}), &session.ReadSet{}, &sessiontest.OutcomeResult{}
+		reads.SetFingerprint(key)
 		h.Fetch(session.Options{}, reads, []string{key}, func([]kv.Row, error) {})
 		h.SendResponse(h.TakeRequest(wire.MethodFetch), sessiontest.NewFetchResponse(5, 1, 9))
 		h.CommitReadSet(session.Options{}, reads, sessiontest.GetKey(0, "id"), []kv.Operation{kv.Add(key, -1)}, result.SetResult)

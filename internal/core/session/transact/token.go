@@ -18,6 +18,7 @@ func (r *ReadSet) Encode(clusterID uint64) []byte {
 	token = appendShard(token, &r.contendedShard)
 	token = codec.AppendList(token, r.lockedShards, appendShard)
 	token = codec.AppendList(token, r.stamps, format.AppendReadStamp)
+	token = codec.AppendList(token, r.sentHashes, func(token []byte, hash *uint64) []byte { return codec.AppendFixed(token, *hash) })
 	return codec.AppendFixed(codec.AppendFixed(token, clusterID), r.fingerprint)
 }
 
@@ -52,6 +53,9 @@ func DecodeReadSet(token []byte, clusterID uint64, shardCount int) (*ReadSet, er
 			break
 		}
 		reads.stamps = append(reads.stamps, stamp)
+	}
+	for range r.ReadBounded(maxSentHashCount) {
+		reads.sentHashes = append(reads.sentHashes, r.ReadFixed())
 	}
 	isOwnToken := r.ReadFixed() == clusterID
 	reads.fingerprint = r.ReadFixed()

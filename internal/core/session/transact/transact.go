@@ -19,8 +19,11 @@ type Call struct {
 	// Observe, if not nil, receives each attempt just before its commit request is sent. It may
 	// retain the record.
 	Observe func(*AttemptRecord)
+	// ObserveAbort, if not nil, runs just before the request that aborts the ID is sent.
+	ObserveAbort func()
 	// Done receives the outcome. If Finish had an error and its reads validated, Done receives that error and
-	// kv.StatusNotFound, with the Timestamp at which the attempt's reads held.
+	// kv.StatusNotFound, with the Timestamp at which the attempt's reads held. If an earlier request could still
+	// have committed, the ID is aborted first, and the status is kv.StatusAborted.
 	Done commit.OutcomeCallback
 }
 
@@ -40,6 +43,8 @@ type transaction struct {
 	transactionID string
 	reads         ReadSet
 	attemptCount  int
+	// identity is that of the last attempt that has finished.
+	identity requestIdentity
 	// previousReads are those of the last attempt that fetched anything.
 	previousReads []kv.Entry
 }
@@ -77,9 +82,43 @@ func (t *transaction) handleAttemptResult(c attemptResult) {
 		t.startAttempt()
 		return
 	}
-	c.outcome.AttemptCount = t.attemptCount
-	t.runner.router.RecordCall(t.reads.lastShard, &t.scope, c.outcome.Status)
-	t.Done(c.outcome, c.err)
+	t.runner.checkRefusal(t.scope, &t.reads, t.transactionID, t.identity, c, func(c attemptResult) {
+		c.outcome.AttemptCount = t.attemptCount
+		t.runner.router.RecordCall(t.reads.lastShard, &t.scope, c.outcome.Status)
+		t.Done(c.outcome, c.err)
+	})
+}
+
+// confirmError ends the attempt with functionErr, if its reads are valid and no request can commit the ID.
+func (t *transaction) confirmError(functionErr error) {
+	t.runner.validateAttempt(t.scope, &t.reads, t.transactionID, func(c attemptResult) {
+		switch {
+		case c.outcome.Status == kv.StatusNotFound:
+			c.err = functionErr
+		case c.needsResolution && exchange.GetRefusal(functionErr) == kv.RefusalNone:
+			// After a refusal that the function has passed on, its caller retries with the same ID instead.
+			t.abortID(functionErr)
+			return
+		}
+		t.handleAttemptResult(c)
+	})
+}
+
+// abortID keeps a delayed commit request from taking effect after the caller has reported functionErr.
+func (t *transaction) abortID(functionErr error) {
+	if t.ObserveAbort != nil {
+		t.ObserveAbort()
+	}
+	router := t.runner.router
+	spec := exchange.Spec{Scope: t.scope, Shard: router.GetKeyspace().GetTransactionShard(t.transactionID), IsContinuation: true}
+	spec.Handler = exchange.HandlerFunc(func(_ int, response *wire.Response, _ bool) {
+		c := getLookupResult(response, &t.reads, 0)
+		if c.outcome.Status == kv.StatusAborted {
+			c.err = functionErr
+		}
+		t.handleAttemptResult(c)
+	})
+	router.StartExchange(spec, &wire.Request{Method: wire.MethodResolve, Owner: router.NewOwner(), TransactionID: t.transactionID})
 }
 
 // Fetch reads keys in parallel. The rows include the effect of earlier Write calls, and have a
@@ -87,7 +126,6 @@ func (t *transaction) handleAttemptResult(c attemptResult) {
 func (a *Attempt) Fetch(keys []string, done RowsCallback) {
 	t := a.transaction
 	if a.fetchErr == nil && len(keys) > 0 {
-		t.reads.SetFingerprint(keys...)
 		a.fetchErr = kv.ValidateKeys(keys)
 	}
 	for _, key := range keys {
@@ -166,7 +204,7 @@ func (a *Attempt) getRows(keys []string, reversals map[string][]kv.Operation) ([
 	return clearVersions(rows), nil
 }
 
-// SetFingerprint replaces the default fingerprint, if it is called before the first Fetch.
+// SetFingerprint describes the request that the transaction serves. Only the first fingerprint of a transaction counts.
 func (a *Attempt) SetFingerprint(fingerprint string) { a.transaction.reads.SetFingerprint(fingerprint) }
 
 // Write appends operations to the commit request. Their keys and values must not change afterwards.
@@ -188,23 +226,20 @@ func (a *Attempt) Finish(err error) {
 		err = format.ValidateHoldID(t.transactionID, a.record.Operations, index)
 	}
 	a.releasePrefetchedShards()
+	t.identity = requestIdentity{fingerprint: t.reads.fingerprint}
 	switch {
 	case a.fetchErr != nil && !hasInvalidFetch:
 		t.runner.Release(&t.reads)
 		t.handleAttemptResult(newFailedResult(a.fetchErr, &t.reads))
 	case err != nil:
-		t.runner.validateAttempt(t.scope, &t.reads, t.transactionID, func(c attemptResult) {
-			if c.outcome.Status == kv.StatusNotFound {
-				c.err = err
-			}
-			t.handleAttemptResult(c)
-		})
+		t.confirmError(err)
 	default:
+		t.identity = t.runner.identifyRequest(&t.reads, a.record.Operations)
 		if t.Observe != nil {
-			a.record.RequestHash, t.runner.hashBuffer = format.HashRequest(t.runner.hashBuffer, a.record.Operations, t.reads.stamps)
+			a.record.RequestHash = t.identity.requestHash
 			t.Observe(&a.record)
 		}
-		t.runner.commitAttempt(t.scope, &t.reads, t.transactionID, a.record.Operations, t.handleAttemptResult)
+		t.runner.commitAttempt(t.scope, &t.reads, t.transactionID, a.record.Operations, t.identity, t.handleAttemptResult)
 	}
 }
 

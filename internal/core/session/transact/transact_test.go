@@ -77,16 +77,34 @@ func TestTransactErrorNeedsValidReadsAndNoOutcome(t *testing.T) {
 
 // The first attempt takes the last seat, but its answer is lost. The rerun must not report "sold out".
 func TestTransactErrorAfterUnknownCommit(t *testing.T) {
-	for recorded, expected := range map[kv.Status]kv.Status{kv.StatusCommitted: kv.StatusCommitted, kv.StatusNotFound: kv.StatusUnknown} {
+	for _, c := range []struct {
+		lookup, resolution, expected kv.Status
+		expectedErr                  error
+	}{
+		{lookup: kv.StatusCommitted, expected: kv.StatusCommitted},
+		{lookup: kv.StatusNotFound, resolution: kv.StatusCommitted, expected: kv.StatusCommitted},
+		{lookup: kv.StatusNotFound, resolution: kv.StatusAborted, expected: kv.StatusAborted, expectedErr: errSoldOut},
+		{lookup: kv.StatusNotFound, expected: kv.StatusUnknown},
+	} {
 		h := sessiontest.NewHarness(t, session.Config{})
-		result := startPurchase(h, nil)
+		var requestHash uint64
+		result := startPurchase(h, func(record *session.AttemptRecord) { requestHash = record.RequestHash })
+		sendStatus := func(request sessiontest.SentRequest, status kv.Status) {
+			h.SendResponse(request, wire.Response{Outcome: kv.Outcome{Status: status, RequestHash: requestHash}})
+		}
 		h.SendResponse(h.TakeRequest(wire.MethodFetch), sessiontest.NewFetchResponse(1, 1, 0))
 		h.HandleDisconnect(h.TakeRequest(wire.MethodCommit).To)
 		h.SendResponse(h.TakeRequest(wire.MethodCommit), sessiontest.NewRefusalResponse(kv.RefusalConflict))
 		h.SendResponse(h.TakeRequest(wire.MethodFetch), sessiontest.NewFetchResponse(0, 2, 0))
 		h.SendResponse(h.TakeRequest(wire.MethodValidate), wire.Response{})
-		h.SendResponse(h.TakeRequest(wire.MethodGetOutcome), sessiontest.NewOutcomeResponse(recorded))
-		result.RequireStatus(t, expected, kv.RefusalNone)
+		sendStatus(h.TakeRequest(wire.MethodGetOutcome), c.lookup)
+		if c.resolution != 0 {
+			sendStatus(h.TakeRequest(wire.MethodResolve), c.resolution)
+		}
+		h.AdvanceTime(5 * time.Second)
+		if result.CallCount != 1 || result.Status != c.expected || !errors.Is(result.Err, c.expectedErr) {
+			t.Errorf("the result is %+v, expected %+v", result, c)
+		}
 	}
 }
 
