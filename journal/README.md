@@ -12,6 +12,7 @@ The [manual](../docs/architecture.md) describes the present.
 | [one-round-commit](one-round-commit.md) | Answering after one durable round instead of two |
 | [forwarded-votes](forwarded-votes.md) | Letting a follower send its leader's votes, which lost |
 | [holds](holds.md) | Holds as two rows and ordinary transactions; timers, reversals and expiries |
+| [hold-clock](hold-clock.md) | Measuring a hold's timeout across leaders without trusting wall clocks |
 | [set-bounds](set-bounds.md) | Changing only the bounds, or only the value, of a counter |
 | [prefix-deletion](prefix-deletion.md) | Deletions that a late request cannot extend to newer rows |
 

@@ -148,13 +148,20 @@ func (r *Row) extendHold(operation *Operation) FailureReason {
 		return FailureHoldNotFound
 	}
 	r.Value = slices.Concat(r.Value[:1], operation.Value[1:findReversalOffset(operation.Value)], r.Value[findReversalOffset(r.Value):])
+	r.Value[0] = r.Value[0]&^clockDeadlineFlag | operation.Value[0]&clockDeadlineFlag
 	return FailureNone
 }
 
-// findReversalOffset skips the state, deadline and timeout of an encoded active hold.
+// clockDeadlineFlag, in the state of an encoded active hold, says that a second deadline follows the timeout.
+const clockDeadlineFlag = 0x40
+
+// findReversalOffset skips the state, deadlines and timeout of an encoded active hold.
 func findReversalOffset(value []byte) int {
-	offset := 1
-	for range 2 {
+	offset, fieldCount := 1, 2
+	if value[0]&clockDeadlineFlag != 0 {
+		fieldCount++
+	}
+	for range fieldCount {
 		_, byteCount := binary.Uvarint(value[offset:])
 		offset += max(byteCount, 0)
 	}

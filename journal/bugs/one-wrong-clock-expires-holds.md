@@ -16,8 +16,7 @@ The first version had a timer for the pings, and failed the tests that require a
 **Cost.** Two pings a second for each shard. A new leader restores its timers after one round trip, or after 250 ms if the clocks differ and a follower is silent. One wrong clock beside a silent replica can make an expiry late,
 by at most the hold's timeout.
 
-**What has no fix.** Two wrong clocks of a shard look like one wrong clock with the opposite error. A jump of the monotonic clock looks like a pause, after which a hold must expire. Restarting every timeout at a leader change would
-never be early, but would keep seats for up to twice their timeout after each election.
+**Two wrong clocks** look like one with the opposite error. They need the [hold clock](../hold-clock.md).
 
 **Tests.** `TestOneWrongClockDoesNotMoveTheExpiryOfAHold`, `TestFastClockBesideASilentReplicaDoesNotShortenAHold` and `TestLeaderWithoutAClockSampleCommitsNoHold` in `internal/tester/scenarios`, and the mutation
-`new-leader-trusts-the-faster-clock`. `TestTwoFastClocksDoNotShortenAHold` is expected to fail.
+`new-leader-trusts-the-faster-clock`.

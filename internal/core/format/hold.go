@@ -20,7 +20,10 @@ const MaxStepCount = 3*kv.MaxOperationCount + kv.MaxReleaseCount*(kv.MaxHoldAddi
 // ActiveHold is the content of the row of a hold that has not ended.
 type ActiveHold struct {
 	Deadline time.Time
-	Timeout  time.Duration
+	// ClockDeadline is the deadline on the hold clock of the row's shard. The encoding rounds it up by less than a millisecond. It
+	// is zero in a feed, and in a row from before Version5.
+	ClockDeadline time.Time
+	Timeout       time.Duration
 	// Reversal has one addition for each key that the hold changed.
 	Reversal []kv.Operation
 	// IsUnguarded is true for a hold of Version2, whose counters cannot tell set_bounds from a replacement.
@@ -37,8 +40,9 @@ func (h *ActiveHold) GuardReversal(timestamp uint64) {
 	}
 }
 
-// guardedFlag, in the state of an active hold, is the inverse of IsUnguarded.
-const guardedFlag = 0x80
+// The flags in the state of an active hold. guardedFlag is the inverse of IsUnguarded. With clockDeadlineFlag, which package kv
+// reads too, the milliseconds from Deadline to ClockDeadline follow the timeout.
+const guardedFlag, clockDeadlineFlag = 0x80, 0x40
 
 // BuildReversal returns the additions that undo those among operations, one for each key with a nonzero sum.
 // It uses the memory of reversal, which must be empty.
@@ -80,9 +84,9 @@ func appendTime(buffer []byte, moment time.Time) []byte {
 func readTime(r *codec.Reader) time.Time { return time.UnixMicro(r.ReadInt()).UTC() }
 
 // AppendActiveHold appends the value of the row with keyspace.ActiveHoldPrefix. Without a reversal it is the
-// value of an extension, from which kv.Row.Apply copies the deadline and the timeout.
+// value of an extension, from which kv.Row.Apply copies the deadlines and the timeout.
 func AppendActiveHold(buffer []byte, hold *ActiveHold) []byte {
-	buffer = codec.AppendInt(appendTime(append(buffer, byte(kv.HoldActive)|encodeFlag(guardedFlag, !hold.IsUnguarded)), hold.Deadline), int64(hold.Timeout))
+	buffer = appendActiveHoldHeader(buffer, hold)
 	// codec.AppendList would move the reversal to the heap.
 	buffer = codec.AppendCount(buffer, len(hold.Reversal))
 	for index := range hold.Reversal {
@@ -91,10 +95,27 @@ func AppendActiveHold(buffer []byte, hold *ActiveHold) []byte {
 	return buffer
 }
 
+func appendActiveHoldHeader(buffer []byte, hold *ActiveHold) []byte {
+	state := byte(kv.HoldActive) | encodeFlag(guardedFlag, !hold.IsUnguarded) | encodeFlag(clockDeadlineFlag, !hold.ClockDeadline.IsZero())
+	buffer = codec.AppendInt(appendTime(append(buffer, state), hold.Deadline), int64(hold.Timeout))
+	if hold.ClockDeadline.IsZero() {
+		return buffer
+	}
+	difference := hold.ClockDeadline.Sub(hold.Deadline)
+	milliseconds := difference.Milliseconds()
+	if difference%time.Millisecond > 0 {
+		milliseconds++
+	}
+	return codec.AppendInt(buffer, milliseconds)
+}
+
 // readActiveHoldHeader reads all but the reversal.
 func readActiveHoldHeader(r *codec.Reader) ActiveHold {
 	state, hold := kv.HoldState(r.ReadUint8()), ActiveHold{Deadline: readTime(r), Timeout: time.Duration(r.ReadInt())}
-	if hold.IsUnguarded = state&guardedFlag == 0; state&^guardedFlag != kv.HoldActive || hold.Timeout < kv.MinHoldTimeout || hold.Timeout > kv.MaxHoldTimeout {
+	if state&clockDeadlineFlag != 0 {
+		hold.ClockDeadline = hold.Deadline.Add(time.Duration(r.ReadInt()) * time.Millisecond)
+	}
+	if hold.IsUnguarded = state&guardedFlag == 0; state&^(guardedFlag|clockDeadlineFlag) != kv.HoldActive || hold.Timeout < kv.MinHoldTimeout || hold.Timeout > kv.MaxHoldTimeout {
 		r.Fail()
 	}
 	return hold

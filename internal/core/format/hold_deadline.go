@@ -8,13 +8,16 @@ import (
 )
 
 // SetHoldDeadline replaces the Value of an expanded hold or extend_hold operation with a copy whose timeout runs from
-// timeoutStart, in Unix microseconds. It ignores other operations.
-func SetHoldDeadline(operation *kv.Operation, timeoutStart int64) {
+// timeoutStart, in Unix microseconds, and from clockStart on the hold clock, unless that is zero. It ignores other operations.
+func SetHoldDeadline(operation *kv.Operation, timeoutStart int64, clockStart time.Time) {
 	if !operation.Kind.HasTimeout() {
 		return
 	}
 	r := codec.NewReader(operation.Value)
-	value := append(make([]byte, 0, len(operation.Value)), r.ReadUint8())
-	readTime(&r)
-	operation.Value = append(appendTime(value, time.UnixMicro(timeoutStart).Add(time.Duration(operation.Number))), r.ReadRest()...)
+	hold := readActiveHoldHeader(&r)
+	if hold.Deadline, hold.ClockDeadline = time.UnixMicro(timeoutStart).Add(hold.Timeout), (time.Time{}); !clockStart.IsZero() {
+		hold.ClockDeadline = clockStart.Add(hold.Timeout)
+	}
+	// The spare capacity is for a usual ClockDeadline.
+	operation.Value = append(appendActiveHoldHeader(make([]byte, 0, len(operation.Value)+4), &hold), r.ReadRest()...)
 }

@@ -69,7 +69,7 @@ func newLeader(engine *Engine) *leader {
 	})
 
 	l.blocks = escrow.NewTable(e, peers, l.locks, l.log, l.commits)
-	l.expirer = hold.NewExpirer(e, peers, rows, l.log, l.admission, l.commits, &engine.holdCounters)
+	l.expirer = hold.NewExpirer(e, peers, rows, l.log, l.admission, l.commits, &engine.holdCounters, &state.holdClock)
 	l.holdLookups = hold.NewLookupTable(e, l.locks, l.log)
 	l.barriers = barrier.NewTable(e, l.log, l.commits)
 	l.barrierReader = barrier.NewReader(e, peers, l.locks, l.log, l.commits, l.barriers)

@@ -9,14 +9,16 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/txn/cut"
 	"github.com/puckett-rail/puckett/internal/core/txn/env"
 	"github.com/puckett-rail/puckett/internal/core/txn/feed"
+	"github.com/puckett-rail/puckett/internal/core/txn/hold"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
 )
 
-// shardState is what the applied log holds besides rows, in the three parts that have records of their own.
+// shardState is what the applied log holds besides rows, in the parts that have records of their own.
 type shardState struct {
-	log   batchlog.State
-	cuts  cut.OpenList
-	feeds feed.Store
+	log       batchlog.State
+	cuts      cut.OpenList
+	feeds     feed.Store
+	holdClock hold.Clock
 }
 
 // applyTarget is what a batch changes besides the shardState. It is zero for metadata, which has no rows.
@@ -35,6 +37,8 @@ func (s *shardState) applyBatch(data []byte, target applyTarget) (term, sequence
 			return term, sequence, err
 		case kind >= protocol.RecordFeedRewrite && kind <= protocol.RecordFeedSegments:
 			s.feeds.ApplyRecord(kind, &r, target.rows, target.options)
+		case kind == protocol.RecordHoldClock:
+			s.holdClock.ApplyRecord(&r)
 		default:
 			s.cuts.ApplyRecord(kind, &r, target.views)
 		}
@@ -43,7 +47,7 @@ func (s *shardState) applyBatch(data []byte, target applyTarget) (term, sequence
 
 // encodeMetadata returns a batch that recreates the state.
 func (s *shardState) encodeMetadata() []byte {
-	return s.feeds.AppendMetadata(s.cuts.AppendMetadata(s.log.EncodeMetadata()))
+	return s.holdClock.AppendMetadata(s.feeds.AppendMetadata(s.cuts.AppendMetadata(s.log.EncodeMetadata())))
 }
 
 func decodeShardState(metadata []byte) (state shardState, err error) {

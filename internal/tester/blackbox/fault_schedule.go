@@ -46,7 +46,7 @@ var faultKinds = []faultKind{
 	{verify.Fault{Name: "empty-disk", KeepsMajorities: true}, isSameZone, time.Second, (*injector).wipeDisks},
 	{verify.Fault{Name: "old-disk", KeepsMajorities: true}, isSameNode, time.Second, (*injector).rollBackDisk},
 	{verify.Fault{Name: "slow-disk", KeepsMajorities: true}, isSameNode, time.Second, (*injector).delaySyncs},
-	{verify.Fault{Name: "clock-skew", KeepsMajorities: true, MayChangeClocks: true}, isSameZone, time.Second, (*injector).skewClocks},
+	{verify.Fault{Name: "clock-skew", KeepsMajorities: true}, isSameZone, time.Second, (*injector).skewClocks},
 	{verify.Fault{Name: "rolling-restart", KeepsMajorities: true}, isAnyNode, time.Second, (*injector).restartNodes},
 	{verify.Fault{Name: "move", KeepsMajorities: true}, isInFirstZone, time.Second, (*injector).moveZone},
 }

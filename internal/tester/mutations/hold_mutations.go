@@ -5,7 +5,14 @@ const (
 	holdExpiryPath = "internal/core/txn/hold/expiry.go"
 )
 
+var holdClockDetector = newTestDetector("hold clock scenarios", scenarioPackage, "-test.run", "TestHoldClock")
+
 var holdMutations = []definition{
+	{name: "new-leader-trusts-the-wall-clocks", promise: 7, detectors: []*detector{holdClockDetector}},
+	{name: "hold-clock-follows-wall-clock", promise: 7, detectors: []*detector{holdClockDetector}},
+	{name: "hold-clock-stops-on-followers", promise: 7, detectors: []*detector{holdClockDetector}},
+	{name: "idle-leader-logs-no-hold-clock", promise: 7, detectors: []*detector{holdClockDetector}},
+	{name: "checkpoint-omits-hold-clock", promise: 7, detectors: []*detector{holdClockDetector}},
 	{
 		name: "ended-hold-ends-again", promise: 2, path: holdPath, detectors: []*detector{simulatorDetector},
 		original:    "h.appendExpansion(index, operation, kv.CheckExists(activeKey), newLastOperation(activeKey))",

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
-	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 	"github.com/puckett-rail/puckett/internal/tester/simcluster"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -88,21 +87,6 @@ func TestFastClockBesideASilentReplicaDoesNotShortenAHold(t *testing.T) {
 			f.requireTimelyExpiry()
 		})
 	}
-}
-
-func TestTwoFastClocksDoNotShortenAHold(t *testing.T) {
-	runHoldScenario(t, func(f *holdFixture) {
-		for _, node := range f.GetGroup(0)[1:] {
-			node.SetWallClockOffset(time.Hour)
-		}
-		f.FindLeader(0).Crash()
-		f.RunFor(f.deadline - 200*time.Millisecond - f.GetTime())
-		var violation error
-		if state := f.requireStatus(f.client.GetOutcome(f.holdID), kv.StatusCommitted).Hold.State; state != kv.HoldActive {
-			violation = fmt.Errorf("the hold is %v before its deadline, expected active", state)
-		}
-		knownbug.ExpectFailure(f.t, "Two wrong clocks of a shard can expire a hold early", violation)
-	})
 }
 
 func TestLeaderWithoutAClockSampleCommitsNoHold(t *testing.T) {

@@ -45,21 +45,13 @@ func (t *transaction) needsTwoRounds() bool {
 
 func (t *transaction) hasHoldTimeouts() bool { return t.expansion != nil && t.expansion.HasTimeouts() }
 
-// setHoldDeadlines starts the timeouts of a transaction that commits now, in its own steps and in the operations for feeds.
+// setHoldDeadlines starts the timeouts of a transaction that commits now, in the operations for feeds.
 func (t *transaction) setHoldDeadlines() (timeoutStart int64) {
 	timeoutStart = t.expansion.GetTimeoutStart()
 	for index := range t.operations {
-		format.SetHoldDeadline(&t.operations[index], timeoutStart)
+		format.SetHoldDeadline(&t.operations[index], timeoutStart, time.Time{})
 	}
-	setStepDeadlines(t.locks.Steps, timeoutStart)
 	return timeoutStart
-}
-
-// setStepDeadlines applies a protocol.DecisionResult.TimeoutStart to steps.
-func setStepDeadlines(steps []lock.Step, timeoutStart int64) {
-	for index := 0; timeoutStart != 0 && index < len(steps); index++ {
-		format.SetHoldDeadline(&steps[index].Operation, timeoutStart)
-	}
 }
 
 func (t *transaction) mayRetryFailure() bool {

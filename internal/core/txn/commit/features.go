@@ -1,8 +1,6 @@
 package commit
 
 import (
-	"time"
-
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
@@ -54,10 +52,8 @@ type DecisionRecorder interface {
 type Holds interface {
 	// NewExpansion precedes the first attempt of a transaction with hold operations. It copies the slice operations.
 	NewExpansion(transactionID string, operations []kv.Operation, hasReads bool) Expansion
-	// ObserveStep receives each hold operation that commits on this shard, at least minAge after its decision.
-	ObserveStep(step *lock.Step, minAge time.Duration)
-	// RestoreTimers follows ObserveStep if the steps were prepared in an earlier term.
-	RestoreTimers(steps []lock.Step)
+	// CommitStep precedes the write of each hold operation that commits on this shard, and gives it the deadlines that follow from result.
+	CommitStep(step *lock.Step, result *protocol.DecisionResult)
 }
 
 // Expansion provides the operations of each attempt of one transaction.

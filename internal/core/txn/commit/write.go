@@ -38,10 +38,13 @@ func (w *rowWriter) commitSteps(request *lock.Request, result *protocol.Decision
 	if mutation.IsActive("late-decision-restarts-timeout") {
 		result.MinAge = 0
 	}
+	if mutation.IsActive("participant-keeps-prepared-deadline") && !isOwnDecision {
+		result.TimeoutStart = 0
+	}
 	for index := range request.Steps {
 		step := &request.Steps[index]
 		if w.log.AddPendingBytes(len(step.Value)); step.Kind.IsHoldKind() {
-			w.features.Holds.ObserveStep(step, result.MinAge)
+			w.features.Holds.CommitStep(step, result)
 		}
 	}
 	w.locks.CommitWrites(request, result.Timestamp, func(write lock.Write, timestamp uint64) {

@@ -1,13 +1,12 @@
 package hold
 
 import (
-	"bytes"
-	"strings"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/base/pool"
 	"github.com/puckett-rail/puckett/internal/core/flow"
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
@@ -39,8 +38,8 @@ const (
 // Expirer starts the expiry of each active hold of this shard. It decides only when a hold ends: an expiry
 // is an ordinary transaction, which has no effect on a hold that has ended. See journal/holds.md.
 //
-// The timeout of a hold that this leader commits or extends runs on the monotonic clock. Only a hold of an earlier
-// term depends on the wall clocks, through peer.Table.GetShardTime, and then it lasts at most one more timeout.
+// The timeout of a hold that this leader commits or extends runs on the monotonic clock. A hold of an earlier term expires
+// once both the Clock and peer.Table.GetShardTime have passed its deadlines, or after one more timeout.
 type Expirer struct {
 	*env.Environment
 	peers           *peer.Table
@@ -49,6 +48,7 @@ type Expirer struct {
 	admission       *admission.Controller
 	manager         *commit.Manager
 	pendingCounters *PendingCounters
+	clock           leaderClock
 
 	// holdTimers has every active hold once scanKey is empty, and possibly some that ended during the scan.
 	holdTimers
@@ -69,17 +69,16 @@ type Expirer struct {
 	// scanKey is the start of the next page of the active rows of earlier terms.
 	scanKey    string
 	isScanning bool
-	// restoredSteps have committed in restored branches. Like the scan, their timers wait until the shard time is settled.
-	restoredSteps []kv.Operation
 }
 
 // NewExpirer returns an expirer that will restore the timers of earlier terms from rows.
 func NewExpirer(
-	e *env.Environment, peers *peer.Table, rows rowstore.Scanner, log *batchlog.Log, controller *admission.Controller, manager *commit.Manager, counters *PendingCounters,
+	e *env.Environment, peers *peer.Table, rows rowstore.Scanner, log *batchlog.Log, controller *admission.Controller, manager *commit.Manager,
+	counters *PendingCounters, clock *Clock,
 ) *Expirer {
 	return &Expirer{
 		Environment: e, peers: peers, rows: rows, log: log, admission: controller, manager: manager, pendingCounters: counters,
-		holdTimers: newHoldTimers(), scanKey: keyspace.ActiveHoldPrefix,
+		clock: newLeaderClock(log, clock), holdTimers: newHoldTimers(), scanKey: keyspace.ActiveHoldPrefix,
 	}
 }
 
@@ -88,23 +87,19 @@ func (e *Expirer) CountHolds() (activeCount, overdueCount int) {
 	return len(e.numbers), e.dueCount + e.runningCount
 }
 
-// ObserveStep receives each hold operation that commits on this shard, at least minAge after its decision.
-func (e *Expirer) ObserveStep(step *lock.Step, minAge time.Duration) {
-	holdID, timeout := keyspace.GetHoldID(step.Key), time.Duration(step.Number)
+// CommitStep implements commit.Holds.
+func (e *Expirer) CommitStep(step *lock.Step, result *protocol.DecisionResult) {
 	if step.Kind != kv.OperationHold && (step.Kind != kv.OperationExtendHold || !mutation.IsActive("extension-keeps-timer")) {
-		e.cancelTimer(holdID)
+		e.cancelTimer(keyspace.GetHoldID(step.Key))
 	}
 	switch counters := e.getBatchCounters(); step.Kind {
 	case kv.OperationHold:
 		counters.Holds++
 		e.newHoldCount++
-		if mutation.IsActive("pause-shortens-hold") {
-			minAge += e.GetTime() - e.Now
-		}
-		e.addTimer(holdID, timeout, e.GetTime()+timeout-minAge)
+		e.startTimeout(step, result)
 	case kv.OperationExtendHold:
 		counters.ExtendedHolds++
-		e.addTimer(holdID, timeout, e.GetTime()+timeout-minAge)
+		e.startTimeout(step, result)
 	case kv.OperationConfirmHold:
 		counters.ConfirmedHolds++
 	case kv.OperationReleaseHold:
@@ -112,6 +107,20 @@ func (e *Expirer) ObserveStep(step *lock.Step, minAge time.Duration) {
 	default:
 		counters.ExpiredHolds++
 	}
+}
+
+// startTimeout sets the deadlines and the timer of a hold or extension.
+func (e *Expirer) startTimeout(step *lock.Step, result *protocol.DecisionResult) {
+	startTime, timeout := e.GetTime()-result.MinAge, time.Duration(step.Number)
+	if mutation.IsActive("pause-shortens-hold") {
+		startTime = e.Now - result.MinAge
+	}
+	// The steps of a decision from before format.Version4 already have their deadline.
+	if result.TimeoutStart != 0 {
+		e.clock.logIfDue()
+		format.SetHoldDeadline(&step.Operation, result.TimeoutStart, e.clock.origin.Add(startTime))
+	}
+	e.addTimer(keyspace.GetHoldID(step.Key), timeout, startTime+timeout)
 }
 
 func (e *Expirer) scanActiveRows() {
@@ -125,44 +134,29 @@ func (e *Expirer) scanActiveRows() {
 	})
 }
 
-// restoreTimer adds the timer of a hold of an earlier term, from the key and value of its active row or extension.
+// restoreTimer adds the timer of a hold of an earlier term, from the key and value of its active row.
 func (e *Expirer) restoreTimer(key string, value []byte) {
 	hold := mustDecodeActiveHold(value)
 	shardTime, latestTime, _ := e.peers.GetShardTime()
 	if mutation.IsActive("new-leader-trusts-the-faster-clock") {
 		shardTime = latestTime
 	}
+	now := e.GetTime()
 	delay := max(hold.Deadline.Sub(shardTime), 0)
+	if !hold.ClockDeadline.IsZero() && !mutation.IsActive("new-leader-trusts-the-wall-clocks") {
+		delay = max(delay, hold.ClockDeadline.Sub(e.clock.origin.Add(now)))
+	}
 	if !mutation.IsActive("late-clock-keeps-holds") {
 		delay = min(delay, hold.Timeout)
 	}
 	if mutation.IsActive("new-leader-expires-holds-at-once") {
 		delay = 0
 	}
-	e.addTimer(keyspace.GetHoldID(key), hold.Timeout, e.GetTime()+delay)
+	e.addTimer(keyspace.GetHoldID(key), hold.Timeout, now+delay)
 }
 
-// RestoreTimers follows the commit of a restored branch. Its client may have been answered in an
-// earlier term, so the timeouts of its holds must not start again.
-func (e *Expirer) RestoreTimers(steps []lock.Step) {
-	for index := range steps {
-		if step := &steps[index]; step.Kind.HasTimeout() {
-			e.cancelTimer(keyspace.GetHoldID(step.Key))
-			e.restoredSteps = append(e.restoredSteps, kv.Put(strings.Clone(step.Key), bytes.Clone(step.Value)))
-		}
-	}
-	e.advanceRestoration()
-}
-
-// advanceRestoration takes restoredSteps first, because the scan can find the row from before an extension.
 func (e *Expirer) advanceRestoration() {
-	if !e.peers.IsShardTimeSettled() {
-		return
-	}
-	for index := range e.restoredSteps {
-		e.restoreTimer(e.restoredSteps[index].Key, e.restoredSteps[index].Value)
-	}
-	if e.restoredSteps = nil; e.scanKey != "" && !e.isScanning && !mutation.IsActive("new-leader-forgets-holds") {
+	if e.scanKey != "" && !e.isScanning && e.peers.IsShardTimeSettled() && !mutation.IsActive("new-leader-forgets-holds") {
 		e.scanActiveRows()
 	}
 }
@@ -170,7 +164,10 @@ func (e *Expirer) advanceRestoration() {
 // AdvanceExpiries starts the next group of expiries if it is due.
 func (e *Expirer) AdvanceExpiries() {
 	now := e.Now
-	if e.advanceRestoration(); now < e.GetNextDeadline() {
+	if e.advanceRestoration(); now >= e.getNextLogTime() {
+		e.clock.logIfDue()
+	}
+	if now < e.getNextGroupTime() {
 		return
 	}
 	e.adjustGroupSize()
@@ -199,7 +196,17 @@ func (e *Expirer) adjustGroupSize() {
 
 // GetNextDeadline returns the time at which AdvanceExpiries is due.
 func (e *Expirer) GetNextDeadline() time.Duration {
-	return max(e.getNextDueTime(), e.nextGroupTime)
+	return min(e.getNextGroupTime(), e.getNextLogTime())
+}
+
+func (e *Expirer) getNextGroupTime() time.Duration { return max(e.getNextDueTime(), e.nextGroupTime) }
+
+// getNextLogTime is env.Never on a shard without holds, which then stays idle.
+func (e *Expirer) getNextLogTime() time.Duration {
+	if len(e.numbers) == 0 || mutation.IsActive("idle-leader-logs-no-hold-clock") {
+		return env.Never
+	}
+	return e.clock.nextLogTime
 }
 
 // startExpiry bypasses the queues of admission, so that lasting overload cannot keep the units held.

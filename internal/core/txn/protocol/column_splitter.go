@@ -80,6 +80,8 @@ func (s *Splitter) splitRecord(r *codec.Reader) (isAdded bool) {
 		}
 	case RecordDeleteRow:
 		r.ReadBytes()
+	case RecordHoldClock:
+		r.ReadUint()
 	case RecordValue:
 		r.ReadUint()
 		r.ReadBytes()

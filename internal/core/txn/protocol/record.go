@@ -93,7 +93,10 @@ const (
 // RecordRecoveryEpochStart has a RecoveryEpochStart. It needs format.Version4.
 const RecordRecoveryEpochStart RecordKind = 30
 
-// AppendTimeRecord appends a RecordMinIDTime or RecordHighestCutoff.
+// RecordHoldClock has a leader's reading of the hold clock, in milliseconds. It needs format.Version5.
+const RecordHoldClock RecordKind = 31
+
+// AppendTimeRecord appends a RecordMinIDTime, RecordHighestCutoff or RecordHoldClock.
 func AppendTimeRecord(buffer []byte, kind RecordKind, unixMilliseconds uint64) []byte {
 	return codec.AppendUint(append(buffer, byte(kind)), unixMilliseconds)
 }
