@@ -33,7 +33,11 @@ func listAnchors(prose string) (anchors []string) {
 	return anchors
 }
 
+// The variable PUCKETT_TEST_RELEASE_DIRECTORY selects the manual of an unpacked release archive.
 func TestRelativeLinksHaveTargets(t *testing.T) {
+	if directory := os.Getenv("PUCKETT_TEST_RELEASE_DIRECTORY"); directory != "" {
+		t.Chdir(filepath.Join(directory, "docs"))
+	}
 	pages, err := filepath.Glob("*.md")
 	if err != nil {
 		t.Fatal(err)

@@ -73,8 +73,12 @@ func printOverview(output io.Writer, overview *monitor.Overview) error {
 	traffic := &overview.Traffic
 	fmt.Fprintf(table, "Cluster %s: %d of %d shards serving, %d of %d nodes ready, %d in doubt\n", overview.ClusterID,
 		overview.ServingShardCount, len(overview.Shards), overview.ReadyNodeCount, overview.NodeCount, overview.InDoubtCount)
-	fmt.Fprintf(table, "Per second: %.0f committed, %.0f rejected, %.0f refused, %.0f unknown; p50 %.1f ms, p99 %.1f ms\n",
-		traffic.CommittedPerSecond, traffic.RejectedPerSecond, traffic.RefusedPerSecond, traffic.UnknownPerSecond, traffic.P50Millis, traffic.P99Millis)
+	fmt.Fprintf(table, "Per second: %.0f committed, %.0f rejected, %.0f refused, %.0f unknown",
+		traffic.CommittedPerSecond, traffic.RejectedPerSecond, traffic.RefusedPerSecond, traffic.UnknownPerSecond)
+	if traffic.P99Millis > 0 {
+		fmt.Fprintf(table, "; p50 %.1f ms, p99 %.1f ms", traffic.P50Millis, traffic.P99Millis)
+	}
+	fmt.Fprintln(table)
 
 	var shardRows, problemRows, shardProblemRows, feedRows, moveRows, keyRows, attemptRows []string
 	for _, shard := range overview.Shards {
@@ -88,8 +92,12 @@ func printOverview(output io.Writer, overview *monitor.Overview) error {
 				problemRows = append(problemRows, fmt.Sprintf("%s\t%s\t%s", replica.ID, replica.State, replica.Reason))
 			}
 		}
-		shardRows = append(shardRows, fmt.Sprintf("%d\t%s\t%s\t%.0f\t%.1f\t%d\t%d", shard.ID, shard.State, strings.Join(states, "\t"),
-			shard.Traffic.CommittedPerSecond, shard.Traffic.P99Millis, shard.QueuedCount, len(shard.UnreachableShards)))
+		latency := "-"
+		if shard.Traffic.P99Millis > 0 {
+			latency = fmt.Sprintf("%.1f", shard.Traffic.P99Millis)
+		}
+		shardRows = append(shardRows, fmt.Sprintf("%d\t%s\t%s\t%.0f\t%s\t%d\t%d", shard.ID, shard.State, strings.Join(states, "\t"),
+			shard.Traffic.CommittedPerSecond, latency, shard.QueuedCount, len(shard.UnreachableShards)))
 	}
 	for _, feed := range overview.Feeds {
 		age := time.Duration(feed.AcknowledgementAgeMillis) * time.Millisecond

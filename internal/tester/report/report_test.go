@@ -123,6 +123,20 @@ func TestTimelinePositionsValuesAndFaults(t *testing.T) {
 	}
 }
 
+func TestStreamWithoutRequestsHasNoLatency(t *testing.T) {
+	r := &Report{Streams: map[string]*Stream{"idle": {}}}
+	if row := r.getStreamTable()[1]; strings.Join(row[7:10], " ") != "- - -" {
+		t.Errorf("the row is %q, expected no latencies", row)
+	}
+}
+
+func TestThroughputOmitsTheLastSecondExceptOfABurst(t *testing.T) {
+	steady, burst := []Second{{Offered: 9}, {Offered: 9}, {Committed: 1}}, []Second{{}, {Offered: 9}, {Committed: 9}}
+	if steadyCount, burstCount := len(omitPartialSecond(steady)), len(omitPartialSecond(burst)); steadyCount != 2 || burstCount != 3 {
+		t.Errorf("the chart has %d seconds of a steady stream and %d of a burst, expected 2 and 3", steadyCount, burstCount)
+	}
+}
+
 func TestExternalFaultsCountAsFaults(t *testing.T) {
 	r := buildReport("k", true)
 	r.Faults, r.FaultsInjected = []history.Fault{{Kind: history.ExternalFaultKind, Target: "unknown", End: 10 * time.Second}}, 0

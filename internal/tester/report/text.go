@@ -53,10 +53,16 @@ func (r *Report) getStreamTable() [][]string {
 		if stream.MeanAttempts > 0 {
 			attempts = fmt.Sprintf("%.2f", stream.MeanAttempts)
 		}
+		formatLatency := func(milliseconds float64) string {
+			if stream.Offered == 0 {
+				return "-"
+			}
+			return fmt.Sprintf("%.1f", milliseconds)
+		}
 		rows = append(rows, []string{
 			name, formatCount(stream.Offered), formatCount(stream.Committed), formatCount(stream.Rejected),
 			formatCount(stream.Refused), formatCount(stream.Unknown), formatCount(int64(stream.CommittedPerSecond + 0.5)),
-			fmt.Sprintf("%.1f", stream.P50MS), fmt.Sprintf("%.1f", stream.P99MS), fmt.Sprintf("%.1f", stream.MaxMS),
+			formatLatency(stream.P50MS), formatLatency(stream.P99MS), formatLatency(stream.MaxMS),
 			attempts,
 		})
 	}
