@@ -35,17 +35,7 @@ func main() {
 	flag.BoolVar(&s.usesProcesses, "processes", false, "also run every mutation on a real cluster, for about 30 s each")
 	flag.BoolVar(&s.runsAllDetectors, "all", false, "continue after the first test that detects a mutation, as -processes does")
 	flag.BoolVar(&s.isVerbose, "verbose", false, "print the output of each test that detects a mutation")
-	listsUnconverted := flag.Bool("unconverted", false, "list the mutations that are still replacements of text")
 	flag.Parse()
-	if *listsUnconverted {
-		names, _ := findMutationPoints(".")
-		for _, m := range allMutations {
-			if !names[m.name] {
-				fmt.Printf("%s %s: %q => %q\n", m.path, m.name, m.original, m.replacement)
-			}
-		}
-		return
-	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := testMutations(ctx, &s, flag.Args())
 	stop()
@@ -70,7 +60,7 @@ func selectMutations(names []string) ([]*definition, error) {
 	return selected, nil
 }
 
-// trial is the test of one variant. The control has no mutation, and shows that the detectors pass without one.
+// trial is the test of one mutation. The control has no mutation, and shows that the detectors pass without one.
 type trial struct {
 	mutation  *definition
 	detectors []*detector
@@ -114,15 +104,11 @@ func testMutations(ctx context.Context, s *settings, names []string) (err error)
 	if err != nil {
 		return err
 	}
-	points, err := findMutationPoints(moduleRoot)
+	b, err := newBuilder(moduleRoot)
 	if err != nil {
 		return err
 	}
-	shared, err := newBuilder(moduleRoot, nil)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, shared.remove()) }()
+	defer func() { err = errors.Join(err, b.remove()) }()
 	trials := newTrials(selected, s)
 	go func() {
 		var jobs errgroup.Group
@@ -130,7 +116,7 @@ func testMutations(ctx context.Context, s *settings, names []string) (err error)
 		for _, t := range trials {
 			jobs.Go(func() error {
 				defer close(t.done)
-				t.err = t.run(ctx, shared, points, s)
+				t.err = t.run(ctx, b, s)
 				return nil
 			})
 		}
@@ -138,15 +124,10 @@ func testMutations(ctx context.Context, s *settings, names []string) (err error)
 	return printTrials(ctx, trials)
 }
 
-func (t *trial) run(ctx context.Context, b *builder, points map[string]bool, s *settings) (err error) {
+func (t *trial) run(ctx context.Context, b *builder, s *settings) error {
 	name := ""
 	if t.mutation != nil {
-		if name = t.mutation.name; !points[name] {
-			if b, err = newBuilder(b.moduleRoot, t.mutation); err != nil {
-				return err
-			}
-			defer func() { err = errors.Join(err, b.remove()) }()
-		}
+		name = t.mutation.name
 	}
 	for _, d := range t.detectors {
 		found, err := d.run(ctx, b, name, s)

@@ -15,8 +15,8 @@ func TestMutationsMatchTheirPoints(t *testing.T) {
 	}
 	isNameUsed := map[string]bool{}
 	for _, m := range allMutations {
-		if _, err := m.getMutatedSource(moduleRoot); err != nil && !points[m.name] {
-			t.Error(err)
+		if !points[m.name] {
+			t.Errorf("the source has no point of the mutation %s", m.name)
 		}
 		if isNameUsed[m.name] {
 			t.Errorf("two mutations are named %s", m.name)
