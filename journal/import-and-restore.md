@@ -52,6 +52,25 @@ Re-saving sample files in about 45 spreadsheet forms each found two silent misre
 the space in `key, value` became part of every value. The first is now an error, and the second is read correctly. Numbers
 with separators, decimals or exponents stay errors, because `12.00` may be 12 or 1,200 cents and `1.2E+15` has lost digits.
 
+## A repeated overwrite, and rows that change during one
+
+A job imported a regular fare, a discount, and the regular fare again. The third call was a repeat: it wrote nothing and exited 0.
+
+| Option | Result |
+|---|---|
+| Treat a completed overwrite as new | The first release's mistake again. The check for additions protects wallets, but a retry would reset every row that an application has put or deleted since, such as a sold seat. |
+| Write if another import has run since | Says nothing about which rows that import or an application has changed. |
+| **Compare the rows with the file: exit 0 if all are equal, and otherwise fail and ask for an `--id`** | Never destroys a write, and never reports a state that does not exist. Chosen. |
+
+The cost is that a retry without `--id` fails once a sale has followed the import. With `--id` it still exits 0.
+A wrong guess was that the comparison makes the digest of stated default bounds unnecessary: a file that only adds `min=0` was then refused as a repeat. The digest stays for overwrites without `--id`, and two further markers are gone.
+
+The check for additions ran once, before the first write. Keeping its versions would need 16 bytes a row and would not survive a resume. So each batch
+repeats the check on the rows that it reads anyway, and guards each put with that version. Such a put continues the counter instead of replacing it, which is harmless because it has no hold.
+
+Format 1 recorded no rows, and 260 lines compared request hashes to recognize its files. A reordered file still passed. Now any marker of format 1 with the same
+`--id` and `--overwrite` refuses the import. Such a cluster needs an `--id` for each import, and cannot resume one of format 1.
+
 ## Totals
 
 The word list missed `Summe`. Values alone flag too much: in `w/a,100`, `w/b,250`, `w/c,350` the last row is a sum by chance.
@@ -60,10 +79,10 @@ The word list missed `Summe`. Values alone flag too much: in `w/a,100`, `w/b,250
 |---|---|
 | Any sum of consecutive rows | Rejected on paper: with small amounts, some suffix sum matches a large share of the rows. |
 | Only the last row | Misses subtotals, and totals above their rows. |
-| **The sum of the file, of a block between empty lines, or of a sequence of keys with one prefix, beside a key of another form** | Chosen. |
+| The sum of the file, of a block between empty lines, or of a sequence of keys with one prefix, beside a key of another form; later also an amount near the sum | Used up to format 4. It refused a real inventory file in which 2 and 3 preceded 5, and each fix had added a guess. |
+| **A label in one of the known languages, or a last row with the exact sum of at least three rows and at least 1,000** | Chosen. It misses subtotals and stale totals with an unknown label. The thresholds are not measured. |
 
-`alice,100`, `bob,250`, `carol,350` stays ambiguous, and is an error with `--allow-totals` as the way out: a false alarm costs a
-flag, and a miss creates money. A total that is out of date or 0, or labelled `w/total`, is stored. The detector needs file order, so it
+A false alarm costs `--allow-totals`, and a miss creates money. A total labelled `w/total` is stored. The detector needs file order, so it
 is a second, serial pass, which a file with only keys like `w/alice` skips.
 
 An export must import unchanged, whatever its values. Exempting files with export's header would miss a total added in a

@@ -37,7 +37,7 @@ func TestClientCommands(t *testing.T) {
 		{"scan t --json", "", `^{"key":"t\\u001b\[2J","value":"\\u001b]0;title\\u0007\\u009b","version":"\d+\.0@[0-9a-f]{16}"}\n$`},
 		{"get --raw order/{buy}", "", `^paid$`},
 		{"put s/1 x --if-absent", "", `reason=row_exists`},
-		{"delete s/1 --if-version 1.9", "", `reason=version_mismatch`},
+		{"delete s/1 --if-version 1.9@1", "", `reason=version_mismatch`},
 		{"scan --limit 1", "", `^order/{buy}.*\nStopped at --limit 1`},
 		{"export " + exportPath, "", `^Exported 4 rows`},
 		{"export " + exportPath, "", `^error: .* exists`},
@@ -86,9 +86,10 @@ func TestCommandsDestroyNothingQuietly(t *testing.T) {
 
 		{overwrite + " --dry-run", wallets, `^This is a new import.\n.* Wrote 0 rows`},
 		{overwrite, wallets, `^This is a new import.\n.* Wrote 2 rows`},
-		{"add w/a -30", "", `^committed`},
 		{overwrite, wallets, `^This repeats a completed import.*\n.* Wrote 0 rows`},
 		{overwrite + " --json", "Counter;Key\r\n200;w/b\r\n100;w/a", `"kind":"repeat","written":0`},
+		{"add w/a -30", "", `^committed`},
+		{overwrite, wallets, `^error: line 2: .* key "w/a" now differs from the file: .*--id.*nothing was imported`},
 		{"get w/a", "", "^w/a\t70\n$"},
 		{overwrite + " --id reset", wallets, `^This is a new import.\n.* Wrote 2 rows`},
 		{"add w/a -1", "", `^committed`},
@@ -101,7 +102,7 @@ func TestCommandsChangeNoData(t *testing.T) {
 	t.Setenv(clusterfile.PathVariable, clustertest.Start(t, 1).GetConfig().Path)
 	const withTotal = "key,counter\na,1\nb,2\nSumme,3\n"
 	runSteps(t, []commandStep{
-		{"import - --format csv", withTotal, `^error: -: line 4: key "Summe" has 3, the sum of lines 2 to 3.*--allow-totals.*nothing was imported`},
+		{"import - --format csv", withTotal, `^error: -: line 4: key "Summe" has 3 and the name of a total.*--allow-totals.*nothing was imported`},
 		{"import - --format csv", "key,counter\nSumme,3\na,1\nb,2\n", `^error: -: line 2: key "Summe"`},
 		{"import - --format csv --allow-totals", withTotal, `Wrote 3 rows`},
 		{"import - --format csv", "key,counter\n1.23457E+15,3\n", `^error: -: line 2: .* rounded`},

@@ -135,13 +135,9 @@ func parseInteger(name, text string) (int64, error) {
 	return number, nil
 }
 
-// parseVersion is the inverse of formatVersion. Format 1 printed no cluster ID. Such a version
-// matches no row, but is accepted so that the retry of a decided command is a duplicate.
+// parseVersion is the inverse of formatVersion.
 func parseVersion(text string) (kv.Version, error) {
-	rowText, clusterText, hasCluster := strings.Cut(text, "@")
-	if !hasCluster {
-		clusterText = "0"
-	}
+	rowText, clusterText, _ := strings.Cut(text, "@")
 	clusterID, clusterErr := strconv.ParseUint(clusterText, 16, 64)
 	timestampText, countText, _ := strings.Cut(rowText, ".")
 	timestamp, timestampErr := strconv.ParseUint(timestampText, 10, 64)

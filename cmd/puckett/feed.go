@@ -28,7 +28,7 @@ const (
 func newFeedCommand() *cobra.Command {
 	command := &cobra.Command{Use: "feed", Short: "Create and read change feeds of committed transactions", Args: cobra.NoArgs}
 	command.RunE = func(command *cobra.Command, _ []string) error { return command.Help() }
-	command.AddCommand(newFeedCreateCommand(), newFeedReadCommand(), newFeedListCommand(), newFeedDeleteCommand())
+	command.AddCommand(newFeedCreateCommand(), newFeedReadCommand(), newFeedAcknowledgeCommand(), newFeedListCommand(), newFeedDeleteCommand())
 	return command
 }
 
@@ -59,6 +59,14 @@ func newFeedDeleteCommand() *cobra.Command {
 				return err
 			}
 			return printFeedResult(command.OutOrStdout(), arguments[0], "deleted", flags.isJSON)
+		})
+}
+
+func newFeedAcknowledgeCommand() *cobra.Command {
+	var flags clientFlags
+	return newClientCommand("acknowledge CURSOR", "Discard a feed's transactions up to a cursor from 'feed read --checkpoints'", cobra.ExactArgs(1), &flags,
+		func(command *cobra.Command, c *client.Client, arguments []string) error {
+			return c.AcknowledgeFeed(command.Context(), arguments[0])
 		})
 }
 
@@ -127,7 +135,7 @@ func newFeedReadCommand() *cobra.Command {
 	flags.StringVar(&read.position.Cursor, "cursor", "", "start after this checkpoint instead of the acknowledged one")
 	flags.StringVar(&read.position.Snapshot, "snapshot", "", "without --cursor: start with the transactions that the snapshot with this `ID` lacks")
 	flags.BoolVar(&read.printsCursor, "checkpoints", false, "print a line with the cursor after each batch")
-	flags.BoolVar(&read.acknowledges, "acknowledge", false, "acknowledge what has been printed, so that the cluster discards it")
+	flags.BoolVar(&read.acknowledges, "acknowledge", false, "acknowledge what has been printed, and read from a pipe, so that the cluster discards it")
 	allowEmptyValues(command, "cursor") // A consumer has no stored cursor at its first start.
 	return command
 }
@@ -168,7 +176,7 @@ func (r *feedRead) printFeed(command *cobra.Command, c *client.Client) error {
 	return err
 }
 
-// printBatches passes onPrinted the cursor after each batch that it has written.
+// printBatches passes onPrinted the cursor after each batch that it has written and, with acknowledges, that the consumer has read.
 func (r *feedRead) printBatches(ctx context.Context, command *cobra.Command, subscription *client.Subscription, onPrinted func(cursor string)) error {
 	var lines []byte
 	for isLast := false; !isLast; isLast = !r.follows && subscription.HasReachedPresent() {
@@ -181,6 +189,11 @@ func (r *feedRead) printBatches(ctx context.Context, command *cobra.Command, sub
 		lines = appendFeedBatch(lines[:0], &batch, r.isJSON, r.printsCursor)
 		if _, err := newGracefulWriter(command.Context(), command.OutOrStdout()).Write(lines); err != nil {
 			return err
+		}
+		if r.acknowledges {
+			if err := waitUntilConsumed(command.Context(), command.OutOrStdout()); err != nil {
+				return err
+			}
 		}
 		onPrinted(batch.Cursor)
 	}

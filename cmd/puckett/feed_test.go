@@ -4,8 +4,14 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"runtime"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -102,4 +108,63 @@ func TestFollowedFeedAcknowledgesItsLastBatch(t *testing.T) {
 	if err := cmp.Or(<-result, checkAcknowledged()); err != nil {
 		t.Errorf("after an interrupt: %v", err)
 	}
+}
+
+func TestFeedAcknowledgesOnlyWhatItsConsumerHasRead(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux reports unread bytes")
+	}
+	t.Setenv(clusterfile.PathVariable, clustertest.Start(t, 1).GetConfig().Path)
+	runSteps(t, []commandStep{{"feed create orders", "", `^created`}})
+	for name, openChannel := range map[string]func() (reader, writer *os.File, _ error){
+		"pipe": os.Pipe,
+		"socket": func() (reader, writer *os.File, _ error) {
+			syscall.ForkLock.RLock()
+			defer syscall.ForkLock.RUnlock()
+			descriptors, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM, 0)
+			syscall.CloseOnExec(descriptors[0])
+			syscall.CloseOnExec(descriptors[1])
+			return os.NewFile(uintptr(descriptors[0]), "reader"), os.NewFile(uintptr(descriptors[1]), "writer"), err
+		},
+	} {
+		runSteps(t, []commandStep{{"put order x --id " + name, "", `^committed`}})
+		for _, readsAll := range []bool{false, true} {
+			reader, writer, err := openChannel()
+			if err != nil {
+				t.Fatal(err)
+			}
+			command, result := newRootCommand(), make(chan error, 1)
+			command.SetArgs(strings.Fields("feed read orders --acknowledge"))
+			command.SetOut(writer)
+			go func() { result <- errors.Join(command.ExecuteContext(t.Context()), writer.Close()) }()
+			expectedRest := `^id=` + name + ` `
+			if _, err = reader.Read(make([]byte, 1)); err == nil && readsAll {
+				_, err = io.ReadAll(reader)
+				expectedRest = `^$`
+			}
+			if err := errors.Join(err, reader.Close()); err != nil {
+				t.Fatal(err)
+			}
+			if err := <-result; (err == nil) != readsAll {
+				t.Errorf("%s: the command ended with %v, expected success: %t", name, err, readsAll)
+			}
+			runSteps(t, []commandStep{{"feed read orders", "", expectedRest}})
+		}
+	}
+}
+
+func TestFeedAcknowledgeCommand(t *testing.T) {
+	path := clustertest.Start(t, 1).GetConfig().Path
+	t.Setenv(clusterfile.PathVariable, path)
+	runSteps(t, []commandStep{{"feed create orders", "", `^created`}, {"put order x --id first", "", `^committed`}})
+	output, err := exec.CommandContext(t.Context(), clustertest.GetExecutable(t), "feed", "read", "orders", "--checkpoints").Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	cursor := strings.TrimSpace(string(output[bytes.LastIndexByte(output, '=')+1:]))
+	runSteps(t, []commandStep{
+		{"put order y --id second", "", `^committed`},
+		{"feed acknowledge " + cursor, "", `^$`},
+		{"feed read orders", "", `^id=second [^\n]*\n$`},
+	})
 }

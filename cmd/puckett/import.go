@@ -56,7 +56,8 @@ The fields are key, and either counter (with optional min and max) or value. A C
 a header. The whole file is checked before anything is written.
 
 The same rows are imported at most once: the same command resumes an interrupted import, and writes
-nothing after a completed one. To import them again, pass an --id that is new.`
+nothing after a completed one. To import them again, pass an --id that is new. Without --id, a
+repeated --overwrite fails if a row now differs from the file.`
 	command.Flags().StringVar(&flags.formatName, "format", "", "csv or jsonl (default: from the extension)")
 	command.Flags().StringToStringVar(&flags.fileOptions.Columns, "column", nil, "NAME=FIELD reads a column as a field, and NAME=ignore skips it; NUMBER=ignore skips one without a name")
 	command.Flags().StringVar(&flags.fileOptions.KeyTemplate, "key", "", "build the key from CSV columns, as in 's/${Train}/${Date}'")
@@ -85,6 +86,18 @@ func describeImportKind(kind bulk.ImportKind) string {
 	}
 }
 
+func addImportRemedy(err error) error {
+	switch {
+	case errors.Is(err, bulk.ErrRedefinition):
+		return fmt.Errorf("%w: correct the file, or pass --redefine", err)
+	case errors.Is(err, bulk.ErrPossibleRepeat):
+		return fmt.Errorf("%w: to import all rows anyway, pass an --id that is new", err)
+	case errors.Is(err, bulk.ErrCannotResume):
+		return fmt.Errorf("%w: resume it with its own file, or pass an --id that is new to import all rows", err)
+	}
+	return err
+}
+
 func importSource(command *cobra.Command, c *client.Client, source *bulk.Source, flags *importFlags) error {
 	if flags.options.Redefine && !flags.options.Overwrite {
 		return errors.New("--redefine needs --overwrite")
@@ -92,22 +105,19 @@ func importSource(command *cobra.Command, c *client.Client, source *bulk.Source,
 	output, options := command.OutOrStdout(), flags.options
 	reportProgress, stopProgress := startRowProgress(command.ErrOrStderr(), "Importing", source.RowCount)
 	options.OnProgress = reportProgress
-	if !flags.isJSON {
-		options.OnStart = func(kind bulk.ImportKind) { fmt.Fprintln(output, describeImportKind(kind)) }
+	isStarted := false
+	options.OnStart = func(kind bulk.ImportKind) {
+		if isStarted = true; !flags.isJSON {
+			fmt.Fprintln(output, describeImportKind(kind))
+		}
 	}
 	result, err := bulk.Import(command.Context(), c, source, options)
 	stopProgress()
 	switch {
-	case errors.Is(err, bulk.ErrRedefinition):
-		return fmt.Errorf("%w: correct the file, or pass --redefine; nothing was imported", err)
-	case errors.Is(err, bulk.ErrMissingMin):
-		return fmt.Errorf("%w; nothing was imported", err)
-	case errors.Is(err, bulk.ErrPossibleRepeat):
-		return fmt.Errorf("%w: to import the file anyway, pass an --id that is new; nothing was imported", err)
-	case errors.Is(err, bulk.ErrCannotResume):
-		return fmt.Errorf("%w: resume it with its own file, or pass an --id that is new to import all rows; nothing was imported", err)
+	case err != nil && !isStarted:
+		return fmt.Errorf("%w; nothing was imported", addImportRemedy(err))
 	case err != nil:
-		return fmt.Errorf("import stopped after writing at least %d rows; run the same command again to resume: %w", result.WrittenCount, err)
+		return fmt.Errorf("import stopped after writing at least %d rows, and the same command resumes it: %w", result.WrittenCount, addImportRemedy(err))
 	case flags.isJSON:
 		return printJSON(output, struct {
 			RowCount     int `json:"rows"`

@@ -87,23 +87,15 @@ func commitWithinDefinition(ctx context.Context, c *client.Client, transactionID
 		txn.Write(put)
 		return nil
 	})
-	// After a mismatch the ID has an outcome, so a commit has no effect. It finds a duplicate of the
-	// guarded put, or of the plain one that earlier releases sent.
-	if errors.Is(err, errExistingCounter) || isMismatchError(err) && put.Kind == kv.OperationPutCounter {
-		outcome, err = c.Commit(ctx, transactionID, bulk.BuildCounterGuard(put.Key), put)
-	}
-	if isMismatchError(err) {
-		return c.Commit(ctx, transactionID, put)
+	// After a mismatch the ID has an outcome, so a commit has no effect. It finds a duplicate of the guarded put.
+	_, isMismatch := errors.AsType[*client.MismatchError](err)
+	if errors.Is(err, errExistingCounter) || isMismatch && put.Kind == kv.OperationPutCounter {
+		return c.Commit(ctx, transactionID, bulk.BuildCounterGuard(put.Key), put)
 	}
 	if outcome.Status == kv.StatusNotFound {
 		return kv.Outcome{}, err
 	}
 	return outcome, err
-}
-
-func isMismatchError(err error) bool {
-	_, isMismatch := errors.AsType[*client.MismatchError](err)
-	return isMismatch
 }
 
 // checkVersionedDefinition reads the row before the commit, whose version check detects a later change.

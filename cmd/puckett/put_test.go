@@ -57,11 +57,6 @@ func TestPutKeepsDuplicatesAndHoldSemantics(t *testing.T) {
 		{"put note b", "", `^committed`},
 		{"put note a --id text", "", duplicate},
 		{"put note b --id text", "", reused},
-		// Earlier releases sent these operations for a put.
-		{"commit put note c --id plain-text", "", `^committed`},
-		{"put note c --id plain-text", "", duplicate},
-		{"commit set_counter seats 10 --id plain-counter", "", `^committed`},
-		{"put seats 10 --counter --id plain-counter", "", duplicate},
 		{"commit --id cart add seats -4 hold 10m", "", `^committed`},
 		{"put seats 10 --counter", "", `^committed`},
 		{"commit release_hold cart", "", `reason=counter_replaced`},

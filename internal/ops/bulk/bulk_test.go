@@ -1,14 +1,13 @@
 package bulk_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"math"
+	"io"
 	"strings"
 	"testing"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/puckett-rail/puckett/client"
 	"github.com/puckett-rail/puckett/internal/ops/bulk"
@@ -51,9 +50,7 @@ func TestBulk(t *testing.T) {
 	t.Run("resumed overwrite applies no batch twice", func(t *testing.T) { testResumedOverwrite(t, c) })
 	t.Run("bound that changes during an overwrite", func(t *testing.T) { testBoundChange(t, c) })
 	t.Run("file with a corrected header is written", func(t *testing.T) { testCorrectedHeader(t, c) })
-	t.Run("import completed in format 1 is not repeated", func(t *testing.T) { testFormat1Import(t, c) })
-	t.Run("import interrupted in format 1 is resumed", func(t *testing.T) { testFormat1Resume(t, c) })
-	t.Run("import of format 1 on another shard count is not repeated", func(t *testing.T) { testRestoredFormat1Import(t, c) })
+	t.Run("failed export is refused by an import", func(t *testing.T) { testFailedExport(t, c) })
 }
 
 func testLoad(t *testing.T, c *client.Client) {
@@ -117,8 +114,8 @@ func testResumedOverwrite(t *testing.T, c *client.Client) {
 		t.Fatalf("result %+v, error %v; expected %d rows, some of them resumed", result, err, rowCount)
 	}
 	for _, repeated := range []*bulk.Source{source, resaved} {
-		if result, err := bulk.Import(t.Context(), c, repeated, bulk.ImportOptions{Overwrite: true}); err != nil || result != (bulk.ImportResult{Kind: bulk.ImportRepeat}) {
-			t.Fatalf("result %+v, error %v; expected a repeat", result, err)
+		if result, err := bulk.Import(t.Context(), c, repeated, bulk.ImportOptions{Overwrite: true}); !errors.Is(err, bulk.ErrPossibleRepeat) || result != (bulk.ImportResult{Kind: bulk.ImportRepeat}) {
+			t.Fatalf("result %+v, error %v; expected a refused repeat", result, err)
 		}
 	}
 	requireExport(t, c, "resume/", strings.Replace(text, liveKey+",100", liveKey+",99", 1))
@@ -135,8 +132,8 @@ func testBoundChange(t *testing.T, c *client.Client) {
 		t.Fatal(err)
 	}
 	options := bulk.ImportOptions{Overwrite: true, OnStart: func(bulk.ImportKind) { clienttest.Commit(t, c, kv.PutCounter("bound/1", 5, 0, 10)) }}
-	if _, err := bulk.Import(t.Context(), c, source, options); err == nil || !strings.Contains(err.Error(), `"bound/1" was rejected with above_maximum`) {
-		t.Fatalf("error %v, expected the rejection", err)
+	if _, err := bulk.Import(t.Context(), c, source, options); !errors.Is(err, bulk.ErrRedefinition) {
+		t.Fatalf("error %v, expected ErrRedefinition", err)
 	}
 	clienttest.Commit(t, c, kv.SetMax("bound/1", 200))
 	if result, err := bulk.Import(t.Context(), c, source, bulk.ImportOptions{Overwrite: true}); err != nil || result.WrittenCount != 1 {
@@ -160,63 +157,30 @@ func testCorrectedHeader(t *testing.T, c *client.Client) {
 	clienttest.RequireCounter(t, c, "header/1", 100)
 }
 
-// testFormat1Import has the end marker that the release of format 1 committed for this file on three shards.
-func testFormat1Import(t *testing.T, c *client.Client) {
-	if outcome, err := c.Commit(t.Context(), "{bulk4}import-7a8cf21db53b75c82e05e9f0-3-true-0-end"); outcome.Status != kv.StatusCommitted {
-		t.Fatalf("outcome %+v, error %v", outcome, err)
-	}
-	source, err := bulk.Inspect(t.Context(), strings.NewReader("key,counter\nold/1,100\n"), rowfile.Options{Format: rowfile.FormatCSV})
-	if err != nil {
-		t.Fatal(err)
-	}
-	if result, err := bulk.Import(t.Context(), c, source, bulk.ImportOptions{Overwrite: true}); err != nil || result.Kind != bulk.ImportRepeat {
-		t.Fatalf("result %+v, error %v; expected a repeat", result, err)
-	}
+// firstWriteRecorder keeps the first write, and fails it.
+type firstWriteRecorder struct{ text string }
+
+func (r *firstWriteRecorder) Write(data []byte) (int, error) {
+	r.text = string(data)
+	return 0, io.ErrClosedPipe
 }
 
-// testRestoredFormat1Import has the markers that format 1 commits on one shard, as a restore copies them.
-func testRestoredFormat1Import(t *testing.T, c *client.Client) {
-	source, err := bulk.Inspect(t.Context(), strings.NewReader("key,counter\nold/1,100\n"), rowfile.Options{Format: rowfile.FormatCSV})
-	if err != nil {
-		t.Fatal(err)
+func testFailedExport(t *testing.T, c *client.Client) {
+	for index := range 6 {
+		clienttest.Commit(t, c, kv.Put(fmt.Sprint("large/", index), bytes.Repeat([]byte("x"), 250<<10)))
 	}
-	options := bulk.ImportOptions{Overwrite: true, ID: "restored"}
-	for _, step := range []struct {
-		marker        string
-		expectedError error
-	}{{"start", bulk.ErrCannotResume}, {"end", nil}} {
-		transactionID := fmt.Sprintf("{bulk0}import-7a8cf21db53b75c82e05e9f0-1-true-%x-%s", xxhash.Sum64String(options.ID), step.marker)
-		if outcome, err := c.Commit(t.Context(), transactionID); outcome.Status != kv.StatusCommitted {
-			t.Fatalf("outcome %+v, error %v", outcome, err)
+	for _, format := range []rowfile.Format{rowfile.FormatCSV, rowfile.FormatJSONLines} {
+		var output firstWriteRecorder
+		if _, err := bulk.Export(t.Context(), c, &output, bulk.ExportOptions{Writer: rowfile.Writer{Format: format}, Prefix: "large/"}); !errors.Is(err, io.ErrClosedPipe) {
+			t.Fatalf("%s: error %v, expected that of the write", format, err)
 		}
-		if result, err := bulk.Import(t.Context(), c, source, options); !errors.Is(err, step.expectedError) || result.WrittenCount > 0 {
-			t.Fatalf("after the %s marker: result %+v, error %v; expected no row and error %v", step.marker, result, err, step.expectedError)
+		if lastLine := output.text[strings.LastIndexByte(output.text, '\n')+1:]; len(lastLine) != 1 {
+			t.Errorf("%s: the last line has %d bytes, expected 1", format, len(lastLine))
+		}
+		if _, err := bulk.Inspect(t.Context(), strings.NewReader(output.text), rowfile.Options{Format: format}); err == nil {
+			t.Errorf("%s: the incomplete output is accepted, expected an error", format)
 		}
 	}
-}
-
-// testFormat1Resume has the start marker and the batch that the release of format 1 committed for this
-// file on three shards.
-func testFormat1Resume(t *testing.T, c *client.Client) {
-	const runID = "import-12e0a028e28c6313e7ffa62a-3-true-0"
-	for transactionID, operations := range map[string][]kv.Operation{
-		"{bulk4}" + runID + "-start": nil,
-		"{bulk2}" + runID + "-0-0-0": {kv.PutCounter("old/2", 100, 0, math.MaxInt64)},
-	} {
-		if outcome, err := c.Commit(t.Context(), transactionID, operations...); outcome.Status != kv.StatusCommitted {
-			t.Fatalf("outcome %+v, error %v", outcome, err)
-		}
-	}
-	clienttest.Commit(t, c, kv.Add("old/2", -30))
-	source, err := bulk.Inspect(t.Context(), strings.NewReader("key,counter\nold/2,100\n"), rowfile.Options{Format: rowfile.FormatCSV})
-	if err != nil {
-		t.Fatal(err)
-	}
-	result, err := bulk.Import(t.Context(), c, source, bulk.ImportOptions{Overwrite: true})
-	if expected := (bulk.ImportResult{Kind: bulk.ImportResume, ResumedCount: 1}); err != nil || result != expected {
-		t.Fatalf("result %+v, error %v; expected %+v", result, err, expected)
-	}
-	clienttest.RequireCounter(t, c, "old/2", 70)
 }
 
 func TestInspectReportsFirstBadLine(t *testing.T) {

@@ -53,6 +53,10 @@ func (c *committer) commitUntilFinal(ctx context.Context, transactionID string, 
 	})
 }
 
+func (c *committer) readOutcome(ctx context.Context, transactionID string) (kv.Outcome, error) {
+	return readUntilAnswered(ctx, func(ctx context.Context) (kv.Outcome, error) { return c.client.GetOutcome(ctx, transactionID) })
+}
+
 // readUntilAnswered retries read after a refusal, for up to batchTimeout.
 func readUntilAnswered[T any](ctx context.Context, read func(context.Context) (T, error)) (result T, err error) {
 	retryContext, cancel := context.WithTimeout(ctx, batchTimeout)

@@ -1,7 +1,6 @@
 package bulk
 
 import (
-	"bufio"
 	"context"
 	"fmt"
 	"io"
@@ -51,19 +50,21 @@ func Export(ctx context.Context, c client.Reader, output io.Writer, options Expo
 		})
 	}
 	group.Go(func() error {
-		writer := bufio.NewWriterSize(output, exportBufferBytes)
-		if _, err := writer.WriteString(options.Writer.GetHeader()); err != nil {
-			return err
-		}
-		err := merge.VisitSorted(sources, func(line *exportLine) string { return line.key }, func(line *exportLine) error {
+		buffer := []byte(options.Writer.GetHeader())
+		err := merge.VisitSorted(sources, func(line *exportLine) string { return line.key }, func(line *exportLine) (err error) {
 			rowCount++
-			_, err := writer.Write(line.text)
+			if buffer = append(buffer, line.text...); len(buffer) >= exportBufferBytes {
+				// Each write but the last ends after the first byte of a line. So the output of a failed or killed
+				// export has no part of a value, and does not look complete.
+				_, err = output.Write(buffer[:len(buffer)-len(line.text)+1])
+				buffer = append(buffer[:0], line.text[1:]...)
+			}
 			return err
 		})
-		if err != nil {
-			return err
+		if err == nil {
+			_, err = output.Write(buffer)
 		}
-		return writer.Flush()
+		return err
 	})
 	err = group.Wait()
 	return rowCount, err

@@ -2,48 +2,48 @@ package bulk
 
 import (
 	"context"
-	"fmt"
 	"sync"
 
-	"github.com/puckett-rail/puckett/internal/ops/rowfile"
+	"github.com/puckett-rail/puckett/client"
 	"github.com/puckett-rail/puckett/kv"
 )
 
-// newOverwriteCheck returns checkOverwrite, extended to every counter with an active hold.
-// Even a put of the same value replaces that counter, so the hold could no longer return its units.
-func (i *importer) newOverwriteCheck(ctx context.Context) func(*kv.Row, *rowfile.Record) error {
-	getHeldKeys := sync.OnceValues(func() (map[string]bool, error) { return i.readHeldKeys(ctx) })
-	return func(existing *kv.Row, record *rowfile.Record) error {
-		if err := i.checkOverwrite(existing, record); err != nil || i.hasNewID() || !mayHaveHold(existing) {
-			return err
-		}
-		key := record.Operation.Key
-		switch isHeld, err := getHeldKeys(); {
-		case err != nil:
-			return fmt.Errorf("the active holds of key %q cannot be listed: %w", key, err)
-		case isHeld[key]:
-			return fmt.Errorf("%w: key %q has an active hold, whose units would be lost", ErrPossibleRepeat, key)
-		}
-		return nil
-	}
+// heldKeyCache has the keys with an active hold as of one snapshot. The zero value is ready, and it is safe for concurrent use.
+type heldKeyCache struct {
+	mutex sync.Mutex
+	keys  map[string]bool
+	// timestamp is that of the snapshot, which has the commits below it.
+	timestamp uint64
+	// err is kept, so that a failed listing is not repeated for each row.
+	err error
 }
 
-// mayHaveHold reports whether row has changed since the put that last replaced it, or was created by an addition.
-// A change of bounds or an update resets DeltaCount, but keeps the holds and sets CreationTimestamp.
-func mayHaveHold(row *kv.Row) bool { return row.Version.DeltaCount > 0 || row.CreationTimestamp != 0 }
+// isHeld reports whether key has an active hold that precedes the last put or change of bounds of row.
+// A later hold is an addition in row.Version.DeltaCount, and is reported only if the snapshot has it.
+func (h *heldKeyCache) isHeld(ctx context.Context, c *client.Client, key string, row *kv.Row) (bool, error) {
+	// A change of bounds or an update resets DeltaCount, but keeps the holds and sets CreationTimestamp.
+	if row.Version.DeltaCount == 0 && row.CreationTimestamp == 0 {
+		return false, nil
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.err == nil && row.Version.Timestamp >= h.timestamp {
+		h.err = h.loadKeys(ctx, c)
+	}
+	return h.keys[key], h.err
+}
 
-func (i *importer) readHeldKeys(ctx context.Context) (map[string]bool, error) {
-	snapshot, err := i.client.OpenSnapshot(ctx)
+func (h *heldKeyCache) loadKeys(ctx context.Context, c *client.Client) error {
+	snapshot, err := readUntilAnswered(ctx, c.OpenSnapshot)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer snapshot.Close()
-	isHeld := map[string]bool{}
-	err = snapshot.VisitHolds(ctx, func(hold *kv.ActiveHold) error {
+	h.keys, h.timestamp = map[string]bool{}, snapshot.GetTimestamp()
+	return snapshot.VisitHolds(ctx, func(hold *kv.ActiveHold) error {
 		for index := range hold.Reversal {
-			isHeld[hold.Reversal[index].Key] = true
+			h.keys[hold.Reversal[index].Key] = true
 		}
 		return nil
 	})
-	return isHeld, err
 }

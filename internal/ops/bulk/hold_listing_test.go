@@ -17,7 +17,7 @@ func TestFailedListingOfHoldsIsNoPossibleRepeat(t *testing.T) {
 	c.Close()
 	i := importer{importState: importState{committer: &committer{client: c}}, options: ImportOptions{Overwrite: true, Redefine: true}}
 	existing := kv.Row{Kind: kv.RowCounter, Counter: 6, Max: 10, Version: kv.Version{Timestamp: 1, DeltaCount: 1}}
-	err := i.newOverwriteCheck(t.Context())(&existing, &rowfile.Record{Operation: kv.PutCounter("sold", 6, 0, 10)})
+	err := i.checkOverwrite(t.Context(), &existing, &rowfile.Record{Operation: kv.PutCounter("sold", 6, 0, 10)})
 	if !errors.Is(err, client.ErrClosed) || errors.Is(err, ErrPossibleRepeat) {
 		t.Errorf("error %v, expected ErrClosed without ErrPossibleRepeat", err)
 	}

@@ -4,21 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 	"sync"
-	"sync/atomic"
-
-	"github.com/cespare/xxhash/v2"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/puckett-rail/puckett/client"
-	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/ops/rowfile"
 	"github.com/puckett-rail/puckett/kv"
 )
-
-var errFileChanged = errors.New("the file changed during the import")
 
 // ImportOptions configures Import.
 type ImportOptions struct {
@@ -49,57 +40,29 @@ type ImportResult struct {
 type importer struct {
 	importState
 	options ImportOptions
-	// isIDReused is true if an overwrite with options.ID has completed, whose file differed only in default bounds.
-	isIDReused bool
-	mutex      sync.Mutex
-	result     ImportResult
-}
-
-// importBatch is the records of one transaction.
-type importBatch struct {
-	shard keyspace.ShardID
-	// name is unique among the batches of a shard.
-	name    string
-	records []rowfile.Record
-}
-
-func formatBatchName(batchPrefix string, chunkIndex, startIndex int) string {
-	return fmt.Sprintf("%s-%d-%d", batchPrefix, chunkIndex, startIndex)
-}
-
-func (b *importBatch) formatAttemptName(attempt int) string {
-	return fmt.Sprintf("%s-%d", b.name, attempt)
+	holds   heldKeyCache
+	mutex   sync.Mutex
+	result  ImportResult
 }
 
 // Import stores each row of source at most once for options.ID and options.Overwrite. The
 // transaction ID of each batch is derived from the file's content, so a call after an interruption
 // resumes, and a call after the completion writes nothing.
-func Import(ctx context.Context, c *client.Client, source *Source, options ImportOptions) (ImportResult, error) {
-	i := &importer{importState: newImportState(c, source, options), options: options}
+func Import(ctx context.Context, c *client.Client, source *Source, options ImportOptions) (_ ImportResult, err error) {
+	i := &importer{importState: newImportState(c, source, &options), options: options}
 	if source.options.KeepsMin && !i.keepsDefinitions() {
-		return ImportResult{}, errors.New("a source with KeepsMin needs Overwrite without Redefine")
+		return i.result, errors.New("a source with KeepsMin needs Overwrite without Redefine")
 	}
-	kind, err := i.loadKind(ctx, source)
-	if err == nil && kind == ImportResume {
-		err = i.checkResumable(ctx)
-	} else if err == nil && kind == ImportNew && options.Overwrite {
-		kind, err = i.compareStatedDefaults(ctx, source)
+	if i.result.Kind, err = i.loadKind(ctx, &options); err != nil {
+		return i.result, err
 	}
-	if err != nil {
-		return ImportResult{}, err
+	switch isRepeat := i.result.Kind == ImportRepeat; {
+	case isRepeat && options.Overwrite && (options.ID == "" || source.boundsDigest != 0):
+		err = i.checkExistingRows(ctx, source, i.checkRepeat)
+	case !isRepeat && i.checksRows():
+		err = i.checkExistingRows(ctx, source, i.checkOverwrite)
 	}
-	i.result.Kind = kind
-	switch {
-	case kind == ImportNew && options.Overwrite && (!options.Redefine || !i.hasNewID()):
-		err = i.checkExistingRows(ctx, source, i.newOverwriteCheck(ctx))
-	case kind == ImportNew && !options.Overwrite:
-		err = i.checkNoFormat1Rows(ctx, source)
-	case kind == ImportResume && i.keepsDefinitions():
-		err = i.checkExistingRows(ctx, source, i.checkDefinition)
-	case i.isRepeatUncertain && source.boundsDigest != 0:
-		err = i.checkExistingRows(ctx, source, checkStatedDefaults)
-	}
-	isWriting := kind != ImportRepeat && !options.IsDryRun
+	isWriting := i.result.Kind != ImportRepeat && !options.IsDryRun
 	if err == nil && isWriting {
 		err = i.markStart(ctx)
 	}
@@ -107,7 +70,7 @@ func Import(ctx context.Context, c *client.Client, source *Source, options Impor
 		return i.result, err
 	}
 	if options.OnStart != nil {
-		options.OnStart(kind)
+		options.OnStart(i.result.Kind)
 	}
 	if isWriting {
 		err = i.writeRows(ctx, source)
@@ -115,35 +78,12 @@ func Import(ctx context.Context, c *client.Client, source *Source, options Impor
 	return i.result, err
 }
 
-// compareStatedDefaults returns ImportRepeat if a completed overwrite differs from source only in default bounds
-// that make no difference. An export states them, for example, where the original file did not.
-func (i *importer) compareStatedDefaults(ctx context.Context, source *Source) (ImportKind, error) {
-	if isCompleted, err := i.hasOutcome(ctx, i.getRowsMarker()); err != nil {
-		return ImportNew, err
-	} else if !isCompleted {
-		return ImportNew, i.checkNoEarlierOverwrite(ctx)
-	}
-	err := i.checkExistingRows(ctx, source, checkStatedDefaults)
-	if errors.Is(err, ErrPossibleRepeat) {
-		i.isIDReused = true
-		return ImportNew, nil
-	}
-	// The marker keeps this call a repeat after a bound has changed.
-	if err == nil && !i.options.IsDryRun {
-		err = i.markEnd(ctx)
-	}
-	return ImportRepeat, err
-}
+func (i *importer) keepsDefinitions() bool { return i.options.Overwrite && !i.options.Redefine }
 
-// checkNoEarlierOverwrite fails if an overwrite whose batches are unknown may have written these rows.
-func (i *importer) checkNoEarlierOverwrite(ctx context.Context) error {
-	if isStarted, err := i.hasOutcome(ctx, i.getRowsStartMarker()); err != nil {
-		return err
-	} else if isStarted {
-		return ErrCannotResume
-	}
-	return i.checkNoFormat1Overwrite(ctx)
-}
+func (i *importer) keepsAdditions() bool { return i.options.Overwrite && i.options.ID == "" }
+
+// checksRows reports whether checkOverwrite can fail.
+func (i *importer) checksRows() bool { return i.keepsDefinitions() || i.keepsAdditions() }
 
 func (i *importer) writeRows(ctx context.Context, source *Source) error {
 	if err := visitBatches(ctx, source, i.client.GetShardCount(), i.batchPrefix, i.writeBatch); err != nil {
@@ -152,82 +92,17 @@ func (i *importer) writeRows(ctx context.Context, source *Source) error {
 	return i.markEnd(ctx)
 }
 
-// visitBatches calls visit concurrently for the batches of source, which are the same in every call.
-func visitBatches(ctx context.Context, source *Source, shardCount int, batchPrefix string, visit func(context.Context, *importBatch) error) error {
-	var chunkCount atomic.Int64
-	err := source.visitChunks(ctx, chunkWorkerCount, func(ctx context.Context, reader *rowfile.Reader, chunk rowfile.Chunk) error {
-		if xxhash.Sum64(chunk.GetText()) != source.chunkHashes[chunk.Index] {
-			return errFileChanged
-		}
-		chunkCount.Add(1)
-		return visitChunkBatches(ctx, reader, chunk, shardCount, batchPrefix, visit)
-	})
-	if err == nil && chunkCount.Load() != int64(len(source.chunkHashes)) {
-		return errFileChanged
-	}
-	return err
-}
-
-func visitChunkBatches(ctx context.Context, reader *rowfile.Reader, chunk rowfile.Chunk, shardCount int, batchPrefix string, visit func(context.Context, *importBatch) error) error {
-	shardRecords := make([][]rowfile.Record, shardCount)
-	err := reader.ParseChunk(chunk, func(record *rowfile.Record) error {
-		shard := keyspace.Map{ShardCount: shardCount}.GetShard(record.Operation.Key)
-		shardRecords[shard] = append(shardRecords[shard], *record)
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	shards, ctx := errgroup.WithContext(ctx)
-	for shard, records := range shardRecords {
-		shards.Go(func() error {
-			for start := 0; start < len(records); {
-				end := start + getBatchLength(records[start:])
-				name := formatBatchName(batchPrefix, chunk.Index, start)
-				if err := visit(ctx, &importBatch{shard: keyspace.ShardID(shard), name: name, records: records[start:end]}); err != nil {
-					return err
-				}
-				start = end
-			}
-			return nil
-		})
-	}
-	return shards.Wait()
-}
-
-// getBatchLength returns how many of records fit in one batch.
-func getBatchLength(records []rowfile.Record) int {
-	length, byteCount := 0, 0
-	for length < min(len(records), defaultBatchRowCount) && byteCount < maxBatchBytes {
-		byteCount += len(records[length].Operation.Key) + len(records[length].Operation.Value)
-		length++
-	}
-	return length
-}
-
 // writeBatch commits the records of b that no earlier call has committed.
 func (i *importer) writeBatch(ctx context.Context, b *importBatch) error {
-	if isFinished, err := i.isBatchFinished(ctx, b); err != nil {
-		return err
-	} else if isFinished {
-		i.addResult(ImportResult{ResumedCount: len(b.records)})
-		return nil
-	}
-	if i.result.Kind == ImportResume && i.options.Overwrite {
-		if outcome, err := i.readOutcome(ctx, i.getSplitMarker(b)); err != nil {
-			return err
-		} else if outcome.Status == kv.StatusCommitted {
-			return i.writeHalves(ctx, b)
-		}
-	}
-	return i.commitBatch(ctx, b)
+	return i.visitUnfinishedParts(ctx, b, func(part *importBatch) error { return i.commitBatch(ctx, part) },
+		func(recordCount int) { i.addResult(ImportResult{ResumedCount: recordCount}) })
 }
 
 // commitBatch drops the records of all existing rows and tries again, if a row exists and must be kept.
 func (i *importer) commitBatch(ctx context.Context, b *importBatch) error {
 	records, isContended := b.records, false
 	for attempt := 0; ; attempt++ {
-		outcome, err := i.commitRecords(ctx, i.tags[b.shard]+b.formatAttemptName(attempt), records, isContended)
+		outcome, err := i.commitRecords(ctx, i.formatAttemptID(b, attempt), records, isContended)
 		// An earlier call may have found other rows to exist.
 		if mismatch, isMismatch := errors.AsType[*client.MismatchError](err); isMismatch {
 			outcome, err = mismatch.Outcome, nil
@@ -254,9 +129,7 @@ func (i *importer) commitBatch(ctx context.Context, b *importBatch) error {
 		// Any other reason is that of a guard, whose row the next attempt reads again.
 		case !outcome.IsDuplicate && (outcome.Failure.Reason == kv.FailureBelowMinimum || outcome.Failure.Reason == kv.FailureAboveMaximum):
 			return fmt.Errorf("key %q was rejected with %v: change its bounds first", outcome.Failure.Key, outcome.Failure.Reason)
-		case i.keepsDefinitions() && slices.ContainsFunc(records, func(record rowfile.Record) bool {
-			return record.Operation.Key == outcome.Failure.Key && record.Operation.Kind == kv.OperationPut
-		}):
+		default:
 			isContended = true
 		}
 	}
@@ -264,51 +137,61 @@ func (i *importer) commitBatch(ctx context.Context, b *importBatch) error {
 
 // writeHalves replaces b by two batches. It first records that, so that a resume looks for those.
 func (i *importer) writeHalves(ctx context.Context, b *importBatch) error {
-	if _, err := i.commitUntilFinal(ctx, i.getSplitMarker(b), nil); err != nil {
+	if _, err := i.commitUntilFinal(ctx, i.formatSplitMarker(b), nil); err != nil {
 		return err
 	}
-	middle := len(b.records) / 2
-	if err := i.writeBatch(ctx, &importBatch{shard: b.shard, name: b.name + "a", records: b.records[:middle]}); err != nil {
-		return err
-	}
-	return i.writeBatch(ctx, &importBatch{shard: b.shard, name: b.name + "b", records: b.records[middle:]})
+	return b.visitHalves(func(half *importBatch) error { return i.writeBatch(ctx, half) })
 }
 
-func (i *importer) getSplitMarker(b *importBatch) string { return i.tags[b.shard] + b.name + "-split" }
-
-// commitRecords makes one attempt. With isContended, the guard of a bytes row has failed before, and would do so for as
-// long as other clients write those rows. So a transaction reads them instead, which locks them after a conflict.
+// commitRecords makes one attempt. It checks the current rows, and guards each put against a change of what it has checked.
 func (i *importer) commitRecords(ctx context.Context, transactionID string, records []rowfile.Record, isContended bool) (kv.Outcome, error) {
-	var rows []kv.Row
-	var err error
-	if i.keepsDefinitions() {
+	rows := make([]kv.Row, len(records))
+	if i.checksRows() {
+		var err error
 		if rows, err = i.readRows(ctx, records); err != nil {
 			return kv.Outcome{}, err
 		}
 	}
-	operations, err := i.buildOperations(records, rows)
-	if err != nil {
-		return kv.Outcome{}, err
+	operations := make([]kv.Operation, 0, 2*len(records))
+	var lockedRecords []*rowfile.Record
+	for index := range records {
+		row, record := &rows[index], &records[index]
+		if err := i.checkOverwrite(ctx, row, record); err != nil {
+			return kv.Outcome{}, fmt.Errorf("line %d: %w", record.Line, err)
+		}
+		put := i.buildPut(record)
+		switch {
+		case i.options.Overwrite && !i.checksRows():
+		// A version check would fail for as long as other clients write the row.
+		case isContended && (i.keepsAdditions() || put.Kind == kv.OperationPut):
+			lockedRecords = append(lockedRecords, record)
+		case !row.Exists():
+			operations = append(operations, kv.CheckAbsent(put.Key))
+		case row.Kind == kv.RowCounter && !i.keepsAdditions():
+			operations = append(operations, BuildCounterGuard(put.Key))
+		default:
+			operations = append(operations, kv.CheckVersion(put.Key, row.Version))
+		}
+		operations = append(operations, put)
 	}
-	if !isContended {
+	if len(lockedRecords) == 0 {
 		return i.commitUntilFinal(ctx, transactionID, operations)
 	}
-	lockedKeys := map[string]bool{}
-	for index := range records {
-		if put := &records[index].Operation; put.Kind == kv.OperationPut {
-			lockedKeys[put.Key] = true
-		}
+	return i.commitWithLocks(ctx, transactionID, operations, lockedRecords)
+}
+
+// commitWithLocks checks the rows of lockedRecords in the transaction, which locks them after a conflict.
+func (i *importer) commitWithLocks(ctx context.Context, transactionID string, operations []kv.Operation, lockedRecords []*rowfile.Record) (kv.Outcome, error) {
+	keys := make([]string, len(lockedRecords))
+	for index, record := range lockedRecords {
+		keys[index] = record.Operation.Key
 	}
-	readKeys := slices.Sorted(maps.Keys(lockedKeys))
-	operations = slices.DeleteFunc(operations, func(operation kv.Operation) bool {
-		return operation.Kind != kv.OperationPut && lockedKeys[operation.Key]
-	})
 	return runUntilFinal(ctx, transactionID, func(ctx context.Context) (kv.Outcome, error) {
 		return i.client.Transact(ctx, transactionID, func(txn *client.Txn) error {
 			txn.SetFingerprint(transactionID)
-			rows, err := txn.GetMany(readKeys...)
-			if index := slices.IndexFunc(rows, func(row kv.Row) bool { return row.Kind == kv.RowCounter }); err == nil && index >= 0 {
-				err = buildKindChangeError(readKeys[index])
+			rows, err := txn.GetMany(keys...)
+			for index := 0; index < len(rows) && err == nil; index++ {
+				err = i.checkOverwrite(ctx, &rows[index], lockedRecords[index])
 			}
 			if err == nil {
 				txn.Write(operations...)
@@ -316,50 +199,6 @@ func (i *importer) commitRecords(ctx context.Context, transactionID string, reco
 			return err
 		})
 	})
-}
-
-func buildKindChangeError(key string) error {
-	return fmt.Errorf("key %q has become a row of the other kind during the import: delete the row, or pass --redefine", key)
-}
-
-// isBatchFinished reports whether the interrupted import that this call resumes has committed b.
-func (i *importer) isBatchFinished(ctx context.Context, b *importBatch) (bool, error) {
-	for attempt := 0; i.result.Kind == ImportResume; attempt++ {
-		outcome, err := i.readOutcome(ctx, i.tags[b.shard]+b.formatAttemptName(attempt))
-		if err != nil || outcome.Status != kv.StatusRejected {
-			return outcome.Status == kv.StatusCommitted, err
-		}
-	}
-	return false, nil
-}
-
-func (i *importer) readOutcome(ctx context.Context, transactionID string) (kv.Outcome, error) {
-	return readUntilAnswered(ctx, func(ctx context.Context) (kv.Outcome, error) { return i.client.GetOutcome(ctx, transactionID) })
-}
-
-func (i *importer) hasNewID() bool { return i.options.ID != "" && !i.isIDReused }
-
-func (i *importer) keepsDefinitions() bool { return i.options.Overwrite && !i.options.Redefine }
-
-// buildOperations needs the current rows of records only if keepsDefinitions is true.
-func (i *importer) buildOperations(records []rowfile.Record, rows []kv.Row) ([]kv.Operation, error) {
-	operations := make([]kv.Operation, 0, 2*len(records))
-	for index := range records {
-		put := i.buildPut(&records[index])
-		switch {
-		case !i.options.Overwrite, i.keepsDefinitions() && !rows[index].Exists():
-			operations = append(operations, kv.CheckAbsent(put.Key))
-		case !i.keepsDefinitions():
-		case (rows[index].Kind == kv.RowCounter) != (put.Kind == kv.OperationPutCounter):
-			return nil, fmt.Errorf("line %d: %w", records[index].Line, buildKindChangeError(put.Key))
-		case put.Kind == kv.OperationPutCounter:
-			operations = append(operations, BuildCounterGuard(put.Key))
-		default:
-			operations = append(operations, kv.CheckVersion(put.Key, rows[index].Version))
-		}
-		operations = append(operations, put)
-	}
-	return operations, nil
 }
 
 func (i *importer) buildPut(record *rowfile.Record) kv.Operation {

@@ -19,12 +19,6 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-// Format 1 gives both files the digest in format1RunPrefix. On three shards, the tag of their batch is {bulk2}.
-const (
-	format1CounterFile, format1BytesFile = "key,counter\nold/2,100\n", "key,value\nold/2,100\n"
-	format1RunPrefix                     = "import-12e0a028e28c6313e7ffa62a-3-true-"
-)
-
 func commitWithID(t *testing.T, c *client.Client, transactionID string, operations ...kv.Operation) {
 	t.Helper()
 	if outcome, err := c.Commit(t.Context(), transactionID, operations...); outcome.Status != kv.StatusCommitted {
@@ -32,28 +26,11 @@ func commitWithID(t *testing.T, c *client.Client, transactionID string, operatio
 	}
 }
 
-func TestFormat1RunsAreToldApart(t *testing.T) {
-	c := clienttest.Open(t, clustertest.Start(t, 3).GetConfig().Path)
-	commitWithID(t, c, "{bulk4}"+format1RunPrefix+"0-start")
-	commitWithID(t, c, "{bulk2}"+format1RunPrefix+"0-0-0-0", kv.PutCounter("old/2", 100, 0, math.MaxInt64))
-	commitWithID(t, c, "{bulk4}"+format1RunPrefix+"0-end")
-	requireOverwrite(t, c, format1CounterFile, bulk.ImportOptions{}, bulk.ImportRepeat, nil)
-	if _, err := overwriteRows(t, c, format1BytesFile, bulk.ImportOptions{Redefine: true}); !errors.Is(err, bulk.ErrPossibleRepeat) {
-		t.Errorf("file with another header: error %v, expected ErrPossibleRepeat", err)
-	}
-
-	clienttest.Commit(t, c, kv.SetCounter("old/2", 7))
-	commitWithID(t, c, "{bulk4}"+format1RunPrefix+"1-start")
-	requireOverwrite(t, c, format1CounterFile, bulk.ImportOptions{}, bulk.ImportResume, nil)
-	clienttest.RequireCounter(t, c, "old/2", 100)
-	requireOverwrite(t, c, format1CounterFile, bulk.ImportOptions{}, bulk.ImportRepeat, nil)
-}
-
 func TestOverwriteKeepsTheKindOfAChangedRow(t *testing.T) {
 	const text = "key,value\nw/a,text\n"
 	c := clienttest.Open(t, clustertest.Start(t, 1).GetConfig().Path)
 	createCounter := func(bulk.ImportKind) { clienttest.Commit(t, c, kv.PutCounter("w/a", 5000, 0, math.MaxInt64)) }
-	if _, err := overwriteRows(t, c, text, bulk.ImportOptions{OnStart: createCounter}); err == nil || !strings.Contains(err.Error(), "the other kind") {
+	if _, err := overwriteRows(t, c, text, bulk.ImportOptions{OnStart: createCounter}); !errors.Is(err, bulk.ErrRedefinition) {
 		t.Errorf("error %v, expected a refusal of the other kind", err)
 	}
 	requireOverwrite(t, c, text, bulk.ImportOptions{IsDryRun: true}, bulk.ImportResume, bulk.ErrRedefinition)
@@ -80,20 +57,26 @@ func TestDryRunFailsIfTheResumeWould(t *testing.T) {
 }
 
 func TestOverwriteCompletesBesideWritersOfItsRows(t *testing.T) {
+	t.Run("bytes", func(t *testing.T) { testOverwriteBesideWriters(t, "value", kv.Put("", []byte("written"))) })
+	t.Run("counters", func(t *testing.T) { testOverwriteBesideWriters(t, "counter", kv.SetCounter("", 1)) })
+}
+
+func testOverwriteBesideWriters(t *testing.T, columnName string, write kv.Operation) {
 	const writtenRowCount = 8
 	supervisor := clustertest.Start(t, 1)
 	c, writingClient := clienttest.Open(t, supervisor.GetConfig().Path), clienttest.Open(t, supervisor.GetConfig().Path)
 	var text strings.Builder
-	text.WriteString("key,value\n")
+	text.WriteString("key," + columnName + "\n")
 	for index := range 2000 {
-		fmt.Fprintf(&text, "status/%d,imported\n", index)
+		fmt.Fprintf(&text, "status/%d,77\n", index)
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	var writers sync.WaitGroup
 	defer writers.Wait()
 	defer cancel()
 	for writer := range 32 {
-		put := kv.Put(fmt.Sprintf("status/%d", writer%writtenRowCount), []byte("written"))
+		put := write
+		put.Key = fmt.Sprintf("status/%d", writer%writtenRowCount)
 		clienttest.Commit(t, writingClient, put)
 		writers.Go(func() {
 			for sequence := 0; ctx.Err() == nil; sequence++ {
@@ -110,7 +93,7 @@ func TestOverwriteCompletesBesideWritersOfItsRows(t *testing.T) {
 	if result, err := bulk.Import(ctx, c, source, bulk.ImportOptions{Overwrite: true}); err != nil || result.WrittenCount != 2000 {
 		t.Fatalf("result %+v and error %v, expected 2000 written rows", result, err)
 	}
-	if result, err := c.Read(ctx, "status/1999"); err != nil || string(result.Rows[0].Value) != "imported" {
+	if result, err := c.Read(ctx, "status/1999"); err != nil || string(result.Rows[0].Value) != "77" && result.Rows[0].Counter != 77 {
 		t.Errorf("rows %+v and error %v, expected the imported value", result.Rows, err)
 	}
 	// An import that only repeats its guards completes by chance, if at all.
@@ -148,4 +131,60 @@ func TestOverwriteOutlastsAnOutageOfItsShard(t *testing.T) {
 		t.Fatal(err)
 	}
 	clienttest.RequireCounter(t, c, "w/a", 7)
+}
+
+func TestOverwriteKeepsWhatBeginsAfterItsCheck(t *testing.T) {
+	c := clienttest.Open(t, clustertest.Start(t, 1).GetConfig().Path)
+	// The counter "updated" makes the check list the holds, before the one of each case exists.
+	clienttest.Commit(t, c, kv.PutCounter("updated", 1, 0, 10))
+	clienttest.Commit(t, c, kv.SetMax("updated", 20))
+	for _, redefines := range []bool{false, true} {
+		for name, buildTransactions := range map[string]func(key string) [][]kv.Operation{
+			"addition": func(key string) [][]kv.Operation { return [][]kv.Operation{{kv.Add(key, -4)}} },
+			"hold":     func(key string) [][]kv.Operation { return [][]kv.Operation{{kv.Add(key, -4), kv.Hold(time.Hour)}} },
+			"hold-and-bounds": func(key string) [][]kv.Operation {
+				return [][]kv.Operation{{kv.Add(key, -4), kv.Hold(time.Hour)}, {kv.SetMax(key, 20)}}
+			},
+		} {
+			key := fmt.Sprintf("%s/%t", name, redefines)
+			clienttest.Commit(t, c, kv.PutCounter(key, 10, 0, 10))
+			options, text := bulk.ImportOptions{Redefine: redefines}, "key,counter\nupdated,1\n"+key+",9\n"
+			options.OnStart = func(bulk.ImportKind) {
+				for _, operations := range buildTransactions(key) {
+					clienttest.Commit(t, c, operations...)
+				}
+			}
+			requireOverwrite(t, c, text, options, bulk.ImportNew, bulk.ErrPossibleRepeat)
+			requireOverwrite(t, c, text, bulk.ImportOptions{Redefine: redefines}, bulk.ImportResume, bulk.ErrPossibleRepeat)
+			clienttest.RequireCounter(t, c, key, 6)
+		}
+	}
+}
+
+// An addition that commits between an overwrite's read and its put must reject that put.
+func TestOverwriteUndoesNoConcurrentAddition(t *testing.T) {
+	const roundCount = 60
+	c := clienttest.Open(t, clustertest.Start(t, 1).GetConfig().Path)
+	for round := range roundCount {
+		key := fmt.Sprint("w/", round)
+		clienttest.Commit(t, c, kv.PutCounter(key, 10, 0, math.MaxInt64))
+		var addition errgroup.Group
+		startAddition := func(bulk.ImportKind) {
+			addition.Go(func() error {
+				// The delay only varies the interleaving: the assertion holds for all of them.
+				time.Sleep(time.Duration(round) * 50 * time.Microsecond)
+				_, err := c.Commit(t.Context(), "add-"+key, kv.Add(key, -4))
+				return err
+			})
+		}
+		_, importErr := overwriteRows(t, c, "key,counter\n"+key+",100\n", bulk.ImportOptions{OnStart: startAddition})
+		if err := addition.Wait(); err != nil {
+			t.Fatal(err)
+		}
+		if errors.Is(importErr, bulk.ErrPossibleRepeat) {
+			clienttest.RequireCounter(t, c, key, 6)
+		} else {
+			clienttest.RequireCounter(t, c, key, 96)
+		}
+	}
 }

@@ -19,7 +19,7 @@ func TestContendedBatchAboveTheReadLimitIsWrittenOnce(t *testing.T) {
 	for index := range rowCount {
 		key := fmt.Sprint("map/", index)
 		clienttest.Commit(t, c, kv.Put(key, make([]byte, kv.MaxValueBytes)))
-		if outcome, err := c.Commit(t.Context(), i.tags[0]+batch.formatAttemptName(index), kv.CheckAbsent(key)); outcome.Status != kv.StatusRejected {
+		if outcome, err := c.Commit(t.Context(), i.formatAttemptID(batch, index), kv.CheckAbsent(key)); outcome.Status != kv.StatusRejected {
 			t.Fatalf("outcome %+v and error %v, expected a rejection", outcome, err)
 		}
 		batch.records = append(batch.records, rowfile.Record{Operation: kv.Put(key, []byte("imported"))})

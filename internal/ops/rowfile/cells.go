@@ -3,8 +3,11 @@ package rowfile
 import (
 	"bytes"
 	"encoding/csv"
+	"errors"
 	"strings"
 )
+
+var errBareCarriageReturn = errors.New("a carriage return is outside quotes: save the file with LF or CRLF line endings, or put the cell in quotes")
 
 // cellReader is a csv.Reader that returns quoted cells byte for byte, and knows which are quoted.
 type cellReader struct {
@@ -25,13 +28,15 @@ func newCellReader(data []byte, delimiter rune) *cellReader {
 // readCells returns the cells of the next record. They are valid until the next call.
 func (r *cellReader) readCells() ([]string, error) {
 	cells, err := r.Read()
-	if err != nil || r.lines == nil {
+	if err != nil {
 		return cells, err
 	}
 	for index, cell := range cells {
-		if strings.Contains(cell, "\n") {
-			line, _ := r.FieldPos(index)
+		switch line, _ := r.FieldPos(index); {
+		case strings.Contains(cell, "\n"):
 			cells[index] = restoreLineBreaks(cell, r.lines[line-1:])
+		case strings.Contains(cell, "\r") && !r.isQuoted(index):
+			return nil, &csv.ParseError{StartLine: line, Line: line, Err: errBareCarriageReturn}
 		}
 	}
 	return cells, nil

@@ -122,18 +122,26 @@ func (h *csvHeader) parseChunk(chunk Chunk, visit recordVisitor) error {
 			lineErrors.AddLineError(chunk.firstLine+parseErr.StartLine-1, parseErr.Err)
 			continue
 		}
-		if !slices.ContainsFunc(cells, hasText) || h.isRepeatedHeader(cells, reader) {
-			continue
-		}
 		line, _ := reader.FieldPos(0)
 		line += chunk.firstLine - 1
-		if h.isOtherHeader(cells, reader) {
+		if isUnterminated := chunk.data[reader.InputOffset()-1] != '\n'; isUnterminated && h.mayBeTruncated(cells) {
+			err = errors.New("the file has the columns of an export and ends inside a line, so it may be truncated: export it again, or add a line break if it is complete")
+		} else if !slices.ContainsFunc(cells, hasText) || h.isRepeatedHeader(cells, reader) {
+			continue
+		} else if h.isOtherHeader(cells, reader) {
 			err = fmt.Errorf("this is a header with other columns than that in line %d: import each file separately, or put only the key in quotes if it is a row", h.line)
 		} else if err = h.fillRecord(&r, cells, reader); err == nil {
 			err = visit(line, &r)
 		}
 		lineErrors.AddLineError(line, err)
 	}
+}
+
+// mayBeTruncated reports whether cells could be the beginning of a longer line of an export.
+func (h *csvHeader) mayBeTruncated(cells []string) bool {
+	// The last cell, value_base64, is empty in a line that has a counter or a value.
+	isComplete := len(cells) == int(fieldCount) && cells[fieldCounter]+cells[fieldValue] != ""
+	return slices.Equal(h.names, fieldNames[:]) && !isComplete
 }
 
 func hasText(cell string) bool { return strings.TrimSpace(cell) != "" }

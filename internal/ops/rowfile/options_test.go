@@ -73,7 +73,7 @@ func TestKeyTemplateErrors(t *testing.T) {
 		{"w/${a}", "a,A,counter\n", `column "A" is not one of`},
 		{"w/${a}/${b}", "counter,a,b\n1,x\n", `line 2: column "b" is empty`},
 		{"w/${a}", "a,counter\n1.23457E+15,1\n", "a spreadsheet has rounded"},
-		{"w/${key}", "key,counter\nalice,1\nbob,2\nTotal,3\n", `line 4: key "Total" has 3, the sum`},
+		{"w/${key}", "key,counter\nalice,1\nbob,2\nTotal,3\n", `line 4: key "Total" has 3 and the name`},
 	} {
 		expectParseError(t, c.text, Options{Format: FormatCSV, KeyTemplate: c.template}, c.expected)
 	}

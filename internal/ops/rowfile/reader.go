@@ -10,7 +10,6 @@ import (
 	"unicode/utf8"
 
 	"golang.org/x/text/encoding/htmlindex"
-	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
 	"github.com/puckett-rail/puckett/kv"
@@ -72,7 +71,7 @@ type recordVisitor func(line int, text *recordText) error
 // NewReader checks the options. For CSV it finds the header and the delimiter.
 func NewReader(input io.Reader, options Options) (*Reader, error) {
 	buffered := bufio.NewReader(input)
-	// BOMOverride would decode UTF-16 too, but readLine checks only a named encoding for replaced input.
+	// The encoding must have a name, because readLine checks only then for input that the decoder has replaced.
 	if prefix, _ := buffered.Peek(len("\xff\xfe")); options.Encoding == "" {
 		options.Encoding = map[string]string{"\xff\xfe": "utf-16le", "\xfe\xff": "utf-16be"}[string(prefix)]
 	}
@@ -100,7 +99,7 @@ func NewReader(input io.Reader, options Options) (*Reader, error) {
 
 func newDecoder(name string) (transform.Transformer, error) {
 	if name == "" {
-		return unicode.BOMOverride(transform.Nop), nil
+		return transform.Nop, nil
 	}
 	encoding, err := htmlindex.Get(name)
 	if err != nil {
@@ -112,7 +111,7 @@ func newDecoder(name string) (transform.Transformer, error) {
 func (r *Reader) readHeader(template *keyTemplate) error {
 	var titleLines [][]byte
 	for r.header == nil {
-		line, err := r.readLine()
+		line, err := r.readLine(false)
 		switch isLast := len(line) == 0 || r.lineCount > maxTitleLineCount; {
 		case err != nil:
 			return err
@@ -147,11 +146,16 @@ func (r *Reader) checkTitleLines(lines [][]byte) error {
 	return lineErrors.GetError()
 }
 
-// readLine returns the next line with its terminator, or nothing at the end of the input.
-func (r *Reader) readLine() ([]byte, error) {
+// readLine returns the next line with its terminator, or nothing at the end of the input. Unless the line starts in
+// a quoted cell, it removes a byte order mark, which a concatenation of files has at the start of each part.
+func (r *Reader) readLine(isInQuotes bool) ([]byte, error) {
 	line, err := r.input.ReadSlice('\n')
-	if r.lineCount++; r.lineCount == 1 && r.encoding != "" {
+	if r.lineCount++; !isInQuotes {
 		line = bytes.TrimPrefix(line, []byte(byteOrderMark))
+	}
+	// A program on Windows that writes CRLF in text mode ends its lines with CR CR LF.
+	if bytes.HasSuffix(line, []byte("\r\r\n")) && isInQuotes == hasOddQuoteCount(line) {
+		line = append(bytes.TrimRight(line, "\r\n"), '\n')
 	}
 	switch {
 	case errors.Is(err, bufio.ErrBufferFull):
@@ -170,13 +174,15 @@ func (r *Reader) readLine() ([]byte, error) {
 	return nil, &LineError{Line: r.lineCount, Err: err}
 }
 
+func hasOddQuoteCount(line []byte) bool { return bytes.Count(line, []byte{'"'})%2 == 1 }
+
 // ReadChunk returns the next chunk, or io.EOF.
 func (r *Reader) ReadChunk() (Chunk, error) {
 	chunk := Chunk{Index: r.chunkCount, firstLine: r.lineCount + 1, data: make([]byte, 0, r.chunkBytes+r.chunkBytes/8)}
 	// A chunk ends only outside a quoted cell. After an unmatched quote it ends at a size limit
 	// instead, and ParseChunk reports the quote.
 	for isInQuotes := false; len(chunk.data) < r.chunkBytes || isInQuotes && len(chunk.data) < r.chunkBytes+maxRecordBytes; {
-		line, err := r.readLine()
+		line, err := r.readLine(isInQuotes)
 		if err != nil {
 			return Chunk{}, err
 		}
@@ -184,7 +190,7 @@ func (r *Reader) ReadChunk() (Chunk, error) {
 			break
 		}
 		chunk.data = append(chunk.data, line...)
-		if r.header != nil && bytes.Count(line, []byte{'"'})%2 == 1 {
+		if r.header != nil && hasOddQuoteCount(line) {
 			isInQuotes = !isInQuotes
 		}
 	}

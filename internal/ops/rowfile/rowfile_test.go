@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"math/rand/v2"
 	"reflect"
 	"strings"
 	"testing"
@@ -47,6 +46,8 @@ func TestSpreadsheetFormsGiveTheSameRows(t *testing.T) {
 	forms := map[string]string{
 		"clean":                 clean,
 		"byte order mark, CRLF": "\ufeff" + strings.NewReplacer("\nc", "\nc", "\n", "\r\n").Replace(clean),
+		"CR CR LF":              strings.NewReplacer("\nc", "\nc", "\n", "\r\r\n").Replace(clean),
+		"concatenated parts":    strings.NewReplacer("\nw", "\n\ufeffw", "\nnote", "\n\ufeff\"note\"").Replace(clean),
 		"spaces after commas":   strings.NewReplacer(", ", ", ", ",", ", ").Replace(clean),
 		"UTF-16":                utf16Text,
 		"title and empty rows":  "Stock for 12\" tickets,,,\n,,,\n" + clean + ",,,\n\n",
@@ -95,29 +96,27 @@ func TestErrorsNameLineAndCause(t *testing.T) {
 	}
 }
 
-func TestTotalsAreFoundByValue(t *testing.T) {
+func TestTotalsAreFoundByLabelOrByALargeSum(t *testing.T) {
 	// Each text follows the header key;counter;value. An empty expectation means that it is data.
+	const wallets = "w/a;1000\nw/b;2500\nw/c;700\n"
 	for text, expected := range map[string]string{
-		"w/a;100\nw/b;250\nSumme;350\n":                       `line 4: key "Summe" has 350, the sum of lines 2 to 3`,
+		"w/a;100\nw/b;250\nSumme;350\n":                       `line 4: key "Summe" has 350 and the name of a total`,
 		"alice;100\nbob;250\n\n合計;350\n":                      `line 5: key "合計"`,
-		"w/a;100\nTotal/Somme;100\n":                          `line 3: key "Total/Somme"`,
 		"1001;100\n1002;250\nTotal 2027;350\n":                `line 4: key "Total 2027"`,
-		"w/a;100\nw/b;250\n\"Summe; netto\";350\n":            `line 4: key "Summe; netto"`,
 		"w/a;;100\nnote;;text\nw/b;;250\nИтого;;350\n":        `line 5: key "Итого"`,
-		"Suma;350\nalice;100\nbob;250\n":                      `line 2: key "Suma" has 350, the sum of lines 3 to 4`,
-		"s/1;7\nw/a;100\nw/b;250\nWallets;350\ns/2;9\n":       `line 5: key "Wallets" has 350, the sum of lines 3 to 4`,
-		"s/1;7\nWallets;350\nw/a;100\nw/b;250\ns/2;9\n":       `line 3: key "Wallets" has 350, the sum of lines 4 to 5`,
-		"zoe;7\n;\nalice;100\nbob;250\nSubtotal;350\nyan;9\n": `line 6: key "Subtotal" has 350, the sum of lines 4 to 5`,
-		"w/a;100\nw/b;250\nw/c;350\n":                         "",
-		"user1;100\nuser2;250\nuser3;350\n":                   "",
-		"User:a;100\nUser:b;250\nUser:c;350\n":                "",
-		"alice;100\nbob;100\n":                                "",
-		"w/a;0\nw/b;0\nrevenue;0\n":                           "",
+		"zoe;7\n;\nalice;100\nbob;250\nSubtotal;350\nyan;9\n": `line 6: key "Subtotal"`,
 		"w/a;100\nw/b;250\ntotal;7\n":                         `line 4: key "total" has 7 and the name of a total`,
 		"w/a;100\nGrand\u00a0Sub-total(EUR);7\n":              `line 3: key "Grand`,
 		"w/a;100\nNorth Total:;7\nw/b;250\n":                  `line 3: key "North Total:"`,
+		wallets + "Összesen:;4200\n":                          `line 5: key "Összesen:" has 4200, the sum of all rows above it`,
+		wallets + "\"Suma; netto\";4200\nnote;;text\n":        `line 5: key "Suma; netto"`,
+		wallets + "w/d;4200\n":                                "",
+		wallets + "\"carol\";4200\n":                          "",
+		wallets + "carol;4200\nw/d;1\n":                       "",
+		"alice;1000\nbob;2000\ncarol;3000\n":                  "",
+		"day;40\nsingle;2\ndouble;3\nbicycle;5\nwindow;50\n":  "",
+		"w/a;0\nw/b;0\nw/c;0\nrevenue;0\n":                    "",
 		"w/a;100\n\"total\";7\nw/total;8\ntotal_sales;9\n":    "",
-		"alice;100\nbob;250\n\"carol\";350\n":                 "",
 	} {
 		_, err := parseAll("key;counter;value\n"+text, Options{Format: FormatCSV, ChunkBytes: 1})
 		if (err == nil) != (expected == "") || err != nil && !strings.HasPrefix(err.Error(), expected) {
@@ -127,24 +126,6 @@ func TestTotalsAreFoundByValue(t *testing.T) {
 	_, err := parseAll("\"key\",\"counter\"\n\"a\",1\n\"b\",2\n\"Summe\",3\n", Options{Format: FormatCSV})
 	if _, isTotal := errors.AsType[*TotalError](err); !isTotal {
 		t.Errorf("file that quotes all text: error %v, expected a TotalError", err)
-	}
-}
-
-func TestStaleTotalWithNonEnglishLabelIsRefused(t *testing.T) {
-	for _, label := range []string{"Summe", "Итого", "合計", "Összesen:", "Σύνολο 2027", "المجموع", "कुल", "Tổng cộng", "SUMA", "(Total)", "Total*", "Ges.-Summe"} {
-		for _, layout := range []string{
-			"w/a,1000\nw/b,2500\nw/c,700\nLABEL,3500\n",
-			"w/a,1000\nw/b,2500\nw/c,700\nw/d,90\nLABEL,4200\nLiczba,3\n",
-			"LABEL,5000\n1001,1000\n1002,2500\n",
-			"ann@example.org,10\nbo@example.org,25\n\nLABEL,36\nrevenue,0\n",
-			"n1,10\nn2,20\nLABEL,31\ns1,10\ns2,30\nSouth LABEL,42\n",
-		} {
-			text := strings.ReplaceAll(layout, "LABEL", label)
-			_, err := parseAll("key,counter\n"+text, Options{Format: FormatCSV})
-			if total, isTotal := errors.AsType[*TotalError](err); !isTotal || !strings.HasSuffix(total.Key, label) {
-				t.Errorf("%q: error %v, expected a TotalError for %q", text, err, label)
-			}
-		}
 	}
 }
 
@@ -165,25 +146,6 @@ func TestTextKeysThatAreDataAreAccepted(t *testing.T) {
 	} {
 		if _, err := parseAll("key,counter\n"+text, Options{Format: FormatCSV}); err != nil {
 			t.Errorf("%q: %v", text, err)
-		}
-	}
-}
-
-func TestRandomKeysAreNoStaleTotals(t *testing.T) {
-	const upperCase, lowerCase, digits = "ABCDEFGHIJKLMNOPQRSTUVWXYZ", "abcdefghijklmnopqrstuvwxyz", "0123456789"
-	random := rand.New(rand.NewPCG(1, 1))
-	for _, alphabet := range []string{upperCase + lowerCase + digits, upperCase, lowerCase + digits} {
-		for range 300 {
-			var text strings.Builder
-			for range 20 {
-				for range 3 + random.IntN(6) {
-					text.WriteByte(alphabet[random.IntN(len(alphabet))])
-				}
-				fmt.Fprintf(&text, ",%d\n", random.IntN(100000))
-			}
-			if _, err := parseAll("key,counter\n"+text.String(), Options{Format: FormatCSV}); err != nil {
-				t.Errorf("%q: %v", text.String(), err)
-			}
 		}
 	}
 }

@@ -1,0 +1,91 @@
+package bulk
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/puckett-rail/puckett/internal/ops/rowfile"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+var (
+	// ErrMissingMin reports a negative counter for which neither the file nor an existing row has a min.
+	ErrMissingMin = errors.New("a new counter with a negative value needs a min")
+	// ErrPossibleRepeat reports an import that may repeat an earlier one, and needs an ID to show that it does not.
+	ErrPossibleRepeat = errors.New("this may repeat an earlier import")
+)
+
+// checkOverwrite fails if the options do not let record replace existing.
+func (i *importer) checkOverwrite(ctx context.Context, existing *kv.Row, record *rowfile.Record) error {
+	put := i.buildPut(record)
+	if i.keepsDefinitions() {
+		if !existing.Exists() && put.Number < put.Min {
+			return fmt.Errorf("%w: key %q does not exist, and has counter %d", ErrMissingMin, put.Key, put.Number)
+		}
+		if err := CheckRedefinition(existing, &put); err != nil {
+			return err
+		}
+	}
+	if !i.keepsAdditions() {
+		return nil
+	}
+	// A repeat looks like a new import if one row of its file has changed.
+	if hasAdditions(existing) && (put.Kind != kv.OperationPutCounter || put.Number != existing.Counter) {
+		return fmt.Errorf("%w: key %q has had additions since it was last set, and the file would undo them", ErrPossibleRepeat, put.Key)
+	}
+	switch isHeld, err := i.holds.isHeld(ctx, i.client, put.Key, existing); {
+	case err != nil:
+		return fmt.Errorf("the active holds of key %q cannot be listed: %w", put.Key, err)
+	case isHeld:
+		return fmt.Errorf("%w: key %q has an active hold, whose units the file may include", ErrPossibleRepeat, put.Key)
+	}
+	return nil
+}
+
+// hasAdditions reports whether row has had an addition since its last put or change of bounds, or was created by one and has had neither.
+func hasAdditions(row *kv.Row) bool {
+	return row.Version.DeltaCount > 0 || row.CreationTimestamp != 0 && row.CreationTimestamp == row.Version.Timestamp
+}
+
+// checkRepeat fails unless a completed overwrite of the same rows satisfies record. Without an ID, the command may be a
+// retry, which must not undo later writes, or a return to an earlier file, which must not be skipped. So the row must equal record.
+func (i *importer) checkRepeat(_ context.Context, existing *kv.Row, record *rowfile.Record) error {
+	put := i.buildPut(record)
+	if i.options.ID != "" {
+		statesMin, statesMax := getStatedDefaults(record)
+		if existing.Kind == kv.RowCounter && (statesMin && existing.Min != put.Min || statesMax && existing.Max != put.Max) {
+			return fmt.Errorf("%w: key %q has other bounds than the file, and the completed import with this ID may have omitted them", ErrPossibleRepeat, put.Key)
+		}
+		return nil
+	}
+	expected := *existing
+	failure := expected.Apply(&put, 0)
+	hasSameCounter := expected.Counter == existing.Counter && expected.Min == existing.Min && expected.Max == existing.Max
+	if failure != kv.FailureNone || expected.Kind != existing.Kind || !hasSameCounter || !bytes.Equal(expected.Value, existing.Value) {
+		return fmt.Errorf("%w: an overwrite with the same rows has completed, and key %q now differs from the file", ErrPossibleRepeat, put.Key)
+	}
+	return nil
+}
+
+// checkExistingRows applies check to every record of source and its current row, except in the batches that an interrupted import has finished.
+func (i *importer) checkExistingRows(ctx context.Context, source *Source, check func(context.Context, *kv.Row, *rowfile.Record) error) error {
+	var lineErrors sharedErrorList
+	err := visitBatches(ctx, source, i.client.GetShardCount(), i.batchPrefix, func(ctx context.Context, b *importBatch) error {
+		return i.visitUnfinishedParts(ctx, b, func(part *importBatch) error {
+			rows, err := i.readRows(ctx, part.records)
+			if err != nil {
+				return err
+			}
+			for index := range rows {
+				if err := check(ctx, &rows[index], &part.records[index]); err != nil {
+					_ = lineErrors.addError(&rowfile.LineError{Line: part.records[index].Line, Err: err})
+				}
+			}
+			return nil
+		}, func(int) {})
+	})
+	return cmp.Or(err, lineErrors.list.GetError())
+}
