@@ -7,7 +7,11 @@
 // See journal/overload.md.
 package flow
 
-import "time"
+import (
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/base/mutation"
+)
 
 const (
 	// The latency target is a fraction of the clients' timeout within these bounds.
@@ -15,6 +19,8 @@ const (
 	targetsPerTimeout    = 6
 	// baseLatencyFactor keeps the target above what a distant or slow shard needs without any queue.
 	baseLatencyFactor = 2
+	// A latency of queueingFactor times a provisional base latency shows that it depends on the work in progress.
+	queueingFactor = 1.75
 	// Batches gain little from more than efficientCount transactions, which only take more memory and
 	// cache. Above it, the target falls in inverse proportion to the count. Below inefficientCount it
 	// rises in the same way, up to maxTargetFactor, because the throughput then falls with the count.
@@ -54,6 +60,9 @@ type Limit struct {
 	peakCount, previousPeakCount, roundSampleCount int
 	// latency is the moving average of the samples, and baseLatency its value without queueing.
 	latency, baseLatency time.Duration
+	// lowUseLatency is baseLatency at the last use of at most baseCount, and highUseSampleCount counts the samples since.
+	lowUseLatency      time.Duration
+	highUseSampleCount int
 }
 
 // NewPeerLimit returns a Limit for one participant's share of the work. It starts lower, so that a slow
@@ -93,16 +102,36 @@ func (l *Limit) scaleTarget(target time.Duration, usedCount int) time.Duration {
 	}
 }
 
+// updateLatencies adds a sample to latency, and measures baseLatency.
+//
+// When the round-trip time jumps, nothing completes for a while, so the use is high before the first slow sample.
+// A new leader has no low use at all. So the first samples at a high use are a provisional baseLatency. It lets the
+// limit grow, and is discarded if the latency then grows too.
+func (l *Limit) updateLatencies(latency time.Duration, usedCount int) {
+	l.latency += (latency - l.latency) / smoothingWeight
+	switch {
+	case usedCount <= baseCount>>l.shift:
+		l.baseLatency, l.lowUseLatency, l.highUseSampleCount = l.latency, l.latency, 0
+	case l.highUseSampleCount < spareLimit>>l.shift && !mutation.IsActive("round-trip-jump-counts-as-queueing"):
+		if l.highUseSampleCount == 0 {
+			l.latency = latency
+		}
+		l.highUseSampleCount++
+		l.baseLatency = l.latency
+	case float64(l.latency) > queueingFactor*float64(l.baseLatency):
+		l.baseLatency = l.lowUseLatency
+	default:
+		l.baseLatency, l.lowUseLatency = min(l.baseLatency, l.latency), min(l.lowUseLatency, l.latency)
+	}
+}
+
 // RecordLatency adjusts the limit for work that has just been completed, and has yet to call EndWork.
 func (l *Limit) RecordLatency(latency, target time.Duration) {
 	usedCount := max(l.peakCount, l.previousPeakCount)
 	if l.roundSampleCount++; l.roundSampleCount >= min(usedCount, l.GetLimit()) {
 		l.peakCount, l.previousPeakCount, l.roundSampleCount = l.count, l.peakCount, 0
 	}
-	l.latency += (latency - l.latency) / smoothingWeight
-	if usedCount <= baseCount>>l.shift || l.latency < l.baseLatency {
-		l.baseLatency = l.latency
-	}
+	l.updateLatencies(latency, usedCount)
 	target = l.scaleTarget(target, usedCount)
 	// Far below the target, one round covers half of the distance to it.
 	ratio := float64(max(latency, 1)) / max(float64(target), baseLatencyFactor*float64(l.baseLatency))

@@ -22,6 +22,7 @@ var allMutations = slices.Concat(
 	deletionMutations,
 	exclusionMutations,
 	feedMutations,
+	flowMutations,
 	holdMutations,
 	lockMutations,
 	lossMutations,

@@ -33,8 +33,9 @@ const (
 	priorityHeadroom = 4
 	maxQueuedCount   = 1 << 18
 	maxQueuedBytes   = 64 << 20
-	// maxSealedCount pauses admission while the log is this many full batches behind.
-	maxSealedCount = 4
+	// maxQueuedBatchCount pauses admission while this many full batches wait for their proposal. Proposed batches do not
+	// count: over a slow link, the prepares of other shards keep max_proposals_in_flight of them in flight at any load.
+	maxQueuedBatchCount = 3
 )
 
 // timeoutWindow is the period over which a leader remembers the longest timeout of its clients.
@@ -128,7 +129,7 @@ func (a *Controller) hasCapacity(headroom int) bool {
 	return a.limit.GetCount() < headroom*a.limit.GetLimit() && a.classBytes[ClassLockWait] < maxTotalLockWaitBytes+(headroom-1)*maxLockWaitBytes &&
 		a.classCounts[ClassLockWait] < maxTotalLockWaitCount+(headroom-1)*maxLockWaitCount && a.classCounts[ClassDiskWait] < headroom*MaxDiskWaitCount &&
 		a.classCounts[ClassUnitWait] < headroom*maxUnitWaitCount &&
-		otherBytes < headroom*maxActiveBytes && a.log.CountSealedBatches() < headroom*maxSealedCount
+		otherBytes < headroom*maxActiveBytes && a.log.CountQueuedBatches() < headroom*maxQueuedBatchCount
 }
 
 // hasBulkCapacity does not count ignoredBytes of the started bulk transactions.

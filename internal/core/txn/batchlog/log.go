@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/base/pool"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/lock"
@@ -125,10 +126,15 @@ func (log *Log) GetOpenSequence() uint64 { return log.open.sequence }
 // GetDueTime returns the time at which the open batch must be proposed, or env.Never.
 func (log *Log) GetDueTime() time.Duration { return log.open.dueTime }
 
-// CountSealedBatches returns the number of batches that are sealed and not applied.
-func (log *Log) CountSealedBatches() int { return len(log.sealed) }
+// CountQueuedBatches returns the number of sealed batches that wait for their proposal.
+func (log *Log) CountQueuedBatches() int {
+	if mutation.IsActive("admission-counts-proposed-batches") {
+		return len(log.sealed)
+	}
+	return len(log.sealed) - log.takenCount
+}
 
-// CountSealedBytes returns the size of those batches.
+// CountSealedBytes returns the size of the batches that are sealed and not applied.
 func (log *Log) CountSealedBytes() (byteCount int) {
 	for _, b := range log.sealed {
 		byteCount += len(b.data)
