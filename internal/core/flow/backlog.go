@@ -13,6 +13,8 @@ const (
 	minRefusalCount = 32
 	// A queue refuses nothing until it has been busy for 1/earlyRefusalFactor of the timeout.
 	earlyRefusalFactor = 10
+	// A timeout below 1/shortTimeoutDivisor of the mean is too short to be evidence of overload.
+	shortTimeoutDivisor = 4
 	// maxWaitSeconds bounds the predicted wait of a queue that serves nothing.
 	maxWaitSeconds = 1e6
 	// Overload is sustained once refusals have continued for sustainedTime, with no gap that long.
@@ -45,8 +47,10 @@ type Backlog struct {
 	// servedCount items left the queue in the busy time since intervalStart.
 	intervalStart time.Duration
 	servedCount   int
-	// rate is in items per second.
+	// rate is in items per second. It is 0 until an interval with service is complete.
 	rate float64
+	// meanTimeout is the moving average of the timeouts that CheckArrival has accepted.
+	meanTimeout time.Duration
 	// emptyStart is when the queue last became empty.
 	emptyStart time.Duration
 	// refusalStart and refusalEnd bound the current series of refusals.
@@ -78,7 +82,7 @@ func (b *Backlog) RemoveItem(now time.Duration, wasServed bool) {
 // is overloaded anyway.
 func (b *Backlog) ResumeService(now time.Duration) {
 	if !b.IsRefusing(now) {
-		*b = Backlog{count: b.count, busyStart: now, intervalStart: now, emptyStart: now}
+		*b = Backlog{count: b.count, meanTimeout: b.meanTimeout, busyStart: now, intervalStart: now, emptyStart: now}
 	}
 }
 
@@ -90,13 +94,29 @@ func (b *Backlog) updateRate(now time.Duration) {
 	}
 }
 
+// getRate estimates the rate from the current interval until one is complete.
+func (b *Backlog) getRate(now time.Duration) float64 {
+	if b.updateRate(now); b.rate > 0 || b.servedCount == 0 {
+		return b.rate
+	}
+	return float64(b.servedCount) / max(now-b.intervalStart, time.Microsecond).Seconds()
+}
+
 // CheckArrival returns 0 if the queue should accept an item that has this timeout left. Otherwise it
-// records a refusal, and returns the delay after which the client may try again.
+// returns the delay after which the client may try again.
+//
+// A series of refusals makes the queue stricter for all arrivals. So the refusal of a timeout that is much shorter than
+// those of the queued items, as that of a last retry, neither begins nor continues one.
 func (b *Backlog) CheckArrival(now, timeout time.Duration) (retryDelay time.Duration) {
 	if b.count < minRefusalCount || timeout >= b.getMinTimeout(now) {
+		b.meanTimeout += (timeout - b.meanTimeout) / smoothingWeight
 		return 0
 	}
-	b.RecordRefusal(now)
+	if timeout >= b.meanTimeout/shortTimeoutDivisor {
+		b.RecordRefusal(now)
+	} else if !b.IsRefusing(now) {
+		return MinRetryDelay
+	}
 	return b.GetRetryDelay(now)
 }
 
@@ -117,7 +137,7 @@ func (a ArrivalLimit) AcceptsArrival(earlierCount int, timeout time.Duration) bo
 // GetArrivalLimit applies while IsRefusing. An item needs serviceTime after it has left the queue.
 func (b *Backlog) GetArrivalLimit(now, serviceTime time.Duration) ArrivalLimit {
 	wait := b.predictWait(now)
-	rate := max(b.rate, minRefusalCount/arrivalLimitWait.Seconds())
+	rate := max(b.getRate(now), minRefusalCount/arrivalLimitWait.Seconds())
 	limit := ArrivalLimit{
 		MinTimeout:     max(WaitsPerTimeout*wait, wait+serviceTime),
 		TimeoutPerItem: time.Duration(WaitsPerTimeout*float64(time.Second)/rate) + 1,
@@ -138,8 +158,7 @@ func (b *Backlog) predictWait(now time.Duration) time.Duration {
 	if b.count < minRefusalCount {
 		return 0
 	}
-	b.updateRate(now)
-	return time.Duration(min(float64(b.count)/b.rate, maxWaitSeconds) * float64(time.Second))
+	return time.Duration(min(float64(b.count)/b.getRate(now), maxWaitSeconds) * float64(time.Second))
 }
 
 func (b *Backlog) getMinTimeout(now time.Duration) time.Duration {

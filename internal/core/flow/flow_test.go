@@ -63,6 +63,26 @@ func TestLimitDoesNotTakeDistanceForLoad(t *testing.T) {
 	}
 }
 
+func TestLimitGrowsAfterARoundTripJumpAndFallsAfterASurge(t *testing.T) {
+	const target = 200 * time.Millisecond
+	runAfterIdleTime := func(roundCount int, baseLatency, itemTime time.Duration) int {
+		var limit Limit
+		for range 100 {
+			limit.BeginWork()
+			limit.RecordLatency(time.Millisecond, target)
+			limit.EndWork()
+		}
+		runRounds(&limit, roundCount, baseLatency, itemTime, target)
+		return limit.GetLimit()
+	}
+	if actual := runAfterIdleTime(3, time.Second, 0); actual < 3*spareLimit {
+		t.Errorf("limit is %d after three rounds on an idle server that is 1 s away, expected at least %d", actual, 3*spareLimit)
+	}
+	if actual, expected := runAfterIdleTime(20, 0, 2*time.Millisecond), int(maxTargetFactor*100); actual > expected*11/10 {
+		t.Errorf("limit is %d on a server that needs 2 ms an item, expected about %d", actual, expected)
+	}
+}
+
 func TestUnusedLimitShrinks(t *testing.T) {
 	var limit Limit
 	runRounds(&limit, 20, 0, 100*time.Microsecond, maxTarget)
@@ -180,5 +200,44 @@ func TestWindowSettlesAtTheCongestionThreshold(t *testing.T) {
 		if window.count < threshold*9/10 || window.count > threshold*11/10 {
 			t.Errorf("%d requests in flight, expected about %d", window.count, threshold)
 		}
+	}
+}
+
+// The queue has a burst that it serves in 3 s. Calls with 1 ms left arrive from before its first rate interval until its end.
+func TestShortTimeoutsDoNotCauseRefusalsOfLongOnes(t *testing.T) {
+	const burstCount, longTimeout, shortTimeout = 3000, 50 * time.Second, time.Millisecond
+	var backlog Backlog
+	addLongArrival := func(now time.Duration) {
+		t.Helper()
+		if backlog.CheckArrival(now, longTimeout) > 0 {
+			t.Fatalf("at %v: a timeout of %v is refused at length %d", now, longTimeout, backlog.GetCount())
+		}
+		backlog.AddItem(now)
+	}
+	for range burstCount {
+		addLongArrival(0)
+	}
+	for now := time.Millisecond; now < 2*time.Second; now += time.Millisecond {
+		if backlog.CheckArrival(now, shortTimeout) == 0 {
+			t.Fatalf("at %v: a timeout of %v is accepted at length %d", now, shortTimeout, backlog.GetCount())
+		}
+		if backlog.RemoveItem(now, true); now%(100*time.Millisecond) == 0 {
+			addLongArrival(now)
+		}
+	}
+}
+
+func TestBacklogPredictsAWaitBeforeItsFirstRateInterval(t *testing.T) {
+	const now, itemCount = rateInterval / 2, 200
+	var backlog Backlog
+	for range itemCount {
+		backlog.AddItem(0)
+	}
+	for range itemCount / 2 {
+		backlog.RemoveItem(now, true)
+	}
+	backlog.RecordRefusal(now)
+	if minTimeout := backlog.GetArrivalLimit(now, 0).MinTimeout; minTimeout != WaitsPerTimeout*now || backlog.CheckArrival(now, time.Second) > 0 {
+		t.Errorf("MinTimeout is %v or a timeout of 1 s is refused, expected a predicted wait of %v", minTimeout, now)
 	}
 }
