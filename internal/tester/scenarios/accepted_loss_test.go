@@ -62,6 +62,8 @@ func (f *lossFixture) loseCommits() {
 	f.RunAcceptedLoss(0, func() { hasResumed = true })
 	f.AwaitCalls(f.earlierCalls...)
 	f.AwaitReadiness()
+	// Shard 1 pings an unreachable shard every 200 ms, and refuses its transactions until the first answer.
+	f.RunFor(250 * time.Millisecond)
 }
 
 func (f *lossFixture) readCounters() []kv.Row {

@@ -145,13 +145,17 @@ func TestUnreachableShardRefusesImmediatelyAndRecovers(t *testing.T) {
 	h.ConnectShard(0)
 }
 
-func TestShardWithoutLeaderRefusesAtDeadlineAndStopsProbing(t *testing.T) {
+func TestShardWithoutLeaderRefusesAfterAnElectionTimeAndStopsProbing(t *testing.T) {
 	h := sessiontest.NewHarness(t, session.Config{})
 	h.Leaders[0] = wire.NoLeader
-	result := h.StartCommit(0, session.Options{Timeout: 4 * time.Second})
-	h.AdvanceTime(4 * time.Second)
-	result.RequireStatus(t, kv.StatusRefused, kv.RefusalUnavailable)
-	h.AdvanceTime(exchange.IdleTimeout)
+	short, long := h.StartCommit(0, session.Options{Timeout: time.Second}), h.StartCommit(0, session.Options{})
+	h.AdvanceTime(3 * time.Second)
+	short.RequireStatus(t, kv.StatusRefused, kv.RefusalUnavailable)
+	long.RequireStatus(t, kv.StatusRefused, kv.RefusalUnreachable)
+	late := h.StartCommit(0, session.Options{})
+	h.AdvanceTime(2 * exchange.ResponseTimeout)
+	late.RequireStatus(t, kv.StatusRefused, kv.RefusalUnreachable)
+	h.AdvanceTime(exchange.IdleTimeout + session.DefaultTimeout)
 	sessiontest.RequireEqual(t, "next wake-up", h.Advance(), session.Never)
 }
 

@@ -23,6 +23,9 @@ const (
 	// unreachableRoundCount is the number of rounds (about 2 s) without an answer from the leader
 	// or from a majority, after which calls are refused. Counting rounds, not time, discounts a pause of the client itself.
 	unreachableRoundCount = 44
+	// leaderlessWait is how long a call then still waits for a shard whose majority answers without a leader. The
+	// answers to one more round arrive in that time, so a call that follows the election is not refused.
+	leaderlessWait = 2 * maxProbeInterval
 	// idleTimeout is the time after its last use at which a shard without a leader is no longer probed.
 	idleTimeout = 5 * time.Second
 )
@@ -82,6 +85,9 @@ func (r *Router) expectResponse(route *route, now time.Duration) {
 func (r *Router) recordResponse(route *route, replica int) {
 	isLeader := route.isServing && replica == route.leader
 	if route.respondedReplicas |= 1 << replica; isLeader || bits.OnesCount8(route.respondedReplicas) > keyspace.ReplicaCount/2 {
+		if route.isUnreachable {
+			route.leaderMissedRoundCount = 0 // The election begins only now.
+		}
 		route.shardMissedRoundCount, route.respondedReplicas, route.isUnreachable = 0, 0, false
 	}
 	if isLeader {
@@ -159,7 +165,7 @@ func (r *Router) HandleDisconnect(peer wire.Address) {
 func (r *Router) HandleDenial(shard keyspace.ShardID, reason string) {
 	route := &r.routes[shard]
 	// A refusal is an answer. Later calls must not end as unreachable, which invites a retry.
-	route.shardMissedRoundCount, route.isUnreachable = 0, false
+	route.shardMissedRoundCount, route.leaderMissedRoundCount, route.isUnreachable = 0, 0, false
 	route.visitQueued(func(e *exchange) {
 		r.finishExchange(e, &wire.Response{Code: wire.CodeDenied, Message: reason})
 	})
@@ -226,6 +232,7 @@ func (r *Router) AdvanceRoutes(now time.Duration) {
 func (r *Router) runProbeRound(route *route, now time.Duration) {
 	if route.isIdle(now) {
 		route.dueTime, route.isUnreachable, route.shardMissedRoundCount, route.fullReplicas = Never, false, 0, 0
+		route.leaderMissedRoundCount = 0
 		return
 	}
 	for replica := range keyspace.ReplicaCount {
@@ -244,7 +251,20 @@ func (r *Router) runProbeRound(route *route, now time.Duration) {
 		r.requeueInFlight(route)
 		// Queueing again refuses every exchange that is not unknown.
 		route.visitQueued(r.requeueExchange)
+	} else if route.leaderMissedRoundCount > unreachableRoundCount && !route.isUnreachable {
+		r.refuseLeaderlessCalls(route, now)
 	}
+}
+
+// refuseLeaderlessCalls keeps the calls of a shard that cannot elect a leader from using the memory of callers until their deadlines.
+func (r *Router) refuseLeaderlessCalls(route *route, now time.Duration) {
+	route.visitQueued(func(e *exchange) {
+		if startTime := e.Deadline - e.timeout; e.isUnknown() || now-startTime < leaderlessWait {
+			r.requeueExchange(e)
+		} else {
+			r.failExchange(e, kv.RefusalUnreachable)
+		}
+	})
 }
 
 // isBlockedByFullDisks reports whether a full disk is the probable reason why the shard has no leader.
