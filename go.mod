@@ -2,6 +2,9 @@ module github.com/puckett-rail/puckett
 
 go 1.26.8
 
+// Listeners use plain TCP, because a Multipath TCP socket does not support every option, such as TCP_USER_TIMEOUT.
+godebug multipathtcp=0
+
 require (
 	connectrpc.com/connect v1.21.1
 	connectrpc.com/grpcreflect v1.3.1

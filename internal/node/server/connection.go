@@ -44,10 +44,7 @@ func (l *limitingListener) Accept() (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(l.ctx, maxSlotWait)
 	defer cancel()
 	for ; err == nil; socket, err = l.Listener.Accept() {
-		if setUserTimeout(socket) != nil {
-			_ = socket.Close() // Only a broken socket refuses the option.
-			continue
-		}
+		_ = setUserTimeout(socket) // Without the option, a vanished client is only noticed later.
 		if slot, err := l.limiter.AcquireSlot(ctx, socket, idleGracePeriod); err == nil {
 			return &clientConnection{Conn: batchconn.New(&countedSocket{Conn: socket, slot: slot}), slot: slot, responsePools: l.responsePools}, nil
 		}

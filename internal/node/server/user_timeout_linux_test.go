@@ -47,3 +47,19 @@ func TestAcceptedConnectionHasUserTimeout(t *testing.T) {
 		t.Errorf("TCP_USER_TIMEOUT is %d ms with error %v, expected %v", milliseconds, err, subscriberTimeout)
 	}
 }
+
+func TestListenersDoNotUseMultipathTCP(t *testing.T) {
+	if new(net.ListenConfig).MultipathTCP() {
+		t.Error("listeners use Multipath TCP by default, expected multipathtcp=0 from go.mod")
+	}
+}
+
+// The zero net.TCPConn refuses every option.
+func TestSocketThatRefusesTheUserTimeoutIsServed(t *testing.T) {
+	inner := &pipeListener{connections: make(chan net.Conn, 1)}
+	inner.connections <- new(net.TCPConn)
+	close(inner.connections)
+	if _, err := newLimitingListener(inner, 1).Accept(); err != nil {
+		t.Errorf("Accept returned %v, expected the connection", err)
+	}
+}
