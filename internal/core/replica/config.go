@@ -7,6 +7,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/replica/rejoin"
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
@@ -81,6 +82,8 @@ type Recovered struct {
 	FirstIndex uint64
 	// Marker is the argument of the last Marker.Store, or empty.
 	Marker []byte
+	// Disk is the result of rejoin.ClassifyDisk for these files. It must not be a refusal.
+	Disk rejoin.DiskState
 }
 
 // Config connects a Replica to its environment.
@@ -88,14 +91,8 @@ type Config struct {
 	Self wire.Address
 	// Generation is that of this instance of Self.
 	Generation Generation
-	// MinRecoveryEpoch is the shard's recovery epoch as recorded outside the data directory.
+	// MinRecoveryEpoch is the highest of the cluster file and of the saved MachineRecord.
 	MinRecoveryEpoch format.RecoveryEpoch
-	// SaveRecoveryEpoch makes its argument the MinRecoveryEpoch of later starts. It is called before the first message of a new recovery epoch.
-	SaveRecoveryEpoch func(format.RecoveryEpoch)
-	// HasJoinRecord is true if the machine has a record of SaveJoin. Without one, it may have lost that of SaveRecoveryEpoch too.
-	HasJoinRecord bool
-	// SaveJoin records, outside the data directory, that the replica has joined its group. It is called once, before the first acknowledgement.
-	SaveJoin func()
 	// GetWallClock numbers a new recovery epoch.
 	GetWallClock func() time.Time
 	Options      Options

@@ -33,7 +33,7 @@ type exclusion struct {
 	log    *entryLog
 	writer *logWriter
 	sender *peerSender
-	rejoin *rejoin
+	rejoin *rejoiner
 
 	// partnerReport is the first report that can confirm phaseFenced, or nil. Invariant: it is of
 	// the current epoch.

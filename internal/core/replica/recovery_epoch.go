@@ -63,11 +63,8 @@ func (r *Replica) followRecoveryEpoch(recoveryEpoch format.RecoveryEpoch) {
 }
 
 // enterRecoveryEpoch moves to the first term of recovery epoch. The Raft node must be stopped.
-func (r *rejoin) enterRecoveryEpoch(recoveryEpoch format.RecoveryEpoch) {
+func (r *rejoiner) enterRecoveryEpoch(recoveryEpoch format.RecoveryEpoch) {
 	r.logger.Warn("the shard may have lost committed transactions; entering a new history", "history", recoveryEpoch)
-	if !mutation.IsActive("history-is-not-recorded") {
-		r.saveRecoveryEpoch(recoveryEpoch)
-	}
 	r.state.raiseTerm(recoveryEpoch.GetFirstTerm(), r.self)
 	r.writer.isDirty = true
 	// The partner may have dropped its fence, so this disk no longer has every commit.
@@ -80,12 +77,12 @@ func (r *rejoin) enterRecoveryEpoch(recoveryEpoch format.RecoveryEpoch) {
 	}
 }
 
-func (r *rejoin) getNextRecoveryEpoch() format.RecoveryEpoch {
+func (r *rejoiner) getNextRecoveryEpoch() format.RecoveryEpoch {
 	return format.GetRecoveryEpoch(r.state.term).GetNext(r.getWallClock())
 }
 
 // isOfEarlierRecoveryEpoch reports whether a peer in term has yet to learn of the replica's recovery epoch.
-func (r *rejoin) isOfEarlierRecoveryEpoch(term uint64) bool {
+func (r *rejoiner) isOfEarlierRecoveryEpoch(term uint64) bool {
 	return format.GetRecoveryEpoch(term) < format.GetRecoveryEpoch(r.state.term)
 }
 

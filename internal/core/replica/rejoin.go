@@ -10,9 +10,10 @@ import (
 	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/replica/rejoin"
 )
 
-// rejoin makes a start with an old or empty disk safe.
+// rejoiner makes a start with an old or empty disk safe.
 //
 // A disk restored from an older copy passes every checksum. A replica that trusted it could vote
 // twice in a term, or elect a leader that lacks a committed entry. So unless the restart marker
@@ -21,7 +22,7 @@ import (
 // position. Everything that an older incarnation voted for or helped to commit is then covered by
 // those replies: the replica does not vote in their terms, and their positions become its minimum log positions.
 // While one peer is excluded, the reply of the other is enough: see isPairSufficient.
-type rejoin struct {
+type rejoiner struct {
 	*environment
 	// state is shared. Only rejoin changes its incarnations, minimum log positions, isInitialized and
 	// the progress of peers.
@@ -29,9 +30,8 @@ type rejoin struct {
 	log    *entryLog
 	writer *logWriter
 	sender *peerSender
-	// saveRecoveryEpoch and getWallClock are those of Config.
-	saveRecoveryEpoch func(format.RecoveryEpoch)
-	getWallClock      func() time.Time
+	// getWallClock is that of Config.
+	getWallClock func() time.Time
 	// isRecoveryEpochUnknown is true until the first handshake of a new or reinstalled machine completes. The replica may have
 	// overridden the exclusion that a peer reports, so it needs both replies.
 	isRecoveryEpochUnknown bool
@@ -58,15 +58,15 @@ type handshake struct {
 
 // verifyDisk makes the recovered state consistent with the recovered log and with appliedIndex, and
 // reports whether marker proves that the disk lost nothing.
-func (r *rejoin) verifyDisk(marker restartMarker, appliedIndex uint64) (isTrusted bool) {
+func (r *rejoiner) verifyDisk(disk rejoin.DiskState, marker restartMarker, appliedIndex uint64) (isTrusted bool) {
 	last := r.log.getLastPosition()
 	// The saved commit index can precede the log's truncation, so it does not reveal every gap.
 	hasOlderStore := r.log.hasGap && !mutation.IsActive("ignore-gap-before-log") || r.state.commit > last.index
 	// Each start detects a gap again, and the current store closes it, so only discardLogAfterGap records it as a loss.
-	r.state.hasLostWrites = r.state.hasLostWrites || hasOlderStore && !r.log.hasGap || marker.isAheadOf(r.state, r.self)
+	r.state.hasLostWrites = r.state.hasLostWrites || hasOlderStore && !r.log.hasGap || disk.HasLostWrites()
 	// A new instance needs a handshake even with the latest disk, so that the peers ignore the former one.
 	diskGeneration := r.state.incarnations[r.self].getGeneration()
-	isLogCurrent := marker.isSatisfiedBy(r.state, r.self) || mutation.IsActive("trust-old-disk") && r.state.term > 0
+	isLogCurrent := disk == rejoin.DiskCurrent || mutation.IsActive("trust-old-disk") && r.state.term > 0
 	isTrusted = isLogCurrent && (!hasOlderStore || mutation.IsActive("trust-older-store")) && (diskGeneration == r.generation || mutation.IsActive("new-holder-trusts-marker"))
 	r.isRetired = diskGeneration > r.generation && !mutation.IsActive("holder-ignores-later-disk")
 	if hasOlderStore && r.state.exclusion.getPhase() == phaseConfirmed && !mutation.IsActive("older-store-stays-confirmed") {
@@ -86,7 +86,7 @@ func (r *rejoin) verifyDisk(marker restartMarker, appliedIndex uint64) (isTruste
 	return isTrusted
 }
 
-func (r *rejoin) startHandshake() {
+func (r *rejoiner) startHandshake() {
 	// The marker is erased first, or the writes of this handshake could make an old disk satisfy it.
 	if !mutation.IsActive("handshake-keeps-marker") {
 		r.writer.storeMarker(restartMarker{startCount: r.writer.marker.startCount})
@@ -97,7 +97,7 @@ func (r *rejoin) startHandshake() {
 	r.logger.Info("disk is not proven current; starting handshake")
 }
 
-func (r *rejoin) proposeIncarnation(number uint64) {
+func (r *rejoiner) proposeIncarnation(number uint64) {
 	if !mutation.IsActive("incarnation-omits-generation") {
 		number = max(number, r.generation.getFirstIncarnationNumber())
 	}
@@ -109,7 +109,7 @@ func (r *rejoin) proposeIncarnation(number uint64) {
 }
 
 // getIncarnations returns the incarnations that this replica announces.
-func (r *rejoin) getIncarnations() [keyspace.ReplicaCount]incarnation {
+func (r *rejoiner) getIncarnations() [keyspace.ReplicaCount]incarnation {
 	incarnations := r.state.incarnations
 	if r.handshake != nil {
 		incarnations[r.self] = r.handshake.proposal
@@ -117,7 +117,7 @@ func (r *rejoin) getIncarnations() [keyspace.ReplicaCount]incarnation {
 	return incarnations
 }
 
-func (r *rejoin) encodeHandshake(message handshakeMessage) []byte {
+func (r *rejoiner) encodeHandshake(message handshakeMessage) []byte {
 	message.isInitialized, message.incarnations = r.state.isInitialized, r.getIncarnations()
 	message.hasLostData = r.handshake != nil && r.hasLostData()
 	message.term, message.last, message.exclusion = r.state.term, r.log.getLastPosition(), r.state.exclusion
@@ -125,7 +125,7 @@ func (r *rejoin) encodeHandshake(message handshakeMessage) []byte {
 	return message.encodePayload()
 }
 
-func (r *rejoin) sendRequests() (next time.Duration) {
+func (r *rejoiner) sendRequests() (next time.Duration) {
 	handshake := r.handshake
 	if r.now >= handshake.retryTime {
 		for _, peer := range r.getPeers() {
@@ -141,7 +141,7 @@ func (r *rejoin) sendRequests() (next time.Duration) {
 
 // checkIncarnations reports whether a message belongs to the current incarnations of both ends.
 // If not, an exchange of notices brings the end that is behind up to date.
-func (r *rejoin) checkIncarnations(from int, header *header) bool {
+func (r *rejoiner) checkIncarnations(from int, header *header) bool {
 	if header.incarnationNumbers[from] == r.state.incarnations[from].number &&
 		header.incarnationNumbers[r.self] == r.state.incarnations[r.self].number {
 		return true
@@ -152,7 +152,7 @@ func (r *rejoin) checkIncarnations(from int, header *header) bool {
 
 // handleMessage answers or records a message whose incarnations the caller has merged, and reports
 // whether it completed the handshake.
-func (r *rejoin) handleMessage(from int, message *handshakeMessage) (isComplete bool) {
+func (r *rejoiner) handleMessage(from int, message *handshakeMessage) (isComplete bool) {
 	isCurrent := message.incarnations[from] == r.state.incarnations[from]
 	r.discardExclusionOfOldDisk(from, message)
 	switch {
@@ -177,7 +177,7 @@ func (r *rejoin) handleMessage(from int, message *handshakeMessage) (isComplete 
 }
 
 // discardExclusionOfOldDisk applies provesOldDisk to both ends of message, so that they agree on isPairSufficient.
-func (r *rejoin) discardExclusionOfOldDisk(from int, message *handshakeMessage) {
+func (r *rejoiner) discardExclusionOfOldDisk(from int, message *handshakeMessage) {
 	switch own, third := r.state.exclusion, r.getThirdReplica(from); {
 	case message.exclusion > own && own.provesOldDisk(third, r.state.partnerIncarnationNumber, message.diskIncarnationNumber):
 		message.exclusion = 0
@@ -188,7 +188,7 @@ func (r *rejoin) discardExclusionOfOldDisk(from int, message *handshakeMessage) 
 
 // revokeInsufficientExclusion revokes an exclusion that cannot complete the handshake of the partner,
 // which is in state requested. The partner may then complete it with both peers, and drop its fence.
-func (r *rejoin) revokeInsufficientExclusion(from int, requested exclusionState) {
+func (r *rejoiner) revokeInsufficientExclusion(from int, requested exclusionState) {
 	if own := r.state.exclusion; own.bindsReplica(from) && !isPairSufficient(own, requested, r.getThirdReplica(from)) {
 		r.state.exclusion, r.writer.isDirty = own.withPhase(phaseRevoked), true
 	}
@@ -196,12 +196,12 @@ func (r *rejoin) revokeInsufficientExclusion(from int, requested exclusionState)
 
 // wouldRepeatAcceptance reports whether the sender of request would mistake a reply for that of a replacement that accepts
 // a loss, although this instance has lost its data since it joined. The reply then waits for as long as this replica does.
-func (r *rejoin) wouldRepeatAcceptance(request *handshakeMessage) bool {
+func (r *rejoiner) wouldRepeatAcceptance(request *handshakeMessage) bool {
 	resemblesReplacement := !r.state.isInitialized && r.generation > 0 && r.isOfEarlierRecoveryEpoch(request.last.term)
 	return resemblesReplacement && request.hasLostData && (r.hasEmptiedDisk || r.lacksWrites()) && r.handshake != nil && r.needsCurrentDisks()
 }
 
-func (r *rejoin) answerRequest(from int) {
+func (r *rejoiner) answerRequest(from int) {
 	if reply := r.encodeHandshake(handshakeMessage{isReply: true}); !r.writer.deferUntilSynced(deferredMessage{to: from, kind: kindHandshake, payload: reply}) {
 		r.sender.sendPayload(from, reply)
 	}
@@ -211,7 +211,7 @@ func (r *rejoin) answerRequest(from int) {
 	}
 }
 
-func (r *rejoin) knowsLaterIncarnation(message *handshakeMessage) bool {
+func (r *rejoiner) knowsLaterIncarnation(message *handshakeMessage) bool {
 	for replica, known := range r.getIncarnations() {
 		if known.number > message.incarnations[replica].number {
 			return true
@@ -221,18 +221,18 @@ func (r *rejoin) knowsLaterIncarnation(message *handshakeMessage) bool {
 }
 
 // isSupersededBy reports whether reported is another incarnation of this replica that is not lower.
-func (r *rejoin) isSupersededBy(reported incarnation) bool {
+func (r *rejoiner) isSupersededBy(reported incarnation) bool {
 	own := r.getIncarnations()[r.self]
 	return reported.number >= own.number && reported != own
 }
 
 // isRolledBack reports whether the sender of header knows a progress of this replica that it lacks.
-func (r *rejoin) isRolledBack(header *header) bool {
+func (r *rejoiner) isRolledBack(header *header) bool {
 	return computeProgress(r.state, r.log.getLastPosition()).isBefore(header.progress[r.self])
 }
 
 // mergeProgress records what header says about the peers. It is saved with the next write.
-func (r *rejoin) mergeProgress(header *header) {
+func (r *rejoiner) mergeProgress(header *header) {
 	for _, peer := range r.getPeers() {
 		if header.incarnationNumbers[peer] == r.state.incarnations[peer].number && r.state.progress[peer].isBefore(header.progress[peer]) {
 			r.state.progress[peer] = header.progress[peer]
@@ -241,7 +241,7 @@ func (r *rejoin) mergeProgress(header *header) {
 }
 
 // adoptIncarnation stops accepting messages of the incarnations of peer before next.
-func (r *rejoin) adoptIncarnation(peer int, next incarnation) {
+func (r *rejoiner) adoptIncarnation(peer int, next incarnation) {
 	r.state.incarnations[peer], r.state.progress[peer] = next, progress{}
 	r.writer.isDirty = true
 	if r.handshake != nil {
@@ -252,7 +252,7 @@ func (r *rejoin) adoptIncarnation(peer int, next incarnation) {
 
 // lowerMinLogPosition lowers the minimum log position of a peer whose next incarnation reports less. The entries above
 // the report may no longer exist anywhere, so no candidate could reach the old minimum log position.
-func (r *rejoin) lowerMinLogPosition(from int, message *handshakeMessage) {
+func (r *rejoiner) lowerMinLogPosition(from int, message *handshakeMessage) {
 	if r.isBelowMinLogPosition(from, message) {
 		r.state.minLogPositions[from] = minLogPosition{incarnationNumber: message.incarnations[from].number, position: message.last}
 		r.writer.isDirty = true
@@ -260,30 +260,30 @@ func (r *rejoin) lowerMinLogPosition(from int, message *handshakeMessage) {
 	}
 }
 
-func (r *rejoin) isBelowMinLogPosition(from int, message *handshakeMessage) bool {
+func (r *rejoiner) isBelowMinLogPosition(from int, message *handshakeMessage) bool {
 	current := r.state.minLogPositions[from]
 	return message.incarnations[from].number > current.incarnationNumber && message.last.isBefore(current.position)
 }
 
 // hasLostSource reports whether the replica is recovering lost data, and a peer that had that data has lost it too.
-func (r *rejoin) hasLostSource(from int, message *handshakeMessage) bool {
+func (r *rejoiner) hasLostSource(from int, message *handshakeMessage) bool {
 	return r.handshake == nil && r.hasLostData() && message.hasLostData && r.isBelowMinLogPosition(from, message)
 }
 
 // hasSufficientReply reports whether an exclusion makes the reply of peer enough by itself.
-func (r *rejoin) hasSufficientReply(peer int) bool {
+func (r *rejoiner) hasSufficientReply(peer int) bool {
 	reply := r.handshake.replies[peer]
 	return reply != nil && isPairSufficient(r.state.exclusion, reply.exclusion, r.getThirdReplica(peer))
 }
 
 // hasUsableReply is false for a reply that relies on a fence which the handshake would drop. The
 // next request makes peer revoke that exclusion.
-func (r *rejoin) hasUsableReply(peer int) bool {
+func (r *rejoiner) hasUsableReply(peer int) bool {
 	reply := r.handshake.replies[peer]
 	return reply != nil && (!reply.exclusion.bindsReplica(r.self) || r.hasSufficientReply(peer) || mutation.IsActive("accept-binding-reply"))
 }
 
-func (r *rejoin) completeHandshakeIfProven() (isComplete bool) {
+func (r *rejoiner) completeHandshakeIfProven() (isComplete bool) {
 	peers := r.getPeers()
 	hasBothReplies := r.hasUsableReply(peers[0]) && r.hasUsableReply(peers[1])
 	hasSufficientReply := (!r.isRecoveryEpochUnknown || mutation.IsActive("reinstalled-machine-trusts-one-peer")) && (r.hasSufficientReply(peers[0]) || r.hasSufficientReply(peers[1]))
@@ -298,7 +298,7 @@ func (r *rejoin) completeHandshakeIfProven() (isComplete bool) {
 
 // recoverExclusion returns the exclusion state after the handshake: the fence that a sufficient
 // reply relies on, or else an epoch above all that any copy of a disk may have confirmed.
-func (r *rejoin) recoverExclusion() exclusionState {
+func (r *rejoiner) recoverExclusion() exclusionState {
 	own := r.state.exclusion
 	var fenced exclusionState
 	highest := own
@@ -323,7 +323,7 @@ func (r *rejoin) recoverExclusion() exclusionState {
 	return highest
 }
 
-func (r *rejoin) isGroupInitialized() bool {
+func (r *rejoiner) isGroupInitialized() bool {
 	for _, reply := range r.handshake.replies {
 		if reply != nil && reply.isInitialized {
 			return true
@@ -334,7 +334,7 @@ func (r *rejoin) isGroupInitialized() bool {
 
 // needsCurrentDisks reports whether this disk and a peer's are known to be outdated, or this replica and each peer that has replied
 // have lost data. The usual cause is a wrong mount or directory, so the handshake waits unless an operator has accepted the loss.
-func (r *rejoin) needsCurrentDisks() bool {
+func (r *rejoiner) needsCurrentDisks() bool {
 	var hasIntactPeer, hasOutdatedPeer, isLossAccepted bool
 	for peer, reply := range r.handshake.replies {
 		if reply == nil {
@@ -352,13 +352,13 @@ func (r *rejoin) needsCurrentDisks() bool {
 
 // discardLogAfterGap discards the entries that the store cannot reach. That removes the evidence of the loss,
 // so a state record with hasLostWrites precedes it.
-func (r *rejoin) discardLogAfterGap() {
+func (r *rejoiner) discardLogAfterGap() {
 	r.state.hasLostWrites, r.writer.isDirty = r.state.hasLostWrites || !mutation.IsActive("discard-log-without-evidence"), true
 	r.writer.startSync()
 	r.log.discardEntries(r.log.getLastPosition())
 }
 
-func (r *rejoin) completeHandshake() {
+func (r *rejoiner) completeHandshake() {
 	if r.log.hasGap {
 		r.discardLogAfterGap()
 	}
@@ -380,7 +380,7 @@ func (r *rejoin) completeHandshake() {
 }
 
 // getMinLogPosition returns the position below which the replica neither campaigns nor votes for a candidate.
-func (r *rejoin) getMinLogPosition() position {
+func (r *rejoiner) getMinLogPosition() position {
 	var highest position
 	for _, minLogPosition := range r.state.minLogPositions {
 		if highest.isBefore(minLogPosition.position) {
@@ -390,10 +390,10 @@ func (r *rejoin) getMinLogPosition() position {
 	return highest
 }
 
-func (r *rejoin) hasReachedMinLogPositions() bool { return r.getMinLogPosition() == position{} }
+func (r *rejoiner) hasReachedMinLogPositions() bool { return r.getMinLogPosition() == position{} }
 
 // clearReachedMinLogPositions is durable together with the entries that reached the minimum log positions, or after them.
-func (r *rejoin) clearReachedMinLogPositions() {
+func (r *rejoiner) clearReachedMinLogPositions() {
 	last := r.log.getLastPosition()
 	for peer := range r.state.minLogPositions {
 		if current := &r.state.minLogPositions[peer]; *current != (minLogPosition{}) && !last.isBefore(current.position) {
@@ -407,24 +407,24 @@ func (r *rejoin) clearReachedMinLogPositions() {
 }
 
 // hasRejoined reports whether the replica has synced all that it may ever have acknowledged.
-func (r *rejoin) hasRejoined() bool {
+func (r *rejoiner) hasRejoined() bool {
 	return r.handshake == nil && r.hasReachedMinLogPositions() && r.writer.hasSyncedJoin() && r.writer.syncedSequence >= r.writer.minLogPositionSequence
 }
 
 // isMissingData reports whether the disk is known to be empty, rolled back or still catching up. All
 // the evidence is on the disk, so a reboot does not conceal it.
-func (r *rejoin) isMissingData() bool {
+func (r *rejoiner) isMissingData() bool {
 	return r.hasLostData() || !r.hasReachedMinLogPositions() && !mutation.IsActive("partial-catch-up-counts-as-data")
 }
 
 // hasLostData reports whether the disk is known to have been empty or rolled back, and has not caught up since.
-func (r *rejoin) hasLostData() bool { return !r.state.isInitialized || r.lacksWrites() }
+func (r *rejoiner) hasLostData() bool { return !r.state.isInitialized || r.lacksWrites() }
 
 // lacksWrites reports whether the log or the store is known to have been rolled back.
-func (r *rejoin) lacksWrites() bool { return r.state.hasLostWrites || r.log.hasGap }
+func (r *rejoiner) lacksWrites() bool { return r.state.hasLostWrites || r.log.hasGap }
 
 // checkOverride fails unless overrideWait would end a wait.
-func (r *rejoin) checkOverride() error {
+func (r *rejoiner) checkOverride() error {
 	switch {
 	case r.isRetired && !mutation.IsActive("override-revives-retired-holder"):
 		return errors.New("override rejoin: the replica has moved to another host")
@@ -437,7 +437,7 @@ func (r *rejoin) checkOverride() error {
 }
 
 // overrideWait drops the minimum log positions, and completes a handshake with the replies received so far.
-func (r *rejoin) overrideWait() {
+func (r *rejoiner) overrideWait() {
 	r.state.minLogPositions = [keyspace.ReplicaCount]minLogPosition{}
 	r.writer.isDirty = true
 	if r.handshake != nil {
@@ -446,7 +446,7 @@ func (r *rejoin) overrideWait() {
 	r.clearReachedMinLogPositions()
 }
 
-func (r *rejoin) explainHandshake() string {
+func (r *rejoiner) explainHandshake() string {
 	if r.isRetired {
 		return "the replica has moved to another host"
 	}
@@ -470,7 +470,7 @@ func (r *rejoin) explainHandshake() string {
 	return reason
 }
 
-func (r *rejoin) explainMinLogPosition() string {
+func (r *rejoiner) explainMinLogPosition() string {
 	minLogPosition, last := r.getMinLogPosition(), r.log.getLastPosition()
 	return fmt.Sprintf("catching up: the log ends at term %d index %d, and a peer reported term %d index %d",
 		last.term, last.index, minLogPosition.term, minLogPosition.index)

@@ -3,12 +3,12 @@ package replica
 import (
 	"encoding/binary"
 	"fmt"
-	"math"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/replica/rejoin"
 )
 
 // position identifies a log entry. Raft orders logs by the position of their last entry.
@@ -135,25 +135,22 @@ type restartMarker struct {
 	startCount uint64
 }
 
-// isSatisfiedBy reports whether a log with the given state record holds the marker's write.
-func (m restartMarker) isSatisfiedBy(state *durableState, self int) bool {
-	return m.incarnation.number > 0 && m.incarnation == state.incarnations[self] && m.sequence <= state.sequence
-}
-
-// isAheadOf reports whether a log with the given state record lacks the marker's write.
-func (m restartMarker) isAheadOf(state *durableState, self int) bool {
-	return m.incarnation.number >= max(state.incarnations[self].number, 1) && !m.isSatisfiedBy(state, self)
+// compareWithLog returns whether a log with the given state record holds the marker's write.
+func (m restartMarker) compareWithLog(state *durableState, self int) rejoin.MarkerEvidence {
+	switch own := state.incarnations[self]; {
+	case m.incarnation.number < max(own.number, 1):
+		return rejoin.MarkerAbsent
+	case m.incarnation == own && m.sequence <= state.sequence:
+		return rejoin.MarkerSatisfied
+	default:
+		return rejoin.MarkerAhead
+	}
 }
 
 func (m restartMarker) appendTo(buffer []byte) []byte {
 	start := len(buffer)
 	buffer = codec.AppendUint(codec.AppendUint(m.incarnation.appendTo(buffer), m.sequence), m.startCount)
 	return codec.AppendFixed(buffer, xxhash.Sum64(buffer[start:]))
-}
-
-// EncodeOutdatedDiskMarker returns the Recovered.Marker for a disk that its machine knows to lack writes. It is ahead of every log.
-func EncodeOutdatedDiskMarker() []byte {
-	return restartMarker{incarnation: incarnation{number: math.MaxUint64}}.appendTo(nil)
 }
 
 // decodeMarker returns the zero marker if data is missing or torn.

@@ -1,6 +1,9 @@
 package replica
 
-import "github.com/puckett-rail/puckett/internal/core/format"
+import (
+	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/replica/rejoin"
+)
 
 // StateInfo describes a state record, for a node's write record and start checks, and the simulator's checks and faults.
 type StateInfo struct{ state durableState }
@@ -9,6 +12,11 @@ type StateInfo struct{ state durableState }
 func DescribeState(data []byte) (StateInfo, error) {
 	state, err := decodeState(data)
 	return StateInfo{state}, err
+}
+
+// CompareMarker compares the record of replica with marker, which is its last argument of Marker.Store, or empty.
+func (i StateInfo) CompareMarker(marker []byte, replica int) rejoin.MarkerEvidence {
+	return decodeMarker(marker).compareWithLog(&i.state, replica)
 }
 
 // IsExclusionConfirmed is Status.IsExclusionConfirmed as of the record.

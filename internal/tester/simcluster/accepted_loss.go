@@ -39,14 +39,14 @@ func (n *Node) OverrideRejoin() error {
 func (n *Node) ReplaceAcceptingLoss() {
 	n.ReinstallMachine()
 	monitor := n.getMonitor()
-	n.generation, n.minRecoveryEpoch, monitor.mayLoseCommits = n.generation+2, monitor.recoveryEpoch.GetNext(time.Unix(0, 0).Add(WallClockOrigin+n.cluster.now)), true
+	n.generation, n.record.recoveryEpoch, monitor.mayLoseCommits = n.generation+2, monitor.recoveryEpoch.GetNext(time.Unix(0, 0).Add(WallClockOrigin+n.cluster.now)), true
 }
 
 // ReinstallMachine leaves a stopped machine with an empty disk, and a cluster file that records no recovery epoch.
 func (n *Node) ReinstallMachine() {
 	n.WipeDisk()
 	n.LosePower()
-	n.minRecoveryEpoch, n.hasJoinRecord = 0, false
+	n.record = machineRecord{}
 }
 
 // AllowForks lets the replicas of shard apply different entries within its first recovery epoch, for a test of a loss that leaves no evidence.

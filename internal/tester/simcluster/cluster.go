@@ -53,6 +53,8 @@ type Config struct {
 	WarmupDuration time.Duration
 	// CheckpointWriteCount is the argument of storage.NewMemoryStore.
 	CheckpointWriteCount int
+	// KeepsWriteRecords lets a machine's record of its last write survive a power loss or a change of disk, and so reveal most rollbacks.
+	KeepsWriteRecords bool
 	// NameMessage names the messages whose kind is at least wire.FirstShardKind.
 	NameMessage func(payload []byte) string
 	// Trace, if set, receives a line for each message, fault and log record of a replica.
@@ -79,9 +81,11 @@ type Cluster struct {
 	arrivalTimes       map[link]time.Duration
 	hasWrongClock      bool
 	lastDelayedArrival time.Duration
-	monitors           []shardMonitor
-	traceDigest        *xxhash.Digest
-	err                error
+	// wipeCount is the LogID of the latest log.
+	wipeCount   uint64
+	monitors    []shardMonitor
+	traceDigest *xxhash.Digest
+	err         error
 }
 
 // New returns an initialized cluster whose nodes have just started.

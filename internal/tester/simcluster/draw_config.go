@@ -36,5 +36,7 @@ func DrawConfig(seed uint64) Config {
 		ReadLatency:     DrawOne(random, 100*time.Microsecond, time.Millisecond, 10*time.Millisecond),
 		UncachedPercent: DrawOne(random, 0, 0, 30, 100),
 		MaxPageRowCount: DrawOne(random, 0, 0, 3),
+		// Most runs lack that evidence, because an unnoticed rollback is the harder case.
+		KeepsWriteRecords: random.IntN(4) == 0,
 	}
 }

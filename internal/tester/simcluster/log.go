@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/replica"
+	"github.com/puckett-rail/puckett/internal/core/replica/rejoin"
 )
 
 // segmentEntryCount is the granularity of truncation.
@@ -22,6 +23,8 @@ type logContent struct {
 	state      []byte
 	firstIndex uint64
 	entries    []logEntry
+	// frame counts the state records, one of which ends each write.
+	frame rejoin.Frame
 }
 
 func (l logContent) clone() logContent {
@@ -58,6 +61,7 @@ func (l *logContent) applyOperation(operation logOperation) {
 		l.entries = append(l.entries[:operation.index-l.firstIndex], logEntry{operation.term, operation.data})
 	case operationSaveState:
 		l.state = operation.data
+		l.frame.Number++
 	case operationReset:
 		l.entries = nil
 	case operationTruncate:
@@ -145,8 +149,11 @@ func (l *simulatedLog) Submit() {
 	l.isSyncing, l.requestedSequence = true, 0
 	node.scheduleDiskWork(node.cluster.config.SyncLatency, func() {
 		l.persistOperations(count)
-		l.completedSequence, l.requestedCount = sequence, l.requestedCount-count
-		node.Wake()
+		l.requestedCount -= count
+		node.saveMachineRecord(sequence, func() {
+			l.completedSequence = sequence
+			node.Wake()
+		})
 	})
 }
 

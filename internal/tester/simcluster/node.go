@@ -8,9 +8,9 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/core/eventloop"
 	"github.com/puckett-rail/puckett/internal/core/flow"
-	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/replica"
+	"github.com/puckett-rail/puckett/internal/core/replica/rejoin"
 	"github.com/puckett-rail/puckett/internal/core/txn"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/disk/storage"
@@ -49,10 +49,7 @@ type Node struct {
 	// hasTakenOver is true once the node has completed a handshake since MoveReplica.
 	hasTakenOver bool
 
-	// minRecoveryEpoch is the recovery epoch that the machine has recorded outside its data directory.
-	minRecoveryEpoch format.RecoveryEpoch
-	// hasJoinRecord is replica.Config.HasJoinRecord.
-	hasJoinRecord bool
+	record machineRecord
 
 	wallClockOffset    time.Duration
 	syncDelay          time.Duration
@@ -94,13 +91,11 @@ func (n *Node) Start() {
 			GetWallClock: func() time.Time { return time.Unix(0, 0).Add(WallClockOrigin + cluster.now + n.wallClockOffset) },
 		},
 		Replica: cluster.config.Options, WakeInterval: cluster.config.WakeInterval,
-		Generation: n.generation, MinRecoveryEpoch: n.minRecoveryEpoch, Seed: cluster.random.Uint64(), Recovered: n.log.getRecovered(), Marker: &n.marker,
+		Generation: n.generation, MinRecoveryEpoch: n.record.recoveryEpoch, Seed: cluster.random.Uint64(), Recovered: n.log.getRecovered(), Marker: &n.marker,
 		Transport: &handler.transport, Log: &n.log, Store: &handler.store, GetTime: n.GetClock, WrapEngine: n.wrapEngine,
-		HasJoinRecord: n.hasJoinRecord, SaveJoin: func() { n.hasJoinRecord = true },
-		SaveRecoveryEpoch: func(recoveryEpoch format.RecoveryEpoch) { n.minRecoveryEpoch = recoveryEpoch },
-		IsDiskFull:        func() bool { return n.isDiskFull },
+		IsDiskFull: func() bool { return n.isDiskFull },
 	}
-	config.Recovered.IsInitialized, config.Recovered.Marker = n.isInitialized, n.marker
+	config.Recovered.IsInitialized, config.Recovered.Marker, config.Recovered.Disk = n.isInitialized, n.marker, n.classifyDisk()
 	if cluster.config.Trace != nil {
 		config.Logger = slog.New(slog.NewTextHandler(traceWriter{n}, &slog.HandlerOptions{ReplaceAttr: omitTime}))
 	}
@@ -145,7 +140,10 @@ func (n *Node) Crash() {
 func (n *Node) LosePower() {
 	n.cluster.Logf("%v loses power", n.Address)
 	n.stopProcess(false, 0)
-	n.marker = nil
+	n.marker, n.record.lastWrite = nil, n.record.joinWrite
+	if !n.cluster.config.KeepsWriteRecords {
+		n.record.discardWrites()
+	}
 }
 
 // LosePowerWhileWriting is LosePower, except that a random prefix of the unsynced writes survives.
@@ -176,6 +174,9 @@ func (n *Node) RestoreDisk(disk Disk) {
 		n.getMonitor().recordSync(n.Address.GetReplica(), disk.log.firstIndex+uint64(offset), entry.data)
 	}
 	n.log.durable, n.isInitialized = disk.log.clone(), disk.isInitialized
+	if !n.cluster.config.KeepsWriteRecords {
+		n.record.discardWrites()
+	}
 }
 
 // RestoreStore is RestoreDisk for the store alone, which leaves it older than the log.
@@ -190,7 +191,8 @@ func (n *Node) RestoreStore(disk Disk) {
 
 // WipeDisk kills the process and empties its data directory.
 func (n *Node) WipeDisk() {
-	n.RestoreDisk(Disk{store: storage.NewMemoryStore(n.cluster.config.CheckpointWriteCount)})
+	n.cluster.wipeCount++
+	n.RestoreDisk(Disk{log: logContent{frame: rejoin.Frame{LogID: n.cluster.wipeCount}}, store: storage.NewMemoryStore(n.cluster.config.CheckpointWriteCount)})
 }
 
 // CanLoseData reports whether the fault model allows a change of this node's disk: both its peers

@@ -22,6 +22,8 @@ type nodeHandler struct {
 	store     simulatedStore
 	// wakeTime is the last result of Advance.
 	wakeTime time.Duration
+	// hasRecordedJoin is true once the machine record has a join of this process.
+	hasRecordedJoin bool
 }
 
 func (h *nodeHandler) HandleMessage(from wire.Address, payload []byte) {

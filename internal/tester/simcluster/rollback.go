@@ -18,11 +18,12 @@ func (n *Node) CopyMachine() MachineImage {
 	return MachineImage{disk: n.CopyDisk(), marker: bytes.Clone(n.marker)}
 }
 
-// RestoreMachine is RestoreDisk for the restart marker as well, which then matches the old disk.
+// RestoreMachine is RestoreDisk for the restart marker and the write record as well, which then match the old disk.
 func (n *Node) RestoreMachine(image MachineImage) {
 	n.RestoreDisk(image.disk)
 	n.cluster.Logf("%v has its marker replaced", n.Address)
 	n.marker, n.isRollbackUndetected = bytes.Clone(image.marker), true
+	n.record.discardWrites()
 }
 
 // canRestoreMachine reports whether the fault model allows RestoreMachine: whichever peer the node
@@ -70,7 +71,8 @@ func (f *faultInjector) rollBackMachine() func() {
 
 // RestoreOutdatedDisk is RestoreDisk and a power loss, on a machine whose write record shows that disk is outdated.
 func (n *Node) RestoreOutdatedDisk(disk Disk) {
+	record := n.record
 	n.LosePower()
 	n.RestoreDisk(disk)
-	n.marker = replica.EncodeOutdatedDiskMarker()
+	n.record = record
 }
