@@ -84,6 +84,8 @@ func TestAbandonedStoreDoesNotRaiseTheSavedCommitIndex(t *testing.T) {
 	g := startGroup(t, simcluster.Config{})
 	victim := g.nodes[2]
 	abandoned, _ := g.abandonCommits()
+	// The log must have a synced entry of the new recovery epoch.
+	g.RunFor(time.Second)
 	for _, node := range g.nodes {
 		node.Crash()
 	}

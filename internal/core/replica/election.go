@@ -40,14 +40,16 @@ type electionTimer struct {
 	isExtended bool
 }
 
+// getRank returns the order of replica among the candidates, which is 0 for the preferred leader.
+func (t *electionTimer) getRank(replica int) int {
+	return (replica + keyspace.ReplicaCount - t.getPreferredLeader()) % keyspace.ReplicaCount
+}
+
 // drawCampaignDelay separates the campaigns of the replicas other than failedLeader, the preferred leader first, so that
 // they rarely split the vote. The result is at most 1.25 heartbeat intervals.
 func (t *electionTimer) drawCampaignDelay(failedLeader int) time.Duration {
-	getRank := func(replica int) int {
-		return (replica + keyspace.ReplicaCount - t.getPreferredLeader()) % keyspace.ReplicaCount
-	}
-	rank, spacing := getRank(t.self), t.options.HeartbeatInterval/2
-	if failedLeader != wire.NoLeader && getRank(failedLeader) < rank {
+	rank, spacing := t.getRank(t.self), t.options.HeartbeatInterval/2
+	if failedLeader != wire.NoLeader && t.getRank(failedLeader) < rank {
 		rank--
 	}
 	return time.Duration(rank)*spacing + t.drawDuration(spacing/2)

@@ -123,7 +123,7 @@ func TestSlowDisksEverywhereStillElectOneLeader(t *testing.T) {
 
 func TestRoundTripAboveElectionTimeoutStillCommits(t *testing.T) {
 	for _, latency := range []time.Duration{150 * time.Millisecond, 300 * time.Millisecond, time.Second} {
-		for seed := range uint64(10) {
+		for seed := range uint64(100) {
 			g := newGroup(t, simcluster.Config{Seed: seed, NetworkLatency: latency})
 			g.startLoad(50 * time.Millisecond)
 			g.waitUntil("keys commit", 80*latency, func() bool { return len(g.acknowledged) >= 10 })
