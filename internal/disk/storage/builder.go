@@ -38,7 +38,7 @@ func (b *Builder) WriteRow(key string, value []byte) error {
 
 // Finish atomically makes the rows durable as checkpoint.
 func (b *Builder) Finish(ctx context.Context, checkpoint rowstore.Checkpoint) error {
-	err := b.tables.finishTables(encodeCheckpointRecord(b.store.config.Identity, checkpoint))
+	err := b.tables.writeCheckpoint(b.store.config.Identity, checkpoint, rowstore.Checkpoint{})
 	if err == nil {
 		err = b.store.runUnlessAbandoned(func() error { return b.store.database.Ingest(ctx, b.tables.paths) })
 	}

@@ -94,7 +94,12 @@ func (r *contractRun) drawKey() string {
 
 func (r *contractRun) drawCheckpoint() rowstore.Checkpoint {
 	r.index++
-	return rowstore.Checkpoint{Index: r.index, Term: r.index / 3, Metadata: fmt.Append(nil, "metadata", r.index)}
+	metadata := fmt.Append(nil, "metadata", r.index)
+	// The number of chunks grows and shrinks, and the last one may leave no remainder.
+	for length := []int{0, 5 * metadataChunkBytes / 2, metadataChunkBytes, 0}[r.index%4]; len(metadata) < length; {
+		metadata = append(metadata, byte(len(metadata)%251))
+	}
+	return rowstore.Checkpoint{Index: r.index, Term: r.index / 3, Metadata: metadata}
 }
 
 func (r *contractRun) writeRows(count int) {

@@ -102,7 +102,7 @@ func (w *diskStateTransferWriter) stageChunks(ctx context.Context) error {
 		select {
 		case chunk, isOpen := <-w.chunks:
 			if !isOpen {
-				return w.tables.finishTables(encodeCheckpointRecord(w.store.config.Identity, w.checkpoint))
+				return w.tables.writeCheckpoint(w.store.config.Identity, w.checkpoint, rowstore.Checkpoint{})
 			}
 			w.store.config.Wake()
 			if err := w.stageChunk(chunk); err != nil {

@@ -97,7 +97,7 @@ func findAppendedRanges(samples []sampledRow, stored *pebble.Iterator) (boundary
 // findRangeEnd returns the first stored or sampled key after samples[last]. The next checkpoint will append to the
 // range, so none of its rows should be left to the following table.
 func findRangeEnd(samples []sampledRow, last int, stored *pebble.Iterator) string {
-	endKey := checkpointKey
+	endKey := metadataChunkPrefix
 	if last+1 < len(samples) {
 		endKey = samples[last+1].key
 	}
