@@ -55,7 +55,7 @@ type Config struct {
 	// Sources are the clusters from whose backups this one descends, the oldest first.
 	Sources []Source
 
-	document    document
+	document    Content
 	contentHash uint64
 }
 

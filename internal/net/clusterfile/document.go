@@ -20,39 +20,44 @@ import (
 	"github.com/puckett-rail/puckett/internal/net/placement"
 )
 
-const formatVersion = 2
+// FormatVersion is that of the files that this build writes.
+const FormatVersion = 2
 
-// document is the YAML form of a cluster file. Relative paths start at the file's directory.
-type document struct {
-	FormatVersion        int                                       `yaml:"format_version"`
-	ClusterID            string                                    `yaml:"cluster_id"`
-	ShardCount           int                                       `yaml:"shard_count"`
-	RestorePoint         time.Time                                 `yaml:"restore_point,omitempty"`
-	Sources              []Source                                  `yaml:"restored_from,omitempty"`
-	DataDirectory        string                                    `yaml:"data_directory"`
-	CredentialsDirectory string                                    `yaml:"credentials_directory,omitempty"`
+// Content is the YAML form of a cluster file. Relative paths start at the file's directory.
+type Content struct {
+	FormatVersion        int       `yaml:"format_version"`
+	ClusterID            string    `yaml:"cluster_id"`
+	ShardCount           int       `yaml:"shard_count"`
+	RestorePoint         time.Time `yaml:"restore_point,omitempty"`
+	Sources              []Source  `yaml:"restored_from,omitempty"`
+	DataDirectory        string    `yaml:"data_directory"`
+	CredentialsDirectory string    `yaml:"credentials_directory,omitempty"`
+	// CredentialsClusterID is set in the file of a catalog, which has the credentials of the cluster that it describes.
+	CredentialsClusterID ID                                        `yaml:"credentials_cluster_id,omitempty"`
 	Tuning               map[string]string                         `yaml:"tuning,omitempty"`
 	Resize               Resize                                    `yaml:"resize,omitempty"`
 	RecoveryEpochs       map[keyspace.ShardID]format.RecoveryEpoch `yaml:"histories,omitempty"`
-	Hosts                []hostEntry                               `yaml:"hosts"`
+	Hosts                []HostEntry                               `yaml:"hosts"`
 }
 
-type hostEntry struct {
+// HostEntry is a host of a cluster file.
+type HostEntry struct {
 	Address string `yaml:"address"`
 	// Zone is the replica number of all nodes of the host. A single host has none.
 	Zone *int `yaml:"zone,omitempty"`
 	// ListenAddress is the IP address to bind if it differs from Address, as behind NAT.
 	ListenAddress string      `yaml:"listen_address,omitempty"`
-	Nodes         []nodeEntry `yaml:"nodes"`
+	Nodes         []NodeEntry `yaml:"nodes"`
 	// Incoming has the nodes that will move to the host. Each is in Nodes of another host.
-	Incoming []nodeEntry `yaml:"incoming,omitempty"`
+	Incoming []NodeEntry `yaml:"incoming,omitempty"`
 }
 
-func (h *hostEntry) getLocation(entry nodeEntry) placement.Location {
+func (h *HostEntry) getLocation(entry NodeEntry) placement.Location {
 	return placement.Location{Generation: entry.Generation, Host: h.Address, HTTPPort: entry.HTTPPort, BinaryPort: entry.BinaryPort}
 }
 
-type nodeEntry struct {
+// NodeEntry is an instance of a replica in a cluster file.
+type NodeEntry struct {
 	ID         string             `yaml:"id"`
 	HTTPPort   int                `yaml:"http_port"`
 	BinaryPort int                `yaml:"binary_port"`
@@ -61,7 +66,7 @@ type nodeEntry struct {
 	DataDirectory string `yaml:"data_directory,omitempty"`
 }
 
-func (e nodeEntry) usesPort(port int) bool { return e.HTTPPort == port || e.BinaryPort == port }
+func (e NodeEntry) usesPort(port int) bool { return e.HTTPPort == port || e.BinaryPort == port }
 
 // Load reads and validates a cluster file, and applies the moves that SaveMoves has recorded beside
 // it. path is the file or its directory.
@@ -104,8 +109,8 @@ func (c *Config) CheckFileMatches() error {
 	if err != nil {
 		return err
 	}
-	actual, actualErr := current.encodeDocument()
-	expected, expectedErr := c.encodeDocument()
+	actual, actualErr := current.Encode()
+	expected, expectedErr := c.Encode()
 	if err := errors.Join(actualErr, expectedErr); err != nil || bytes.Equal(actual, expected) {
 		return err
 	}
@@ -124,15 +129,12 @@ func readContent(path string) (content fileContent, err error) {
 func (f fileContent) computeHash() uint64 { return xxhash.Sum64(slices.Concat(f.document, f.moves)) }
 
 func parseConfig(path string, content []byte) (*Config, error) {
-	var parsed document
+	var parsed Content
 	if err := strictyaml.Decode(content, &parsed); err != nil {
 		return nil, err
 	}
 	parsed.migrateVersion1()
-	if err := parsed.validateRecoveryEpochs(); err != nil {
-		return nil, err
-	}
-	return buildConfig(path, &parsed)
+	return Build(path, &parsed)
 }
 
 func parseContent(path string, content fileContent) (*Config, error) {
@@ -146,14 +148,15 @@ func parseContent(path string, content fileContent) (*Config, error) {
 
 // Save writes the cluster file to c.Path, replacing an existing one atomically.
 func (c *Config) Save() error {
-	content, err := c.encodeDocument()
+	content, err := c.Encode()
 	if err != nil {
 		return err
 	}
 	return fileutil.WriteFile(c.Path, content, publicFileMode)
 }
 
-func (c *Config) encodeDocument() ([]byte, error) {
+// Encode returns the text that Save writes.
+func (c *Config) Encode() ([]byte, error) {
 	var root yaml.Node
 	if err := root.Encode(c.document); err != nil {
 		return nil, fmt.Errorf("encode cluster file: %w", err)

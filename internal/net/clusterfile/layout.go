@@ -21,8 +21,8 @@ const (
 	DefaultBasePort = 7400
 	// PortsPerNode is the number of consecutive ports of a node: HTTP, then binary.
 	PortsPerNode = 2
-
-	defaultDataDirectory = "data"
+	// DefaultDataDirectory is the data_directory of a new cluster.
+	DefaultDataDirectory = "data"
 )
 
 // Layout describes a new cluster.
@@ -56,20 +56,20 @@ func New(directory string, layout Layout) (*Config, error) {
 	if err := layout.validateCounts(); err != nil {
 		return nil, err
 	}
-	source := document{
-		FormatVersion: formatVersion,
+	source := Content{
+		FormatVersion: FormatVersion,
 		ClusterID:     cmp.Or(layout.ClusterID, ID(1+rand.Uint64N(math.MaxUint64))).String(),
 		ShardCount:    layout.ShardCount,
 		RestorePoint:  layout.RestorePoint.UTC(),
 		Sources:       layout.Sources,
-		DataDirectory: defaultDataDirectory,
+		DataDirectory: DefaultDataDirectory,
 		Tuning:        layout.Tuning,
 		Hosts:         layout.assignNodes(),
 	}
 	if layout.ForceTLS || layout.SourceCredentials != "" || slices.ContainsFunc(layout.Hosts, func(host string) bool { return !IsLoopback(host) }) {
 		source.CredentialsDirectory = pki.DefaultDirectoryName
 	}
-	return buildConfig(path, &source)
+	return Build(path, &source)
 }
 
 func (l *Layout) validateCounts() error {
@@ -113,12 +113,12 @@ func chooseHosts(shardCount, hostCount int) []int {
 	return spread.hostIndexes
 }
 
-func (l *Layout) assignNodes() []hostEntry {
-	hosts := make([]hostEntry, len(l.Hosts))
+func (l *Layout) assignNodes() []HostEntry {
+	hosts := make([]HostEntry, len(l.Hosts))
 	for node, hostIndex := range chooseHosts(l.ShardCount, len(hosts)) {
 		host := &hosts[hostIndex]
 		port := cmp.Or(l.BasePort, DefaultBasePort) + PortsPerNode*len(host.Nodes)
-		host.Nodes = append(host.Nodes, nodeEntry{ID: wire.Address(node).String(), HTTPPort: port, BinaryPort: port + 1})
+		host.Nodes = append(host.Nodes, NodeEntry{ID: wire.Address(node).String(), HTTPPort: port, BinaryPort: port + 1})
 	}
 	for index := range hosts {
 		hosts[index].Address = l.Hosts[index]
@@ -146,7 +146,7 @@ func (c *Config) ReplaceHost(oldHost, newHost string) (*Config, error) {
 	if len(c.Incoming) > 0 {
 		return nil, fmt.Errorf("%d moves of '%v' are pending; run 'cluster cancel-moves' first", len(c.Incoming), c.GetResize())
 	}
-	source := c.cloneDocument()
+	source := c.CloneContent()
 	host := &source.Hosts[slices.Index(c.GetHosts(), oldHost)]
 	host.Address, host.ListenAddress = newHost, ""
 	for index := range host.Nodes {
@@ -158,5 +158,5 @@ func (c *Config) ReplaceHost(oldHost, newHost string) (*Config, error) {
 		entry.DataDirectory = source.getDataDirectory(&c.Nodes[address], *entry)
 		entry.Generation += replacementGenerationStep
 	}
-	return buildConfig(c.Path, source)
+	return Build(c.Path, source)
 }

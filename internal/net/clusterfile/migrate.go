@@ -10,11 +10,11 @@ var version1Switches = []string{
 }
 
 // migrateVersion1 converts a file that a release of the formats 1 to 4 has written. It leaves any other unchanged.
-func (d *document) migrateVersion1() {
+func (d *Content) migrateVersion1() {
 	if d.FormatVersion != 1 {
 		return
 	}
-	d.FormatVersion = formatVersion
+	d.FormatVersion = FormatVersion
 	for _, name := range version1Switches {
 		delete(d.Tuning, name)
 	}

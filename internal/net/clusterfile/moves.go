@@ -70,8 +70,8 @@ func (c *Config) MergeEntries(entries []placement.Entry) (*Config, error) {
 	if entries = c.FilterUnknownEntries(entries); len(entries) == 0 {
 		return c, nil
 	}
-	source := c.cloneDocument()
-	var added []nodeEntry
+	source := c.CloneContent()
+	var added []NodeEntry
 	for _, entry := range entries {
 		added = append(added, source.removeNode(entry))
 	}
@@ -79,7 +79,7 @@ func (c *Config) MergeEntries(entries []placement.Entry) (*Config, error) {
 		source.insertNode(entry, added[index])
 	}
 	source.removeEmptyHosts()
-	merged, err := buildConfig(c.Path, source)
+	merged, err := Build(c.Path, source)
 	if err != nil {
 		return nil, fmt.Errorf("apply the moves of %d nodes: %w", len(entries), err)
 	}
@@ -98,13 +98,13 @@ func (c *Config) CompleteMoves() (*Config, error) {
 
 // ClearResize returns the configuration without its Resize, its planned moves, and the hosts that have no node.
 func (c *Config) ClearResize() (*Config, error) {
-	source := c.cloneDocument()
+	source := c.CloneContent()
 	source.Resize = Resize{}
 	for index := range source.Hosts {
 		source.Hosts[index].Incoming = nil
 	}
 	source.removeEmptyHosts()
-	return buildConfig(c.Path, source)
+	return Build(c.Path, source)
 }
 
 // FindIncoming returns the destination of the planned move of node, or nil.
@@ -115,7 +115,8 @@ func (c *Config) FindIncoming(node wire.Address) *Node {
 	return nil
 }
 
-func (c *Config) cloneDocument() *document {
+// CloneContent returns the content of the file. The caller may modify all of it but its maps and Sources.
+func (c *Config) CloneContent() *Content {
 	source := c.document
 	source.Hosts = slices.Clone(source.Hosts)
 	for index := range source.Hosts {
@@ -127,9 +128,9 @@ func (c *Config) cloneDocument() *document {
 
 // removeNode removes the instance and the planned move of the node of moved. It returns the entry for
 // the new location, which is the planned one if that matches, because it may have a data_directory.
-func (d *document) removeNode(moved placement.Entry) nodeEntry {
-	result := nodeEntry{ID: moved.Node.String(), HTTPPort: moved.HTTPPort, BinaryPort: moved.BinaryPort, Generation: moved.Generation}
-	hasID := func(entry nodeEntry) bool { return entry.ID == result.ID }
+func (d *Content) removeNode(moved placement.Entry) NodeEntry {
+	result := NodeEntry{ID: moved.Node.String(), HTTPPort: moved.HTTPPort, BinaryPort: moved.BinaryPort, Generation: moved.Generation}
+	hasID := func(entry NodeEntry) bool { return entry.ID == result.ID }
 	for index := range d.Hosts {
 		host := &d.Hosts[index]
 		if planned := slices.IndexFunc(host.Incoming, hasID); planned >= 0 && host.getLocation(host.Incoming[planned]) == moved.Location {
@@ -141,22 +142,22 @@ func (d *document) removeNode(moved placement.Entry) nodeEntry {
 }
 
 // insertNode adds entry to the host of moved. A planned move with one of its ports, or in another zone, was cancelled.
-func (d *document) insertNode(moved placement.Entry, entry nodeEntry) {
-	index := slices.IndexFunc(d.Hosts, func(host hostEntry) bool { return host.Address == moved.Host })
+func (d *Content) insertNode(moved placement.Entry, entry NodeEntry) {
+	index := slices.IndexFunc(d.Hosts, func(host HostEntry) bool { return host.Address == moved.Host })
 	if index < 0 {
-		index, d.Hosts = len(d.Hosts), append(d.Hosts, hostEntry{Address: moved.Host})
+		index, d.Hosts = len(d.Hosts), append(d.Hosts, HostEntry{Address: moved.Host})
 	}
 	host := &d.Hosts[index]
 	if zone := moved.Node.GetReplica(); len(host.Nodes) == 0 && (host.Zone == nil || *host.Zone != zone) {
 		host.Zone, host.Incoming = &zone, nil
 	}
-	host.Incoming = slices.DeleteFunc(host.Incoming, func(planned nodeEntry) bool {
+	host.Incoming = slices.DeleteFunc(host.Incoming, func(planned NodeEntry) bool {
 		return planned.usesPort(entry.HTTPPort) || planned.usesPort(entry.BinaryPort)
 	})
 	host.Nodes = append(host.Nodes, entry)
-	slices.SortStableFunc(host.Nodes, func(a, b nodeEntry) int { return cmp.Compare(a.HTTPPort, b.HTTPPort) })
+	slices.SortStableFunc(host.Nodes, func(a, b NodeEntry) int { return cmp.Compare(a.HTTPPort, b.HTTPPort) })
 }
 
-func (d *document) removeEmptyHosts() {
-	d.Hosts = slices.DeleteFunc(d.Hosts, func(host hostEntry) bool { return len(host.Nodes)+len(host.Incoming) == 0 })
+func (d *Content) removeEmptyHosts() {
+	d.Hosts = slices.DeleteFunc(d.Hosts, func(host HostEntry) bool { return len(host.Nodes)+len(host.Incoming) == 0 })
 }

@@ -20,11 +20,11 @@ import (
 
 // RaiseRecoveryEpoch returns the configuration in which the recovery epoch of shard is at least recovery epoch.
 func (c *Config) RaiseRecoveryEpoch(shard keyspace.ShardID, recoveryEpoch format.RecoveryEpoch) (*Config, error) {
-	source := c.cloneDocument()
+	source := c.CloneContent()
 	source.RecoveryEpochs = map[keyspace.ShardID]format.RecoveryEpoch{}
 	maps.Copy(source.RecoveryEpochs, c.document.RecoveryEpochs)
 	source.RecoveryEpochs[shard] = max(source.RecoveryEpochs[shard], recoveryEpoch)
-	return buildConfig(c.Path, source)
+	return Build(c.Path, source)
 }
 
 func (c *Config) getRecoveryEpochPath(shard keyspace.ShardID) string {
@@ -55,7 +55,7 @@ func (c *Config) SaveRecoveryEpoch(shard keyspace.ShardID, recoveryEpoch format.
 	return fileutil.WriteFile(c.getRecoveryEpochPath(shard), fmt.Appendf(nil, "%d\n", recoveryEpoch), publicFileMode)
 }
 
-func (d *document) validateRecoveryEpochs() error {
+func (d *Content) validateRecoveryEpochs() error {
 	for shard, recoveryEpoch := range d.RecoveryEpochs {
 		if int(shard) >= d.ShardCount || recoveryEpoch > format.MaxRecoveryEpoch {
 			return fmt.Errorf("histories has %d for shard %d, expected a shard below %d and a history up to %d", recoveryEpoch, shard, d.ShardCount, format.MaxRecoveryEpoch)

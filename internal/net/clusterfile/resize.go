@@ -43,10 +43,10 @@ func (c *Config) PlanResize(resize Resize, basePort int) (*Config, error) {
 	if err := c.validateResize(resize); err != nil {
 		return nil, err
 	}
-	source := c.cloneDocument()
+	source := c.CloneContent()
 	source.Resize = resize
 	for _, address := range resize.AddedHosts {
-		source.Hosts = append(source.Hosts, hostEntry{Address: address, Zone: new(source.findSmallestZone())})
+		source.Hosts = append(source.Hosts, HostEntry{Address: address, Zone: new(source.findSmallestZone())})
 	}
 	spread, hosts := newFollowerSpread(c.ShardCount), c.GetHosts()
 	for _, node := range c.Nodes {
@@ -61,7 +61,7 @@ func (c *Config) PlanResize(resize Resize, basePort int) (*Config, error) {
 			assignment.addIncomingEntries(c, cmp.Or(basePort, c.findLowestPort()))
 		}
 	}
-	return buildConfig(c.Path, source)
+	return Build(c.Path, source)
 }
 
 func (c *Config) validateResize(resize Resize) error {
@@ -88,7 +88,7 @@ func (c *Config) validateResize(resize Resize) error {
 	return nil
 }
 
-func (d *document) findSmallestZone() int {
+func (d *Content) findSmallestZone() int {
 	hostCounts := make([]int, keyspace.ReplicaCount)
 	for _, host := range d.Hosts {
 		hostCounts[*host.Zone]++
@@ -117,7 +117,7 @@ func (c *Config) FindSeed(host string) (seed *Node) {
 
 // hostAssignment has the nodes that a host will hold.
 type hostAssignment struct {
-	host               *hostEntry
+	host               *HostEntry
 	hostIndex          int
 	leaders, followers []wire.Address
 	// seed is the result of Config.FindSeed. It does not move.
@@ -133,7 +133,7 @@ func (a *hostAssignment) isSeed(node wire.Address) bool {
 }
 
 // assignZone returns the assignment of each host of zone that remains.
-func (c *Config) assignZone(source *document, zone int, spread *followerSpread) ([]*hostAssignment, error) {
+func (c *Config) assignZone(source *Content, zone int, spread *followerSpread) ([]*hostAssignment, error) {
 	var remaining []*hostAssignment
 	var displaced hostAssignment
 	for index := range source.Hosts {
@@ -201,10 +201,10 @@ func (a *hostAssignment) addIncomingEntries(current *Config, basePort int) {
 		if current.Nodes[node].Host == host.Address {
 			continue
 		}
-		for slices.ContainsFunc(host.Nodes, func(entry nodeEntry) bool { return entry.usesPort(port) || entry.usesPort(port+1) }) {
+		for slices.ContainsFunc(host.Nodes, func(entry NodeEntry) bool { return entry.usesPort(port) || entry.usesPort(port+1) }) {
 			port += PortsPerNode
 		}
-		host.Incoming = append(host.Incoming, nodeEntry{
+		host.Incoming = append(host.Incoming, NodeEntry{
 			ID: node.String(), HTTPPort: port, BinaryPort: port + 1, Generation: current.Nodes[node].Generation + 1,
 		})
 		port += PortsPerNode

@@ -25,7 +25,7 @@ func (c *Config) GetInstanceSettings(node wire.Address) InstanceSettings {
 // MergeSettings returns the configuration with those of settings for which it has no explicit value. settings is
 // indexed by wire.Address, and has the zero value for an instance to leave unchanged.
 func (c *Config) MergeSettings(settings []InstanceSettings) (*Config, error) {
-	source := c.cloneDocument()
+	source := c.CloneContent()
 	for hostIndex := range source.Hosts {
 		host := &source.Hosts[hostIndex]
 		for index := range host.Nodes {
@@ -40,5 +40,5 @@ func (c *Config) MergeSettings(settings []InstanceSettings) (*Config, error) {
 			}
 		}
 	}
-	return buildConfig(c.Path, source)
+	return Build(c.Path, source)
 }

@@ -21,7 +21,8 @@ type configBuilder struct {
 	owners map[string]string
 }
 
-func buildConfig(path string, source *document) (*Config, error) {
+// Build validates source, and returns it as the cluster file at path, which is absolute. It writes nothing.
+func Build(path string, source *Content) (*Config, error) {
 	clusterID, err := validateHeader(source)
 	if err != nil {
 		return nil, err
@@ -36,7 +37,7 @@ func buildConfig(path string, source *document) (*Config, error) {
 		Sources:      source.Sources,
 		document:     *source,
 	}
-	config.Files = pki.Files{ClusterID: clusterID.String(), Hosts: config.GetHosts()}
+	config.Files = pki.Files{ClusterID: cmp.Or(source.CredentialsClusterID, clusterID).String(), Hosts: config.GetHosts()}
 	if source.CredentialsDirectory != "" {
 		config.CredentialsDirectory = config.ResolvePath(source.CredentialsDirectory)
 	}
@@ -57,17 +58,17 @@ func buildConfig(path string, source *document) (*Config, error) {
 func (c *Config) validateIncoming() error {
 	slices.SortFunc(c.Incoming, func(a, b Node) int { return cmp.Compare(a.Address, b.Address) })
 	for _, destination := range c.Incoming {
-		if instance := &c.Nodes[destination.Address]; destination.Generation != instance.Generation+1 || destination.Host == instance.Host {
-			return fmt.Errorf("incoming node %v has generation %d on host %q, expected generation %d on a host other than %q",
+		if instance := &c.Nodes[destination.Address]; destination.Generation <= instance.Generation || destination.Host == instance.Host {
+			return fmt.Errorf("incoming node %v has generation %d on host %q, expected at least generation %d on a host other than %q",
 				destination.Address, destination.Generation, destination.Host, instance.Generation+1, instance.Host)
 		}
 	}
 	return nil
 }
 
-func validateHeader(source *document) (ID, error) {
-	if source.FormatVersion != formatVersion {
-		return 0, fmt.Errorf("format_version is %d, expected 1 to %d", source.FormatVersion, formatVersion)
+func validateHeader(source *Content) (ID, error) {
+	if source.FormatVersion != FormatVersion {
+		return 0, fmt.Errorf("format_version is %d, expected 1 to %d", source.FormatVersion, FormatVersion)
 	}
 	var clusterID ID
 	if err := clusterID.UnmarshalText([]byte(source.ClusterID)); err != nil {
@@ -76,7 +77,7 @@ func validateHeader(source *document) (ID, error) {
 	if source.DataDirectory == "" {
 		return 0, errors.New("data_directory is empty")
 	}
-	return clusterID, validateShardCount(source.ShardCount)
+	return clusterID, cmp.Or(validateShardCount(source.ShardCount), source.validateRecoveryEpochs())
 }
 
 func validateShardCount(shardCount int) error {
@@ -86,7 +87,7 @@ func validateShardCount(shardCount int) error {
 	return nil
 }
 
-func (b *configBuilder) addHost(host *hostEntry) error {
+func (b *configBuilder) addHost(host *HostEntry) error {
 	if err := b.validateHost(host); err != nil {
 		return err
 	}
@@ -104,16 +105,24 @@ func (b *configBuilder) addHost(host *hostEntry) error {
 	return nil
 }
 
-func (b *configBuilder) validateHost(host *hostEntry) error {
-	if err := placement.ValidateHost(host.Address); err != nil {
+// ValidateAddresses checks Address and ListenAddress for a cluster that has TLS if isSecure.
+func (h *HostEntry) ValidateAddresses(isSecure bool) error {
+	if err := placement.ValidateHost(h.Address); err != nil {
 		return err
 	}
-	_, listenErr := netip.ParseAddr(host.ListenAddress)
-	switch {
-	case host.ListenAddress != "" && listenErr != nil:
-		return fmt.Errorf("listen_address %q is not an IP address", host.ListenAddress)
-	case !b.config.IsSecure() && (!IsLoopback(host.Address) || !IsLoopback(host.getListenHost())):
+	switch _, listenErr := netip.ParseAddr(h.ListenAddress); {
+	case h.ListenAddress != "" && listenErr != nil:
+		return fmt.Errorf("listen_address %q is not an IP address", h.ListenAddress)
+	case !isSecure && (!IsLoopback(h.Address) || !IsLoopback(h.GetListenHost())):
 		return errors.New("a host other than loopback requires credentials_directory")
+	}
+	return nil
+}
+
+func (b *configBuilder) validateHost(host *HostEntry) error {
+	switch err := host.ValidateAddresses(b.config.IsSecure()); {
+	case err != nil:
+		return err
 	case host.Zone == nil && len(b.config.document.Hosts) > 1:
 		return errors.New("zone is required in a cluster of several hosts")
 	case len(host.Nodes)+len(host.Incoming) == 0:
@@ -122,16 +131,16 @@ func (b *configBuilder) validateHost(host *hostEntry) error {
 	return b.reserveResource("address "+host.Address, "another host")
 }
 
-// getListenHost returns the address to bind. A host name binds all interfaces, because a machine
+// GetListenHost returns the address to bind. A host name binds all interfaces, because a machine
 // often resolves its own name to a loopback address.
-func (h *hostEntry) getListenHost() string {
+func (h *HostEntry) GetListenHost() string {
 	if _, err := netip.ParseAddr(h.Address); err == nil || IsLoopback(h.Address) {
 		return cmp.Or(h.ListenAddress, h.Address)
 	}
 	return h.ListenAddress
 }
 
-func (b *configBuilder) buildNode(host *hostEntry, entry nodeEntry, isIncoming bool) (Node, error) {
+func (b *configBuilder) buildNode(host *HostEntry, entry NodeEntry, isIncoming bool) (Node, error) {
 	address, err := b.config.ParseNodeID(entry.ID)
 	if err != nil {
 		return Node{}, err
@@ -150,8 +159,8 @@ func (b *configBuilder) buildNode(host *hostEntry, entry nodeEntry, isIncoming b
 		Location:            location,
 		BinaryAddress:       location.GetBinaryAddress(),
 		HTTPAddress:         location.GetHTTPAddress(),
-		BinaryListenAddress: joinHostPort(host.getListenHost(), entry.BinaryPort),
-		HTTPListenAddress:   joinHostPort(host.getListenHost(), entry.HTTPPort),
+		BinaryListenAddress: joinHostPort(host.GetListenHost(), entry.BinaryPort),
+		HTTPListenAddress:   joinHostPort(host.GetListenHost(), entry.HTTPPort),
 	}
 	node.DataPath = b.config.document.getDataDirectory(&node, entry)
 	node.DataDirectory = b.config.ResolvePath(node.DataPath)
@@ -179,6 +188,6 @@ func (c *Config) ResolvePath(path string) string {
 }
 
 // getDataDirectory returns the unresolved data directory of node, which entry describes.
-func (d *document) getDataDirectory(node *Node, entry nodeEntry) string {
+func (d *Content) getDataDirectory(node *Node, entry NodeEntry) string {
 	return cmp.Or(entry.DataDirectory, filepath.Join(d.DataDirectory, node.GetName()))
 }

@@ -34,16 +34,20 @@ func (f *Files) readAuthorities() (authorities []*x509.Certificate, _ error) {
 	if err != nil {
 		return nil, fmt.Errorf("read CA certificate: %w", err)
 	}
+	if authorities = parseAuthorities(content); len(authorities) == 0 {
+		return nil, fmt.Errorf("%s contains no PEM certificate", path)
+	}
+	return authorities, nil
+}
+
+// parseAuthorities skips the blocks of content that are no certificates, as x509.CertPool.AppendCertsFromPEM does.
+func parseAuthorities(content []byte) (authorities []*x509.Certificate) {
 	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
-		// Like x509.CertPool.AppendCertsFromPEM, this skips other blocks.
 		if authority, err := x509.ParseCertificate(block.Bytes); err == nil {
 			authorities = append(authorities, authority)
 		}
 	}
-	if len(authorities) == 0 {
-		return nil, fmt.Errorf("%s contains no PEM certificate", path)
-	}
-	return authorities, nil
+	return authorities
 }
 
 func (f *Files) loadVerifier() (*verifier, error) {
@@ -51,12 +55,16 @@ func (f *Files) loadVerifier() (*verifier, error) {
 	if err != nil {
 		return nil, err
 	}
+	return f.newVerifier(authorities), nil
+}
+
+func (f *Files) newVerifier(authorities []*x509.Certificate) *verifier {
 	v := &verifier{serverName: f.getServerName(), authorities: x509.NewCertPool(), undatedAuthorities: x509.NewCertPool()}
 	for _, authority := range authorities {
 		v.authorities.AddCert(authority)
 		v.undatedAuthorities.AddCert(removeValidityPeriod(authority))
 	}
-	return v, nil
+	return v
 }
 
 // removeValidityPeriod returns a copy of certificate that is valid at verificationTime. Its

@@ -3,7 +3,8 @@
 // A credentials directory has two sources of tokens. Each of the role files read.token, write.token
 // and admin.token holds the secret of a token that is named after its role. ListFileName has the
 // digests of all other tokens, and the name of every revoked one, so that copying this one file to
-// a host applies every change. A name is never used again.
+// a host applies every change. A name is never used again. An agent also lists the tokens of the role
+// files, whose entries then take precedence.
 package tokens
 
 import (
@@ -62,7 +63,7 @@ func (e Entry) validateFields() error {
 		return fmt.Errorf("token name is %.80q, expected 1 to 64 letters, digits, '.', '_' or '-', starting with a letter or digit", e.Name)
 	case e.getRole() == wire.RoleNone:
 		return fmt.Errorf("role of token %q is %.80q, expected read, write or admin", e.Name, e.Role)
-	case !e.IsRevoked && (slices.Contains(RoleNames, e.Name) || e.Name == NodeName):
+	case !e.IsRevoked && (slices.Contains(RoleNames, e.Name) && e.Name != e.Role || e.Name == NodeName):
 		return fmt.Errorf("token name %q is reserved", e.Name)
 	case !e.IsRevoked && !digestPattern.MatchString(e.Digest):
 		return fmt.Errorf("sha256 of token %q is %.80q, expected 64 lowercase hexadecimal digits", e.Name, e.Digest)
@@ -147,15 +148,20 @@ func parseList(content []byte, clusterID string) (*list, error) {
 	if parsed.ClusterID != clusterID {
 		return nil, fmt.Errorf("cluster_id is %.80q, expected %q", parsed.ClusterID, clusterID)
 	}
-	for index, entry := range parsed.Tokens {
+	return &parsed, ValidateEntries(parsed.Tokens)
+}
+
+// ValidateEntries checks each of entries, and that no two have the same name.
+func ValidateEntries(entries []Entry) error {
+	for index, entry := range entries {
 		if err := entry.validateFields(); err != nil {
-			return nil, err
+			return err
 		}
-		if findEntry(parsed.Tokens, entry.Name) != index {
-			return nil, fmt.Errorf("token %q is listed twice", entry.Name)
+		if findEntry(entries, entry.Name) != index {
+			return fmt.Errorf("token %q is listed twice", entry.Name)
 		}
 	}
-	return &parsed, nil
+	return nil
 }
 
 // ListEntries returns the tokens of the role files and of the list, revoked ones included.
@@ -186,36 +192,73 @@ func (d Directory) mergeRoleFiles(stored *list) (entries []Entry, _ error) {
 	return entries, nil
 }
 
-// AddToken lists a new token, and returns its secret, which is stored nowhere.
-func (d Directory) AddToken(name, roleName string) (secret string, _ error) {
+// AddEntry appends a new token to entries, and returns its secret, which is stored nowhere.
+func AddEntry(entries *[]Entry, name, roleName string) (secret string, _ error) {
 	secret = rand.Text()
 	entry := Entry{Name: name, Role: roleName, Digest: computeDigest(secret)}
-	if err := entry.validateFields(); err != nil {
+	switch err := entry.validateFields(); {
+	case err != nil:
 		return "", err
+	case slices.Contains(RoleNames, name):
+		return "", fmt.Errorf("token name %q is reserved", name)
+	case findEntry(*entries, name) >= 0:
+		return "", fmt.Errorf("there is already a token %q; a name is used only once, so choose another", name)
 	}
-	return secret, d.editList(func(stored *list) error {
-		if findEntry(stored.Tokens, name) >= 0 {
-			return fmt.Errorf("%s already has a token %q; a name is used only once, so choose another", d.GetListPath(), name)
+	*entries = append(*entries, entry)
+	return secret, nil
+}
+
+// RevokeEntry lists the token called name as revoked in entries. It is idempotent.
+func RevokeEntry(entries *[]Entry, name string) error {
+	switch index := findEntry(*entries, name); {
+	case index >= 0:
+		(*entries)[index].Digest, (*entries)[index].IsRevoked = "", true
+	case (Entry{Role: name}).getRole() != wire.RoleNone:
+		*entries = append(*entries, Entry{Name: name, Role: name, IsRevoked: true})
+	default:
+		return fmt.Errorf("there is no token %.80q", name)
+	}
+	return nil
+}
+
+// MergeEntries returns the union of both lists, in which a revocation wins. It fails for a name with two different active tokens.
+func MergeEntries(entries, others []Entry) ([]Entry, error) {
+	merged := slices.Clone(entries)
+	for _, other := range others {
+		switch index := findEntry(merged, other.Name); {
+		case index < 0:
+			merged = append(merged, other)
+		case merged[index].IsRevoked:
+		case other.IsRevoked:
+			merged[index] = other
+		case merged[index] != other:
+			return nil, fmt.Errorf("two different tokens have the name %q; revoke it", other.Name)
 		}
-		stored.Tokens = append(stored.Tokens, entry)
-		return nil
+	}
+	return merged, nil
+}
+
+// ReplaceEntries makes entries the list, except that it keeps the revocations of the current one.
+func (d Directory) ReplaceEntries(entries []Entry) error {
+	return d.editList(func(stored *list) (err error) {
+		stored.Tokens, err = MergeEntries(entries, slices.DeleteFunc(stored.Tokens, func(entry Entry) bool { return !entry.IsRevoked }))
+		return err
 	})
 }
 
-// RevokeToken lists a token as revoked, and deletes its role file if it has one. It is idempotent.
+// AddToken is AddEntry for the list of the directory.
+func (d Directory) AddToken(name, roleName string) (secret string, _ error) {
+	err := d.editList(func(stored *list) (err error) {
+		secret, err = AddEntry(&stored.Tokens, name, roleName)
+		return err
+	})
+	return secret, err
+}
+
+// RevokeToken is RevokeEntry for the list of the directory. It also deletes the token's role file, if it has one.
 func (d Directory) RevokeToken(name string) error {
 	fileRole := Entry{Role: name}.getRole()
-	err := d.editList(func(stored *list) error {
-		switch index := findEntry(stored.Tokens, name); {
-		case index >= 0:
-			stored.Tokens[index].Digest, stored.Tokens[index].IsRevoked = "", true
-		case fileRole != wire.RoleNone:
-			stored.Tokens = append(stored.Tokens, Entry{Name: name, Role: name, IsRevoked: true})
-		default:
-			return fmt.Errorf("%s has no token %.80q", d.GetListPath(), name)
-		}
-		return nil
-	})
+	err := d.editList(func(stored *list) error { return RevokeEntry(&stored.Tokens, name) })
 	if err != nil || fileRole == wire.RoleNone {
 		return err
 	}

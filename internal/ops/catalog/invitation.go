@@ -1,0 +1,79 @@
+package catalog
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// ErrInvalidInvitation means that a secret is unknown, has expired, or was used by another host.
+var ErrInvalidInvitation = errors.New("the invitation is unknown, has expired or was used by another machine; run 'cluster invite' again")
+
+// Invitation lets one machine join.
+type Invitation struct {
+	// Digest is the SHA-256 of the secret in hexadecimal.
+	Digest string    `json:"sha256"`
+	Expiry time.Time `json:"expiry"`
+	// Host is the host to add. Its ID is empty until a machine has used the invitation.
+	Host Host `json:"host"`
+}
+
+func computeDigest(secret string) string {
+	digest := sha256.Sum256([]byte(secret))
+	return hex.EncodeToString(digest[:])
+}
+
+// AddInvitation returns the secret of a new invitation for host, and drops the earlier ones for its address and those expired at now.
+func (d *Document) AddInvitation(host Host, now, expiry time.Time) (secret string, _ error) {
+	dryRun := d.Clone()
+	host.ID = HostID(rand.Text())
+	if err := dryRun.AddHost(host); err != nil {
+		return "", err
+	}
+	if err := dryRun.Validate(); err != nil {
+		return "", err
+	}
+	secret, host.ID = rand.Text(), ""
+	d.Invitations = slices.DeleteFunc(d.Invitations, func(earlier Invitation) bool {
+		return earlier.Host.Address == host.Address || now.After(earlier.Expiry)
+	})
+	d.Invitations = append(d.Invitations, Invitation{Digest: computeDigest(secret), Expiry: expiry.UTC(), Host: host})
+	return secret, nil
+}
+
+// RedeemInvitation adds the host of the invitation with secret, as hostID. A repeated call with the same hostID changes nothing.
+func (d *Document) RedeemInvitation(secret string, hostID HostID, now time.Time) error {
+	digest := computeDigest(secret)
+	index := slices.IndexFunc(d.Invitations, func(invitation Invitation) bool { return invitation.Digest == digest })
+	if index < 0 || now.After(d.Invitations[index].Expiry) {
+		return ErrInvalidInvitation
+	}
+	switch host := &d.Invitations[index].Host; {
+	case hostID == "":
+		return fmt.Errorf("%w: the host ID is empty", ErrInvalidInvitation)
+	case host.ID == "":
+		host.ID = hostID
+		if err := d.AddHost(*host); err != nil {
+			return fmt.Errorf("%w: %w", ErrInvalidInvitation, err)
+		}
+	case host.ID != hostID || d.FindHost(hostID) == nil:
+		return ErrInvalidInvitation
+	}
+	return nil
+}
+
+// FindInvitedZone is FindSmallestZone that also counts the hosts with an unused invitation, except the one for address.
+func (d *Document) FindInvitedZone(address string, now time.Time) int {
+	expected := Document{Hosts: slices.Clone(d.Hosts)}
+	for _, invitation := range d.Invitations {
+		if host := invitation.Host; host.ID == "" && host.Address != address && !now.After(invitation.Expiry) {
+			host.State = HostActive
+			expected.Hosts = append(expected.Hosts, host)
+		}
+	}
+	return expected.FindSmallestZone()
+}
