@@ -1,7 +1,5 @@
 package clusterfile
 
-import "strconv"
-
 // version1Switches are the names that the tuning of a file with format_version 1 can have, and that no node reads.
 var version1Switches = []string{
 	"disable_half_pace", "disable_pacing", "max_pace", "pace_per_shard", "paces_per_proposal", "relay_interval",
@@ -17,12 +15,5 @@ func (d *Content) migrateVersion1() {
 	d.FormatVersion = FormatVersion
 	for _, name := range version1Switches {
 		delete(d.Tuning, name)
-	}
-	// A node reports a value that is not a Boolean.
-	if isDisabled, err := strconv.ParseBool(d.Tuning["disable_escrow_blocks"]); err == nil {
-		delete(d.Tuning, "disable_escrow_blocks")
-		if !isDisabled {
-			d.Tuning["enable_escrow_blocks"] = "true"
-		}
 	}
 }

@@ -108,7 +108,7 @@ type Metadata struct {
 	Outages []Outage `json:"outages,omitempty"`
 	// ConfirmedOutages has, in order of time, the parts of Outages in which no message can have connected the majorities.
 	ConfirmedOutages []Outage `json:"confirmed_outages,omitempty"`
-	// AllowsEscrowBlocks is true if the cluster has enable_escrow_blocks=true.
+	// AllowsEscrowBlocks is true if the cluster has disable_escrow_blocks=false.
 	AllowsEscrowBlocks bool `json:"allows_escrow_blocks,omitempty"`
 	// GeneratorCount is the number of merged histories. Times compare only within one generator.
 	GeneratorCount int            `json:"generator_count"`

@@ -1,6 +1,6 @@
 package main
 
-var catalogDetector = newTestDetector("catalog", "internal/ops/catalog", "-test.run=MemoryStore")
+var catalogDetector = newTestDetector("catalog", "./internal/ops/catalog", "-test.run=MemoryStore")
 
 var catalogMutations = []definition{
 	{name: "catalog-skips-version-check", promise: 1, detectors: []*detector{catalogDetector}},

@@ -10,7 +10,7 @@ import (
 
 func TestOneRoundCommitsAndEscrowBlocksSurviveFaults(t *testing.T) {
 	t.Parallel()
-	tuning := map[string]string{"commit_rounds": "1", "enable_escrow_blocks": "true", "block_holder_count": "1"}
+	tuning := map[string]string{"commit_rounds": "1", "disable_escrow_blocks": "false", "block_holder_count": "1"}
 	supervisor := clustertest.StartLayout(t, clusterfile.Layout{ShardCount: 3, Tuning: tuning})
 	result := runToVerdict(t, `
 network: {round_trip: 10ms}

@@ -45,7 +45,7 @@ type Options struct {
 	// AllowsEscrowBlocks lets coordinators spend a hot counter's units without the vote of its shard, which otherwise limits
 	// it to about 300,000 additions a second. It gives up promise 3: such a transaction commits while that shard is
 	// unreachable. Turn it on only for a counter near that rate (journal/default-commit-path.md).
-	AllowsEscrowBlocks bool `yaml:"enable_escrow_blocks"`
+	AllowsEscrowBlocks bool `derived:"disable_escrow_blocks"`
 	// OutcomeRetention, unless it is 0, is the age from which a transaction ID that is a UUIDv7 expires, and its
 	// outcome is deleted. It bounds the store's growth. It is off by default because a later retry cannot learn
 	// its outcome (journal/retention.md).
