@@ -107,7 +107,7 @@ func TestCatalogHasTheCredentialsOfItsCluster(t *testing.T) {
 		t.Fatal(err)
 	}
 	config := requireValue(document.BuildConfig(CatalogGroup, &document.Hosts[0], data.GetDirectory()))
-	if err := errors.Join(os.Mkdir(config.GetDirectory(), 0o700), config.Save()); err != nil {
+	if err := errors.Join(os.MkdirAll(config.GetDirectory(), 0o700), config.Save()); err != nil {
 		t.Fatal(err)
 	}
 	if _, err := requireValue(clusterfile.Load(config.Path)).LoadNodeCredentials(nil); err != nil {

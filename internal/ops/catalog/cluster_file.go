@@ -11,7 +11,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 )
 
-// DirectoryName is the subdirectory of a cluster directory that is the cluster directory of the catalog.
+// DirectoryName is the subdirectory of a cluster directory with the cluster directory of each catalog, named by its ID.
 const DirectoryName = "catalog"
 
 // catalogTuning keeps the catalog's nodes small. They store one row.
@@ -48,7 +48,7 @@ func NewDocument(config *clusterfile.Config) *Document {
 // BuildConfig returns the cluster file of group for the cluster directory of host, which is directory. It writes nothing.
 func (d *Document) BuildConfig(group GroupID, host *Host, directory string) (*clusterfile.Config, error) {
 	if group == CatalogGroup {
-		directory = filepath.Join(directory, DirectoryName)
+		directory = filepath.Join(directory, DirectoryName, d.Catalog.ClusterID.String())
 	}
 	return clusterfile.Build(filepath.Join(directory, clusterfile.FileName), d.buildContent(group, host))
 }
@@ -70,7 +70,7 @@ func (d *Document) buildContent(groupID GroupID, self *Host) *clusterfile.Conten
 		if self.CredentialsDirectory != "" {
 			content.CredentialsClusterID = d.Data.ClusterID
 			if !filepath.IsAbs(self.CredentialsDirectory) {
-				content.CredentialsDirectory = filepath.Join("..", self.CredentialsDirectory)
+				content.CredentialsDirectory = filepath.Join("..", "..", self.CredentialsDirectory)
 			}
 		}
 	}

@@ -28,6 +28,7 @@ var allMutations = slices.Concat(
 	lossMutations,
 	moveMutations,
 	networkMutations,
+	catalogMutations,
 	oneRoundMutations,
 	replicationMutations,
 	retentionMutations,
