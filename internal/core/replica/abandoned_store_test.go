@@ -9,7 +9,6 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/replica"
-	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 	"github.com/puckett-rail/puckett/internal/tester/simcluster"
 )
 
@@ -143,8 +142,8 @@ func TestAbandonedStoreDirectlyBeforeAnElectionLosesNoCommit(t *testing.T) {
 	g.truncateLogBefore(victim, checkpointIndex+1)
 	victim.RestoreStore(abandoned)
 	victim.Start()
-	g.RunFor(10 * time.Second)
-	knownbug.ExpectFailure(t, "A store from before an accepted loss can pass beside the current log", g.checkAcknowledgedKeys(victim))
+	g.expectLostDisk(victim)
+	g.expectEqualStores()
 }
 
 func TestAbandonedStoreBesideAnEmptyLogElectsNoLaggingPeer(t *testing.T) {
@@ -169,11 +168,9 @@ func TestAbandonedStoreBesideAnEmptyLogElectsNoLaggingPeer(t *testing.T) {
 	victim.RestoreStore(abandoned)
 	victim.Start()
 	lagging.Start()
-	var violation error
-	if g.RunUntil(10*time.Second, func() bool { return lagging.GetStatus().Role == replica.RoleLeader }) {
-		violation = g.checkAcknowledgedKeys(lagging)
-	}
-	knownbug.ExpectFailure(t, "A store from before an accepted loss can pass beside the current log", violation)
+	g.expectLostDisk(victim)
+	g.expectNoLeader(10 * time.Second)
+	g.expectEqualStores()
 }
 
 func (g *group) copyAllDisks() []simcluster.Disk {
@@ -245,10 +242,8 @@ func TestCrashAfterInstallingAnEarlierRecoveryEpochLeavesTheDiskTrusted(t *testi
 		node.LosePower()
 	}
 	victim.Start()
-	var violation error
-	if status := victim.GetStatus(); status.IsMissingData && status.Role == replica.RoleJoining {
-		violation = fmt.Errorf("node %v counts its intact disk as lost", victim.Address)
+	if status := victim.GetStatus(); status.Data != replica.DataComplete {
+		t.Fatalf("Data is %v on an intact disk, expected complete", status.Data)
 	}
 	g.expectEqualStores()
-	knownbug.ExpectFailure(t, "An intact disk can count as lost after two accepted losses", violation)
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
 )
 
@@ -30,9 +31,12 @@ type checkpointer struct {
 	isRequested bool
 }
 
-func (c *checkpointer) advanceCheckpoint(applied position) (next time.Duration) {
+// advanceCheckpoint is for a replica in term, whose log is synced up to syncedIndex.
+func (c *checkpointer) advanceCheckpoint(applied position, term, syncedIndex uint64) (next time.Duration) {
 	checkpointIndex := c.store.GetCheckpoint().Index
-	if c.store.IsCheckpointing() {
+	// The synced log may still have replaced entries of a later recovery epoch, beside which the checkpoint would look abandoned.
+	isAheadOfLog := applied.index > max(syncedIndex, checkpointIndex) && format.GetRecoveryEpoch(applied.term) < format.GetRecoveryEpoch(term)
+	if c.store.IsCheckpointing() || isAheadOfLog {
 		return never
 	}
 	if applied.index == checkpointIndex {

@@ -39,7 +39,7 @@ type Log interface {
 	// above the last, unless the log is empty. The log may retain data, which never changes.
 	Append(index, term uint64, data []byte)
 	// SaveState replaces the state record, which survives Reset and Truncate. It copies state,
-	// which is shorter than 256 bytes.
+	// which is shorter than 512 bytes.
 	SaveState(state []byte)
 	// Reset discards all entries.
 	Reset()
@@ -84,6 +84,12 @@ type Recovered struct {
 	Marker []byte
 	// Disk is the result of rejoin.ClassifyDisk for these files. It must not be a refusal.
 	Disk rejoin.DiskState
+	// DiscardReason is the error for which this process has just set the replica's previous files aside, or nil.
+	DiscardReason error
+	// FollowsRetirement is true if IsRetirementComplete has allowed this instance to start on an empty disk. PeerGenerations
+	// then has at least the generations of the instances that reported that retirement. Both matter only with rejoin.DiskNew.
+	FollowsRetirement bool
+	PeerGenerations   GenerationSet
 }
 
 // Config connects a Replica to its environment.

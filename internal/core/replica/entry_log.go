@@ -7,9 +7,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/puckett-rail/puckett/internal/base/mutation"
-	"github.com/puckett-rail/puckett/internal/core/format"
 )
 
 // entryOverheadBytes is charged for each entry, so that byte limits also bound the entry count.
@@ -36,44 +33,6 @@ type entryLog struct {
 	// hasGap is true while file has entries that do not continue the checkpoint, because the store is older than the log. They have
 	// no slots, and discardEntries must precede the next append. Until then, a start with the current store recovers them.
 	hasGap bool
-}
-
-// recoverEntryLog returns the recovered entries if they include or directly follow checkpoint.
-// Otherwise it returns an empty log, and resets file if checkpoint supersedes them.
-func recoverEntryLog(now time.Duration, file Log, recovered *Recovered, checkpoint position) entryLog {
-	empty := entryLog{file: file, baseIndex: checkpoint.index, evictedIndex: checkpoint.index, slots: []entrySlot{{term: checkpoint.term}}}
-	log := empty
-	if len(recovered.Entries) > 0 && recovered.FirstIndex != checkpoint.index+1 {
-		log.baseIndex, log.slots = recovered.FirstIndex, nil
-	}
-	offset := 0
-	for _, header := range recovered.Entries {
-		offset += header.Size + entryOverheadBytes
-		log.slots = append(log.slots, entrySlot{term: header.Term, endOffset: offset, appendTime: now})
-	}
-	log.evictedIndex = log.getLastIndex()
-	isOtherRecoveryEpoch := continuesOtherRecoveryEpoch(recovered, checkpoint)
-	if term, err := log.Term(checkpoint.index); err == nil && term == checkpoint.term && !isOtherRecoveryEpoch {
-		return log
-	}
-	// A checkpoint that an accepted loss has abandoned is older than the log, even if its index is higher.
-	empty.hasGap = isOtherRecoveryEpoch || checkpoint.index < log.baseIndex || !mutation.IsActive("trust-abandoned-store") && format.GetRecoveryEpoch(checkpoint.term) < format.GetRecoveryEpoch(log.getLastPosition().term)
-	if !empty.hasGap || mutation.IsActive("discard-log-before-handshake") {
-		file.Reset()
-	}
-	return empty
-}
-
-// continuesOtherRecoveryEpoch reports whether the first recovered entry has the index after checkpoint, but follows an entry of another
-// recovery epoch. Terms never decrease, and each begins with Raft's empty entry, so an entry with data has the term of its predecessor.
-func continuesOtherRecoveryEpoch(recovered *Recovered, checkpoint position) bool {
-	if len(recovered.Entries) == 0 || recovered.FirstIndex != checkpoint.index+1 {
-		return false
-	}
-	first := recovered.Entries[0]
-	firstRecoveryEpoch, checkpointRecoveryEpoch := format.GetRecoveryEpoch(first.Term), format.GetRecoveryEpoch(checkpoint.term)
-	return !mutation.IsActive("trust-log-after-abandoned-store") && first.Size > 0 && firstRecoveryEpoch > checkpointRecoveryEpoch ||
-		!mutation.IsActive("trust-earlier-history-after-abandoned-store") && firstRecoveryEpoch < checkpointRecoveryEpoch
 }
 
 func (l *entryLog) getSlot(index uint64) *entrySlot { return &l.slots[index-l.baseIndex] }

@@ -6,6 +6,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/replica/rejoin"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
@@ -18,25 +19,25 @@ func (r *Replica) handleHandshake(from int, reader *codec.Reader) {
 	}
 	// What Raft has produced so far is addressed to the incarnations known so far.
 	r.drainRaft()
-	if !r.rejoin.isRetired {
+	if !r.rejoin.isRetired() {
+		r.mergeMinGenerations(&message)
 		r.mergeIncarnations(from, &message)
 	}
-	if !r.rejoin.isRetired && message.incarnations[from] == r.state.incarnations[from] {
+	if !r.rejoin.isRetired() && message.incarnations[from] == r.state.incarnations[from] {
 		r.followRecoveryEpoch(format.GetRecoveryEpoch(message.term))
 		if r.rejoin.hasLostSource(from, &message) && !mutation.IsActive("lowered-floor-keeps-history") {
-			// A lower minimum log position would count as the shard's data. The handshake begins a new recovery epoch, or finds that no data is left.
-			r.stopRaft()
-			r.rejoin.startHandshake()
+			// A lower minimum log position would count as the shard's data. The handshake decides whether commits are lost.
+			r.restartHandshake()
 		}
 		r.rejoin.lowerMinLogPosition(from, &message)
 	}
-	if (!r.rejoin.isRetired || mutation.IsActive("retired-holder-answers")) && r.rejoin.handleMessage(from, &message) {
+	if (!r.rejoin.isRetired() || mutation.IsActive("retired-holder-answers")) && r.rejoin.handleMessage(from, &message) {
 		r.startRaft()
 	}
 }
 
 func (r *Replica) advanceHandshake() (next time.Duration) {
-	if r.rejoin.isRetired && !mutation.IsActive("retired-holder-requests") {
+	if r.rejoin.isRetired() && !mutation.IsActive("retired-holder-requests") {
 		return never
 	}
 	if r.rejoin.completeHandshakeIfProven() {
@@ -76,9 +77,8 @@ func (r *Replica) checkProgress(from int, kind wire.Kind, header *header) bool {
 func (r *Replica) distrustDisk(peer int) {
 	r.logger.Warn("a peer reports a later write than this disk has; the disk was rolled back", "peer", peer)
 	r.drainRaft()
-	r.state.hasLostWrites = true
-	r.stopRaft()
-	r.rejoin.startHandshake()
+	r.rejoin.recordLoss()
+	r.restartHandshake()
 }
 
 // recordContact lets a leader exclude its other follower, if that one is silent. It does so only on
@@ -125,11 +125,12 @@ func (r *Replica) mergeIncarnations(from int, message *handshakeMessage) {
 	}
 	if reported := message.incarnations[r.self]; r.rejoin.isSupersededBy(reported) {
 		if r.node != nil {
-			r.stopRaft()
-			r.rejoin.startHandshake()
+			r.restartHandshake()
 		}
 		r.rejoin.proposeIncarnation(reported.number + 1)
-		r.rejoin.isRetired = reported.getGeneration() > r.generation && !mutation.IsActive("former-holder-proposes-again")
+		if reported.getGeneration() > r.generation && !mutation.IsActive("former-holder-proposes-again") {
+			r.rejoin.phase.HandleEvent(rejoin.EventSuperseded)
+		}
 	}
 }
 

@@ -67,8 +67,10 @@ type logWriter struct {
 	joinSequence uint64
 	// minLogPositionSequence is the write in which the log last reached a minimum log position.
 	minLogPositionSequence uint64
-	syncedSequence         uint64
-	syncedIndex            uint64
+	// minGenerationSequence and nextLogBaseSequence are the writes that last changed those fields of state.
+	minGenerationSequence, nextLogBaseSequence uint64
+	syncedSequence                             uint64
+	syncedIndex                                uint64
 	// syncedProgress and syncedExclusion are those of the write with syncedSequence, or zero before the first.
 	syncedProgress  progress
 	syncedExclusion exclusionState
@@ -132,11 +134,21 @@ func (w *logWriter) appendEntries(entries []*raftpb.Entry) {
 	w.isDirty = true
 }
 
-// resetLog discards all entries, and continues the log after base.
+// announceLogBase reports whether a synced state record names base, which the store may then install.
+func (w *logWriter) announceLogBase(base position) (isSynced bool) {
+	if w.state.nextLogBase != base {
+		w.state.nextLogBase, w.isDirty, w.nextLogBaseSequence = base, true, w.state.sequence+1
+	}
+	return w.syncedSequence >= w.nextLogBaseSequence || mutation.IsActive("install-before-its-record")
+}
+
+// resetLog discards all entries, and continues the log after base, which must be the store's checkpoint.
 func (w *logWriter) resetLog(base position) {
 	w.log.discardEntries(base)
 	w.discardAbove(0)
-	w.isDirty = true
+	w.state.logBase, w.state.nextLogBase, w.state.hasLogBase, w.isDirty = base, base, true, true
+	// The record of base precedes the next entry.
+	w.startSync()
 }
 
 // beginJoin makes the next write the one that the first Raft message waits for.

@@ -199,19 +199,19 @@ func isPeerMessageType(messageType raftpb.MessageType) bool {
 // handshakeMessage is a request, a reply, or neither: a notice of the sender's incarnations.
 type handshakeMessage struct {
 	isRequest, isReply bool
-	isInitialized      bool
-	// hasLostData is true if the sender is in a handshake with a disk that is known to be empty or rolled back.
-	hasLostData  bool
-	incarnations [keyspace.ReplicaCount]incarnation
-	term         uint64
-	last         position
-	exclusion    exclusionState
+	data               dataReport
+	minGenerations     GenerationSet
+	incarnations       [keyspace.ReplicaCount]incarnation
+	term               uint64
+	last               position
+	exclusion          exclusionState
 	// diskIncarnationNumber is the last that the sender's disk has completed, and partnerIncarnationNumber that of its durableState.
 	diskIncarnationNumber, partnerIncarnationNumber uint64
 }
 
 func (m *handshakeMessage) encodePayload() []byte {
-	buffer := codec.AppendFlags([]byte{byte(kindHandshake)}, m.isRequest, m.isReply, m.isInitialized, m.hasLostData)
+	buffer := codec.AppendFlags([]byte{byte(kindHandshake)}, m.isRequest, m.isReply)
+	buffer = m.minGenerations.appendTo(m.data.appendTo(buffer))
 	for _, incarnation := range m.incarnations {
 		buffer = incarnation.appendTo(buffer)
 	}
@@ -221,7 +221,8 @@ func (m *handshakeMessage) encodePayload() []byte {
 
 func decodeHandshake(reader *codec.Reader) (handshakeMessage, error) {
 	var message handshakeMessage
-	reader.ReadFlags(&message.isRequest, &message.isReply, &message.isInitialized, &message.hasLostData)
+	reader.ReadFlags(&message.isRequest, &message.isReply)
+	message.data, message.minGenerations = readDataReport(reader), readGenerationSet(reader)
 	for replica := range message.incarnations {
 		message.incarnations[replica] = readIncarnation(reader)
 	}

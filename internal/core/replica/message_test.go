@@ -6,6 +6,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/puckett-rail/puckett/internal/core/format"
 )
 
 func FuzzRaftMessage(f *testing.F) {
@@ -40,7 +42,7 @@ func FuzzDescribeMessage(f *testing.F) {
 }
 
 func FuzzState(f *testing.F) {
-	state := durableState{sequence: 1 << 41, term: 5, vote: 2, commit: 9, isInitialized: true}
+	state := durableState{sequence: 1 << 41, term: 5, vote: 2, commit: 9, data: DataComplete}
 	state.incarnations[1], state.minLogPositions[2] = incarnation{3, 1 << 63}, minLogPosition{2, position{4, 8}}
 	state.exclusion, state.progress[1] = makeExclusionState(7, phaseConfirmed), progress{5, 10}
 	f.Add(state.appendTo(nil))
@@ -77,9 +79,10 @@ func TestLargestStateRecordFitsTheLog(t *testing.T) {
 		state.incarnations[replica], state.progress[replica] = incarnation{largest, largest}, progress{largest, largest}
 		state.minLogPositions[replica] = minLogPosition{largest, position{largest, largest}}
 	}
-	// A replica has no minimum log position for itself, as CheckInvariants verifies.
-	state.minLogPositions[0] = minLogPosition{}
-	if size := len(state.appendTo(nil)); size >= 256 {
-		t.Errorf("the record has %d bytes, expected fewer than 256", size)
+	last := position{largest, largest}
+	state.logBase, state.nextLogBase, state.lossBound, state.acceptedEpoch = last, last, lossBound{true, last}, format.MaxRecoveryEpoch
+	state.minGenerations = GenerationSet{MaxGeneration, MaxGeneration, MaxGeneration}
+	if size := len(state.appendTo(nil)); size >= 512 {
+		t.Errorf("the record has %d bytes, expected fewer than 512", size)
 	}
 }

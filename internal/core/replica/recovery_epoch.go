@@ -13,13 +13,26 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
-// This file lets a group continue after it may have lost committed entries. The replica that accepts or detects the loss
-// begins a new format.RecoveryEpoch, and the others follow at its first message. Raft then needs no exception, because no term is
+// This file lets a group continue after an operator has accepted a loss of committed entries. One replica begins a new
+// format.RecoveryEpoch, and the others follow at its first message. Raft then needs no exception, because no term is
 // reused. Only a replica that has applied an abandoned entry cannot continue. See journal/accepted-loss.md.
 
 // ErrLogDiverged means that the replica has applied entries that its group has lost. It wraps ErrCorrupt, because the
 // remedy is the same: the owner sets the files aside, and starts an empty replica.
 var ErrLogDiverged = fmt.Errorf("%w: the shard has continued without entries that this replica had committed", ErrCorrupt)
+
+// logDivergedError is the ErrLogDiverged of a replica that has acknowledged no entry of leaderTerm.
+type logDivergedError struct {
+	leader     wire.Address
+	leaderTerm uint64
+	abandoned  position
+}
+
+func (e *logDivergedError) Error() string {
+	return fmt.Sprintf("%v: the leader %v lacks the entry of term %d at index %d", ErrLogDiverged, e.leader, e.abandoned.term, e.abandoned.index)
+}
+
+func (e *logDivergedError) Unwrap() error { return ErrLogDiverged }
 
 // OverrideRejoin makes a waiting replica vote and campaign without the proof that it waits for, and
 // makes a replica without a leader accept the peer that it has excluded. Commits that only an absent
@@ -42,13 +55,38 @@ func (r *Replica) OverrideRejoin(now time.Duration) error {
 	}
 	r.rejoin.overrideWait()
 	if !mutation.IsActive("override-keeps-history") {
-		r.rejoin.enterRecoveryEpoch(r.rejoin.getNextRecoveryEpoch())
+		r.rejoin.beginRecoveryEpoch()
 	}
 	r.startRaft()
 	return nil
 }
 
-// followRecoveryEpoch is rejoin.enterRecoveryEpoch for a replica whose Raft node may be running.
+// IsOverrideDurable reports whether the result of OverrideRejoin is synced, and in the machine record.
+func (r *Replica) IsOverrideDurable() bool { return r.writer.hasSyncedJoin() }
+
+// checkOverride fails unless overrideWait would end a wait.
+func (r *rejoiner) checkOverride() error {
+	switch {
+	case r.isRetired() && !mutation.IsActive("override-revives-retired-holder"):
+		return errors.New("override rejoin: the replica has moved to another host")
+	case r.handshake == nil && r.hasReachedMinLogPositions():
+		return errors.New("override rejoin: the replica is not waiting to rejoin")
+	case r.handshake != nil && !r.isGroupInitialized():
+		return errors.New("override rejoin: neither this replica nor a peer that replied is initialized")
+	}
+	return nil
+}
+
+// overrideWait drops the minimum log positions, and completes a handshake with the replies received so far.
+func (r *rejoiner) overrideWait() {
+	clear(r.state.minLogPositions[:])
+	r.writer.isDirty = true
+	if r.handshake != nil {
+		r.completeHandshake()
+	}
+}
+
+// followRecoveryEpoch is rejoiner.enterRecoveryEpoch for a replica whose Raft node may be running.
 func (r *Replica) followRecoveryEpoch(recoveryEpoch format.RecoveryEpoch) {
 	switch {
 	case recoveryEpoch <= r.GetRecoveryEpoch():
@@ -62,11 +100,14 @@ func (r *Replica) followRecoveryEpoch(recoveryEpoch format.RecoveryEpoch) {
 	}
 }
 
-// enterRecoveryEpoch moves to the first term of recovery epoch. The Raft node must be stopped.
+// enterRecoveryEpoch moves to the first term of recoveryEpoch. The Raft node must be stopped.
 func (r *rejoiner) enterRecoveryEpoch(recoveryEpoch format.RecoveryEpoch) {
-	r.logger.Warn("the shard may have lost committed transactions; entering a new history", "history", recoveryEpoch)
+	r.logger.Warn("the shard may have lost committed transactions; entering a new recovery epoch", "recovery_epoch", recoveryEpoch)
 	r.state.raiseTerm(recoveryEpoch.GetFirstTerm(), r.self)
 	r.writer.isDirty = true
+	if r.state.data == DataDiverged {
+		r.state.data = DataOutdated
+	}
 	// The partner may have dropped its fence, so this disk no longer has every commit.
 	if r.state.exclusion.isActive() && !mutation.IsActive("exclusion-survives-history") {
 		r.state.exclusion = r.state.exclusion.withPhase(phaseRevoked)
@@ -77,8 +118,10 @@ func (r *rejoiner) enterRecoveryEpoch(recoveryEpoch format.RecoveryEpoch) {
 	}
 }
 
-func (r *rejoiner) getNextRecoveryEpoch() format.RecoveryEpoch {
-	return format.GetRecoveryEpoch(r.state.term).GetNext(r.getWallClock())
+// beginRecoveryEpoch acts on an operator's consent, and passes it on to the peers that still wait.
+func (r *rejoiner) beginRecoveryEpoch() {
+	r.state.acceptedEpoch = format.GetRecoveryEpoch(r.state.term).GetNext(r.getWallClock())
+	r.enterRecoveryEpoch(r.state.acceptedEpoch)
 }
 
 // isOfEarlierRecoveryEpoch reports whether a peer in term has yet to learn of the replica's recovery epoch.
@@ -109,9 +152,12 @@ func (r *Replica) checkAcknowledgedTerm(from int, response *raftpb.Message) bool
 		return true
 	case r.rejoin.isOfEarlierRecoveryEpoch(acknowledged.term):
 		r.sender.sendBody(from, kindAbandonment, acknowledged.appendTo(codec.AppendUint(nil, r.state.term)))
-	default:
-		// Two disks were rolled back, and no replica had evidence of it.
-		r.followRecoveryEpoch(r.rejoin.getNextRecoveryEpoch())
+	case !mutation.IsActive("diverged-leader-continues"):
+		r.logger.Error("a peer has a committed entry that this leader lacks; two disks were rolled back", "peer", from, "index", acknowledged.index)
+		r.drainRaft()
+		r.rejoin.recordLoss()
+		r.state.data = DataDiverged
+		r.restartHandshake()
 	}
 	return false
 }
@@ -120,7 +166,7 @@ func (r *Replica) handleAbandonment(from int, reader *codec.Reader) {
 	leaderTerm, abandoned := reader.ReadUint(), readPosition(reader)
 	// A state transfer may have replaced the entry since.
 	if term, err := r.log.Term(abandoned.index); reader.Finish() == nil && leaderTerm == r.state.term && err == nil && term == abandoned.term {
-		r.err = fmt.Errorf("%w: the leader %v lacks the entry of term %d at index %d", ErrLogDiverged, r.getPeerAddress(from), term, abandoned.index)
+		r.err = &logDivergedError{leader: r.getPeerAddress(from), leaderTerm: leaderTerm, abandoned: abandoned}
 	}
 }
 

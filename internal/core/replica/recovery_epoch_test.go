@@ -125,51 +125,6 @@ func TestOverriddenExclusionCompletesNoHandshake(t *testing.T) {
 	}
 }
 
-func TestTwoEmptyDisksBeginNewRecoveryEpoch(t *testing.T) {
-	g := startGroup(t, simcluster.Config{})
-	abandonedTerm := g.commitWithoutNode(g.nodes[0], 5)
-	g.nodes[1].WipeDisk()
-	g.nodes[2].WipeDisk()
-	g.HealFaults()
-	g.acceptLoss()
-	g.expectTermAbove(abandonedTerm)
-	g.commitKeys(5)
-	g.expectEqualStores()
-}
-
-func TestLossOfTheSourceOfACatchUpBeginsNewRecoveryEpoch(t *testing.T) {
-	g := startGroup(t, simcluster.Config{})
-	lagging, first, second := g.nodes[0], g.nodes[1], g.nodes[2]
-	g.commitWithoutNode(lagging, 5)
-	appends := g.DropMessages(matchAppend)
-	first.WipeDisk()
-	lagging.Start()
-	g.startAndAwaitHandshake(first)
-	second.WipeDisk()
-	second.Start()
-	appends.Remove()
-	g.acceptLoss()
-	if recoveryEpoch := g.waitForAnyLeader().Replica.GetRecoveryEpoch(); recoveryEpoch == 0 {
-		t.Error("the leader is in history 0, expected a new one")
-	}
-	g.expectEqualStores()
-}
-
-func TestLossOfTheLastDiskBeginsNoEmptyRecoveryEpoch(t *testing.T) {
-	g := startGroup(t, simcluster.Config{})
-	appends := g.DropMessages(matchAppend)
-	g.nodes[1].WipeDisk()
-	g.nodes[2].WipeDisk()
-	g.nodes[1].Start()
-	g.startAndAwaitHandshake(g.nodes[2])
-	g.startAndAwaitHandshake(g.nodes[1])
-	g.nodes[0].WipeDisk()
-	g.nodes[0].Start()
-	appends.Remove()
-	g.expectNoLeader(5 * time.Second)
-	g.expectWait(g.nodes[1], "no replica of this shard has an initialized data directory")
-}
-
 func TestReplacementThatAcceptsLossBeginsNewRecoveryEpochBesideOldDisk(t *testing.T) {
 	g := startGroup(t, simcluster.Config{})
 	disk := g.nodes[1].CopyDisk()
@@ -181,25 +136,6 @@ func TestReplacementThatAcceptsLossBeginsNewRecoveryEpochBesideOldDisk(t *testin
 	g.acceptLoss()
 	g.expectTermAbove(abandonedTerm)
 	g.expectEqualStores()
-}
-
-func TestLeaderThatLacksCommittedEntriesOfItsRecoveryEpochBeginsNewOne(t *testing.T) {
-	g := startGroup(t, simcluster.Config{})
-	images := []simcluster.MachineImage{g.nodes[0].CopyMachine(), g.nodes[1].CopyMachine()}
-	g.commitKeys(20)
-	g.RunFor(time.Second)
-	g.nodes[2].Crash()
-	g.AllowForks(0)
-	for number, image := range images {
-		g.nodes[number].RestoreMachine(image)
-		g.nodes[number].Start()
-	}
-	// The later term conceals the rollback from the third replica.
-	g.acceptLoss()
-	g.commitWithoutNode(g.nodes[2], 2)
-	if g.expectEqualStores(); g.GetRecoveryEpoch(0) == 0 {
-		t.Error("the shard is in history 0, expected a new one")
-	}
 }
 
 func TestReplicaWithLeaderRefusesOverride(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/replica/rejoin"
 )
@@ -16,6 +17,13 @@ type position struct{ term, index uint64 }
 
 func (p position) isBefore(other position) bool {
 	return p.term < other.term || p.term == other.term && p.index < other.index
+}
+
+func getLaterPosition(first, second position) position {
+	if first.isBefore(second) {
+		return second
+	}
+	return first
 }
 
 func (p position) appendTo(buffer []byte) []byte {
@@ -38,21 +46,12 @@ func readIncarnation(reader *codec.Reader) incarnation {
 	return incarnation{number: reader.ReadUint(), nonce: reader.ReadFixed()}
 }
 
-// minLogPosition is the last position that an incarnation of a peer reported in a handshake.
-type minLogPosition struct {
-	incarnationNumber uint64
-	position          position
-}
-
 // durableState is the state record that ends every log write.
 type durableState struct {
 	// sequence numbers the writes of one incarnation.
 	sequence           uint64
 	term, vote, commit uint64
-	// isInitialized is true once the replica has held the shard's data.
-	isInitialized bool
-	// hasLostWrites is true from evidence that the disk lacks synced writes until the log has reached the minimum log positions of a handshake.
-	hasLostWrites bool
+	data               DataCondition
 	// incarnations has the highest known of each peer, and the replica's last completed one.
 	incarnations [keyspace.ReplicaCount]incarnation
 	// minLogPositions has those that the log has not reached. The others are zero.
@@ -67,13 +66,26 @@ type durableState struct {
 	// partnerIncarnationNumber is that of the partner's last report during an exclusion, and so one that the
 	// partner has synced. It is absent before format 4.
 	partnerIncarnationNumber uint64
+
+	// The remaining fields are absent before format 5.
+
+	// logBase is the checkpoint after which the log last began anew, and nextLogBase that of a state transfer that
+	// the store may have installed since, or else logBase. They are unknown unless hasLogBase.
+	logBase, nextLogBase position
+	hasLogBase           bool
+	// lossBound is known only while the replica has lost data.
+	lossBound lossBound
+	// acceptedEpoch is the recovery epoch in which an operator has accepted a loss at this replica, or 0.
+	acceptedEpoch format.RecoveryEpoch
+	// minGenerations has, for each peer, the generation below which its instances are retired.
+	minGenerations GenerationSet
 }
 
 func (s *durableState) appendTo(buffer []byte) []byte {
 	for _, value := range [...]uint64{s.sequence, s.term, s.vote, s.commit} {
 		buffer = codec.AppendUint(buffer, value)
 	}
-	buffer = codec.AppendFlags(buffer, s.isInitialized, s.hasLostWrites)
+	buffer = codec.AppendFlags(buffer, s.data != DataAbsent, s.data != DataComplete, s.data == DataDiverged, s.hasLogBase, s.lossBound.isKnown)
 	for replica := range keyspace.ReplicaCount {
 		buffer = s.incarnations[replica].appendTo(buffer)
 		buffer = codec.AppendUint(buffer, s.minLogPositions[replica].incarnationNumber)
@@ -83,18 +95,30 @@ func (s *durableState) appendTo(buffer []byte) []byte {
 	for _, progress := range s.progress {
 		buffer = progress.appendTo(buffer)
 	}
-	return codec.AppendUint(buffer, s.partnerIncarnationNumber)
+	buffer = s.nextLogBase.appendTo(s.logBase.appendTo(codec.AppendUint(buffer, s.partnerIncarnationNumber)))
+	return s.minGenerations.appendTo(codec.AppendUint(s.lossBound.position.appendTo(buffer), uint64(s.acceptedEpoch)))
 }
 
 func decodeState(data []byte) (durableState, error) {
 	if len(data) == 0 {
-		return durableState{}, nil
+		return durableState{data: DataAbsent}, nil
 	}
 	reader := codec.NewReader(data)
 	state := durableState{
 		sequence: reader.ReadUint(), term: reader.ReadUint(), vote: reader.ReadUint(), commit: reader.ReadUint(),
 	}
-	reader.ReadFlags(&state.isInitialized, &state.hasLostWrites)
+	var isInitialized, isOutdated, isDiverged bool
+	reader.ReadFlags(&isInitialized, &isOutdated, &isDiverged, &state.hasLogBase, &state.lossBound.isKnown)
+	switch {
+	case !isInitialized:
+		state.data = DataAbsent
+	case isDiverged:
+		state.data = DataDiverged
+	case isOutdated:
+		state.data = DataOutdated
+	default:
+		state.data = DataComplete
+	}
 	for replica := range keyspace.ReplicaCount {
 		state.incarnations[replica] = readIncarnation(&reader)
 		state.minLogPositions[replica] = minLogPosition{incarnationNumber: reader.ReadUint(), position: readPosition(&reader)}
@@ -107,6 +131,10 @@ func decodeState(data []byte) (durableState, error) {
 	}
 	if reader.HasMore() {
 		state.partnerIncarnationNumber = reader.ReadUint()
+	}
+	if reader.HasMore() {
+		state.logBase, state.nextLogBase, state.lossBound.position = readPosition(&reader), readPosition(&reader), readPosition(&reader)
+		state.acceptedEpoch, state.minGenerations = format.RecoveryEpoch(reader.ReadBounded(int(format.MaxRecoveryEpoch))), readGenerationSet(&reader)
 	}
 	if err := reader.Finish(); err != nil {
 		return durableState{}, fmt.Errorf("decode state record of %d bytes: %w", len(data), err)

@@ -38,6 +38,9 @@ func (i StateInfo) GetIncarnationNumber(replica int) uint64 {
 	return i.state.incarnations[replica].number
 }
 
+// GetMinGeneration returns the generation below which the record has retired the instances of replica.
+func (i StateInfo) GetMinGeneration(replica int) Generation { return i.state.minGenerations[replica] }
+
 // HasEvidenceAgainst reports whether the record shows that peer has synced more than peerRecord.
 func (i StateInfo) HasEvidenceAgainst(peer int, peerRecord StateInfo) bool {
 	known, number := i.state.incarnations[peer].number, peerRecord.state.incarnations[peer].number

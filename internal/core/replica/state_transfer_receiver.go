@@ -23,6 +23,7 @@ type stateTransferReceiver struct {
 	*environment
 	pacer  *catchUpPacer
 	log    *entryLog
+	writer *logWriter
 	store  rowstore.Store
 	sender *peerSender
 	// current is nil unless a transfer is in progress. Only a transfer with a higher ID replaces it.
@@ -126,6 +127,10 @@ func (r *stateTransferReceiver) advanceStateTransfer(term, commitIndex uint64) (
 		checkpoint := &stream.checkpoint
 		if logTerm, err := r.log.Term(checkpoint.Index); checkpoint.Index <= commitIndex || err == nil && logTerm == checkpoint.Term {
 			return never, r.newSnapshotMessage()
+		}
+		// After a crash, only this record tells the installed checkpoint from an abandoned one.
+		if !r.writer.announceLogBase(position{term: checkpoint.Term, index: checkpoint.Index}) {
+			return stream.lastAckTime + r.options.ElectionTimeout, nil
 		}
 		stream.isInstalling = true
 		stream.writer.BeginInstall(func() { stream.isInstalled = true })

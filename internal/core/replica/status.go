@@ -7,6 +7,8 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/puckett-rail/puckett/internal/base/mutation"
+	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/replica/rejoin"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
@@ -54,14 +56,20 @@ type Status struct {
 	IsServing bool `json:"is_serving"`
 	// IsReady is true on a serving leader, and on a follower that has caught up with one.
 	// Otherwise Reason says what the replica is waiting for.
-	IsReady bool   `json:"is_ready"`
-	Reason  string `json:"reason,omitempty"`
-	// HasRejoined is true once the replica has synced all that it may ever have acknowledged.
+	IsReady     bool          `json:"is_ready"`
+	Reason      string        `json:"reason,omitempty"`
+	RejoinPhase rejoin.Phase  `json:"rejoin_phase"`
+	Data        DataCondition `json:"data"`
+	// RecoveryEpoch is 0 unless an operator has accepted a loss of the shard's commits.
+	RecoveryEpoch format.RecoveryEpoch `json:"recovery_epoch"`
+	// MinGenerations has, for each peer, the generation below which RetirePeer has retired its instances.
+	MinGenerations GenerationSet `json:"min_generations"`
+	// HasRejoined is true in rejoin.PhaseJoined.
 	HasRejoined bool `json:"has_rejoined"`
 	// IsMissingData is true while the disk is known to be empty, rolled back or still catching up. If this and
 	// HasRejoined are both false, the replica only waits for its peers to confirm that its disk is current.
 	IsMissingData bool `json:"is_missing_data"`
-	// IsRetired is true once a later instance of the replica is known. It then takes no part in its group.
+	// IsRetired is true in rejoin.PhaseRetired.
 	IsRetired bool `json:"is_retired"`
 	// IsExcluded is true while a peer reports that it has excluded this replica.
 	IsExcluded bool `json:"is_excluded"`
@@ -87,11 +95,13 @@ type Status struct {
 // GetStatus describes the replica.
 func (r *Replica) GetStatus(now time.Duration) Status {
 	r.now = now
-	reason := r.explainWait()
+	reason, phase := r.explainWait(), r.rejoin.phase
+	isBelowMinLogPosition := !r.rejoin.hasReachedMinLogPositions() && !mutation.IsActive("partial-catch-up-counts-as-data")
 	return Status{
 		Role: r.getRole(), Term: r.state.term, Leader: r.leader, IsServing: r.applier.published.isServing && reason == "",
-		IsReady: reason == "", Reason: reason, IsMissingData: r.rejoin.isMissingData(),
-		HasRejoined: r.rejoin.hasRejoined(), IsRetired: r.rejoin.isRetired, IsExcluded: r.exclusion.isExcluded(),
+		IsReady: reason == "", Reason: reason, IsMissingData: r.rejoin.hasLostData() || isBelowMinLogPosition,
+		RejoinPhase: phase, Data: r.rejoin.getDataCondition(), RecoveryEpoch: r.GetRecoveryEpoch(), MinGenerations: r.state.minGenerations,
+		HasRejoined: phase == rejoin.PhaseJoined, IsRetired: phase == rejoin.PhaseRetired, IsExcluded: r.exclusion.isExcluded(),
 		ExcludedPeer: r.formatExcludedPeer(), IsExclusionConfirmed: r.state.exclusion.getPhase() == phaseConfirmed,
 		Incarnation: r.state.incarnations[r.self].number,
 		FirstIndex:  r.log.baseIndex + 1, LastIndex: r.log.getLastIndex(), CommitIndex: r.state.commit,
@@ -163,7 +173,7 @@ func (r *Replica) explainWait() string {
 	}
 }
 
-// CheckInvariants returns an error if the indexes or roles of the replica are inconsistent.
+// CheckInvariants returns an error if the indexes, the role or the rejoin phase of the replica are inconsistent.
 func (r *Replica) CheckInvariants() error {
 	indexes := [...]uint64{r.log.baseIndex, r.store.GetCheckpoint().Index, r.applier.applied.index, r.state.commit, r.log.getLastIndex()}
 	for i := 1; i < len(indexes); i++ {
@@ -178,10 +188,10 @@ func (r *Replica) CheckInvariants() error {
 		return fmt.Errorf("applied position %v differs from the log's %v", r.applier.applied, r.log.getPosition(r.applier.applied.index))
 	case r.state.exclusion.excludesReplica(r.self):
 		return fmt.Errorf("epoch %d excludes the replica itself", r.state.exclusion.getEpoch())
-	case r.state.minLogPositions[r.self] != minLogPosition{}:
-		return fmt.Errorf("the replica has the floor %v for itself", r.state.minLogPositions[r.self])
+	case (r.node != nil) != r.rejoin.phase.RunsRaft():
+		return fmt.Errorf("role is %v in phase %v", r.getRole(), r.rejoin.phase)
 	case r.leadership != nil && !r.rejoin.hasReachedMinLogPositions():
-		return fmt.Errorf("leader of term %d is below its floor %v", r.state.term, r.rejoin.getMinLogPosition())
+		return fmt.Errorf("leader of term %d is below its minimum log position %v", r.state.term, r.rejoin.getMinLogPosition())
 	}
-	return nil
+	return r.rejoin.checkInvariants()
 }

@@ -9,6 +9,7 @@ import (
 	"net/http/pprof"
 
 	"github.com/puckett-rail/puckett/internal/base/fileutil"
+	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/disk/diskfault"
 )
 
@@ -42,6 +43,8 @@ type Node interface {
 	// ForceRejoin makes a replica that waits for an absent peer trust its own disk. If the disk
 	// lost acknowledged entries, committed transactions can be lost.
 	ForceRejoin(ctx context.Context) error
+	// RetirePeer makes the replica ignore the earlier instances of a peer that it has excluded. The report is zero until that is durable.
+	RetirePeer(ctx context.Context, retirement Retirement) (replica.RetirementReport, error)
 	// SetFaults replaces all injected faults.
 	SetFaults(ctx context.Context, faults Faults) error
 	// ResetConnections closes all connections of the binary port.
@@ -58,6 +61,7 @@ func NewHandler(node Node) http.Handler {
 	mux.Handle("GET "+StatusPath, serveQuery(node.GetStatus))
 	mux.Handle("GET "+digestPath, serveQuery(node.GetDigest))
 	mux.Handle("POST "+forceRejoinPath, serveCommand(node.ForceRejoin))
+	mux.Handle("POST "+retirePath, serveRetirement(node))
 	mux.Handle("PUT "+faultsPath, serveCommandWithBody(node.SetFaults))
 	mux.Handle("POST "+resetConnectionsPath, serveCommand(node.ResetConnections))
 	mux.Handle("POST "+powerLossPath, serveQuery(node.CutPower))

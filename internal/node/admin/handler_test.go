@@ -19,7 +19,7 @@ import (
 
 // fakeNode stores faults, and fails the other commands.
 type fakeNode struct {
-	Mover
+	Node
 	status Status
 }
 

@@ -14,8 +14,10 @@ import (
 // recoveryEpochMonitor is the part of a shardMonitor for faults outside the fault model. After such a fault a shard may
 // lose committed entries, but none of its latest recovery epoch.
 type recoveryEpochMonitor struct {
-	// mayLoseCommits is true after an override, or a loss of data on two replicas.
-	mayLoseCommits bool
+	// hasConsent is true from an operator's acceptance of a loss until a leader serves in the resulting recovery epoch.
+	hasConsent bool
+	// acceptedEpoch is the lowest that can result from the latest acceptance.
+	acceptedEpoch format.RecoveryEpoch
 	// allowsForks is set by AllowForks.
 	allowsForks bool
 	// recoveryEpoch is the highest of any replica, and recoveryEpochHashes has the hash of its applied entry at each index.
@@ -28,7 +30,7 @@ func (n *Node) OverrideRejoin() error {
 	err := n.Replica.OverrideRejoin(n.GetClock())
 	n.cluster.Logf("%v is forced to rejoin, with error %v", n.Address, err)
 	if err == nil {
-		n.getMonitor().mayLoseCommits = true
+		n.getMonitor().recordConsent(n.Replica.GetRecoveryEpoch())
 		n.trackRecoveryEpoch()
 	}
 	n.Wake()
@@ -39,17 +41,34 @@ func (n *Node) OverrideRejoin() error {
 func (n *Node) ReplaceAcceptingLoss() {
 	n.ReinstallMachine()
 	monitor := n.getMonitor()
-	n.generation, n.record.recoveryEpoch, monitor.mayLoseCommits = n.generation+2, monitor.recoveryEpoch.GetNext(time.Unix(0, 0).Add(WallClockOrigin+n.cluster.now)), true
+	n.generation, n.record.recoveryEpoch = n.generation+2, monitor.recoveryEpoch.GetNext(time.Unix(0, 0).Add(WallClockOrigin+n.cluster.now))
+	monitor.recordConsent(n.record.recoveryEpoch)
 }
+
+func (m *recoveryEpochMonitor) recordConsent(acceptedEpoch format.RecoveryEpoch) {
+	m.hasConsent, m.acceptedEpoch = true, max(m.acceptedEpoch, acceptedEpoch)
+}
+
+// recordService ends the consent once a leader serves in the latest recovery epoch.
+func (m *recoveryEpochMonitor) recordService(term uint64) {
+	m.hasConsent = m.hasConsent && format.GetRecoveryEpoch(term) < max(m.acceptedEpoch, m.recoveryEpoch)
+}
+
+// mayDiscardDisk reports whether the node has yet to apply an entry of the latest recovery epoch, and so may have abandoned ones.
+func (n *Node) mayDiscardDisk() bool { return n.appliedEpoch < n.getMonitor().recoveryEpoch }
 
 // ReinstallMachine leaves a stopped machine with an empty disk, and a cluster file that records no recovery epoch.
 func (n *Node) ReinstallMachine() {
 	n.WipeDisk()
 	n.LosePower()
-	n.record = machineRecord{}
+	n.record, n.followsRetirement = machineRecord{}, false
 }
 
-// AllowForks lets the replicas of shard apply different entries within its first recovery epoch, for a test of a loss that leaves no evidence.
+// CopyClusterFile gives the machine a cluster file that records the shard's latest recovery epoch.
+func (n *Node) CopyClusterFile() { n.record.recoveryEpoch = n.getMonitor().recoveryEpoch }
+
+// AllowForks lets the replicas of shard apply different entries within its first recovery epoch, and begin another without
+// consent. It is for a test of a loss that leaves no evidence.
 func (c *Cluster) AllowForks(shard keyspace.ShardID) { c.monitors[shard].allowsForks = true }
 
 // GetRecoveryEpoch returns the latest recovery epoch of shard.
@@ -60,11 +79,11 @@ func (c *Cluster) GetRecoveryEpoch(shard keyspace.ShardID) format.RecoveryEpoch 
 // trackRecoveryEpoch reports the recovery epoch of a running node to the monitor.
 func (n *Node) trackRecoveryEpoch() {
 	recoveryEpoch, monitor := n.Replica.GetRecoveryEpoch(), n.getMonitor()
-	if recoveryEpoch <= monitor.recoveryEpoch {
+	if n.appliedEpoch = n.Replica.GetAppliedRecoveryEpoch(); recoveryEpoch <= monitor.recoveryEpoch {
 		return
 	}
-	if !monitor.mayLoseCommits {
-		n.cluster.Fail(fmt.Errorf("node %v entered history %d, although no commit can have been lost", n.Address, recoveryEpoch))
+	if !monitor.hasConsent && !monitor.allowsForks {
+		n.cluster.Fail(fmt.Errorf("node %v entered recovery epoch %d without an operator's consent", n.Address, recoveryEpoch))
 	}
 	monitor.recoveryEpoch, monitor.recoveryEpochHashes, monitor.committedIndex = recoveryEpoch, map[uint64]uint64{}, 0
 }
@@ -76,20 +95,21 @@ func (n *Node) checkEntryOfLatestRecoveryEpoch(data []byte) {
 		return
 	}
 	if hash, isApplied := monitor.recoveryEpochHashes[entry.index]; isApplied && hash != entry.hash || bits.OnesCount8(monitor.syncedOn[entry]) < 2 {
-		n.cluster.Fail(fmt.Errorf("node %v applied an entry of history %d at index %d that differs from an earlier one, or is not on two disks", n.Address, monitor.recoveryEpoch, entry.index))
+		n.cluster.Fail(fmt.Errorf("node %v applied an entry of recovery epoch %d at index %d that differs from an earlier one, or is not on two disks", n.Address, monitor.recoveryEpoch, entry.index))
 	}
 	monitor.recoveryEpochHashes[entry.index], monitor.committedIndex = entry.hash, max(monitor.committedIndex, entry.index)
 }
 
 // discardAbandonedDisk restarts the node with an empty disk after replica.ErrLogDiverged.
 func (n *Node) discardAbandonedDisk(reason error) {
-	if n.cluster.Logf("%v stops: %v", n.Address, reason); !n.getMonitor().mayLoseCommits {
+	if n.cluster.Logf("%v stops: %v", n.Address, reason); n.getMonitor().recoveryEpoch == 0 {
 		n.cluster.Fail(fmt.Errorf("node %v, although no commit can have been lost: %w", n.Address, reason))
 	}
 	startCount := n.startCount
 	n.cluster.ScheduleAction(0, func() {
 		if n.IsRunning() && n.startCount == startCount {
 			n.WipeDisk()
+			n.discardReason = reason
 			n.Start()
 		}
 	})

@@ -67,6 +67,8 @@ type Cluster struct {
 	StartedEngines []*txn.Engine
 	// Noise applies to the messages that are sent while it is set.
 	Noise Noise
+	// ReplacementCount counts the retirements that RunWithFaults has completed.
+	ReplacementCount int
 	// OnApply, if set, is called after a node has applied a batch.
 	OnApply func(*Node)
 

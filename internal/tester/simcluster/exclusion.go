@@ -34,13 +34,18 @@ func (n *Node) checkExclusion() {
 	if n.getMonitor().allowsForks && slices.ContainsFunc(n.cluster.GetGroup(n.Address.GetShard()), (*Node).hasRunningFormer) {
 		return
 	}
-	lastIndex, committedIndex := n.Store.GetCheckpoint().Index, n.getMonitor().committedIndex
-	if len(disk.entries) > 0 {
-		lastIndex = max(lastIndex, disk.firstIndex+uint64(len(disk.entries))-1)
-	}
-	if lastIndex < committedIndex {
+	if lastIndex, committedIndex := n.getDurableIndex(), n.getMonitor().committedIndex; lastIndex < committedIndex {
 		n.cluster.Fail(fmt.Errorf("node %v has a confirmed exclusion and last index %d, expected the committed index %d", n.Address, lastIndex, committedIndex))
 	}
+}
+
+// getDurableIndex returns the last index of the synced log or of the checkpoint, whichever is higher.
+func (n *Node) getDurableIndex() uint64 {
+	lastIndex := n.Store.GetCheckpoint().Index
+	if disk := &n.log.durable; len(disk.entries) > 0 {
+		lastIndex = max(lastIndex, disk.firstIndex+uint64(len(disk.entries))-1)
+	}
+	return lastIndex
 }
 
 func (f *faultInjector) getPeers(node *Node) []*Node {

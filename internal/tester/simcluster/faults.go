@@ -21,7 +21,7 @@ var faultKinds = []faultKind{
 	(*faultInjector).stallDisk, (*faultInjector).delaySyncs, (*faultInjector).loseData, (*faultInjector).loseData,
 	(*faultInjector).loseDataDuringFailover, (*faultInjector).replayMessages, (*faultInjector).deposeLeader,
 	(*faultInjector).rebootDuringExclusion, (*faultInjector).rebootDuringExclusion, (*faultInjector).rollBackMachine,
-	(*faultInjector).moveReplica, (*faultInjector).deposeCoordinator, (*faultInjector).deposeCoordinator,
+	(*faultInjector).moveReplica, (*faultInjector).retireReplica, (*faultInjector).deposeCoordinator, (*faultInjector).deposeCoordinator,
 }
 
 // faultInjector starts overlapping random faults within the fault model.
@@ -48,13 +48,23 @@ func (c *Cluster) RunWithCoordinatorFault(duration, meanInterval time.Duration) 
 	return c.runWithFaults(duration, meanInterval, (*faultInjector).deposeCoordinator)
 }
 
-func (c *Cluster) runWithFaults(duration, meanInterval time.Duration, firstKind faultKind) (faultCount int) {
+// RunWithRetirements is RunWithFaults with mostly retirements, and the faults that interfere with one.
+func (c *Cluster) RunWithRetirements(duration, meanInterval time.Duration) (faultCount int) {
+	return c.runWithFaults(duration, meanInterval, nil, (*faultInjector).retireReplica, (*faultInjector).retireReplica, (*faultInjector).retireReplica,
+		(*faultInjector).crashNode, (*faultInjector).loseData, (*faultInjector).rebootDuringExclusion, (*faultInjector).deferMessages)
+}
+
+// runWithFaults draws a subset of faultKinds if kinds is empty.
+func (c *Cluster) runWithFaults(duration, meanInterval time.Duration, firstKind faultKind, kinds ...faultKind) (faultCount int) {
 	injector := &faultInjector{
 		Cluster: c, random: rand.New(rand.NewPCG(c.random.Uint64(), 0)), endTime: c.now + duration,
 		diskCopies: map[wire.Address][]Disk{},
 	}
 	for _, index := range injector.random.Perm(len(faultKinds))[:1+injector.random.IntN(len(faultKinds))] {
 		injector.kinds = append(injector.kinds, faultKinds[index])
+	}
+	if len(kinds) > 0 {
+		injector.kinds = kinds
 	}
 	if firstKind != nil {
 		injector.faultCount++
@@ -350,6 +360,8 @@ func (f *faultInjector) replaceDisk(node *Node) {
 	copies := f.diskCopies[node.Address]
 	switch mode := f.random.IntN(6); {
 	case !node.CanLoseData():
+	case mode == 0 && f.random.IntN(2) == 0:
+		node.WipeStore()
 	case len(copies) == 0 || mode < 2:
 		node.WipeDisk()
 	case mode == 2:

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/replica/rejoin"
 )
 
 // overrideInterval is the time for which an operator waits for a leader before each override.
@@ -35,12 +36,12 @@ func (c *Cluster) RunAcceptedLoss(shard keyspace.ShardID, onResumed func()) {
 	}
 	var endAbsence func()
 	if f.random.IntN(3) == 0 {
-		f.replaceTwoMachines()
+		f.replaceTwoMachines(hasResumed)
 	} else {
 		endAbsence = f.overrideUntil(hasResumed)
 	}
 	if !c.RunUntil(10*overrideInterval, hasResumed) {
-		c.Fail(fmt.Errorf("liveness: shard %d has no leader in a history above %d after an accepted loss", shard, previousRecoveryEpoch))
+		c.Fail(fmt.Errorf("liveness: shard %d has no leader in a recovery epoch above %d after an accepted loss", shard, previousRecoveryEpoch))
 	}
 	onResumed()
 	if c.RunFor(f.drawDelay(2 * time.Second)); endAbsence != nil {
@@ -65,14 +66,24 @@ func (f *lossInjector) commitWithoutLaggingReplica() {
 	f.RunFor(f.drawDelay(time.Second))
 }
 
-// replaceTwoMachines empties both disks. In half of the cases no command records the loss, and the replicas must detect it.
-func (f *lossInjector) replaceTwoMachines() {
-	loseDisk := DrawOne(f.random, (*Node).ReplaceAcceptingLoss, (*Node).WipeDisk)
+// replaceTwoMachines empties both disks. In half of the cases no command has accepted the loss, so the shard must wait for an override.
+func (f *lossInjector) replaceTwoMachines(hasResumed func() bool) {
+	isAccepted, loseDisk := f.random.IntN(2) == 0, (*Node).WipeDisk
+	if isAccepted {
+		loseDisk = (*Node).ReplaceAcceptingLoss
+	}
 	loseDisk(f.rejoining)
 	loseDisk(f.absent)
 	for _, number := range f.random.Perm(keyspace.ReplicaCount) {
 		f.GetGroup(f.shard)[number].Start()
 		f.RunFor(f.drawDelay(time.Second))
+	}
+	if isAccepted {
+		return
+	}
+	forced := DrawOne(f.random, f.rejoining, f.absent)
+	if f.RunUntil(overrideInterval, hasResumed); forced.GetStatus().RejoinPhase != rejoin.PhaseAwaitingOperator || forced.OverrideRejoin() != nil {
+		f.Fail(fmt.Errorf("node %v has status %+v beside another empty disk, expected it to await and accept an override", forced.Address, forced.GetStatus()))
 	}
 }
 
@@ -103,7 +114,7 @@ func (f *lossInjector) replaceDiskOrKeep(node *Node) {
 
 // loseFurtherDisk may let the absent replica meet only a peer that no longer knows of the new recovery epoch.
 func (f *lossInjector) loseFurtherDisk(endAbsence func()) {
-	if f.random.IntN(2) == 0 && f.RunUntil(overrideInterval, f.rejoining.CanLoseData) {
+	if f.random.IntN(2) == 0 && f.RunUntil(overrideInterval, func() bool { return !f.lagging.hasLostData && !f.absent.hasLostData }) {
 		f.lagging.Crash()
 		f.rejoining.LosePower()
 		if f.replaceDiskOrKeep(f.rejoining); f.config.Seed%4 == 0 {
@@ -114,4 +125,8 @@ func (f *lossInjector) loseFurtherDisk(endAbsence func()) {
 	endAbsence()
 	f.RunFor(f.drawDelay(8 * time.Second))
 	f.HealFaults()
+	// The absent replica may discard its disk while another is lost. A crash at that time would need another override.
+	f.RunUntil(10*overrideInterval, func() bool {
+		return !f.rejoining.hasLostData && !f.rejoining.mayDiscardDisk() || f.rejoining.CanLoseData()
+	})
 }

@@ -24,6 +24,8 @@ type shardMonitor struct {
 	leaders        map[uint64]wire.Address
 	// hasConfirmedExclusion is true once any disk has had a confirmed exclusion.
 	hasConfirmedExclusion bool
+	// isRetiring is true while the fault retireReplica works on the shard, which then has no move.
+	isRetiring bool
 	recoveryEpochMonitor
 }
 
@@ -106,6 +108,7 @@ func (e *monitoredEngine) SetLeader(now time.Duration, term uint64, leader int, 
 	if isServing {
 		e.checkEntries(nil)
 		node.servingTerm = term
+		node.getMonitor().recordService(term)
 	} else if leader == node.Address.GetReplica() {
 		mayRepeatTerm := node.getMonitor().allowsForks && node.successor != nil
 		if previous, hasLeader := leaders[term]; hasLeader && !mayRepeatTerm {

@@ -36,9 +36,11 @@ func (n *Node) CloneMachine(isForClone Filter) (clone *Node) {
 	return clone
 }
 
-// isSuperseded reports whether a later instance has completed a handshake. The entries that n appends
-// from then on must not count for a commit.
-func (n *Node) isSuperseded() bool { return n.successor != nil && n.successor.hasTakenOver }
+// isSuperseded reports whether both peers have retired n, or a later instance has completed a handshake. The
+// entries that n appends from then on must not count for a commit.
+func (n *Node) isSuperseded() bool {
+	return n.isRetiredByPeers || n.successor != nil && n.successor.hasTakenOver
+}
 
 func (n *Node) trackTakeover() {
 	if n.former != nil && !n.hasTakenOver {
@@ -50,20 +52,25 @@ func (n *Node) trackTakeover() {
 func (n *Node) hasRunningFormer() bool { return n.former != nil && n.former.IsRunning() }
 
 // isFormerInstanceLoss reports whether a running former instance counts as a replica that lost data. Its
-// disk is an old copy, and with a confirmed exclusion one old copy suffices for a peer's handshake.
+// disk is an old copy, and with a confirmed exclusion one old copy suffices for a peer's handshake. A retired
+// instance does not count, because no commit has depended on it since.
 func (n *Node) isFormerInstanceLoss() bool {
-	return n.hasRunningFormer() && n.getMonitor().hasConfirmedExclusion
+	return n.hasRunningFormer() && !n.former.isRetiredByPeers && n.getMonitor().hasConfirmedExclusion
+}
+
+// drawRoutes returns a filter that lets each sender alternate between the two instances of a replica.
+func (f *faultInjector) drawRoutes() (isForFormer Filter) {
+	routeSeed := f.random.Uint64()
+	return func(m *Message) bool { return routeSeed>>((uint64(f.now/routeDuration)*7+uint64(m.From))%64)&1 == 0 }
 }
 
 // moveReplica gives a replica a new instance, and runs the former one beside it.
 func (f *faultInjector) moveReplica() func() {
-	node, routeSeed := f.drawNode(), f.random.Uint64()
-	if node.isRollbackUndetected {
+	node, isForFormer := f.drawNode(), f.drawRoutes()
+	if node.isRollbackUndetected || node.getMonitor().isRetiring {
 		return nil
 	}
-	former := node.MoveReplica(func(m *Message) bool {
-		return routeSeed>>((uint64(f.now/routeDuration)*7+uint64(m.From))%64)&1 == 0
-	})
+	former := node.MoveReplica(isForFormer)
 	if f.random.IntN(2) == 0 && node.CanLoseData() {
 		// The former instance was only presumed dead, and the new one starts without its latest writes.
 		f.replaceDisk(node)
@@ -88,7 +95,7 @@ func (f *faultInjector) moveReplica() func() {
 // has evidence against the other, so they would form a quorum.
 func (f *faultInjector) startFormerInstance(node, former *Node) {
 	for _, peer := range f.getPeers(node) {
-		if peer.isRollbackUndetected || peer.hasRunningFormer() {
+		if peer.isRollbackUndetected || peer.hasRunningFormer() && (!former.isRetiredByPeers || !peer.former.isRetiredByPeers) {
 			return
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/core/eventloop"
 	"github.com/puckett-rail/puckett/internal/core/flow"
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/core/replica/rejoin"
@@ -37,6 +38,8 @@ type Node struct {
 	startCount    int
 	// hasLostData is true from a change of disk until the replica has rejoined.
 	hasLostData bool
+	// hasRejoined is true once any process of this instance has.
+	hasRejoined bool
 	// isRollbackUndetected is true from RestoreMachine until the replica starts a handshake.
 	isRollbackUndetected bool
 	// servingTerm is 0 unless the engine is serving.
@@ -48,8 +51,17 @@ type Node struct {
 	isForFormer       Filter
 	// hasTakenOver is true once the node has completed a handshake since MoveReplica.
 	hasTakenOver bool
+	// followsRetirement and peerGenerations are those of replica.Recovered.
+	followsRetirement bool
+	peerGenerations   replica.GenerationSet
+	// isRetiredByPeers is set on a former instance by ReplaceRetiredInstance.
+	isRetiredByPeers bool
 
 	record machineRecord
+	// discardReason is replica.Recovered.DiscardReason for the next start.
+	discardReason error
+	// appliedEpoch is the recovery epoch of the last entry that a process has applied.
+	appliedEpoch format.RecoveryEpoch
 
 	wallClockOffset    time.Duration
 	syncDelay          time.Duration
@@ -96,6 +108,8 @@ func (n *Node) Start() {
 		IsDiskFull: func() bool { return n.isDiskFull },
 	}
 	config.Recovered.IsInitialized, config.Recovered.Marker, config.Recovered.Disk = n.isInitialized, n.marker, n.classifyDisk()
+	config.Recovered.FollowsRetirement, config.Recovered.PeerGenerations = n.followsRetirement, n.peerGenerations
+	config.Recovered.DiscardReason, n.discardReason = n.discardReason, nil
 	if cluster.config.Trace != nil {
 		config.Logger = slog.New(slog.NewTextHandler(traceWriter{n}, &slog.HandlerOptions{ReplaceAttr: omitTime}))
 	}
@@ -108,6 +122,9 @@ func (n *Node) Start() {
 	}
 	n.Replica, n.loopHandler = handler.loop.Replica, handler
 	n.startHandler(handler)
+	if n.hasRejoined && !n.hasLostData && n.GetStatus().Data != replica.DataComplete {
+		cluster.Fail(fmt.Errorf("node %v counts the data of its intact disk as %v", n.Address, n.GetStatus().Data))
+	}
 }
 
 // SetWallClockOffset makes the machine's wall clock wrong by offset.
@@ -183,10 +200,12 @@ func (n *Node) RestoreDisk(disk Disk) {
 func (n *Node) RestoreStore(disk Disk) {
 	n.Crash()
 	n.cluster.Logf("%v has its store replaced", n.Address)
-	if !n.CanLoseData() {
-		n.getMonitor().mayLoseCommits = true
-	}
 	n.Store, n.hasLostData = disk.store.CloneDurable(), true
+}
+
+// WipeStore kills the process and empties its store, as after a corrupt table. The log stays.
+func (n *Node) WipeStore() {
+	n.RestoreStore(Disk{store: storage.NewMemoryStore(n.cluster.config.CheckpointWriteCount)})
 }
 
 // WipeDisk kills the process and empties its data directory.
@@ -196,10 +215,10 @@ func (n *Node) WipeDisk() {
 }
 
 // CanLoseData reports whether the fault model allows a change of this node's disk: both its peers
-// have caught up since theirs last changed.
+// have caught up since theirs last changed. The empty disk that follows a retirement is no such change.
 func (n *Node) CanLoseData() bool {
 	for _, peer := range n.cluster.GetGroup(n.Address.GetShard()) {
-		if peer != n && (peer.hasLostData || peer.isFormerInstanceLoss()) {
+		if peer != n && (peer.hasLostData || peer.isFormerInstanceLoss() || peer.mayDiscardDisk()) {
 			return false
 		}
 	}

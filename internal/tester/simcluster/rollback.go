@@ -39,12 +39,13 @@ func (n *Node) canRestoreMachine(image MachineImage) bool {
 
 // trackRejoin ends the data loss of a running node that has rejoined after a handshake.
 func (n *Node) trackRejoin() {
-	if !n.hasLostData || n.successor != nil {
+	if n.hasRejoined && !n.hasLostData || n.successor != nil {
 		return
 	}
 	status := n.GetStatus()
 	n.isRollbackUndetected = n.isRollbackUndetected && status.Role != replica.RoleJoining
-	n.hasLostData = n.isRollbackUndetected || !status.HasRejoined
+	n.hasRejoined = n.hasRejoined || status.HasRejoined
+	n.hasLostData = n.hasLostData && (n.isRollbackUndetected || !status.HasRejoined)
 }
 
 // rollBackMachine restores a disk together with its marker. In half of the cases, one peer stops

@@ -1,0 +1,240 @@
+package replica_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/replica"
+	"github.com/puckett-rail/puckett/internal/core/replica/rejoin"
+	"github.com/puckett-rail/puckett/internal/tester/simcluster"
+)
+
+// expectOperatorWait heals the group, and expects no leader while nodes await an operator.
+func (g *group) expectOperatorWait(nodes ...*simcluster.Node) {
+	g.t.Helper()
+	g.HealFaults()
+	// A leader whose followers have just left has yet to notice that.
+	g.RunFor(2 * time.Second)
+	g.expectNoLeader(10 * time.Second)
+	for _, node := range nodes {
+		if status := node.GetStatus(); status.RejoinPhase != rejoin.PhaseAwaitingOperator {
+			g.t.Fatalf("node %v has status %+v, expected to await an operator", node.Address, status)
+		}
+	}
+}
+
+// expectOverrideResumes accepts the loss at node, and expects a recovery epoch in the status of every replica.
+func (g *group) expectOverrideResumes(node *simcluster.Node) {
+	g.t.Helper()
+	g.overrideRejoin(node)
+	g.acceptLoss()
+	g.commitKeys(5)
+	g.expectEqualStores()
+	for _, node := range g.nodes {
+		if actual := node.GetStatus().RecoveryEpoch; actual == 0 || actual != g.GetRecoveryEpoch(0) {
+			g.t.Errorf("node %v reports recovery epoch %d, expected %d", node.Address, actual, g.GetRecoveryEpoch(0))
+		}
+	}
+}
+
+func TestTwoEmptyDisksAwaitAnOperator(t *testing.T) {
+	for name, loseDisk := range map[string]func(*simcluster.Node){
+		"disks": (*simcluster.Node).WipeDisk, "machines": (*simcluster.Node).ReinstallMachine,
+		"moved machines": func(node *simcluster.Node) {
+			node.MoveReplica(matchNothing)
+			node.ReinstallMachine()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := startGroup(t, simcluster.Config{})
+			abandonedTerm := g.commitWithoutNode(g.nodes[0], 5)
+			loseDisk(g.nodes[1])
+			loseDisk(g.nodes[2])
+			g.expectOperatorWait(g.nodes[1], g.nodes[2])
+			g.expectWait(g.nodes[1], "have outdated or empty data directories")
+			g.expectOverrideResumes(g.nodes[2])
+			g.expectTermAbove(abandonedTerm)
+		})
+	}
+}
+
+func TestReturnOfOneDiskEndsTheWaitWithoutALoss(t *testing.T) {
+	g := startGroup(t, simcluster.Config{})
+	g.commitWithoutNode(g.nodes[0], 5)
+	original := g.nodes[1].CopyDisk()
+	g.nodes[1].WipeDisk()
+	g.nodes[2].WipeDisk()
+	g.expectOperatorWait(g.nodes[1], g.nodes[2])
+	g.nodes[1].RestoreDisk(original)
+	g.expectConvergence()
+}
+
+// startCatchUp wipes the disk of node, and completes its handshake. It receives no entry until the faults are healed.
+func (g *group) startCatchUp(node *simcluster.Node) {
+	g.t.Helper()
+	g.DropMessages(matchTo(node), simcluster.MatchName("MsgApp", "state-transfer-chunk"))
+	node.WipeDisk()
+	g.startAndAwaitHandshake(node)
+}
+
+func TestLossOfTheOnlySourceOfACatchUpAwaitsAnOperator(t *testing.T) {
+	g := startGroup(t, simcluster.Config{})
+	lagging, first, second := g.nodes[0], g.nodes[1], g.nodes[2]
+	g.commitWithoutNode(lagging, 5)
+	g.DropMessages(matchAppend)
+	lagging.Start()
+	g.startCatchUp(first)
+	second.WipeDisk()
+	g.expectOperatorWait(first, second)
+	g.expectOverrideResumes(first)
+}
+
+func TestLossOfOneSourceOfACatchUpLosesNoCommit(t *testing.T) {
+	for _, rebootsThird := range []bool{false, true} {
+		t.Run(fmt.Sprint("reboot ", rebootsThird), func(t *testing.T) {
+			g := startGroup(t, simcluster.Config{})
+			g.startLoad(time.Millisecond)
+			g.RunFor(time.Second)
+			g.startCatchUp(g.nodes[2])
+			g.RunFor(time.Second)
+			if g.nodes[0].WipeDisk(); rebootsThird {
+				g.nodes[1].LosePower()
+				g.nodes[2].LosePower()
+			}
+			g.expectConvergence()
+		})
+	}
+}
+
+// The leader's reply has an entry that the other survivor never receives, so only the exclusion shows that nothing is lost.
+func TestExclusionBoundsTheLossOfTheExcludedReplica(t *testing.T) {
+	g := startGroup(t, simcluster.Config{})
+	leader, excluded := g.nodes[0], g.nodes[2]
+	g.excludeNode(excluded)
+	g.commitKeys(5)
+	g.DropMessages(matchAppend)
+	g.proposeKey(leader)
+	g.startCatchUp(excluded)
+	g.waitUntil("the exclusion has ended", 2*time.Second, func() bool { return g.nodes[1].GetStatus().ExcludedPeer == "" })
+	leader.WipeDisk()
+	g.expectConvergence()
+}
+
+func TestExclusionMakesTheDiskOfTheExcludedReplicaIrrelevant(t *testing.T) {
+	for name, loseDisk := range map[string]func(*simcluster.Node){"disk": (*simcluster.Node).WipeDisk, "machine": (*simcluster.Node).ReinstallMachine} {
+		t.Run(name, func(t *testing.T) {
+			g := startGroup(t, simcluster.Config{})
+			g.excludeNode(g.nodes[2])
+			g.commitKeys(5)
+			loseDisk(g.nodes[0])
+			loseDisk(g.nodes[2])
+			g.nodes[1].LosePower()
+			g.expectConvergence()
+		})
+	}
+}
+
+func TestLossBoundDoesNotCoverALaterRollback(t *testing.T) {
+	g := startGroup(t, simcluster.Config{})
+	source, restored, lagging := g.nodes[0], g.nodes[1], g.nodes[2]
+	g.startCatchUp(restored)
+	disk := restored.CopyDisk()
+	g.expectConvergence()
+	lagging.Crash()
+	g.commitKeys(5)
+	restored.RestoreDisk(disk)
+	source.WipeDisk()
+	g.expectOperatorWait(source, restored)
+}
+
+func TestIntactLogBoundsTheLossOfItsStore(t *testing.T) {
+	for _, isThirdLagging := range []bool{false, true} {
+		t.Run(fmt.Sprint("lagging ", isThirdLagging), func(t *testing.T) {
+			g := startGroup(t, simcluster.Config{Options: replica.Options{RetainedLogBytes: 1}})
+			corrupt, emptied, third := g.nodes[0], g.nodes[1], g.nodes[2]
+			g.copyDisksAroundTruncation()
+			if g.expectConvergence(); isThirdLagging {
+				third.Crash()
+				g.commitKeys(1)
+			}
+			g.RunFor(time.Second)
+			emptied.WipeDisk()
+			corrupt.WipeStore()
+			// The second start has no restart marker, so the bound must be on the disk.
+			corrupt.Start()
+			g.RunFor(time.Second)
+			if corrupt.Crash(); isThirdLagging {
+				g.expectOperatorWait(corrupt, emptied)
+			} else {
+				g.expectConvergence()
+			}
+		})
+	}
+}
+
+func TestLossOfTheLastDiskBeginsNoEmptyRecoveryEpoch(t *testing.T) {
+	g := startGroup(t, simcluster.Config{})
+	g.startCatchUp(g.nodes[1])
+	g.nodes[2].WipeDisk()
+	g.startAndAwaitHandshake(g.nodes[2])
+	g.DropMessages(matchAppend)
+	g.nodes[0].WipeDisk()
+	g.expectOperatorWait(g.nodes...)
+	g.expectWait(g.nodes[1], "no replica of this shard has an initialized data directory")
+}
+
+func TestConsentEndsWithTheNextElection(t *testing.T) {
+	g := startGroup(t, simcluster.Config{})
+	lagging, replaced, emptied := g.nodes[0], g.nodes[1], g.nodes[2]
+	replaced.ReplaceAcceptingLoss()
+	g.expectConvergence()
+	g.commitWithoutNode(lagging, 5)
+	replaced.ReinstallMachine()
+	replaced.CopyClusterFile()
+	emptied.WipeDisk()
+	g.expectOperatorWait(replaced, emptied)
+	g.expectOverrideResumes(emptied)
+}
+
+func TestLeaderThatLacksCommittedEntriesOfItsRecoveryEpochAwaitsAnOperator(t *testing.T) {
+	g := startGroup(t, simcluster.Config{})
+	images := []simcluster.MachineImage{g.nodes[0].CopyMachine(), g.nodes[1].CopyMachine()}
+	g.commitKeys(20)
+	g.RunFor(time.Second)
+	g.nodes[2].Crash()
+	g.AllowForks(0)
+	for number, image := range images {
+		g.nodes[number].RestoreMachine(image)
+		g.nodes[number].Start()
+	}
+	// The later term conceals the rollback from the third replica.
+	g.acceptLoss()
+	g.commitWithoutNode(g.nodes[2], 2)
+	g.expectOperatorWait(g.nodes[:2]...)
+	g.nodes[0].LosePower()
+	g.expectOperatorWait(g.nodes[:2]...)
+	g.expectWait(g.nodes[0], "has commits that this replica's log has replaced")
+	if g.GetRecoveryEpoch(0) != 0 {
+		t.Fatalf("the shard is in recovery epoch %d, expected 0", g.GetRecoveryEpoch(0))
+	}
+	g.expectOverrideResumes(g.nodes[0])
+}
+
+func TestDiscardOfAnAbandonedDiskBesideALostOneLosesNoCommit(t *testing.T) {
+	g := startGroup(t, simcluster.Config{})
+	lagging, emptied, absent := g.nodes[0], g.nodes[1], g.nodes[2]
+	g.commitWithoutNode(lagging, 20)
+	absent.Crash()
+	emptied.WipeDisk()
+	emptied.Start()
+	lagging.Start()
+	g.expectWait(emptied, "missing from 0.2")
+	g.overrideRejoin(emptied)
+	g.acceptLoss()
+	g.commitKeys(5)
+	emptied.WipeDisk()
+	absent.Start()
+	g.RunFor(5 * time.Second)
+	g.expectEqualStores()
+}
