@@ -70,6 +70,9 @@ type Config struct {
 	Logger *slog.Logger
 	// Options are the tuning switches.
 	Options Options
+
+	// versions, unless it is zero, replaces GetBuildVersions in a test.
+	versions Versions
 }
 
 // Options are tuning switches. The zero value selects the defaults.

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 
@@ -10,61 +11,42 @@ import (
 
 const protocolMagic = "PUCKETT"
 
-// VersionRange is an inclusive range of protocol versions. A version covers the handshake after the
-// preambles, the frames and all messages.
-type VersionRange struct {
-	Min uint8 `json:"min"`
-	Max uint8 `json:"max"`
-}
-
-// GetSupportedVersions returns the protocol versions of this build. A release that changes the
-// protocol raises Max. If it keeps the previous version, the upgrade can roll.
-func GetSupportedVersions() VersionRange { return VersionRange{Min: 6, Max: 6} }
-
-// String returns "version 2" or "versions 2 to 3".
-func (r VersionRange) String() string {
-	if r.Min == r.Max {
-		return fmt.Sprintf("version %d", r.Min)
-	}
-	return fmt.Sprintf("versions %d to %d", r.Min, r.Max)
-}
-
-// CheckPeerVersions fails with ErrWrongProtocol unless this build supports one of peerVersions.
-func CheckPeerVersions(peerVersions VersionRange) error {
-	if supported := GetSupportedVersions(); max(supported.Min, peerVersions.Min) > min(supported.Max, peerVersions.Max) {
-		return fmt.Errorf("%w: the peer supports protocol %v, and this build supports %v; "+
-			"stop all nodes, and start them and all Go clients with one build", ErrWrongProtocol, peerVersions, supported)
-	}
-	return nil
-}
-
-// preamble is the first message in each direction: protocolMagic, one byte with versions.Min, and a
+// preamble is the first message in each direction: protocolMagic, one byte with versions.Node.Min, and a
 // frame with the other fields. Every later version keeps this layout, and may only append fields.
 type preamble struct {
-	versions  VersionRange
+	// versions.Client is 0 before node protocol 6.
+	versions  Versions
 	clusterID string
 	// nodeCount gives the shard count, which decides the placement of keys.
-	nodeCount uint64
-	usesTLS   bool
+	nodeCount         uint64
+	usesTLS, isClient bool
 }
 
 func (p *preamble) encodeBlock() []byte {
-	block := codec.AppendBytes([]byte{p.versions.Max}, p.clusterID)
-	return codec.AppendFlags(codec.AppendUint(block, p.nodeCount), p.usesTLS)
+	block := codec.AppendBytes([]byte{p.versions.Node.Max}, p.clusterID)
+	block = codec.AppendFlags(codec.AppendUint(block, p.nodeCount), p.usesTLS, p.isClient)
+	return append(block, p.versions.Client.Min, p.versions.Client.Max)
 }
 
-func decodePreamble(minVersion uint8, block []byte) (preamble, error) {
+func decodePreamble(minNodeVersion uint8, block []byte) (preamble, error) {
 	reader := codec.NewReader(block)
-	message := preamble{versions: VersionRange{minVersion, reader.ReadUint8()}, clusterID: reader.ReadString(), nodeCount: reader.ReadUint()}
-	reader.ReadFlags(&message.usesTLS)
+	message := preamble{versions: Versions{Node: VersionRange{minNodeVersion, reader.ReadUint8()}}, clusterID: reader.ReadString(), nodeCount: reader.ReadUint()}
+	if reader.ReadFlags(&message.usesTLS, &message.isClient); reader.HasMore() {
+		message.versions.Client = VersionRange{reader.ReadUint8(), reader.ReadUint8()}
+	}
 	reader.ReadRest()
 	return message, reader.Finish()
 }
 
-func (p *preamble) checkPeer(peer *preamble) error {
-	if err := CheckPeerVersions(peer.versions); err != nil {
-		return err
+// negotiateVersion returns the version of the connection between the senders of both preambles.
+func (p *preamble) negotiateVersion(peer *preamble) (uint8, error) {
+	if p.isClient || peer.isClient {
+		return p.versions.Client.negotiateVersion("client", peer.versions.Client)
 	}
+	return p.versions.Node.negotiateVersion("node", peer.versions.Node)
+}
+
+func (p *preamble) checkPeer(peer *preamble) error {
 	switch {
 	case peer.clusterID != p.clusterID:
 		return fmt.Errorf("%w: the peer belongs to cluster %q, expected %q", ErrWrongCluster, peer.clusterID, p.clusterID)
@@ -78,14 +60,14 @@ func (p *preamble) checkPeer(peer *preamble) error {
 }
 
 func (h *handshake) getPreamble(usesTLS bool) *preamble {
-	return &preamble{GetSupportedVersions(), h.config.ClusterID, uint64(h.config.countNodes()), usesTLS}
+	return &preamble{cmp.Or(h.config.versions, GetBuildVersions()), h.config.ClusterID, uint64(h.config.countNodes()), usesTLS, h.config.isClient()}
 }
 
 func (h *handshake) writePreamble(usesTLS bool) error {
 	var output buffer
 	defer output.releaseStorage()
 	message := h.getPreamble(usesTLS)
-	output.appendBytes(append([]byte(protocolMagic), message.versions.Min))
+	output.appendBytes(append([]byte(protocolMagic), message.versions.Node.Min))
 	appendFrame(&output, &frameHeader{}, message.encodeBlock())
 	_, err := h.stream.Write(output.data)
 	return err
@@ -109,5 +91,10 @@ func (h *handshake) readPreamble(usesTLS bool) error {
 	if err != nil {
 		return fmt.Errorf("%w: preamble: %w", ErrWrongProtocol, err)
 	}
-	return h.getPreamble(usesTLS).checkPeer(&peer)
+	own := h.getPreamble(usesTLS)
+	if h.version, err = own.negotiateVersion(&peer); err != nil {
+		return err
+	}
+	h.isRemoteClient = peer.isClient
+	return own.checkPeer(&peer)
 }
