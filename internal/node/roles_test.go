@@ -4,14 +4,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/net/pki"
 	"github.com/puckett-rail/puckett/internal/net/tokens"
 	"github.com/puckett-rail/puckett/internal/net/transport"
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
-	"github.com/puckett-rail/puckett/kv"
+	"github.com/puckett-rail/puckett/internal/tester/wiretest"
 )
 
 // requiredRoles are the lowest roles for a request that names a user's snapshot or feed, and a backup's cut or feed.
@@ -68,7 +67,7 @@ func sendRequests(t *testing.T, config *clusterfile.Config, role wire.Role, requ
 	})
 	requireSuccess(t, err)
 	defer connection.Close()
-	for index, request := range append(requests, wire.Request{Method: wire.MethodProbe}) {
+	for index, request := range append(requests, wire.Request{Body: &wire.ProbeRequest{}}) {
 		request.ID, request.Timeout = uint64(index), conditionTimeout
 		connection.Send(0, request.Append(nil))
 	}
@@ -87,21 +86,21 @@ func TestEveryBinaryMethodRequiresItsRole(t *testing.T) {
 	config := clustertest.StartLayout(t, clusterfile.Layout{ShardCount: 1, ForceTLS: true}).GetConfig()
 	var requests []wire.Request
 	var expectedRoles []wire.Role
-	for method := wire.MethodProbe; method <= wire.LastMethod; method++ {
+	for _, method := range wire.ListMethods() {
 		roles, found := methodRoles[method]
 		if !found {
 			t.Fatalf("method %d is missing from methodRoles", method)
 		}
 		expectedRoles = append(expectedRoles, roles.user, roles.backup)
 		requests = append(requests,
-			wire.Request{Method: method, CutTimestamp: 1<<32 | wire.ReaderCutFlag, Feed: &wire.FeedRequest{Feed: format.Feed{Feed: kv.Feed{Name: "f"}}}},
-			wire.Request{Method: method, CutTimestamp: 1 << 32, Feed: &wire.FeedRequest{Feed: format.Feed{Feed: kv.Feed{Name: "f"}, HasOutcomes: true}}})
+			wire.Request{Body: wiretest.NewBody(method, wiretest.Fields{"CutTimestamp": 1<<32 | wire.ReaderCutFlag, "Name": "f"})},
+			wire.Request{Body: wiretest.NewBody(method, wiretest.Fields{"CutTimestamp": 1 << 32, "Name": "f", "HasOutcomes": true})})
 	}
 	for role := wire.RoleRead; role <= wire.RoleAdmin; role++ {
 		codes := sendRequests(t, config, role, requests)
 		for index, request := range requests {
 			if code, expectsDenial := codes[uint64(index)], role < expectedRoles[index]; (code == wire.CodeDenied) != expectsDenial {
-				t.Errorf("%s token, method %d, for a backup: %v: code %d, expected denial: %v", tokens.RoleNames[role], request.Method, request.Feed.HasOutcomes, code, expectsDenial)
+				t.Errorf("%s token, method %v, for a backup: %v: code %d, expected denial: %v", tokens.RoleNames[role], request.GetMethod(), index%2 == 1, code, expectsDenial)
 			}
 		}
 	}

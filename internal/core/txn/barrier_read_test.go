@@ -27,12 +27,12 @@ func (h *harness) putLargeRows() (keys []string) {
 // runBarrier arms, advances and releases a barrier on keys on shard 1. It returns the request that reads them.
 func (h *harness) runBarrier(keys ...string) wire.Request {
 	owner := lock.Owner{Priority: int64(h.lastID + 1)}
-	h.sendRequest(1, wire.Request{Method: wire.MethodBarrierReadArm, Owner: owner, Keys: keys})
+	h.sendRequest(1, wire.Request{Owner: owner, Body: &wire.BarrierReadArmRequest{Keys: keys}})
 	timestamp := (h.engines[1].GetStatus(h.now).Clock + 2*barrier.ReadBarrierDistance) &^ (wire.BarrierAlignment - 1)
-	h.sendRequest(1, wire.Request{Method: wire.MethodBarrierAdvance, Owner: owner, MinTimestamp: timestamp, CutTimestamp: timestamp})
-	h.sendRequest(1, wire.Request{Method: wire.MethodBarrierRelease, Owner: owner})
+	h.sendRequest(1, wire.Request{Owner: owner, MinTimestamp: timestamp, Body: &wire.BarrierAdvanceRequest{Timestamp: timestamp}})
+	h.sendRequest(1, wire.Request{Owner: owner, Body: &wire.BarrierReleaseRequest{}})
 	h.runFor(time.Millisecond)
-	return wire.Request{Method: wire.MethodBarrierRead, Owner: owner}
+	return wire.Request{Owner: owner, Body: &wire.BarrierReadRequest{}}
 }
 
 func TestBarrierReadsShareOneMemoryBudget(t *testing.T) {
@@ -114,8 +114,8 @@ func TestOverlappingUnreleasedBarrierReadsDeferACommitOnce(t *testing.T) {
 	const deferralTimeout, armInterval = 20 * time.Millisecond, time.Millisecond
 	h := newStockedHarness(t, 5)
 	armAndPassBarrier := func() {
-		response := h.waitForResponse(h.sendRequest(1, wire.Request{Method: wire.MethodBarrierReadArm, KeyHashes: []uint64{wire.HashKey(stockKey)}}))
-		h.waitForResponse(h.sendRequest(1, wire.Request{Method: wire.MethodProbe, MinTimestamp: response.Timestamp}))
+		response := h.waitForResponse(h.sendRequest(1, wire.Request{Body: &wire.BarrierReadArmRequest{KeyHashes: []uint64{wire.HashKey(stockKey)}}}))
+		h.waitForResponse(h.sendRequest(1, wire.Request{MinTimestamp: response.Threshold, Body: &wire.ProbeRequest{}}))
 	}
 	armAndPassBarrier()
 	counters := &h.engines[1].env.Counters
@@ -135,8 +135,8 @@ func TestKnownIssueUnreleasedBarrierReadsDeferEveryCommit(t *testing.T) {
 	h := newStockedHarness(t, 5)
 	for index := range commitCount {
 		owner := lock.Owner{Priority: int64(index + 1)}
-		armResponse := h.waitForResponse(h.sendRequest(1, wire.Request{Method: wire.MethodBarrierReadArm, Owner: owner, KeyHashes: []uint64{wire.HashKey(stockKey)}}))
-		h.waitForResponse(h.sendRequest(1, wire.Request{Method: wire.MethodProbe, MinTimestamp: armResponse.Timestamp}))
+		armResponse := h.waitForResponse(h.sendRequest(1, wire.Request{Owner: owner, Body: &wire.BarrierReadArmRequest{KeyHashes: []uint64{wire.HashKey(stockKey)}}}))
+		h.waitForResponse(h.sendRequest(1, wire.Request{MinTimestamp: armResponse.Threshold, Body: &wire.ProbeRequest{}}))
 		h.expectStatus(h.sendCommit(getKey(fmt.Sprint("addition/", index, "/"), 1), kv.Add(stockKey, 0)), kv.StatusCommitted)
 	}
 	var violation error

@@ -87,18 +87,19 @@ func encodePurchases(count int, shards keyspace.Map, usesHolds bool) (payloads [
 		for offset := len(order) / 3; offset < len(order); offset++ {
 			order[offset] = byte('0' + random.IntN(64))
 		}
-		request := wire.Request{Method: wire.MethodCommit, ID: uint64(index), Timeout: time.Minute, TransactionID: id}
+		body := wire.CommitRequest{TransactionID: id}
+		request := wire.Request{ID: uint64(index), Timeout: time.Minute, Body: &body}
 		request.Owner = lock.Owner{Priority: 1<<50 + 2*int64(index), Nonce: 1<<27 + uint64(index)}
 		for range 1 + index/2%2 {
-			request.Operations = append(request.Operations, kv.Add("s/"+strconv.FormatUint(trains.Uint64(), 10)+"/"+strconv.Itoa(random.IntN(4)), -1))
+			body.Operations = append(body.Operations, kv.Add("s/"+strconv.FormatUint(trains.Uint64(), 10)+"/"+strconv.Itoa(random.IntN(4)), -1))
 		}
-		request.Operations = append(request.Operations, kv.Add("w/"+strconv.Itoa(random.IntN(30e6)), -100),
+		body.Operations = append(body.Operations, kv.Add("w/"+strconv.Itoa(random.IntN(30e6)), -100),
 			kv.Put("order/{"+id+"}", order), kv.Add("r/"+strconv.FormatUint(trains.Uint64(), 10), 1))
-		switch stockCount := len(request.Operations) - 3; {
+		switch stockCount := len(body.Operations) - 3; {
 		case usesHolds && index%2 == 0:
-			request.Operations = append(request.Operations[:stockCount], kv.Hold(time.Hour))
+			body.Operations = append(body.Operations[:stockCount], kv.Hold(time.Hour))
 		case usesHolds && index >= confirmationDistance:
-			request.Operations = append(request.Operations[stockCount:], kv.ConfirmHold(ids[index-confirmationDistance]))
+			body.Operations = append(body.Operations[stockCount:], kv.ConfirmHold(ids[index-confirmationDistance]))
 		}
 		ids = append(ids, id)
 		payloads, coordinators = append(payloads, request.Append(nil)), append(coordinators, shards.GetTransactionShard(id))

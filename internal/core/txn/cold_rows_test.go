@@ -59,7 +59,7 @@ func (h *harness) storeRows(prefix string, rowCount, valueBytes int) (keys []str
 }
 
 func (h *harness) sendRead(keys ...string) uint64 {
-	return h.sendRequest(1, wire.Request{Method: wire.MethodFetch, Keys: keys, IsConfirmed: true})
+	return h.sendRequest(1, wire.Request{Body: &wire.FetchRequest{Keys: keys, IsConfirmed: true}})
 }
 
 func (h *harness) expectValues(id uint64, rowCount, valueBytes int) {
@@ -97,11 +97,11 @@ func TestRequestsThatReturnNoValueCopyNoLargeValue(t *testing.T) {
 			h.evictRows()
 		}
 		for name, request := range map[string]wire.Request{
-			"bounds":      {Method: wire.MethodBounds, Keys: keys},
-			"validation":  {Method: wire.MethodValidate, Reads: reads},
-			"guards":      {Method: wire.MethodCommit, TransactionID: getKey("guards", 1), Operations: checks},
-			"read set":    {Method: wire.MethodCommit, TransactionID: getKey("reads", 1), Reads: reads, Operations: checks[:1]},
-			"participant": {Method: wire.MethodCommit, TransactionID: getKey("participant", 1), Operations: checks},
+			"bounds":      {Body: &wire.BoundsRequest{Keys: keys}},
+			"validation":  {Body: &wire.ValidateRequest{Reads: reads}},
+			"guards":      {Body: &wire.CommitRequest{TransactionID: getKey("guards", 1), Operations: checks}},
+			"read set":    {Body: &wire.CommitRequest{TransactionID: getKey("reads", 1), Reads: reads, Operations: checks[:1]}},
+			"participant": {Body: &wire.CommitRequest{TransactionID: getKey("participant", 1), Operations: checks}},
 		} {
 			coordinator := testShards.GetShard(keys[0])
 			if name == "participant" {
@@ -194,7 +194,7 @@ func TestResolutionWaitsForAnOverloadedDisk(t *testing.T) {
 	if response := h.waitForResponse(h.sendCommit(getKey("new", 1), kv.Delete(getKey("row", 1)))); response.Outcome.Refusal != kv.RefusalOverloaded {
 		t.Fatalf("outcome %+v of a commit, expected a refusal as overloaded", response.Outcome)
 	}
-	id := h.sendRequest(1, wire.Request{Method: wire.MethodResolve, TransactionID: getKey("unknown", 1)})
+	id := h.sendRequest(1, wire.Request{Body: &wire.ResolveRequest{TransactionID: getKey("unknown", 1)}})
 	h.runFor(5 * time.Millisecond)
 	disk.resumeReads()
 	h.expectStatus(id, kv.StatusAborted)

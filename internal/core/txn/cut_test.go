@@ -9,6 +9,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/txn/cut"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
 	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/tester/wiretest"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -17,9 +18,16 @@ const (
 	testDeferralTimeout = 100 * time.Millisecond
 )
 
+// newCutBody returns a body for any method of the cut protocol, which includes those of its barrier.
+func newCutBody(method wire.Method, timestamp uint64, deferralTimeout time.Duration) wire.Body {
+	return wiretest.NewBody(method, wiretest.Fields{
+		"CutTimestamp": timestamp, "Timestamp": timestamp, "DeferralTimeout": deferralTimeout, "Keys": []string{stockKey}, "Limit": 100,
+	})
+}
+
 // sendCutStep sends a method of the cut protocol to shard 1.
 func (h *harness) sendCutStep(method wire.Method) uint64 {
-	return h.sendRequest(1, wire.Request{Method: method, CutTimestamp: testCutTimestamp, DeferralTimeout: testDeferralTimeout, Owner: cutOwner})
+	return h.sendRequest(1, wire.Request{Owner: cutOwner, Body: newCutBody(method, testCutTimestamp, testDeferralTimeout)})
 }
 
 func (h *harness) expectCutStep(method wire.Method, expected wire.Code) {
@@ -33,7 +41,7 @@ func (h *harness) expectCutStep(method wire.Method, expected wire.Code) {
 func (h *harness) readCutRows() map[string]kv.Row {
 	rows := map[string]kv.Row{}
 	for page := (wire.Response{NextKey: "\x00"}); page.NextKey != ""; {
-		page = h.waitForResponse(h.sendRequest(1, wire.Request{Method: wire.MethodCutScan, CutTimestamp: testCutTimestamp, Limit: 1, StartKey: page.NextKey}))
+		page = h.waitForResponse(h.sendRequest(1, wire.Request{Body: &wire.CutScanRequest{CutTimestamp: testCutTimestamp, Page: wire.ScanRequest{Limit: 1, StartKey: page.NextKey}}}))
 		for _, stored := range page.StoredRows {
 			if keyspace.GetKeyClass(stored.Key) != keyspace.OutcomeKey {
 				rows[stored.Key] = protocol.MustDecodeStoredValue(stored.Key, stored.Value)
@@ -91,8 +99,8 @@ func TestDecisionsAfterACutAreDeferredUntilItsBarrierEnds(t *testing.T) {
 			ids := []uint64{
 				h.sendCommit(getKey("a", 1), kv.Add(stockKey, -1)),
 				h.sendCommit(getKey("rejected", 1), kv.Add(stockKey, -9)),
-				h.sendRequest(1, wire.Request{Method: wire.MethodResolve, TransactionID: getKey("aborted", 1)}),
-				h.sendRequest(1, wire.Request{Method: wire.MethodFetch, Keys: []string{stockKey}, IsConfirmed: true}),
+				h.sendRequest(1, wire.Request{Body: &wire.ResolveRequest{TransactionID: getKey("aborted", 1)}}),
+				h.sendRequest(1, wire.Request{Body: &wire.FetchRequest{Keys: []string{stockKey}, IsConfirmed: true}}),
 			}
 			expectAnswers := func(isExpected bool) {
 				for index, id := range ids {

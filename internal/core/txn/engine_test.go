@@ -8,13 +8,13 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/flow"
-	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/txn/peer"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
 	"github.com/puckett-rail/puckett/internal/core/txn/read"
 	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/tester/wiretest"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -96,9 +96,9 @@ func TestBurstIsQueuedAndExpiredRequestsAreRefused(t *testing.T) {
 	for index := range 3 * burstCount {
 		ids = append(ids, h.sendCommit(getKey(strconv.Itoa(index)+"-", 0), kv.Add(stockKey, -1)))
 	}
-	expiredID := h.sendRequest(0, wire.Request{
-		Method: wire.MethodCommit, TransactionID: getKey("late", 0), Timeout: time.Millisecond, Operations: []kv.Operation{kv.Add(stockKey, -1)},
-	})
+	expiredID := h.sendRequest(0, wire.Request{Timeout: time.Millisecond, Body: &wire.CommitRequest{
+		TransactionID: getKey("late", 0), Operations: []kv.Operation{kv.Add(stockKey, -1)},
+	}})
 	// Every transaction needs the shard of stockKey, whose limit is below the leader's.
 	peerLimit := flow.NewPeerLimit()
 	status := h.engines[0].GetStatus(h.now)
@@ -118,7 +118,7 @@ func TestBurstIsQueuedAndExpiredRequestsAreRefused(t *testing.T) {
 
 func TestLeaseOfASilentClientExpires(t *testing.T) {
 	h := newStockedHarness(t, 5)
-	fetch := wire.Request{Method: wire.MethodFetch, Keys: []string{stockKey}, Lock: wire.LockExclusive, AbortCount: read.LockAllAbortCount}
+	fetch := wire.Request{Body: &wire.FetchRequest{Keys: []string{stockKey}, Lock: wire.LockExclusive, AbortCount: read.LockAllAbortCount}}
 	if response := h.waitForResponse(h.sendRequest(1, fetch)); !response.Fetched[0].IsLocked {
 		t.Fatalf("response %+v, expected an advisory lock", response)
 	}
@@ -131,21 +131,45 @@ func TestLeaseOfASilentClientExpires(t *testing.T) {
 
 func TestKeyOfAnotherShardIsInvalid(t *testing.T) {
 	h := newHarness(t)
-	response := h.waitForResponse(h.sendRequest(0, wire.Request{Method: wire.MethodBounds, Keys: []string{stockKey}}))
+	response := h.waitForResponse(h.sendRequest(0, wire.Request{Body: &wire.BoundsRequest{Keys: []string{stockKey}}}))
 	if response.Code != wire.CodeInvalid || !strings.Contains(response.Message, "belongs to shard 1") {
 		t.Errorf("response %+v, expected an error that names the owner", response)
 	}
 }
 
+// newValidRequest returns a request of method that passes the validation of shard 1.
+func newValidRequest(method wire.Method) wire.Request {
+	operations := []kv.Operation{kv.Add(stockKey, -1), kv.AddOrCreate("k", 1, 0, 1), kv.Put(walletKey, nil), kv.CheckVersion(walletKey, kv.Version{})}
+	return wire.Request{Timeout: time.Second, Body: wiretest.NewBody(method, wiretest.Fields{
+		"TransactionID": getKey("id", 1), "Operations": operations, "Keys": []string{stockKey}, "Limit": 2,
+		"Reads": []lock.ReadStamp{{Key: stockKey}}, "CutTimestamp": 1 << 20, "Name": "f",
+	})}
+}
+
+func TestLeaderAnswersEveryMethod(t *testing.T) {
+	for _, method := range wire.ListMethods() {
+		h := newStockedHarness(t, 1)
+		if id := h.sendRequest(1, newValidRequest(method)); !method.GetDescriptor().HasNoResponse {
+			if response := h.waitForResponse(id); response.Method != method || response.Code == wire.CodeInvalid {
+				t.Errorf("%v: response %+v, expected an answer to a valid request", method, response)
+			}
+		}
+	}
+}
+
+func TestUnknownMethodIsAnsweredAsInvalid(t *testing.T) {
+	const method, requestID = 0x7f, 100
+	h := newHarness(t)
+	h.engines[1].HandleMessage(h.now, h.client, []byte{byte(wire.KindRequest), method, requestID, 0, 0})
+	if response := h.waitForResponse(requestID); response.Method != method || response.Code != wire.CodeInvalid {
+		t.Errorf("response %+v, expected CodeInvalid for method %d", response, method)
+	}
+}
+
 // FuzzClientRequest verifies that no request can crash a leader or leave a lock behind.
 func FuzzClientRequest(f *testing.F) {
-	operations := []kv.Operation{kv.Add(stockKey, -1), kv.AddOrCreate("k", 1, 0, 1), kv.Put(walletKey, nil), kv.CheckVersion(walletKey, kv.Version{})}
-	for method := wire.MethodProbe; method <= wire.LastMethod; method++ {
-		request := wire.Request{
-			Method: method, Timeout: time.Second, TransactionID: getKey("id", 1), Operations: operations, Keys: []string{stockKey}, Limit: 2,
-			Reads: []lock.ReadStamp{{Key: stockKey}}, CutTimestamp: 1 << 20,
-			Feed: &wire.FeedRequest{Feed: format.Feed{Feed: kv.Feed{Name: "f"}}},
-		}
+	for _, method := range wire.ListMethods() {
+		request := newValidRequest(method)
 		f.Add(request.Append(nil))
 	}
 	f.Fuzz(func(t *testing.T, payload []byte) {
@@ -190,7 +214,7 @@ func TestPrepareOfAnotherShardsKeyTakesNoLock(t *testing.T) {
 func TestScanOmitsSystemKeys(t *testing.T) {
 	h := newStockedHarness(t, 1)
 	h.engines[1].rows.Put(keyspace.SystemPrefix+"state", []byte{0xff})
-	response := h.waitForResponse(h.sendRequest(1, wire.Request{Method: wire.MethodScan, Limit: 10}))
+	response := h.waitForResponse(h.sendRequest(1, wire.Request{Body: &wire.ScanRequest{Limit: 10}}))
 	if len(response.StoredRows) != 1 || response.StoredRows[0].Key != stockKey {
 		t.Errorf("entries %+v, expected only %q", response.StoredRows, stockKey)
 	}

@@ -62,7 +62,7 @@ func TestConcurrentExtensionsRespectTheAdmissionLimit(t *testing.T) {
 		h.sendCommit(getKey("blocker", 0), extensions[0], kv.Put(getKey("row", 2), nil))
 		var requestIDs []uint64
 		for index := range transactionCount {
-			request := wire.Request{Method: wire.MethodCommit, TransactionID: getKey(fmt.Sprint("extend", index, "-"), coordinator), Operations: extensions, IsPinned: true}
+			request := wire.Request{Body: &wire.CommitRequest{TransactionID: getKey(fmt.Sprint("extend", index, "-"), coordinator), Operations: extensions, IsPinned: true}}
 			requestIDs = append(requestIDs, h.sendRequest(coordinator, request))
 			h.runFor(time.Millisecond)
 		}
@@ -99,7 +99,7 @@ func TestConfirmationKeepsNoReversalInMemory(t *testing.T) {
 	h := newHarness(t)
 	holdIDs := h.createWideHolds(holdCount)
 	lookUpHold := func() *kv.HoldStatus {
-		return h.waitForResponse(h.sendRequest(0, wire.Request{Method: wire.MethodGetOutcome, TransactionID: holdIDs[0], Timeout: 20 * time.Millisecond})).Outcome.Hold
+		return h.waitForResponse(h.sendRequest(0, wire.Request{Timeout: 20 * time.Millisecond, Body: &wire.GetOutcomeRequest{TransactionID: holdIDs[0]}})).Outcome.Hold
 	}
 	measureHeapBytes := func() int {
 		var statistics runtime.MemStats
@@ -141,7 +141,7 @@ func TestReversalsOfWideHoldsAreLimited(t *testing.T) {
 			// All holds become due at once.
 			h.now += 2 * time.Hour
 		}
-		h.sendRequest(0, wire.Request{Method: wire.MethodFetch, Keys: []string{counterKey}, Lock: wire.LockExclusive, AbortCount: 5, Owner: lock.Owner{Priority: -1}})
+		h.sendRequest(0, wire.Request{Owner: lock.Owner{Priority: -1}, Body: &wire.FetchRequest{Keys: []string{counterKey}, Lock: wire.LockExclusive, AbortCount: 5}})
 		var requestIDs []uint64
 		for index := 0; index < holdCount && !isExpiry; index++ {
 			requestIDs = append(requestIDs, h.sendCommit(getKey(fmt.Sprint("release", index, "-"), 0), kv.ReleaseHold(holdIDs[index])))

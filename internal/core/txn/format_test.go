@@ -8,6 +8,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
 	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/tester/wiretest"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -15,7 +16,7 @@ func TestFormat1OutcomeMatchesNoFingerprint(t *testing.T) {
 	h := newHarness(t)
 	sendInteractive := func(transactionID, key string, fingerprint uint64) uint64 {
 		operations := []kv.Operation{kv.Delete(key)}
-		return h.sendRequest(1, wire.Request{Method: wire.MethodCommit, TransactionID: transactionID, Operations: operations, IsInteractive: true, Fingerprint: fingerprint})
+		return h.sendRequest(1, wire.Request{Body: &wire.CommitRequest{TransactionID: transactionID, Operations: operations, IsInteractive: true, Fingerprint: fingerprint}})
 	}
 	oldID, newID := getKey("old", 1), getKey("new", 1)
 	recorded := kv.Outcome{Status: kv.StatusCommitted, Timestamp: 1, IsInteractive: true}
@@ -36,7 +37,7 @@ func TestFormat1OutcomeOfIDWithWhitespaceIsReturned(t *testing.T) {
 	recorded.RequestHash, _ = format.HashRequest(nil, []kv.Operation{operation}, nil)
 	h.stores[shard].Put(keyspace.OutcomePrefix+transactionID, format.AppendOutcome(nil, &recorded))
 	for _, method := range []wire.Method{wire.MethodGetOutcome, wire.MethodResolve} {
-		h.expectStatus(h.sendRequest(shard, wire.Request{Method: method, TransactionID: transactionID}), kv.StatusCommitted)
+		h.expectStatus(h.sendRequest(shard, wire.Request{Body: wiretest.NewBody(method, wiretest.Fields{"TransactionID": transactionID})}), kv.StatusCommitted)
 	}
 	h.expectStatus(h.sendCommit(transactionID, operation), kv.StatusCommitted)
 	if response := h.waitForResponse(h.sendCommit(" "+transactionID, operation)); response.Code != wire.CodeInvalid {

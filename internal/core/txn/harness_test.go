@@ -100,7 +100,7 @@ func (h *harness) sendRequest(shard keyspace.ShardID, request wire.Request) uint
 }
 
 func (h *harness) sendCommit(transactionID string, operations ...kv.Operation) uint64 {
-	request := wire.Request{Method: wire.MethodCommit, TransactionID: transactionID, Operations: operations}
+	request := wire.Request{Body: &wire.CommitRequest{TransactionID: transactionID, Operations: operations}}
 	return h.sendRequest(testShards.GetTransactionShard(transactionID), request)
 }
 
@@ -174,7 +174,7 @@ func (h *harness) expectStatus(id uint64, expected kv.Status) kv.Outcome {
 
 func (h *harness) expectCounter(key string, expected int64) {
 	h.t.Helper()
-	request := wire.Request{Method: wire.MethodFetch, Keys: []string{key}, IsConfirmed: true}
+	request := wire.Request{Body: &wire.FetchRequest{Keys: []string{key}, IsConfirmed: true}}
 	response := h.waitForResponse(h.sendRequest(testShards.GetShard(key), request))
 	if len(response.Fetched) != 1 || response.Fetched[0].Row.Counter != expected {
 		h.t.Fatalf("read of %q: %+v, expected %d", key, response, expected)

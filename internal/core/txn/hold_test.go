@@ -18,7 +18,7 @@ func newHoldHarness(t *testing.T, owner lock.Owner) (h *harness, holdID string, 
 	h, holdID = newStockedHarness(t, 10), getKey("cart", 0)
 	h.expectStatus(h.sendCommit(holdID, kv.Add(stockKey, -4), kv.Hold(time.Hour)), kv.StatusCommitted)
 	h.runFor(time.Second)
-	fetch := wire.Request{Method: wire.MethodFetch, Owner: owner, Keys: []string{stockKey}, Lock: wire.LockExclusive, AbortCount: read.LockAllAbortCount}
+	fetch := wire.Request{Owner: owner, Body: &wire.FetchRequest{Keys: []string{stockKey}, Lock: wire.LockExclusive, AbortCount: read.LockAllAbortCount}}
 	return h, holdID, h.waitForResponse(h.sendRequest(1, fetch)).Fetched[0]
 }
 
@@ -27,11 +27,12 @@ func TestPutOfObservedCounterAfterItsReleaseIsInvalid(t *testing.T) {
 		owner := lock.Owner{Priority: 1}
 		h, holdID, fetched := newHoldHarness(t, owner)
 		sendSale := func(operations ...kv.Operation) uint64 {
-			request := wire.Request{Method: wire.MethodCommit, Owner: owner, TransactionID: getKey("sale", 2), Operations: operations}
+			body := &wire.CommitRequest{TransactionID: getKey("sale", 2), Operations: operations}
+			request := wire.Request{Owner: owner, Body: body}
 			if hasRead {
-				request.Reads = []lock.ReadStamp{{Key: stockKey, Token: fetched.Token}}
+				body.Reads = []lock.ReadStamp{{Key: stockKey, Token: fetched.Token}}
 			} else {
-				request.Operations = append([]kv.Operation{kv.CheckVersion(stockKey, fetched.Row.Version)}, operations...)
+				body.Operations = append([]kv.Operation{kv.CheckVersion(stockKey, fetched.Row.Version)}, operations...)
 			}
 			return h.sendRequest(2, request)
 		}
@@ -53,11 +54,10 @@ func TestProbeOfReleaseKeepsAdvisoryLocksUntilTheTransactionEnds(t *testing.T) {
 			if expectedStatus == kv.StatusRejected {
 				holdID = "absent"
 			}
-			waiterID := h.sendRequest(1, wire.Request{Method: wire.MethodFetch, Keys: []string{stockKey}, Lock: wire.LockExclusive, AbortCount: read.LockAllAbortCount})
-			h.expectStatus(h.sendRequest(coordinator, wire.Request{
-				Method: wire.MethodCommit, Owner: owner, TransactionID: getKey("swap", coordinator), IsPinned: true,
-				Reads: []lock.ReadStamp{{Key: stockKey, Token: fetched.Token}}, Operations: []kv.Operation{kv.ReleaseHold(holdID), kv.Add(stockKey, -1)},
-			}), expectedStatus)
+			waiterID := h.sendRequest(1, wire.Request{Body: &wire.FetchRequest{Keys: []string{stockKey}, Lock: wire.LockExclusive, AbortCount: read.LockAllAbortCount}})
+			h.expectStatus(h.sendRequest(coordinator, wire.Request{Owner: owner, Body: &wire.CommitRequest{
+				TransactionID: getKey("swap", coordinator), IsPinned: true, Reads: []lock.ReadStamp{{Key: stockKey, Token: fetched.Token}}, Operations: []kv.Operation{kv.ReleaseHold(holdID), kv.Add(stockKey, -1)},
+			}}), expectedStatus)
 			seatCount, counters := h.waitForResponse(waiterID).Fetched[0].Row.Counter, &h.engines[1].env.Counters
 			if seatCount != expectedSeats || counters.ExpiredLeases+counters.Revocations > 0 {
 				t.Errorf("coordinator %d, status %v: the waiter read %d seats after %d expired leases and %d revocations, expected %d after none",

@@ -105,7 +105,7 @@ func TestValueIsLoggedOnce(t *testing.T) {
 		t.Errorf("%d bytes were logged for %d values of %d bytes", h.loggedBytes, len(keys), len(value))
 	}
 	for shard, key := range keys {
-		response := h.waitForResponse(h.sendRequest(keyspace.ShardID(shard), wire.Request{Method: wire.MethodFetch, Keys: []string{key}, IsConfirmed: true}))
+		response := h.waitForResponse(h.sendRequest(keyspace.ShardID(shard), wire.Request{Body: &wire.FetchRequest{Keys: []string{key}, IsConfirmed: true}}))
 		if !bytes.Equal(response.Fetched[0].Row.Value, value) {
 			t.Errorf("row %q has %d other bytes", key, len(response.Fetched[0].Row.Value))
 		}

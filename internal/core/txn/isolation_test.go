@@ -22,13 +22,13 @@ func newLockingHarness(t *testing.T, holdTime time.Duration) *harness {
 		owner := lock.Owner{Priority: int64(h.lastID + 1)}
 		h.waitForResponse(h.sendLockingFetch(0))
 		h.runFor(holdTime)
-		h.sendRequest(1, wire.Request{Method: wire.MethodValidate, Owner: owner})
+		h.sendRequest(1, wire.Request{Owner: owner, Body: &wire.ValidateRequest{}})
 	}
 	return h
 }
 
 func (h *harness) sendLockingFetch(abortCount int) uint64 {
-	return h.sendRequest(1, wire.Request{Method: wire.MethodFetch, Keys: []string{stockKey}, Lock: wire.LockExclusive, AbortCount: abortCount})
+	return h.sendRequest(1, wire.Request{Body: &wire.FetchRequest{Keys: []string{stockKey}, Lock: wire.LockExclusive, AbortCount: abortCount}})
 }
 
 func TestAbandonedLockDelaysWaitersByTheTypicalHoldTime(t *testing.T) {
@@ -52,7 +52,7 @@ func TestAbandonedLockDelaysWaitersByTheTypicalHoldTime(t *testing.T) {
 				if h.waitForResponse(h.sendLockingFetch(0)); h.now-startTime < c.minWait || h.now-startTime > c.maxWait {
 					t.Fatalf("the next fetch waited %v, expected %v to %v", h.now-startTime, c.minWait, c.maxWait)
 				}
-				h.sendRequest(1, wire.Request{Method: wire.MethodRelease, Owner: waiter})
+				h.sendRequest(1, wire.Request{Owner: waiter, Body: &wire.ReleaseRequest{}})
 			}
 			h.expectIdle()
 		})
@@ -99,7 +99,7 @@ func TestLargeReadsArePacedBehindPurchases(t *testing.T) {
 	h.expectStatus(h.sendPurchase("first"), kv.StatusCommitted)
 	var readIDs []uint64
 	for range readCount {
-		readIDs = append(readIDs, h.sendRequest(1, wire.Request{Method: wire.MethodFetch, Keys: keys, IsConfirmed: true, Timeout: 2 * time.Second}))
+		readIDs = append(readIDs, h.sendRequest(1, wire.Request{Timeout: 2 * time.Second, Body: &wire.FetchRequest{Keys: keys, IsConfirmed: true}}))
 	}
 	h.expectStatus(h.sendCommit(getKey("second", 1), kv.Add(stockKey, -1)), kv.StatusCommitted)
 	if _, isAnswered := h.responses[readIDs[1]]; isAnswered {
@@ -148,9 +148,9 @@ func TestAnswersFollowTheRateAtWhichTheirClientReads(t *testing.T) {
 		h := newHarness(t)
 		keys := h.storeRows("row", rowCount, kv.MaxValueBytes)
 		request := map[string]wire.Request{
-			"large reads": {Method: wire.MethodFetch, Keys: keys, IsConfirmed: true},
-			"single rows": {Method: wire.MethodFetch, Keys: keys[:1]},
-			"scans":       {Method: wire.MethodScan, Limit: rowCount},
+			"large reads": {Body: &wire.FetchRequest{Keys: keys, IsConfirmed: true}},
+			"single rows": {Body: &wire.FetchRequest{Keys: keys[:1]}},
+			"scans":       {Body: &wire.ScanRequest{Limit: rowCount}},
 		}[name]
 		h.stalledClient = h.client
 		var lastID uint64
@@ -173,15 +173,13 @@ func TestAnswersFollowTheRateAtWhichTheirClientReads(t *testing.T) {
 func TestBulkTransactionWithReadsWaitsBehindPurchases(t *testing.T) {
 	h := newStockedHarness(t, 1000)
 	key := getKey("large", 1)
-	fetched := h.waitForResponse(h.sendRequest(1, wire.Request{Method: wire.MethodFetch, Keys: []string{key}, Lock: wire.LockExclusive})).Fetched[0]
+	fetched := h.waitForResponse(h.sendRequest(1, wire.Request{Body: &wire.FetchRequest{Keys: []string{key}, Lock: wire.LockExclusive}})).Fetched[0]
 	h.expectStatus(h.sendPurchase("first"), kv.StatusCommitted)
 	var ids []uint64
 	for index := range 3 {
-		ids = append(ids, h.sendRequest(1, wire.Request{
-			Method: wire.MethodCommit, TransactionID: getKey(fmt.Sprint("id", index, "-"), 1), IsInteractive: true,
-			Reads:      []lock.ReadStamp{{Key: key, Token: fetched.Token}},
-			Operations: []kv.Operation{kv.Put(getKey(fmt.Sprint("row", index, "-"), 1), make([]byte, kv.MaxValueBytes))},
-		}))
+		ids = append(ids, h.sendRequest(1, wire.Request{Body: &wire.CommitRequest{
+			TransactionID: getKey(fmt.Sprint("id", index, "-"), 1), IsInteractive: true, Reads: []lock.ReadStamp{{Key: key, Token: fetched.Token}}, Operations: []kv.Operation{kv.Put(getKey(fmt.Sprint("row", index, "-"), 1), make([]byte, kv.MaxValueBytes))},
+		}}))
 	}
 	if queuedCount := h.engines[1].GetStatus(h.now).QueuedCount; queuedCount != 2 {
 		t.Errorf("%d transactions are queued, expected all but the first", queuedCount)
@@ -197,7 +195,7 @@ func TestCommitIsAcceptedWhileReadsFillTheBatch(t *testing.T) {
 	key := getKey("large", 1)
 	h.expectStatus(h.sendCommit(key, kv.Put(key, make([]byte, kv.MaxValueBytes))), kv.StatusCommitted)
 	for range 2 * batchlog.MaxWaitingMessageBytes / kv.MaxValueBytes {
-		h.sendRequest(1, wire.Request{Method: wire.MethodFetch, Keys: []string{key}, IsConfirmed: true})
+		h.sendRequest(1, wire.Request{Body: &wire.FetchRequest{Keys: []string{key}, IsConfirmed: true}})
 	}
 	h.expectStatus(h.sendCommit(getKey("purchase", 1), kv.Add(stockKey, -1)), kv.StatusCommitted)
 }

@@ -18,8 +18,6 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/txn/peer"
 	"github.com/puckett-rail/puckett/internal/core/txn/read"
 	"github.com/puckett-rail/puckett/internal/core/txn/retention"
-	"github.com/puckett-rail/puckett/internal/core/wire"
-	"github.com/puckett-rail/puckett/kv"
 )
 
 // tickInterval is the period of probes and lease checks while any work is outstanding.
@@ -85,61 +83,6 @@ func newLeader(engine *Engine) *leader {
 		AdvisoryLocks: l.reader, Barriers: l.barriers, BarrierReads: l.barrierReader, Feeds: l.feeds, Holds: l.expirer, Escrow: l.blocks, EscrowPolicy: l.blocks,
 	}, state.log.GetRecords())
 	return l
-}
-
-func (l *leader) handleRequest(request *env.Request) {
-	if request.Method == wire.MethodBarrierAdvance && l.cuts.MoveCut(request) {
-		return
-	}
-	if request.MinTimestamp > l.log.GetClock() && !l.applyHint(request) {
-		return
-	}
-	if !l.log.AcceptsRequest(request.Method) {
-		l.SendRefusal(request.ReplyTo, kv.RefusalOverloaded, 0)
-		return
-	}
-	//exhaustive:enforce
-	switch request.Method {
-	case wire.MethodProbe:
-		l.SendResponse(request.ReplyTo, &wire.Response{Leader: l.LeaderReplica, Term: l.Term})
-	case wire.MethodCommit, wire.MethodResolve:
-		l.commits.SubmitRequest(request)
-	case wire.MethodFetch:
-		// The first fetch of a call starts new work, which would overtake the queued transactions.
-		if request.MayDefer && request.Lock == wire.LockExclusive && !l.admission.AcceptsInteractiveCall(request) {
-			return
-		}
-		l.reader.HandleRead(request)
-	case wire.MethodValidate, wire.MethodBounds, wire.MethodGetOutcome, wire.MethodBarrierReadArm:
-		l.reader.HandleRead(request)
-	case wire.MethodRelease:
-		l.reader.CancelOwnerFetches(request.Owner)
-		l.barriers.AbandonOwnedBarrier(request)
-		l.barrierReader.DiscardOwnedRead(request)
-	case wire.MethodBarrierArm:
-		l.barriers.HandleArm(request)
-	case wire.MethodBarrierAdvance:
-		l.barriers.HandleAdvance(request)
-	case wire.MethodBarrierRelease:
-		l.barriers.HandleRelease(request)
-	case wire.MethodBarrierRead:
-		l.barrierReader.HandleRead(request)
-	case wire.MethodBeginDeletion:
-		l.log.RespondAfterBatch(request.ReplyTo, &wire.Response{})
-	case wire.MethodScan:
-		l.scanner.HandleScan(request)
-	case wire.MethodCutArm:
-		l.cuts.HandleArm(request)
-	case wire.MethodCutCapture:
-		l.cuts.HandleCapture(request)
-	case wire.MethodCutRenew:
-		l.cuts.HandleRenew(request)
-	case wire.MethodCutClose:
-		l.cuts.HandleClose(request)
-	case wire.MethodFeedList, wire.MethodFeedRead, wire.MethodFeedAcknowledge, wire.MethodFeedCreate, wire.MethodFeedStart, wire.MethodFeedDelete:
-		l.feeds.HandleRequest(request)
-	case wire.MethodCutScan, wire.MethodCutRead: // The engine answers them in any role.
-	}
 }
 
 // finishBatch releases what waited for the oldest batch, which has just been applied.

@@ -23,7 +23,7 @@ func TestReadsGrantedTogetherRespectTheWaitingResponseLimit(t *testing.T) {
 	commitID := h.sendCommit(getKey("put", 1), kv.Put(key, make([]byte, kv.MaxValueBytes)), kv.Put(walletKey, nil))
 	var readIDs []uint64
 	for range readCount {
-		readIDs = append(readIDs, h.sendRequest(1, wire.Request{Method: wire.MethodFetch, Keys: []string{key}, IsConfirmed: true}))
+		readIDs = append(readIDs, h.sendRequest(1, wire.Request{Body: &wire.FetchRequest{Keys: []string{key}, IsConfirmed: true}}))
 	}
 	h.expectStatus(commitID, kv.StatusCommitted)
 	answeredBytes := 0
@@ -57,14 +57,16 @@ func TestClientCannotPinTheClock(t *testing.T) {
 	h := newStockedHarness(t, 1)
 	for _, method := range []wire.Method{wire.MethodBounds, wire.MethodValidate, wire.MethodFetch} {
 		for _, timestamp := range []uint64{math.MaxUint64, 1 << 62, maxHintBudget * 2} {
-			response := h.waitForResponse(h.sendRequest(1, wire.Request{Method: method, Keys: []string{stockKey}, MinTimestamp: timestamp}))
+			request := newValidRequest(method)
+			request.MinTimestamp = timestamp
+			response := h.waitForResponse(h.sendRequest(1, request))
 			if response.Outcome.Refusal != kv.RefusalUnavailable {
 				t.Errorf("method %d with min_timestamp %d: response %+v, expected a refusal", method, timestamp, response)
 			}
 		}
 	}
 	for range 100 {
-		h.sendRequest(1, wire.Request{Method: wire.MethodProbe, MinTimestamp: h.engines[1].leader.log.GetClock() + maxHintBudget/2})
+		h.sendRequest(1, wire.Request{MinTimestamp: h.engines[1].leader.log.GetClock() + maxHintBudget/2, Body: &wire.ProbeRequest{}})
 	}
 	if timestamp := h.expectStatus(h.sendPurchase("a"), kv.StatusCommitted).Timestamp; timestamp < maxHintBudget || timestamp > maxHintBudget+freeHintAdvance {
 		t.Errorf("timestamp is %d after repeated hints, expected just above the budget of %d", timestamp, maxHintBudget)
@@ -75,7 +77,7 @@ func TestTimestampOfAnotherShardIsAcceptedAfterAPing(t *testing.T) {
 	const timestamp = 1 << 62
 	h := newStockedHarness(t, 1)
 	h.engines[2].leader.log.AdvanceClock(timestamp)
-	request := wire.Request{Method: wire.MethodValidate, MinTimestamp: timestamp + 1}
+	request := wire.Request{MinTimestamp: timestamp + 1, Body: &wire.ValidateRequest{}}
 	first := h.waitForResponse(h.sendRequest(1, request))
 	h.runFor(5 * time.Millisecond)
 	if second := h.waitForResponse(h.sendRequest(1, request)); first.Outcome.Refusal != kv.RefusalUnavailable || second.Timestamp != timestamp+1 {
@@ -100,13 +102,13 @@ func TestOversizedReadStopsLoadingRows(t *testing.T) {
 		ScheduleRead: func(complete func()) { loadCount++; complete() },
 	}
 	const validCount = kv.MaxReadBytes / rowBytes
-	response := h.waitForResponse(h.sendRequest(1, wire.Request{Method: wire.MethodFetch, Keys: keys, IsConfirmed: true}))
+	response := h.waitForResponse(h.sendRequest(1, wire.Request{Body: &wire.FetchRequest{Keys: keys, IsConfirmed: true}}))
 	if response.Code != wire.CodeInvalid || loadCount > 2*validCount {
 		t.Errorf("code %d after %d loads, expected an invalid request after at most %d", response.Code, loadCount, 2*validCount)
 	}
 	// A bounds request returns no values, so it needs all rows.
 	loadCount = 0
-	response = h.waitForResponse(h.sendRequest(1, wire.Request{Method: wire.MethodBounds, Keys: keys}))
+	response = h.waitForResponse(h.sendRequest(1, wire.Request{Body: &wire.BoundsRequest{Keys: keys}}))
 	if len(response.Bounds) != rowCount || loadCount != rowCount {
 		t.Errorf("%d bounds after %d loads, expected %d of each", len(response.Bounds), loadCount, rowCount)
 	}

@@ -13,7 +13,7 @@ import (
 
 // sendRerunFetch locks keys on shard 1 for an owner that is older than all other requests.
 func (h *harness) sendRerunFetch(abortCount int, keys ...string) uint64 {
-	return h.sendRequest(1, wire.Request{Method: wire.MethodFetch, Keys: keys, Lock: wire.LockExclusive, AbortCount: abortCount, Owner: lock.Owner{Priority: -1}})
+	return h.sendRequest(1, wire.Request{Owner: lock.Owner{Priority: -1}, Body: &wire.FetchRequest{Keys: keys, Lock: wire.LockExclusive, AbortCount: abortCount}})
 }
 
 func TestRepeatedFetchDelaysAWriterByOneLease(t *testing.T) {
@@ -81,7 +81,7 @@ func TestWaitersOfOneRowDoNotDelayOtherRows(t *testing.T) {
 			if h.now-startTime > 20*time.Millisecond {
 				t.Errorf("the unrelated commit took %v, expected at most 20 ms", h.now-startTime)
 			}
-			h.sendRequest(1, wire.Request{Method: wire.MethodRelease, Owner: lock.Owner{Priority: -1}})
+			h.sendRequest(1, wire.Request{Owner: lock.Owner{Priority: -1}, Body: &wire.ReleaseRequest{}})
 			for _, id := range waiterIDs {
 				h.expectStatus(id, kv.StatusCommitted)
 			}
@@ -116,7 +116,7 @@ func TestLargeWaitersDoNotDelayOtherLargeTransactions(t *testing.T) {
 		if actual := h.engines[1].GetStatus(h.now).WaiterCount; actual != 5 {
 			t.Errorf("round %d: %d transactions wait for the lock, expected the 5 that fill 8 MiB", round, actual)
 		}
-		h.sendRequest(1, wire.Request{Method: wire.MethodRelease, Owner: lock.Owner{Priority: -1}})
+		h.sendRequest(1, wire.Request{Owner: lock.Owner{Priority: -1}, Body: &wire.ReleaseRequest{}})
 		for _, id := range waiterIDs {
 			h.expectStatus(id, kv.StatusCommitted)
 		}
@@ -147,7 +147,7 @@ func TestLargeWritersOfAnUnblockedKeyPassThoseOfABlockedKey(t *testing.T) {
 	if actual := h.engines[0].leader.admission.GetQueuedCount(); actual != 1 {
 		t.Errorf("%d transactions are queued, expected only the second writer of the locked key", actual)
 	}
-	h.sendRequest(1, wire.Request{Method: wire.MethodRelease, Owner: lock.Owner{Priority: -1}})
+	h.sendRequest(1, wire.Request{Owner: lock.Owner{Priority: -1}, Body: &wire.ReleaseRequest{}})
 	for _, id := range append(writerIDs, waiterIDs...) {
 		h.expectStatus(id, kv.StatusCommitted)
 	}

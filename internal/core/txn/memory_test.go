@@ -61,15 +61,15 @@ func TestLeaderRetainsNoFinishedRequest(t *testing.T) {
 				commitPuts(h, index, largeKeys, kv.MaxValueBytes)
 			}
 			keys := append(listKeys(0, requestCount-index, 1), largeKeys...)
-			h.waitForResponse(h.sendRequest(0, wire.Request{Method: wire.MethodFetch, Keys: keys}))
+			h.waitForResponse(h.sendRequest(0, wire.Request{Body: &wire.FetchRequest{Keys: keys}}))
 		},
 		"validations of fewer and fewer keys": func(h *harness, index int) {
 			var reads []lock.ReadStamp
 			for _, key := range listKeys(0, 500-index, 1) {
 				reads = append(reads, lock.ReadStamp{Key: key + strings.Repeat("k", 900)})
 			}
-			h.waitForResponse(h.sendRequest(0, wire.Request{Method: wire.MethodValidate, Reads: reads}))
-			h.waitForResponse(h.sendRequest(0, wire.Request{Method: wire.MethodProbe}))
+			h.waitForResponse(h.sendRequest(0, wire.Request{Body: &wire.ValidateRequest{Reads: reads}}))
+			h.waitForResponse(h.sendRequest(0, wire.Request{Body: &wire.ProbeRequest{}}))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -10,16 +10,16 @@ import (
 // armMovableCut returns the threshold of shard 1.
 func (h *harness) armMovableCut(owner lock.Owner, timestamp uint64) (threshold uint64) {
 	h.t.Helper()
-	response := h.waitForResponse(h.sendRequest(1, wire.Request{Method: wire.MethodCutArm, CutTimestamp: timestamp, Owner: owner, AbortCount: 1}))
+	response := h.waitForResponse(h.sendRequest(1, wire.Request{Owner: owner, Body: &wire.CutArmRequest{CutTimestamp: timestamp, IsMovable: true}}))
 	if response.Code != wire.CodeOK {
 		h.t.Fatalf("arm cut %d: response %+v, expected CodeOK", timestamp, response)
 	}
-	return response.Timestamp
+	return response.Threshold
 }
 
 func TestOnlyAMovableCutOpensAfterTheClockHasPassedIt(t *testing.T) {
 	h, timestamp, clock := newStockedHarness(t, 5), getReaderTimestamp(0), getReaderTimestamp(9)
-	h.waitForResponse(h.sendRequest(1, wire.Request{Method: wire.MethodProbe, MinTimestamp: clock}))
+	h.waitForResponse(h.sendRequest(1, wire.Request{MinTimestamp: clock, Body: &wire.ProbeRequest{}}))
 	h.expectCutCodes(timestamp, wire.CodeRefused, wire.MethodCutArm)
 	threshold := h.armMovableCut(cutOwner, timestamp)
 	if threshold <= clock || !wire.IsReaderCut(threshold) {
@@ -45,9 +45,9 @@ func TestMovableCutRefusesAnUnusableTimestamp(t *testing.T) {
 	} {
 		h := newStockedHarness(t, 5)
 		h.armMovableCut(owner, getReaderTimestamp(0))
-		h.waitForResponse(h.sendRequest(1, wire.Request{Method: wire.MethodProbe, MinTimestamp: getReaderTimestamp(0)}))
+		h.waitForResponse(h.sendRequest(1, wire.Request{MinTimestamp: getReaderTimestamp(0), Body: &wire.ProbeRequest{}}))
 		timestamp := prepareTimestamp(h)
-		request := wire.Request{Method: wire.MethodBarrierAdvance, CutTimestamp: timestamp, MinTimestamp: timestamp, Owner: owner, Timeout: 10 * tickInterval}
+		request := wire.Request{MinTimestamp: timestamp, Owner: owner, Timeout: 10 * tickInterval, Body: &wire.BarrierAdvanceRequest{Timestamp: timestamp}}
 		if response := h.waitForResponse(h.sendRequest(1, request)); response.Code != wire.CodeRefused {
 			t.Errorf("timestamp %s: response %+v, expected a refusal", name, response)
 		}

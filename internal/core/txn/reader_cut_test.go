@@ -16,7 +16,7 @@ var cutOwner = lock.Owner{Priority: 1}
 // callCut sends a method of the cut protocol to shard 1, as a reader that asks for the longest deferral.
 func (h *harness) callCut(method wire.Method, timestamp uint64) wire.Response {
 	h.t.Helper()
-	request := wire.Request{Method: method, CutTimestamp: timestamp, DeferralTimeout: time.Hour, Owner: cutOwner, Keys: []string{stockKey}, Limit: 100}
+	request := wire.Request{Owner: cutOwner, Body: newCutBody(method, timestamp, time.Hour)}
 	if method == wire.MethodBarrierAdvance {
 		request.MinTimestamp = timestamp
 	}
@@ -98,7 +98,7 @@ func TestReaderCannotExhaustTheClock(t *testing.T) {
 	h := newStockedHarness(t, 5)
 	h.expectCutCodes(timestamp, wire.CodeOK, wire.MethodCutArm)
 	h.expectCutCodes(timestamp, wire.CodeRefused, wire.MethodBarrierAdvance)
-	h.waitForResponse(h.sendRequest(1, wire.Request{Method: wire.MethodBarrierAdvance, CutTimestamp: timestamp}))
+	h.waitForResponse(h.sendRequest(1, wire.Request{Body: &wire.BarrierAdvanceRequest{Timestamp: timestamp}}))
 	if clock := h.engines[1].leader.log.GetClock(); clock > maxHintBudget {
 		t.Errorf("clock is %d, expected at most %d", clock, uint64(maxHintBudget))
 	}
@@ -107,8 +107,8 @@ func TestReaderCannotExhaustTheClock(t *testing.T) {
 func TestReaderCutOpensAlthoughTheClockBudgetIsSpent(t *testing.T) {
 	const timestamp = maxHintBudget + wire.MaxReaderCutDistance/2 | wire.ReaderCutFlag
 	h := newStockedHarness(t, 5)
-	h.waitForResponse(h.sendRequest(1, wire.Request{Method: wire.MethodProbe, MinTimestamp: maxHintBudget}))
-	if response := h.waitForResponse(h.sendRequest(1, wire.Request{Method: wire.MethodProbe, MinTimestamp: timestamp})); response.Code != wire.CodeRefused {
+	h.waitForResponse(h.sendRequest(1, wire.Request{MinTimestamp: maxHintBudget, Body: &wire.ProbeRequest{}}))
+	if response := h.waitForResponse(h.sendRequest(1, wire.Request{MinTimestamp: timestamp, Body: &wire.ProbeRequest{}})); response.Code != wire.CodeRefused {
 		t.Fatalf("min_timestamp %d without an armed cut: response %+v, expected a refusal", timestamp, response)
 	}
 	h.expectCutCodes(timestamp, wire.CodeOK, wire.MethodCutArm, wire.MethodBarrierAdvance, wire.MethodBarrierRelease, wire.MethodCutCapture, wire.MethodCutRead)
@@ -117,7 +117,7 @@ func TestReaderCutOpensAlthoughTheClockBudgetIsSpent(t *testing.T) {
 func TestReaderThatChoosesTheSameTimestampClosesNothing(t *testing.T) {
 	h, timestamp := newStockedHarness(t, 5), getReaderTimestamp(0)
 	callAsOther := func(method wire.Method) wire.Code {
-		return h.waitForResponse(h.sendRequest(1, wire.Request{Method: method, CutTimestamp: timestamp, Owner: lock.Owner{Priority: 2}})).Code
+		return h.waitForResponse(h.sendRequest(1, wire.Request{Owner: lock.Owner{Priority: 2}, Body: newCutBody(method, timestamp, 0)})).Code
 	}
 	h.expectCutCodes(timestamp, wire.CodeOK, wire.MethodCutArm)
 	if code := callAsOther(wire.MethodCutArm); code != wire.CodeRefused {

@@ -15,43 +15,62 @@ import (
 // validateRequest checks everything that later steps assume. The SDK checks the same limits, but
 // the server does not rely on that.
 func (e *Engine) validateRequest(request *wire.Request) error {
-	switch request.Method {
-	case wire.MethodCommit:
-		if err := kv.ValidateTransactionID(request.TransactionID); err != nil {
+	switch body := request.Body.(type) {
+	case *wire.CommitRequest:
+		if err := kv.ValidateTransactionID(body.TransactionID); err != nil {
 			return err
 		}
-		if err := kv.ValidateOperations(request.Operations); err != nil {
+		if err := kv.ValidateOperations(body.Operations); err != nil {
 			return err
 		}
-		return cmp.Or(hold.ValidateOperations(request.TransactionID, request.Operations), env.ValidateReads(request.Reads, kv.ValidateKey))
-	case wire.MethodResolve, wire.MethodGetOutcome:
-		return e.validateOwnTransactionID(request.TransactionID)
-	case wire.MethodFetch, wire.MethodBounds, wire.MethodBarrierReadArm, wire.MethodCutRead:
-		if holdID, isHoldRead := getReadHoldID(request); isHoldRead {
+		return cmp.Or(hold.ValidateOperations(body.TransactionID, body.Operations), env.ValidateReads(body.Reads, kv.ValidateKey))
+	case *wire.ResolveRequest:
+		return e.validateOwnTransactionID(body.TransactionID)
+	case *wire.GetOutcomeRequest:
+		return e.validateOwnTransactionID(body.TransactionID)
+	case *wire.FetchRequest:
+		if holdID, isHoldRead := getReadHoldID(body); isHoldRead {
 			return e.validateOwnTransactionID(holdID)
 		}
-		for _, key := range request.Keys {
-			if err := e.validateOwnKey(key); err != nil {
-				return err
-			}
-		}
-	case wire.MethodValidate:
-		return env.ValidateReads(request.Reads, e.validateOwnKey)
-	case wire.MethodScan, wire.MethodCutScan:
-		if request.Limit < 1 || request.Limit > kv.MaxScanRowCount {
-			return fmt.Errorf("limit is %d, expected 1 to %d", request.Limit, kv.MaxScanRowCount)
-		}
-	default:
+		return e.validateOwnKeys(body.Keys)
+	case *wire.BoundsRequest:
+		return e.validateOwnKeys(body.Keys)
+	case *wire.BarrierReadArmRequest:
+		return e.validateOwnKeys(body.Keys)
+	case *wire.CutReadRequest:
+		return e.validateOwnKeys(body.Keys)
+	case *wire.ValidateRequest:
+		return env.ValidateReads(body.Reads, e.validateOwnKey)
+	case *wire.ScanRequest:
+		return validatePage(body)
+	case *wire.CutScanRequest:
+		return validatePage(&body.Page)
 	}
 	return nil
 }
 
-// getReadHoldID returns false unless request is an exact read of only the active row of a hold.
-func getReadHoldID(request *wire.Request) (holdID string, isHoldRead bool) {
-	if request.Method != wire.MethodFetch || !request.IsConfirmed || len(request.Keys) != 1 {
+func validatePage(page *wire.ScanRequest) error {
+	if page.Limit < 1 || page.Limit > kv.MaxScanRowCount {
+		return fmt.Errorf("limit is %d, expected 1 to %d", page.Limit, kv.MaxScanRowCount)
+	}
+	return nil
+}
+
+// getReadHoldID returns false unless fetch is an exact read of only the active row of a hold.
+func getReadHoldID(fetch *wire.FetchRequest) (holdID string, isHoldRead bool) {
+	if !fetch.IsConfirmed || len(fetch.Keys) != 1 {
 		return "", false
 	}
-	return strings.CutPrefix(request.Keys[0], keyspace.ActiveHoldPrefix)
+	return strings.CutPrefix(fetch.Keys[0], keyspace.ActiveHoldPrefix)
+}
+
+func (e *Engine) validateOwnKeys(keys []string) error {
+	for _, key := range keys {
+		if err := e.validateOwnKey(key); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (e *Engine) validateOwnKey(key string) error {

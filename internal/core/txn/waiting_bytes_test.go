@@ -53,7 +53,7 @@ func TestLeaderLimitsBytesOfWaitingFetches(t *testing.T) {
 			return kind == protocol.KindVote || kind == protocol.KindAbort || kind == protocol.KindQuery || kind == protocol.KindWound
 		}
 		for range 2 * maxWaitingCount {
-			h.sendRequest(1, wire.Request{Method: wire.MethodFetch, Keys: keys, IsConfirmed: true})
+			h.sendRequest(1, wire.Request{Body: &wire.FetchRequest{Keys: keys, IsConfirmed: true}})
 		}
 		h.runFor(400 * time.Millisecond)
 		if actual := h.engines[1].GetStatus(h.now).WaiterCount; actual > maxWaitingCount || actual < maxWaitingCount-1 {
@@ -140,7 +140,7 @@ func TestWaitingFetchLimitRefusesTheYoungestFetch(t *testing.T) {
 	var requestIDs []uint64
 	for index := range int64(fetchCount) {
 		owner := lock.Owner{Priority: fetchCount - index}
-		requestIDs = append(requestIDs, h.sendRequest(1, wire.Request{Method: wire.MethodFetch, Keys: keys, Lock: wire.LockExclusive, AbortCount: 5, Owner: owner}))
+		requestIDs = append(requestIDs, h.sendRequest(1, wire.Request{Owner: owner, Body: &wire.FetchRequest{Keys: keys, Lock: wire.LockExclusive, AbortCount: 5}}))
 		h.runFor(5 * time.Millisecond)
 	}
 	if response := h.waitForResponse(requestIDs[fetchCount-1]); response.Code != wire.CodeOK {

@@ -1,5 +1,7 @@
 package wire
 
+import "time"
+
 // ReaderCutFlag is set in the timestamp of a cut that the read role may open, read and close, and clear in
 // that of a backup. The API calls a reader's cut a snapshot. See journal/snapshots.md.
 const ReaderCutFlag = BarrierAlignment
@@ -15,19 +17,108 @@ const ReaderCutStep = MaxReaderCutDistance / 4
 // IsReaderCut reports whether the cut with this timestamp is a reader's.
 func IsReaderCut(timestamp uint64) bool { return timestamp&ReaderCutFlag != 0 }
 
-// IsCut reports whether the method belongs to the cut protocol.
-func (m Method) IsCut() bool { return m >= MethodCutArm && m <= MethodCutClose }
-
-// GetRequiredRole returns the lowest role that may send the request.
-func (q *Request) GetRequiredRole() Role {
-	if q.Method.IsCut() && IsReaderCut(q.CutTimestamp) {
-		return RoleRead
-	}
-	if q.Method == MethodFeedRead && !q.Feed.HasOutcomes {
-		return RoleRead
-	}
-	if q.Method == MethodFeedAcknowledge && !q.Feed.HasOutcomes || q.Method == MethodFetch && q.Lock == LockExclusive {
-		return RoleWrite
-	}
-	return q.Method.GetRequiredRole()
+// CutBody is a Body that names a cut.
+type CutBody interface {
+	Body
+	GetCutTimestamp() uint64
 }
+
+// CutArmRequest is a BarrierArmRequest with the threshold CutTimestamp, which must be above the shard's clock. It also
+// makes the leader preserve the rows as of that timestamp. A cut reads the clocks, runs a barrier at one value far
+// above them all, and ends with a CutCaptureRequest. After a refusal the cut must be closed and begun again.
+type CutArmRequest struct {
+	CutTimestamp    uint64
+	DeferralTimeout time.Duration
+	// IsMovable, which only a reader's cut may set, makes a leader whose clock has passed CutTimestamp return a higher
+	// threshold. The cut then takes the timestamp of the BarrierAdvanceRequest.
+	IsMovable bool
+}
+
+// GetMethod implements Body.
+func (*CutArmRequest) GetMethod() Method { return MethodCutArm }
+
+// GetCutTimestamp implements CutBody.
+func (q *CutArmRequest) GetCutTimestamp() uint64 { return q.CutTimestamp }
+
+func (q *CutArmRequest) codeFields(c *coder) {
+	c.codeUint(&q.CutTimestamp)
+	c.codeTimeout(&q.DeferralTimeout)
+	c.codeFlags(&q.IsMovable)
+}
+
+// CutCaptureRequest opens the cut on all replicas once every transaction that can commit at or below it has been applied.
+type CutCaptureRequest struct{ CutTimestamp uint64 }
+
+// GetMethod implements Body.
+func (*CutCaptureRequest) GetMethod() Method { return MethodCutCapture }
+
+// GetCutTimestamp implements CutBody.
+func (q *CutCaptureRequest) GetCutTimestamp() uint64 { return q.CutTimestamp }
+
+func (q *CutCaptureRequest) codeFields(c *coder) { c.codeUint(&q.CutTimestamp) }
+
+func (q *CutCaptureRequest) getAuditAction() string {
+	if IsReaderCut(q.CutTimestamp) {
+		return ""
+	}
+	return "backup"
+}
+
+// CutScanRequest asks any replica for a page of an open cut, outcome rows included, and MinIDTime.
+// RefusalConflict means that this replica has lost the cut, and RefusalInDoubt that the cut is either closed or not yet open there.
+type CutScanRequest struct {
+	CutTimestamp uint64
+	// Page.Prefix applies only to a reader's cut, and may also be keyspace.ActiveHoldPrefix.
+	Page ScanRequest
+}
+
+// GetMethod implements Body.
+func (*CutScanRequest) GetMethod() Method { return MethodCutScan }
+
+// GetCutTimestamp implements CutBody.
+func (q *CutScanRequest) GetCutTimestamp() uint64 { return q.CutTimestamp }
+
+func (q *CutScanRequest) codeFields(c *coder) {
+	c.codeUint(&q.CutTimestamp)
+	q.Page.codeFields(c)
+}
+
+// CutReadRequest asks any replica for the rows of Keys in an open cut, and returns them in Fetched.
+type CutReadRequest struct {
+	CutTimestamp uint64
+	Keys         []string
+}
+
+// GetMethod implements Body.
+func (*CutReadRequest) GetMethod() Method { return MethodCutRead }
+
+// GetCutTimestamp implements CutBody.
+func (q *CutReadRequest) GetCutTimestamp() uint64 { return q.CutTimestamp }
+
+func (q *CutReadRequest) codeFields(c *coder) {
+	c.codeUint(&q.CutTimestamp)
+	c.codeKeys(&q.Keys)
+}
+
+// CutRenewRequest restarts the cut's idle timeout. CodeCutClosed means that the shard has no such open cut.
+type CutRenewRequest struct{ CutTimestamp uint64 }
+
+// GetMethod implements Body.
+func (*CutRenewRequest) GetMethod() Method { return MethodCutRenew }
+
+// GetCutTimestamp implements CutBody.
+func (q *CutRenewRequest) GetCutTimestamp() uint64 { return q.CutTimestamp }
+
+func (q *CutRenewRequest) codeFields(c *coder) { c.codeUint(&q.CutTimestamp) }
+
+// CutCloseRequest discards the cut. With an owner, it does so only if that owner armed it.
+// A follower sends it to its leader for an expired snapshot, and gets no response.
+type CutCloseRequest struct{ CutTimestamp uint64 }
+
+// GetMethod implements Body.
+func (*CutCloseRequest) GetMethod() Method { return MethodCutClose }
+
+// GetCutTimestamp implements CutBody.
+func (q *CutCloseRequest) GetCutTimestamp() uint64 { return q.CutTimestamp }
+
+func (q *CutCloseRequest) codeFields(c *coder) { c.codeUint(&q.CutTimestamp) }

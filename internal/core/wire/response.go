@@ -1,13 +1,14 @@
 package wire
 
 import (
+	"math"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/base/pool"
-	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
+	"github.com/puckett-rail/puckett/internal/core/rowstore"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -43,153 +44,178 @@ const (
 	CodeLoading
 	// CodeCutClosed means that a reader's cut has been closed or has expired.
 	CodeCutClosed
-	// CodeIDExpired means that the transaction ID has no outcome on record, and can no longer get one.
+	// CodeIDExpired means that the transaction ID has no outcome on record, and can no longer get one. It may set HoldID.
 	CodeIDExpired
 )
 
-// Response answers the Request with the same ID. Fetched and Bounds follow the order of Request.Keys.
+// StoredRow is a key and value in the stored format. format.DecodeRow decodes the value of a client key,
+// and format.DecodeOutcome that of a key with keyspace.OutcomePrefix.
+type StoredRow = rowstore.Row
+
+// Response answers the Request with the same ID. Its code and method select one of the groups of fields below.
 type Response struct {
 	Method Method
 	Code   Code
 	ID     uint64
 
-	Outcome kv.Outcome
-	// IsCongested marks the answer to a commit that waited long in the leader's queue.
+	// These belong to layoutOutcome. IsCongested marks the answer to a commit that waited long in the leader's queue.
+	Outcome     kv.Outcome
 	IsCongested bool
-	Timestamp   uint64
-	// DeferralTimeout is how long the leader would defer a decision for the barrier that the request has armed.
+
+	// These belong to layoutRows. Timestamp is the shard's clock. Fetched follows the order of the request's keys.
+	Timestamp uint64
+	Fetched   []lock.FetchedRow
+
+	// Bounds belongs to layoutBounds, and follows the order of the request's keys.
+	Bounds []kv.Bounds
+
+	// These belong to layoutPage. NextKey is the StartKey of the next page, or empty after the last. MinIDTime is
+	// the shard's minimum ID time, below which a cut may lack outcomes.
+	StoredRows []StoredRow
+	NextKey    string
+	MinIDTime  uint64
+
+	// These belong to layoutBarrier. The leader defers a decision above Threshold for up to DeferralTimeout.
+	Threshold       uint64
 	DeferralTimeout time.Duration
-	Fetched         []lock.FetchedRow
-	Bounds          []kv.Bounds
-	StoredRows      []StoredRow
-	// NextKey is the StartKey of the next page, or empty after the last.
-	NextKey string
-	// Feed is set exactly for CodeOK and a feed method.
+
+	// Feed is set exactly for layoutFeed.
 	Feed *FeedResponse
 
+	// These belong to layoutStatus.
 	Leader        int
 	Term          uint64
 	Shard         keyspace.ShardID
 	Message       string
 	GroupInterval time.Duration
+	// HoldID is set if the expired ID is not that of the transaction, but of a hold that it extends or ends.
+	HoldID string
 	// AdditionHash is the HashAddition of the addition that has to wait for units on Shard, or 0.
 	AdditionHash uint64
 }
 
-func (m Method) armsBarrier() bool {
-	return m == MethodBarrierArm || m == MethodBarrierReadArm || m == MethodCutArm
-}
+// responseLayout selects the fields of a Response that are encoded.
+type responseLayout uint8
 
-func (p *Response) hasOutcome() bool {
-	isOutcomeMethod := p.Method == MethodCommit || p.Method == MethodResolve || p.Method == MethodGetOutcome
-	return p.Code == CodeRefused || p.Code == CodeMismatch || p.Code == CodeOK && isOutcomeMethod
+const (
+	layoutEmpty responseLayout = iota
+	layoutOutcome
+	layoutRows
+	layoutBounds
+	layoutPage
+	layoutBarrier
+	layoutFeed
+	layoutStatus
+)
+
+func (p *Response) getLayout() responseLayout {
+	switch p.Code {
+	case CodeOK:
+		return p.Method.GetDescriptor().result
+	case CodeRefused, CodeMismatch:
+		return layoutOutcome
+	default:
+		return layoutStatus
+	}
 }
 
 // Append appends the encoded response to buffer.
 func (p *Response) Append(buffer []byte) []byte {
-	buffer = codec.AppendUint(append(buffer, byte(KindResponse), byte(p.Method), byte(p.Code)), p.ID)
-	switch {
-	case p.hasOutcome():
-		buffer = codec.AppendFlags(append(buffer, byte(p.Outcome.Refusal)), p.Outcome.IsDuplicate, p.Outcome.IsRerun, p.IsCongested, p.Outcome.Hold != nil)
-		if hold := p.Outcome.Hold; hold != nil {
-			buffer = codec.AppendUint(format.AppendHoldStatus(buffer, hold), hold.EndTimestamp)
-		}
-		if p.Code == CodeRefused {
-			buffer = appendTimeout(buffer, p.Outcome.RetryAfter)
-		}
-		return format.AppendOutcome(codec.AppendCount(buffer, p.Outcome.AttemptCount), &p.Outcome)
-	case p.Code != CodeOK || p.Method == MethodProbe:
-		buffer = codec.AppendUint(codec.AppendCount(buffer, p.Leader-NoLeader), p.Term)
-		buffer = codec.AppendBytes(codec.AppendUint(buffer, uint64(p.Shard)), p.Message)
-		return codec.AppendUint(appendTimeout(buffer, p.GroupInterval), p.AdditionHash)
-	case p.Method.IsFeed():
-		return p.Feed.appendTo(buffer)
-	case p.Method == MethodBounds:
-		return codec.AppendList(buffer, p.Bounds, appendBounds)
-	case p.Method.armsBarrier():
-		return appendTimeout(codec.AppendUint(buffer, p.Timestamp), p.DeferralTimeout)
-	}
-	buffer = codec.AppendUint(buffer, p.Timestamp)
-	buffer = codec.AppendList(buffer, p.Fetched, appendFetchedRow)
-	buffer = codec.AppendList(buffer, p.StoredRows, appendStoredRow)
-	return codec.AppendBytes(buffer, p.NextKey)
+	c := coder{buffer: append(buffer, byte(KindResponse), byte(p.Method), byte(p.Code))}
+	p.codeFields(&c)
+	return c.buffer
 }
 
 // Decode overwrites the response with payload, reusing the capacity of its slices.
 func (p *Response) Decode(payload []byte) error {
 	*p = Response{Fetched: pool.ResetSlice(p.Fetched), Bounds: p.Bounds[:0], StoredRows: pool.ResetSlice(p.StoredRows)}
-	r := codec.NewReader(payload)
-	if Kind(r.ReadUint8()) != KindResponse {
-		r.Fail()
+	c := coder{isDecoding: true, reader: codec.NewReader(payload)}
+	if Kind(c.reader.ReadUint8()) != KindResponse {
+		return codec.ErrMalformed
 	}
-	p.Method, p.Code, p.ID = Method(r.ReadUint8()), Code(r.ReadUint8()), r.ReadUint()
-	switch {
-	case p.hasOutcome():
-		p.Outcome.Refusal = kv.RefusalReason(r.ReadUint8())
-		var hasHold bool
-		if r.ReadFlags(&p.Outcome.IsDuplicate, &p.Outcome.IsRerun, &p.IsCongested, &hasHold); hasHold {
-			p.Outcome.Hold = format.ReadHoldStatus(&r)
-			p.Outcome.Hold.EndTimestamp = r.ReadUint()
-		}
-		if p.Code == CodeRefused {
-			p.Outcome.RetryAfter = readTimeout(&r)
-		}
-		p.Outcome.AttemptCount = int(r.ReadUint())
-		format.ReadOutcome(&r, &p.Outcome)
-	case p.Code != CodeOK || p.Method == MethodProbe:
-		p.Leader, p.Term = r.ReadBounded(keyspace.ReplicaCount)+NoLeader, r.ReadUint()
-		p.Shard, p.Message = keyspace.ShardID(r.ReadBounded(keyspace.SlotCount-1)), r.ReadString()
-		p.GroupInterval, p.AdditionHash = readTimeout(&r), r.ReadUint()
-	case p.Method.IsFeed():
-		p.Feed = readFeedResponse(&r)
-	case p.Method == MethodBounds:
-		p.Bounds = codec.Resize(p.Bounds, r.ReadBounded(kv.MaxOperationCount))
-		for index := range p.Bounds {
-			bounds := &p.Bounds[index]
-			r.ReadFlags(&bounds.MayBeCounter, &bounds.MayBeMissing)
-			bounds.Lowest, bounds.Highest, bounds.Timestamp = r.ReadInt(), r.ReadInt(), r.ReadUint()
-		}
-	case p.Method.armsBarrier():
-		p.Timestamp, p.DeferralTimeout = r.ReadUint(), readTimeout(&r)
-	default:
-		p.decodeRows(&r)
-	}
-	return r.Finish()
+	p.Method, p.Code = Method(c.reader.ReadUint8()), Code(c.reader.ReadUint8())
+	p.codeFields(&c)
+	return c.reader.Finish()
 }
 
-func (p *Response) decodeRows(r *codec.Reader) {
-	p.Timestamp = r.ReadUint()
-	p.Fetched = codec.Resize(p.Fetched, r.ReadBounded(kv.MaxOperationCount))
-	for index := range p.Fetched {
+func (p *Response) codeFields(c *coder) {
+	c.codeUint(&p.ID)
+	//exhaustive:enforce
+	switch p.getLayout() {
+	case layoutEmpty:
+	case layoutOutcome:
+		p.codeOutcome(c)
+	case layoutRows:
+		p.codeRows(c)
+	case layoutBounds:
+		p.codeBounds(c)
+	case layoutPage:
+		p.codePage(c)
+	case layoutBarrier:
+		c.codeUint(&p.Threshold)
+		c.codeTimeout(&p.DeferralTimeout)
+	case layoutFeed:
+		if c.isDecoding {
+			p.Feed = new(FeedResponse)
+		}
+		p.Feed.codeFields(c)
+	case layoutStatus:
+		p.codeStatus(c)
+	}
+}
+
+func (p *Response) codeOutcome(c *coder) {
+	outcome, hasHold := &p.Outcome, p.Outcome.Hold != nil
+	codeBounded(c, &outcome.Refusal, math.MaxUint8)
+	if c.codeFlags(&outcome.IsDuplicate, &outcome.IsRerun, &p.IsCongested, &hasHold); hasHold {
+		c.codeHoldStatus(&outcome.Hold)
+	}
+	if p.Code == CodeRefused {
+		c.codeTimeout(&outcome.RetryAfter)
+	}
+	codeBounded(c, &outcome.AttemptCount, math.MaxInt32)
+	c.codeRecordedOutcome(outcome)
+}
+
+func (p *Response) codeRows(c *coder) {
+	c.codeUint(&p.Timestamp)
+	for index := range codeLength(c, &p.Fetched, kv.MaxOperationCount) {
 		fetched := &p.Fetched[index]
-		format.ReadRow(r, &fetched.Row)
-		fetched.Token, fetched.ContentionScore = format.ReadReadSetToken(r), r.ReadUint()
-		r.ReadFlags(&fetched.IsLocked)
+		c.codeRow(&fetched.Row)
+		c.codeToken(&fetched.Token)
+		c.codeUint(&fetched.ContentionScore)
+		c.codeFlags(&fetched.IsLocked)
 	}
-	p.StoredRows = readStoredRows(r, p.StoredRows)
-	p.NextKey = r.ReadString()
 }
 
-func appendBounds(buffer []byte, bounds *kv.Bounds) []byte {
-	buffer = codec.AppendFlags(buffer, bounds.MayBeCounter, bounds.MayBeMissing)
-	return codec.AppendUint(codec.AppendInt(codec.AppendInt(buffer, bounds.Lowest), bounds.Highest), bounds.Timestamp)
-}
-
-func appendFetchedRow(buffer []byte, fetched *lock.FetchedRow) []byte {
-	buffer = format.AppendReadSetToken(format.AppendRow(buffer, &fetched.Row), fetched.Token)
-	return codec.AppendFlags(codec.AppendUint(buffer, fetched.ContentionScore), fetched.IsLocked)
-}
-
-func appendStoredRow(buffer []byte, row *StoredRow) []byte {
-	return codec.AppendBytes(codec.AppendBytes(buffer, row.Key), row.Value)
-}
-
-func readStoredRows(r *codec.Reader, rows []StoredRow) []StoredRow {
-	rows = codec.Resize(rows, r.ReadBounded(kv.MaxScanRowCount))
-	for index := range rows {
-		rows[index] = StoredRow{Key: r.ReadString(), Value: r.ReadBytes()}
+func (p *Response) codeBounds(c *coder) {
+	for index := range codeLength(c, &p.Bounds, kv.MaxOperationCount) {
+		bounds := &p.Bounds[index]
+		c.codeFlags(&bounds.MayBeCounter, &bounds.MayBeMissing)
+		c.codeInt(&bounds.Lowest)
+		c.codeInt(&bounds.Highest)
+		c.codeUint(&bounds.Timestamp)
 	}
-	return rows
 }
 
-func appendKey(buffer []byte, key *string) []byte { return codec.AppendBytes(buffer, *key) }
+func (p *Response) codePage(c *coder) {
+	for index := range codeLength(c, &p.StoredRows, kv.MaxScanRowCount) {
+		c.codeString(&p.StoredRows[index].Key)
+		c.codeBytes(&p.StoredRows[index].Value)
+	}
+	c.codeString(&p.NextKey)
+	c.codeUint(&p.MinIDTime)
+}
+
+func (p *Response) codeStatus(c *coder) {
+	leaderNumber := p.Leader - NoLeader
+	if codeBounded(c, &leaderNumber, keyspace.ReplicaCount); c.isDecoding {
+		p.Leader = leaderNumber + NoLeader
+	}
+	c.codeUint(&p.Term)
+	codeBounded(c, &p.Shard, keyspace.SlotCount-1)
+	c.codeString(&p.Message)
+	c.codeString(&p.HoldID)
+	c.codeTimeout(&p.GroupInterval)
+	c.codeUint(&p.AdditionHash)
+}

@@ -1,97 +1,164 @@
-package wire
+package wire_test
 
 import (
 	"bytes"
-	"math"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/core/format"
-	"github.com/puckett-rail/puckett/internal/core/lock"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/tester/wiretest"
 	"github.com/puckett-rail/puckett/kv"
 )
 
-var sampleFeed = format.Feed{
-	Feed:        kv.Feed{Name: "f", Prefixes: []string{"p", "q"}, PartitionCount: 2, MaxBytes: 3},
-	HasOutcomes: true, IsExpired: true, RecordingStart: 4, Start: 5, Acknowledged: format.FeedCheckpoint{Timestamp: 6, TransactionID: "id"},
+func getSampleRequests() (requests []wire.Request) {
+	for _, method := range wire.ListMethods() {
+		requests = append(requests, wiretest.NewSampleRequest(method))
+	}
+	return requests
 }
 
-func getSampleRequests() []Request {
-	reads := []lock.ReadStamp{{Key: "r", Token: lock.ReadSetToken{Term: 1, Timestamp: 2, Count: 3}}}
-	return []Request{
-		{
-			Method: MethodCommit, ID: 7, Timeout: time.Second, MinTimestamp: 9, Owner: lock.Owner{Priority: -1, Nonce: 2},
-			TransactionID: "id", IsInteractive: true, Fingerprint: 8, IsPinned: true, Reads: reads,
-			Operations: []kv.Operation{
-				kv.Put("a", []byte("v")), kv.PutCounter("b", -3, math.MinInt64, -1), kv.Add("c", math.MinInt64),
-				kv.AddOrCreate("d", 1, 0, math.MaxInt64), kv.Delete("e"), kv.CheckExists("f"), kv.CheckAbsent("g"),
-				kv.CheckVersion("h", kv.Version{Timestamp: 4, DeltaCount: 5, ClusterID: 6}), kv.SetBounds("i", -1, 1), kv.SetMin("j", 2), kv.SetCounter("k", 3),
-			},
-		},
-		{Method: MethodFetch, Keys: []string{"a", "b"}, Lock: LockExclusive, IsConfirmed: true, AbortCount: 2, MayDefer: true, IsMultiShard: true, IsGrouped: true},
-		{Method: MethodBounds, Keys: []string{"a"}},
-		{Method: MethodFeedRead, MinTimestamp: 3, Feed: &FeedRequest{Feed: sampleFeed, Checkpoint: sampleFeed.Acknowledged, Epoch: FeedEpoch{3, 4}, Sequence: 2}},
-		{Method: MethodCutScan, Prefix: "p", StartKey: "q", Limit: 3, KeyHashes: []uint64{1, math.MaxUint64}, CutTimestamp: 1 << 40, DeferralTimeout: time.Second},
+func getSampleResponses() (responses []wire.Response) {
+	for _, method := range wire.ListMethods() {
+		responses = append(responses, wiretest.NewSampleResponse(method, wire.CodeOK))
 	}
+	for _, code := range []wire.Code{wire.CodeRefused, wire.CodeMismatch, wire.CodeNotLeader} {
+		responses = append(responses, wiretest.NewSampleResponse(wire.MethodCommit, code))
+	}
+	return append(responses, wire.Response{Method: wire.MethodFetch, Code: wire.CodeNotLeader, Leader: wire.NoLeader})
 }
 
-func getSampleResponses() []Response {
-	counter := kv.Row{Kind: kv.RowCounter, Counter: -1, Min: -2, Max: 3, Version: kv.Version{Timestamp: 4, DeltaCount: 5}}
-	rejection := kv.Outcome{
-		Status: kv.StatusRejected, IsDuplicate: true, IsInteractive: true, IsRerun: true, Fingerprint: 4, Timestamp: 3, RequestHash: math.MaxUint64,
-		AttemptCount: 2, Failure: kv.Failure{Reason: kv.FailureBelowMinimum, OperationIndex: 1, Key: "k"},
-	}
-	return []Response{
-		{Method: MethodCommit, ID: 1, Outcome: rejection},
-		{Method: MethodFeedRead, Feed: &FeedResponse{Failure: FeedFailureExpired, Timestamp: 1, Entries: []byte{1}, NextSequence: 2, HasMore: true}},
-		{Method: MethodFeedList, Feed: &FeedResponse{Feeds: []FeedStatus{{sampleFeed, 7}}, Epoch: FeedEpoch{1, 2}, Retention: Retention{3, 4, 5}, Entries: []byte{1}}},
-		{Method: MethodFetch, Code: CodeRefused, Outcome: kv.Outcome{Status: kv.StatusRefused, Refusal: kv.RefusalInDoubt}},
-		{Method: MethodCommit, Code: CodeNotLeader, Leader: NoLeader, Term: 4},
-		{Method: MethodBarrierReadArm, Timestamp: 1 << 40, DeferralTimeout: time.Second},
-		{Method: MethodCommit, Code: CodeRedirect, Leader: 2, Shard: 4095, Message: "m", GroupInterval: time.Second, AdditionHash: 1 << 63},
-		{Method: MethodBounds, Bounds: []kv.Bounds{{MayBeCounter: true, Lowest: -1, Highest: 1, Timestamp: 2}}},
-		{Method: MethodFetch, Timestamp: 8, Fetched: []lock.FetchedRow{{Row: counter, Token: lock.ReadSetToken{Term: 1}, ContentionScore: 3, IsLocked: true}, {}}},
-		{Method: MethodCutScan, NextKey: "k", StoredRows: []StoredRow{{Key: "k", Value: []byte{1}}}},
-	}
-}
-
-func getSampleCallReports() []CallReport {
-	calls := CallStatistics{RefusedCount: 1 << 40, UnknownCount: 2}
+func getSampleCallReports() []wire.CallReport {
+	calls := wire.CallStatistics{RefusedCount: 1 << 40, UnknownCount: 2}
 	calls.Latency.RecordDuration(time.Millisecond)
 	calls.Latency.RecordDurations(time.Hour, 300)
-	return []CallReport{{Shards: []ShardCalls{{Shard: 0}, {Shard: 4095, CallStatistics: calls}}}}
+	return []wire.CallReport{{Shards: []wire.ShardCalls{{Shard: 0}, {Shard: 4095, CallStatistics: calls}}}}
 }
 
-type message[T Request | Response | CallReport] interface {
+type message[T any] interface {
 	*T
 	Append(buffer []byte) []byte
 	Decode(payload []byte) error
 }
 
-func checkRoundTrips[T Request | Response | CallReport, P message[T]](t *testing.T, samples []T) {
+// decodeEncoded returns the result of a round trip, and verifies that no proper prefix of the encoding decodes.
+func decodeEncoded[T any, P message[T]](t *testing.T, sample T) (decoded T) {
 	t.Helper()
-	for _, expected := range samples {
-		var actual T
-		payload := P(&expected).Append(nil)
-		if err := P(&actual).Decode(payload); err != nil || !reflect.DeepEqual(actual, expected) {
-			t.Errorf("decoded %+v with error %v, expected %+v", actual, err, expected)
+	payload := P(&sample).Append(nil)
+	if err := P(&decoded).Decode(payload); err != nil {
+		t.Errorf("decode %+v: %v", sample, err)
+	}
+	for length := range payload {
+		if P(new(T)).Decode(payload[:length]) == nil {
+			t.Errorf("%+v decodes from %d of its %d bytes", sample, length, len(payload))
 		}
-		for length := range payload {
-			if P(&actual).Decode(payload[:length]) == nil {
-				t.Errorf("%+v decodes from %d of its %d bytes", expected, length, len(payload))
+	}
+	return decoded
+}
+
+func TestCallReportsRoundTrip(t *testing.T) {
+	for _, expected := range getSampleCallReports() {
+		if actual := decodeEncoded(t, expected); !reflect.DeepEqual(actual, expected) {
+			t.Errorf("decoded %+v, expected %+v", actual, expected)
+		}
+	}
+}
+
+func TestEveryFieldOfEveryRequestRoundTrips(t *testing.T) {
+	for _, expected := range getSampleRequests() {
+		decoded := decodeEncoded(t, expected)
+		actual := wire.Request{ID: decoded.ID, Timeout: decoded.Timeout, MinTimestamp: decoded.MinTimestamp, Owner: decoded.Owner, Body: decoded.Body}
+		if !reflect.DeepEqual(actual, expected) {
+			t.Errorf("%v: decoded %+v with body %+v, expected %+v with %+v", expected.GetMethod(), actual, actual.Body, expected, expected.Body)
+		}
+	}
+}
+
+func TestEveryResponseFieldRoundTripsInSomeLayout(t *testing.T) {
+	isEncoded := map[string]bool{}
+	for _, expected := range getSampleResponses() {
+		for field, value := range reflect.ValueOf(decodeEncoded(t, expected)).Fields() {
+			expectedValue := reflect.ValueOf(expected).FieldByIndex(field.Index).Interface()
+			if !value.IsZero() && !reflect.DeepEqual(value.Interface(), expectedValue) {
+				t.Errorf("%v with code %d: %s is %+v, expected %+v", expected.Method, expected.Code, field.Name, value, expectedValue)
+			}
+			isEncoded[field.Name] = isEncoded[field.Name] || !value.IsZero()
+		}
+	}
+	for name, hasSurvived := range isEncoded {
+		if !hasSurvived {
+			t.Errorf("no layout encodes Response.%s", name)
+		}
+	}
+}
+
+func TestMethodTableIsConsistent(t *testing.T) {
+	var names []string
+	for _, method := range wire.ListMethods() {
+		descriptor, request := method.GetDescriptor(), wiretest.NewSampleRequest(method)
+		if request.GetMethod() != method || descriptor.Name == "" || slices.Contains(names, descriptor.Name) {
+			t.Errorf("method %d has the body of %v and the name %q, expected its own body and a distinct name", uint8(method), request.GetMethod(), descriptor.Name)
+		}
+		// The sample has the arguments that need the highest role.
+		if request.GetRequiredRole() != descriptor.Role || descriptor.Role == wire.RoleNone || (request.GetAuditAction() != "") != descriptor.IsAudited {
+			t.Errorf("%v requires role %d with audit action %q, which contradicts %+v", method, request.GetRequiredRole(), request.GetAuditAction(), descriptor)
+		}
+		names = append(names, descriptor.Name)
+	}
+}
+
+func TestVersionCheckIsRelativeToTheClusterID(t *testing.T) {
+	request := wire.Request{ClusterID: 6, Body: &wire.CommitRequest{Operations: []kv.Operation{
+		kv.CheckVersion("own", kv.Version{ClusterID: 6}), kv.CheckVersion("foreign", kv.Version{ClusterID: 7}),
+	}}}
+	operations := decodeEncoded(t, request).Body.(*wire.CommitRequest).Operations
+	if own, foreign := operations[0].Version.ClusterID, operations[1].Version.ClusterID; own != 0 || foreign == 0 {
+		t.Errorf("decoded cluster IDs are %d and %d, expected 0 only for the first", own, foreign)
+	}
+}
+
+func TestReusedBodyKeepsNoEarlierField(t *testing.T) {
+	var actual wire.Request
+	for _, method := range []wire.Method{wire.MethodCommit, wire.MethodBounds} {
+		full, empty := wiretest.NewSampleRequest(method), wire.Request{Body: method.NewBody()}
+		if actual.Decode(full.Append(nil)) != nil || actual.Decode(empty.Append(nil)) != nil {
+			t.Fatalf("a %v request does not decode", method)
+		}
+		for field, value := range reflect.ValueOf(actual.Body).Elem().Fields() {
+			if !value.IsZero() && (value.Kind() != reflect.Slice || value.Len() > 0) {
+				t.Errorf("%v: %s is %v, expected none", method, field.Name, value)
 			}
 		}
 	}
 }
 
-func TestCallReportsRoundTrip(t *testing.T) { checkRoundTrips(t, getSampleCallReports()) }
+func TestFrequentMessagesAllocateNothing(t *testing.T) {
+	requests := []wire.Request{wiretest.NewSampleRequest(wire.MethodCommit), wiretest.NewSampleRequest(wire.MethodBounds)}
+	bounds := make([]kv.Bounds, 1)
+	var buffer []byte
+	var request wire.Request
+	var response wire.Response
+	allocationCount := testing.AllocsPerRun(10, func() {
+		commit := wire.CommitRequest{TransactionID: "id", Operations: []kv.Operation{kv.Add("a", 1)}}
+		buffer = commit.AppendRequest(buffer[:0])
+		isValid := request.Decode(buffer) == nil
+		for index := range requests {
+			buffer = requests[index].Append(buffer[:0])
+			isValid = isValid && request.Decode(buffer) == nil
+			buffer = (&wire.Response{Method: request.GetMethod(), Bounds: bounds}).Append(buffer[:0])
+			isValid = isValid && response.Decode(buffer) == nil
+		}
+		if !isValid {
+			t.Error("a message does not decode")
+		}
+	})
+	if allocationCount != 0 {
+		t.Errorf("%v allocations, expected none", allocationCount)
+	}
+}
 
-func TestRequestsRoundTrip(t *testing.T) { checkRoundTrips(t, getSampleRequests()) }
-
-func TestResponsesRoundTrip(t *testing.T) { checkRoundTrips(t, getSampleResponses()) }
-
-func fuzzDecode[T Request | Response | CallReport, P message[T]](f *testing.F, samples []T) {
+func fuzzDecode[T any, P message[T]](f *testing.F, samples []T) {
 	f.Helper()
 	for _, sample := range samples {
 		f.Add(P(&sample).Append(nil))

@@ -39,11 +39,7 @@ type clientPath struct {
 
 // isIndependent reports whether a request or a response may be reordered with the others of its connection.
 func isIndependent(payload []byte) bool {
-	kind := wire.Kind(payload[0])
-	if len(payload) < 2 || kind != wire.KindRequest && kind != wire.KindResponse {
-		return false
-	}
-	return wire.Method(payload[1]) == wire.MethodCommit || wire.Method(payload[1]) == wire.MethodBounds
+	return wire.PeekMethod(payload).GetDescriptor().IsRelayable
 }
 
 func (k clientKey) appendTo(body []byte) []byte {

@@ -165,7 +165,7 @@ func (c *isolationCluster) openStalledBinaryConnection(messages ...[]byte) {
 }
 
 func (c *isolationCluster) startUnreadBinaryResponses(connectionCount int) {
-	request := wire.Request{Method: wire.MethodFetch, Timeout: time.Minute, Keys: c.largeKeys, Lock: wire.LockShared, IsConfirmed: true}
+	request := wire.Request{Timeout: time.Minute, Body: &wire.FetchRequest{Keys: c.largeKeys, Lock: wire.LockShared, IsConfirmed: true}}
 	for range connectionCount {
 		c.openStalledBinaryConnection(slices.Repeat([][]byte{request.Append(nil)}, 4)...)
 	}

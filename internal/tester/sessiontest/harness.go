@@ -27,6 +27,12 @@ type SentRequest struct {
 	To wire.Address
 }
 
+// GetCommit returns the body of a commit request.
+func (r SentRequest) GetCommit() *wire.CommitRequest { return r.Body.(*wire.CommitRequest) }
+
+// GetFetch returns the body of a fetch request.
+func (r SentRequest) GetFetch() *wire.FetchRequest { return r.Body.(*wire.FetchRequest) }
+
 // Harness runs a session against scripted nodes. It answers probes itself, and queues the rest.
 type Harness struct {
 	T *testing.T
@@ -66,12 +72,12 @@ func (h *Harness) Send(to wire.Address, payload []byte) {
 	if err := sent.Decode(bytes.Clone(payload)); err != nil {
 		h.T.Fatalf("request to %v: %v", to, err)
 	}
-	if sent.Method == wire.MethodProbe {
+	if sent.GetMethod() == wire.MethodProbe {
 		h.ProbeCount++
 	}
 	switch {
 	case h.IsUnresponsive[to]:
-	case sent.Method == wire.MethodProbe:
+	case sent.GetMethod() == wire.MethodProbe:
 		h.probes = append(h.probes, sent)
 	default:
 		h.Requests = append(h.Requests, sent)
@@ -80,7 +86,7 @@ func (h *Harness) Send(to wire.Address, payload []byte) {
 
 // SendResponse passes the session response as the answer to request.
 func (h *Harness) SendResponse(request SentRequest, response wire.Response) {
-	response.Method, response.ID = request.Method, request.ID
+	response.Method, response.ID = request.GetMethod(), request.ID
 	h.HandleMessage(request.To, response.Append(nil))
 }
 
@@ -116,8 +122,8 @@ func (h *Harness) TakeRequests(method wire.Method, expectedCount int) []SentRequ
 		h.T.Fatalf("%d requests, expected %d: %+v", len(requests), expectedCount, requests)
 	}
 	for _, request := range requests {
-		if request.Method != method {
-			h.T.Fatalf("method %d, expected %d", request.Method, method)
+		if request.GetMethod() != method {
+			h.T.Fatalf("method %v, expected %v", request.GetMethod(), method)
 		}
 	}
 	return requests

@@ -8,7 +8,7 @@ import (
 
 // SendClockAdvance asks the replicas of shard to advance its clock to timestamp, without the session's check of that value.
 func (c *Client) SendClockAdvance(shard keyspace.ShardID, timestamp uint64) {
-	request := wire.Request{Method: wire.MethodRelease, MinTimestamp: timestamp}
+	request := wire.Request{MinTimestamp: timestamp, Body: &wire.ReleaseRequest{}}
 	for replica := range keyspace.ReplicaCount {
 		c.Send(wire.GetNodeAddress(shard, replica), request.Append(nil))
 	}

@@ -20,11 +20,11 @@ const (
 	barrierTimeoutFactor = 10
 )
 
-// barrierCall runs the three rounds that wire.MethodBarrierArm describes. Every shard must have a known leader.
+// barrierCall runs the three rounds that wire.BarrierArmRequest describes. Every shard must have a known leader.
 type barrierCall struct {
 	router *exchange.Router
 	scope  exchange.Scope
-	// armRequest has the Owner. shardKeys, unless it is nil, has its Keys for each shard.
+	// armRequest has the Owner. shardKeys has the keys of a wire.BarrierReadArmRequest for each shard.
 	armRequest wire.Request
 	shardKeys  [][]string
 	// failsIfSlow ends the call after an arm round that outlasts the shards' deferral timeout. The advance round
@@ -55,13 +55,13 @@ func (c *barrierCall) armShards() {
 
 func (c *barrierCall) advanceShards(timestamp uint64) {
 	c.timestamp = timestamp
-	request := wire.Request{Method: wire.MethodBarrierAdvance, CutTimestamp: timestamp}
+	request := wire.Request{Body: &wire.BarrierAdvanceRequest{Timestamp: timestamp}}
 	if c.armRequest.GetRequiredRole() == wire.RoleRead {
 		request.MinTimestamp = timestamp
 	}
 	c.runRound(request, func(_ uint64, roundDuration time.Duration) {
 		c.scope.Deadline = max(c.scope.Deadline, c.releaseDeadline)
-		c.runRound(wire.Request{Method: wire.MethodBarrierRelease}, func(uint64, time.Duration) { c.done(timestamp, nil) })
+		c.runRound(wire.Request{Body: &wire.BarrierReleaseRequest{}}, func(uint64, time.Duration) { c.done(timestamp, nil) })
 		if c.onAdvanced != nil && !c.hasFailed {
 			c.onAdvanced(roundDuration)
 		}
@@ -69,20 +69,20 @@ func (c *barrierCall) advanceShards(timestamp uint64) {
 }
 
 // runRound sends request to every shard, and calls next if all accept it.
-func (c *barrierCall) runRound(request wire.Request, next func(highestTimestamp uint64, roundDuration time.Duration)) {
-	remainingCount, highestTimestamp, startTime := c.router.GetShardCount(), uint64(0), c.router.GetTime()
+func (c *barrierCall) runRound(request wire.Request, next func(highestThreshold uint64, roundDuration time.Duration)) {
+	remainingCount, highestThreshold, startTime := c.router.GetShardCount(), uint64(0), c.router.GetTime()
 	for shard := 0; shard < c.router.GetShardCount() && !c.hasFailed; shard++ {
-		if request.Method == c.armRequest.Method && c.shardKeys != nil {
-			request.Keys = c.shardKeys[shard]
+		if read, isRead := request.Body.(*wire.BarrierReadArmRequest); isRead {
+			read.Keys = c.shardKeys[shard]
 		}
 		c.sendOnce(keyspace.ShardID(shard), &request, func(response *wire.Response) {
-			highestTimestamp, c.deferralTimeout = max(highestTimestamp, response.Timestamp), max(c.deferralTimeout, response.DeferralTimeout)
+			highestThreshold, c.deferralTimeout = max(highestThreshold, response.Threshold), max(c.deferralTimeout, response.DeferralTimeout)
 			switch remainingCount--; {
 			case c.hasFailed:
 			case response.Code != wire.CodeOK:
 				c.failBarrier(fmt.Errorf("shard %d: %w", shard, exchange.GetError(response)))
 			case remainingCount == 0:
-				next(highestTimestamp, c.router.GetTime()-startTime)
+				next(highestThreshold, c.router.GetTime()-startTime)
 			}
 		})
 	}
@@ -106,17 +106,17 @@ func (c *barrierCall) failBarrier(err error) {
 // RunOnAllKeys makes one attempt at a barrier on all keys. A first round finds the leaders, and measures the round
 // trip and the highest clock. Each of failedAttemptCount earlier failures lengthens the deferral timeout.
 // With an error, done receives the timestamp of the advance round, or 0 if that has not begun.
-func RunOnAllKeys(router *exchange.Router, scope exchange.Scope, failedAttemptCount int, newArmRequest func(highestClock uint64) wire.Request, done func(timestamp uint64, err error)) {
+func RunOnAllKeys(router *exchange.Router, scope exchange.Scope, failedAttemptCount int, newArmRequest func(highestClock uint64, deferralTimeout time.Duration) wire.Request, done func(timestamp uint64, err error)) {
 	startTime := router.GetTime()
 	router.ReadClocks(scope, func(highestClock uint64, err error) {
 		if err != nil {
 			done(0, err)
 			return
 		}
-		request, now := newArmRequest(highestClock), router.GetTime()
-		request.DeferralTimeout = max(deferralRoundCount*(now-startTime), minDeferralTimeout) * time.Duration(1+failedAttemptCount)
-		scope.Deadline = min(scope.Deadline, now+barrierTimeoutFactor*request.DeferralTimeout)
-		call := &barrierCall{router: router, scope: scope, armRequest: request, done: done}
+		now := router.GetTime()
+		deferralTimeout := max(deferralRoundCount*(now-startTime), minDeferralTimeout) * time.Duration(1+failedAttemptCount)
+		scope.Deadline = min(scope.Deadline, now+barrierTimeoutFactor*deferralTimeout)
+		call := &barrierCall{router: router, scope: scope, armRequest: newArmRequest(highestClock, deferralTimeout), done: done}
 		call.armShards()
 	})
 }

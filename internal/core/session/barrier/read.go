@@ -142,6 +142,7 @@ func (c *ReadScheduler) recordFailure() {
 type readGroup struct {
 	scheduler *ReadScheduler
 	barrier   barrierCall
+	armBody   wire.BarrierReadArmRequest
 	shards    []readShard
 	// reads are those that have not ended.
 	reads []*Read
@@ -162,7 +163,7 @@ func newReadGroup(scheduler *ReadScheduler) *readGroup {
 	c := &readGroup{scheduler: scheduler, shards: make([]readShard, router.GetShardCount())}
 	c.barrier = barrierCall{
 		router: router, scope: router.NewScope(exchange.Options{Timeout: max(usualBarrierTimeout, scheduler.getSlowTimeout())}),
-		armRequest: wire.Request{Method: wire.MethodBarrierReadArm, Owner: router.NewOwner()}, shardKeys: make([][]string, router.GetShardCount()),
+		armRequest: wire.Request{Owner: router.NewOwner(), Body: &c.armBody}, shardKeys: make([][]string, router.GetShardCount()),
 		failsIfSlow: scheduler.failureCount > 0, releaseDeadline: exchange.Never, onAdvanced: c.requestRows, done: c.handleBarrierEnd,
 	}
 	return c
@@ -186,7 +187,7 @@ func (c *readGroup) armShards() {
 			c.barrier.shardKeys[shard], c.shards[shard].positions = exchange.DeduplicateKeys(keys)
 		}
 		for _, key := range c.barrier.shardKeys[shard] {
-			c.barrier.armRequest.KeyHashes = append(c.barrier.armRequest.KeyHashes, wire.HashKey(key))
+			c.armBody.KeyHashes = append(c.armBody.KeyHashes, wire.HashKey(key))
 		}
 	}
 	c.barrier.armShards()
@@ -199,7 +200,7 @@ func (c *readGroup) requestRows(advanceDuration time.Duration) {
 		if len(shard.positions) == 0 {
 			continue
 		}
-		c.barrier.sendOnce(keyspace.ShardID(index), &wire.Request{Method: wire.MethodBarrierRead}, func(response *wire.Response) {
+		c.barrier.sendOnce(keyspace.ShardID(index), &wire.Request{Body: &wire.BarrierReadRequest{}}, func(response *wire.Response) {
 			shard.hasTimedOut = response.Outcome.Refusal == kv.RefusalTimeout
 			if shard.isAnswered = true; response.Code == wire.CodeOK && len(response.Fetched) == len(shard.positions) {
 				shard.fetched = append(shard.fetched, response.Fetched...)

@@ -29,10 +29,10 @@ type boundsCall struct {
 	exchange.ResponseCounter
 	reader *Reader
 	groups []exchange.KeyGroup
-	// requestKeys is scratch space for one request.
-	requestKeys []string
-	bounds      []kv.Bounds
-	done        Callback
+	// body is scratch space for one request.
+	body   wire.BoundsRequest
+	bounds []kv.Bounds
+	done   Callback
 }
 
 // GetBounds returns the range of each counter without waiting for locks. It copies keys.
@@ -49,10 +49,9 @@ func (r *Reader) GetBounds(options exchange.Options, keys []string, done Callbac
 			r.shareBoundsRequest(&scope, group.Shard, keys[group.Indexes[0]], boundsWaiter{call, groupIndex})
 			continue
 		}
-		call.requestKeys = exchange.AppendSelected(call.requestKeys[:0], keys, group.Indexes)
-		request := wire.Request{Method: wire.MethodBounds, Keys: call.requestKeys}
-		r.router.StartExchange(exchange.Spec{Scope: scope, Shard: group.Shard, Handler: call, GroupIndex: int32(groupIndex)}, &request)
-		clear(call.requestKeys)
+		call.body.Keys = exchange.AppendSelected(call.body.Keys[:0], keys, group.Indexes)
+		r.router.StartExchange(exchange.Spec{Scope: scope, Shard: group.Shard, Handler: call, GroupIndex: int32(groupIndex)}, &wire.Request{Body: &call.body})
+		clear(call.body.Keys)
 	}
 	call.RemainingCount--
 	call.finishIfComplete()

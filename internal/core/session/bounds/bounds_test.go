@@ -20,7 +20,7 @@ func TestBoundsFollowKeyOrder(t *testing.T) {
 		h.GetBounds(session.Options{}, keys, func(bounds []kv.Bounds, _ error) { actual = slices.Clone(bounds) })
 		for _, request := range h.TakeRequests(wire.MethodBounds, 2) {
 			var response wire.Response
-			for _, key := range request.Keys {
+			for _, key := range request.Body.(*wire.BoundsRequest).Keys {
 				response.Bounds = append(response.Bounds, kv.Bounds{Lowest: int64(key[0])})
 			}
 			h.SendResponse(request, response)

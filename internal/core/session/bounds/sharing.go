@@ -30,6 +30,8 @@ type boundsSharer struct {
 	// latest has, for each hash of a key, the last such request in unsent. A collision only costs a request.
 	latest [maxUnsentBoundsCount]*sharedBoundsRequest
 	pool   pool.Pool[sharedBoundsRequest]
+	// body is scratch space for one request.
+	body wire.BoundsRequest
 }
 
 type sharedBoundsRequest struct {
@@ -65,13 +67,12 @@ func (r *Reader) shareBoundsRequest(scope *exchange.Scope, shard keyspace.ShardI
 // SendSharedRequests sends the requests that calls have begun to share. The callback of one that fails at once may call it again.
 func (r *Reader) SendSharedRequests() {
 	sharer := &r.sharer
-	var keys [1]string
 	for len(sharer.unsent) > 0 {
 		last := len(sharer.unsent) - 1
 		shared := sharer.unsent[last]
 		sharer.unsent[last], sharer.unsent, sharer.latest[shared.hashIndex] = nil, sharer.unsent[:last], nil
-		keys[0] = unsafe.String(unsafe.SliceData(shared.key), len(shared.key))
-		r.router.StartExchange(exchange.Spec{Scope: shared.scope, Shard: shared.shard, Handler: shared}, &wire.Request{Method: wire.MethodBounds, Keys: keys[:]})
+		sharer.body.Keys = append(sharer.body.Keys[:0], unsafe.String(unsafe.SliceData(shared.key), len(shared.key)))
+		r.router.StartExchange(exchange.Spec{Scope: shared.scope, Shard: shared.shard, Handler: shared}, &wire.Request{Body: &sharer.body})
 	}
 }
 

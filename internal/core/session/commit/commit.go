@@ -22,28 +22,40 @@ func (done commitCallback) HandleResponse(_ int, response *wire.Response, wasUnk
 }
 
 // Committer runs the calls that name a transaction ID and read no row.
-type Committer struct{ router *exchange.Router }
+type Committer struct {
+	router *exchange.Router
+	// body is reused, so that Commit allocates nothing. It is zero between calls.
+	body wire.CommitRequest
+}
 
 // NewCommitter returns a Committer that sends its requests through router.
 func NewCommitter(router *exchange.Router) *Committer { return &Committer{router: router} }
 
 // Commit applies operations atomically, at most once for transactionID. It copies its arguments.
 func (c *Committer) Commit(options exchange.Options, transactionID string, operations []kv.Operation, done OutcomeCallback) {
-	request := wire.Request{Method: wire.MethodCommit, Owner: c.router.NewOwner(), TransactionID: transactionID, Operations: operations}
-	c.callTransactionShard(options, &request, commitCallback(done))
+	request := wire.Request{Owner: c.router.NewOwner(), Body: &c.body}
+	c.body = wire.CommitRequest{TransactionID: transactionID, Operations: operations}
+	shard := SelectCoordinator(c.router.GetKeyspace(), &c.body)
+	if counterShard, found := c.router.PredictRedirect(operations); found && counterShard != shard && !c.body.IsPinned {
+		shard, c.body.IsPinned = counterShard, true
+	}
+	c.router.StartExchange(exchange.Spec{
+		Scope: c.router.NewScope(options), Shard: shard, Handler: commitCallback(done), IsTransaction: true, EndsHold: kv.EndsHold(operations),
+	}, &request)
+	c.body = wire.CommitRequest{}
 }
 
 // GetOutcome returns the recorded outcome of transactionID, or kv.StatusNotFound. It waits for the decision of
 // an attempt in progress. Without an answer, done receives kv.StatusUnknown and an error that wraps a *RefusedError.
 func (c *Committer) GetOutcome(options exchange.Options, transactionID string, done OutcomeCallback) {
-	c.callTransactionShard(options, &wire.Request{Method: wire.MethodGetOutcome, TransactionID: transactionID}, lookupCallback(done))
+	c.callTransactionShard(options, transactionID, &wire.Request{Body: &wire.GetOutcomeRequest{TransactionID: transactionID}}, lookupCallback(done))
 }
 
 // ResolveOutcome returns the final outcome of transactionID, and aborts the ID if it has none.
 // Without a response, the status is kv.StatusUnknown.
 func (c *Committer) ResolveOutcome(options exchange.Options, transactionID string, done OutcomeCallback) {
-	request := wire.Request{Method: wire.MethodResolve, Owner: c.router.NewOwner(), TransactionID: transactionID}
-	c.callTransactionShard(options, &request, resolveCallback(done))
+	request := wire.Request{Owner: c.router.NewOwner(), Body: &wire.ResolveRequest{TransactionID: transactionID}}
+	c.callTransactionShard(options, transactionID, &request, resolveCallback(done))
 }
 
 // getQueryOutcome is DecodeOutcome for GetOutcome and ResolveOutcome. Their status describes the
@@ -72,14 +84,8 @@ func (done lookupCallback) HandleResponse(_ int, response *wire.Response, wasUnk
 	done(outcome, err)
 }
 
-func (c *Committer) callTransactionShard(options exchange.Options, request *wire.Request, handler exchange.Handler) {
-	shard := SelectCoordinator(c.router.GetKeyspace(), request)
-	if counterShard, found := c.router.PredictRedirect(request.Operations); found && counterShard != shard && !request.IsPinned {
-		shard, request.IsPinned = counterShard, true
-	}
-	c.router.StartExchange(exchange.Spec{
-		Scope: c.router.NewScope(options), Shard: shard, Handler: handler, IsTransaction: request.Method == wire.MethodCommit, EndsHold: kv.EndsHold(request.Operations),
-	}, request)
+func (c *Committer) callTransactionShard(options exchange.Options, transactionID string, request *wire.Request, handler exchange.Handler) {
+	c.router.StartExchange(exchange.Spec{Scope: c.router.NewScope(options), Shard: c.router.GetKeyspace().GetTransactionShard(transactionID), Handler: handler}, request)
 }
 
 // lookupError is the RefusedError of GetOutcome, with a message that cannot be read as the
@@ -95,7 +101,7 @@ func (e *lookupError) Unwrap() error { return &e.cause }
 // SelectCoordinator returns the shard of the transaction ID, or pins a bulk request to the shard that
 // owns most of its bytes. That leader then paces all bulk writes to its rows, whatever their IDs, and
 // logs them once instead of twice.
-func SelectCoordinator(shardMap keyspace.Map, request *wire.Request) keyspace.ShardID {
+func SelectCoordinator(shardMap keyspace.Map, request *wire.CommitRequest) keyspace.ShardID {
 	getBytes := func(index int) int { return len(request.Operations[index].Key) + len(request.Operations[index].Value) }
 	idShard, totalBytes := shardMap.GetTransactionShard(request.TransactionID), 0
 	for index := range request.Operations {

@@ -26,7 +26,7 @@ func TestBulkCommitIsCoordinatedByTheShardOfItsRows(t *testing.T) {
 	h := sessiontest.NewHarness(t, session.Config{})
 	operations := []kv.Operation{kv.Add(sessiontest.GetKey(2, "stock"), 1), kv.Put(sessiontest.GetKey(1, "large"), make([]byte, kv.MaxValueBytes))}
 	h.Commit(session.Options{}, sessiontest.GetKey(0, "id"), operations, new(sessiontest.OutcomeResult).SetResult)
-	if request := h.TakeRequest(wire.MethodCommit); request.To.GetShard() != 1 || !request.IsPinned {
-		t.Errorf("request to %v with IsPinned %t, expected a pinned request to shard 1", request.To, request.IsPinned)
+	if request := h.TakeRequest(wire.MethodCommit); request.To.GetShard() != 1 || !request.GetCommit().IsPinned {
+		t.Errorf("request to %v with IsPinned %t, expected a pinned request to shard 1", request.To, request.GetCommit().IsPinned)
 	}
 }

@@ -28,13 +28,13 @@ type broadcast struct {
 
 // respondAfterBroadcast passes done the response of a read from readShard, once request has been sent to all shards within
 // renewInterval. The read waits for a broadcast in progress, unless that could outlast its own timeout for leaders.
-func (r *Reader) respondAfterBroadcast(scope exchange.Scope, request wire.Request, readShard keyspace.ShardID, response *wire.Response, done func(*wire.Response)) {
+func (r *Reader) respondAfterBroadcast(scope exchange.Scope, request wire.CutBody, readShard keyspace.ShardID, response *wire.Response, done func(*wire.Response)) {
 	now := r.router.GetTime()
 	deadline := now + r.computeLeaderTimeout(scope)
 	r.broadcasts = slices.DeleteFunc(r.broadcasts, func(b *broadcast) bool { return now >= b.startTime+renewInterval })
 	hasStarted, isInProgress := false, false
 	for _, b := range r.broadcasts {
-		if b.method != request.Method || b.timestamp != request.CutTimestamp {
+		if b.method != request.GetMethod() || b.timestamp != request.GetCutTimestamp() {
 			continue
 		}
 		if hasStarted = true; b.waiters == nil || r.waitingBytes >= maxWaitingBytes || mutation.IsActive("snapshot-read-ignores-renewal-in-progress") {
@@ -52,7 +52,7 @@ func (r *Reader) respondAfterBroadcast(scope exchange.Scope, request wire.Reques
 	if len(r.broadcasts) == maxBroadcastCount {
 		r.broadcasts = slices.Delete(r.broadcasts, 0, 1)
 	}
-	b := &broadcast{method: request.Method, timestamp: request.CutTimestamp, startTime: now, deadline: deadline}
+	b := &broadcast{method: request.GetMethod(), timestamp: request.GetCutTimestamp(), startTime: now, deadline: deadline}
 	r.broadcasts = append(r.broadcasts, b)
 	r.addWaiter(b, response, done)
 	r.broadcastRequest(request, readShard, deadline, b.runWaiters)
@@ -85,7 +85,7 @@ func (b *broadcast) runWaiters() {
 
 // broadcastRequest sends request to the leaders of all shards, and calls done once they have answered or deadline has passed.
 // A renewal does not wait for readShard, which the read has just renewed. Refused requests continue in the background.
-func (r *Reader) broadcastRequest(request wire.Request, readShard keyspace.ShardID, deadline time.Duration, done func()) {
+func (r *Reader) broadcastRequest(request wire.CutBody, readShard keyspace.ShardID, deadline time.Duration, done func()) {
 	scope, remainingCount := r.router.NewScope(exchange.Options{}), r.router.GetShardCount()
 	scope.Deadline = deadline
 	finishShard := func(shard keyspace.ShardID, isAnswered bool) {
@@ -97,17 +97,17 @@ func (r *Reader) broadcastRequest(request wire.Request, readShard keyspace.Shard
 		}
 	}
 	for shard := range keyspace.ShardID(r.router.GetShardCount()) {
-		if shard == readShard && request.Method == wire.MethodCutRenew || mutation.IsActive("snapshot-read-precedes-its-renewals") {
+		if shard == readShard && request.GetMethod() == wire.MethodCutRenew || mutation.IsActive("snapshot-read-precedes-its-renewals") {
 			finishShard(shard, false)
 			continue
 		}
 		handler := exchange.HandlerFunc(func(_ int, response *wire.Response, _ bool) { finishShard(shard, response.Code != wire.CodeRefused) })
-		r.router.StartExchange(exchange.Spec{Scope: scope, Shard: shard, Handler: handler}, &request)
+		r.router.StartExchange(exchange.Spec{Scope: scope, Shard: shard, Handler: handler}, &wire.Request{Body: request})
 	}
 }
 
 // sendInBackground retries request for up to renewInterval, and ignores the response.
-func (r *Reader) sendInBackground(shard keyspace.ShardID, request wire.Request) {
+func (r *Reader) sendInBackground(shard keyspace.ShardID, request wire.CutBody) {
 	handler := exchange.HandlerFunc(func(int, *wire.Response, bool) {})
-	r.router.StartExchange(exchange.Spec{Scope: r.router.NewScope(exchange.Options{Timeout: renewInterval}), Shard: shard, Handler: handler}, &request)
+	r.router.StartExchange(exchange.Spec{Scope: r.router.NewScope(exchange.Options{Timeout: renewInterval}), Shard: shard, Handler: handler}, &wire.Request{Body: request})
 }

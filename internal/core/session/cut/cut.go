@@ -60,7 +60,7 @@ func (o *Opener) OpenCut(options exchange.Options, failedAttemptCount int, done 
 
 func (o *Opener) attemptCut(scope exchange.Scope, isReaderCut bool, failedAttemptCount int, done func(*Cut, error)) {
 	cut := &Cut{reader: o.reader, shards: make([]cutShard, o.router.GetShardCount())}
-	newArmRequest := func(highestClock uint64) wire.Request {
+	newArmRequest := func(highestClock uint64, deferralTimeout time.Duration) wire.Request {
 		const lowBits = wire.ReaderCutFlag | (wire.BarrierAlignment - 1)
 		owner := o.router.NewOwner()
 		if isReaderCut {
@@ -68,7 +68,7 @@ func (o *Opener) attemptCut(scope exchange.Scope, isReaderCut bool, failedAttemp
 		} else {
 			cut.Timestamp = (highestClock + cutDistance + o.router.GetRandom().Uint64N(cutJitter)) &^ lowBits
 		}
-		return wire.Request{Method: wire.MethodCutArm, CutTimestamp: cut.Timestamp, Owner: owner, AbortCount: failedAttemptCount}
+		return wire.Request{Owner: owner, Body: &wire.CutArmRequest{CutTimestamp: cut.Timestamp, DeferralTimeout: deferralTimeout, IsMovable: failedAttemptCount > 0}}
 	}
 	finishAttempt := func(_ uint64, err error) {
 		switch {
@@ -87,14 +87,14 @@ func (o *Opener) attemptCut(scope exchange.Scope, isReaderCut bool, failedAttemp
 		} else {
 			// Only one attempt can complete a barrier at timestamp. So a close needs no owner, which a new leader would not know.
 			cut.owner = lock.Owner{}
-			o.router.CallAllShards(scope, wire.Request{Method: wire.MethodCutCapture, CutTimestamp: timestamp}, finishAttempt)
+			o.router.CallAllShards(scope, wire.Request{Body: &wire.CutCaptureRequest{CutTimestamp: timestamp}}, finishAttempt)
 		}
 	})
 }
 
 // Close lets all shards discard the cut.
 func (c *Cut) Close(done func()) {
-	request := wire.Request{Method: wire.MethodCutClose, CutTimestamp: c.Timestamp, Owner: c.owner}
+	request := wire.Request{Owner: c.owner, Body: &wire.CutCloseRequest{CutTimestamp: c.Timestamp}}
 	c.reader.router.CallAllShards(c.reader.router.NewScope(exchange.Options{Timeout: CloseTimeout}), request, func(uint64, error) { done() })
 }
 
@@ -112,24 +112,24 @@ func (c *Cut) ReadPage(options exchange.Options, shard keyspace.ShardID, rowLimi
 	reader, state := c.reader, &c.shards[shard]
 	if now := reader.router.GetTime(); now >= state.renewTime {
 		state.renewTime = now + renewInterval
-		reader.sendInBackground(shard, wire.Request{Method: wire.MethodCutRenew, CutTimestamp: c.Timestamp})
+		reader.sendInBackground(shard, &wire.CutRenewRequest{CutTimestamp: c.Timestamp})
 	}
-	request := wire.Request{Method: wire.MethodCutScan, CutTimestamp: c.Timestamp, StartKey: state.nextKey, Limit: rowLimit}
+	request := &wire.CutScanRequest{CutTimestamp: c.Timestamp, Page: wire.ScanRequest{StartKey: state.nextKey, Limit: rowLimit}}
 	reader.callReplicas(reader.router.NewScope(options), shard, request, func(response *wire.Response) {
 		if err := exchange.GetError(response); err != nil {
 			done(Page{}, fmt.Errorf("shard %d: %w", shard, err))
 			return
 		}
 		state.nextKey = response.NextKey
-		done(Page{Rows: slices.Clone(response.StoredRows), HasMore: response.NextKey != "", MinIDTime: response.Timestamp}, nil)
+		done(Page{Rows: slices.Clone(response.StoredRows), HasMore: response.NextKey != "", MinIDTime: response.MinIDTime}, nil)
 	})
 }
 
 // TakeRestorePoint makes one attempt to find a timestamp at which the transactions are a prefix of the strict serial
 // order that has every commit acknowledged before the call. Its role, errors and failedAttemptCount are those of OpenCut.
 func (o *Opener) TakeRestorePoint(options exchange.Options, failedAttemptCount int, done func(timestamp uint64, err error)) {
-	barrier.RunOnAllKeys(o.router, o.router.NewScope(options), failedAttemptCount, func(uint64) wire.Request {
-		return wire.Request{Method: wire.MethodBarrierArm, Owner: o.router.NewOwner()}
+	barrier.RunOnAllKeys(o.router, o.router.NewScope(options), failedAttemptCount, func(_ uint64, deferralTimeout time.Duration) wire.Request {
+		return wire.Request{Owner: o.router.NewOwner(), Body: &wire.BarrierArmRequest{DeferralTimeout: deferralTimeout}}
 	}, func(timestamp uint64, err error) {
 		if err != nil {
 			timestamp = 0

@@ -41,7 +41,7 @@ type replicaCall struct {
 	reader  *Reader
 	scope   exchange.Scope
 	shard   keyspace.ShardID
-	request wire.Request
+	request wire.CutBody
 	done    func(*wire.Response)
 
 	// replicas are yet to answer in this round, and missingCount have answered that they lack the cut.
@@ -55,7 +55,7 @@ type replicaCall struct {
 }
 
 // callReplicas passes done the last response, which has kv.RefusalConflict only if no replica has the cut, or will have it.
-func (r *Reader) callReplicas(scope exchange.Scope, shard keyspace.ShardID, request wire.Request, done func(*wire.Response)) {
+func (r *Reader) callReplicas(scope exchange.Scope, shard keyspace.ShardID, request wire.CutBody, done func(*wire.Response)) {
 	call := &replicaCall{reader: r, scope: scope, shard: shard, request: request, replicaTimeout: firstPageTimeout, done: done}
 	call.startRound(0)
 }
@@ -76,7 +76,7 @@ func (c *replicaCall) startRound(startTime time.Duration) {
 func (c *replicaCall) askReplica(startTime time.Duration) {
 	scope := c.scope
 	scope.Deadline = min(scope.Deadline, max(startTime, c.reader.router.GetTime())+c.replicaTimeout)
-	c.reader.router.StartExchange(exchange.Spec{Scope: scope, Shard: c.shard, Handler: c, StartTime: startTime, IsDirect: true, GroupIndex: int32(c.replicas[0])}, &c.request)
+	c.reader.router.StartExchange(exchange.Spec{Scope: scope, Shard: c.shard, Handler: c, StartTime: startTime, IsDirect: true, GroupIndex: int32(c.replicas[0])}, &wire.Request{Body: c.request})
 }
 
 func (c *replicaCall) HandleResponse(replica int, response *wire.Response, _ bool) {
@@ -107,7 +107,7 @@ func (c *replicaCall) HandleResponse(replica int, response *wire.Response, _ boo
 
 // askLeader distinguishes a closed cut from one whose open record the replicas have yet to apply.
 func (c *replicaCall) askLeader() {
-	c.reader.checkCutIsClosed(c.scope, c.replicaTimeout, c.shard, c.request.CutTimestamp, func(isClosed bool) {
+	c.reader.checkCutIsClosed(c.scope, c.replicaTimeout, c.shard, c.request.GetCutTimestamp(), func(isClosed bool) {
 		if isClosed {
 			c.done(&wire.Response{Code: wire.CodeRefused, Outcome: kv.Outcome{Refusal: kv.RefusalConflict}})
 		} else {
@@ -120,7 +120,7 @@ func (c *replicaCall) askLeader() {
 func (r *Reader) checkCutIsClosed(scope exchange.Scope, timeout time.Duration, shard keyspace.ShardID, timestamp uint64, done func(isClosed bool)) {
 	scope.Deadline = min(scope.Deadline, r.router.GetTime()+timeout)
 	handler := exchange.HandlerFunc(func(_ int, response *wire.Response, _ bool) { done(response.Code == wire.CodeCutClosed) })
-	r.router.StartExchange(exchange.Spec{Scope: scope, Shard: shard, Handler: handler}, &wire.Request{Method: wire.MethodCutRenew, CutTimestamp: timestamp})
+	r.router.StartExchange(exchange.Spec{Scope: scope, Shard: shard, Handler: handler}, &wire.Request{Body: &wire.CutRenewRequest{CutTimestamp: timestamp}})
 }
 
 // continueCall asks the next replica after a refusal that is not final.
@@ -149,24 +149,25 @@ func (r *Reader) computeLeaderTimeout(scope exchange.Scope) time.Duration {
 
 // CallSnapshot is callReplicas for a snapshot. A successful read renews the snapshot on all shards. A read that finds it
 // expired closes it on all shards, so that it no longer counts as open. Both precede done, after which the session may close.
-func (r *Reader) CallSnapshot(scope exchange.Scope, shard keyspace.ShardID, request wire.Request, done func(*wire.Response)) {
+func (r *Reader) CallSnapshot(scope exchange.Scope, shard keyspace.ShardID, request wire.CutBody, done func(*wire.Response)) {
 	r.readIfOpen(scope, shard, request, func(response *wire.Response) {
-		method, isExpired := wire.MethodCutRenew, response.Code == wire.CodeCutClosed || response.Outcome.Refusal == kv.RefusalConflict
+		var broadcastBody wire.CutBody = &wire.CutRenewRequest{CutTimestamp: request.GetCutTimestamp()}
+		isExpired := response.Code == wire.CodeCutClosed || response.Outcome.Refusal == kv.RefusalConflict
 		if isExpired {
-			method, response.Code = wire.MethodCutClose, wire.CodeCutClosed
+			broadcastBody, response.Code = &wire.CutCloseRequest{CutTimestamp: request.GetCutTimestamp()}, wire.CodeCutClosed
 		}
 		if !isExpired && response.Code != wire.CodeOK {
 			done(response)
 			return
 		}
-		r.respondAfterBroadcast(scope, wire.Request{Method: method, CutTimestamp: request.CutTimestamp}, shard, response, done)
+		r.respondAfterBroadcast(scope, broadcastBody, shard, response, done)
 	})
 }
 
 // readIfOpen asks the leader first, because a follower may have missed the close. A shard without a leader still
 // serves the snapshot, in the remaining time.
-func (r *Reader) readIfOpen(scope exchange.Scope, shard keyspace.ShardID, request wire.Request, done func(*wire.Response)) {
-	r.checkCutIsClosed(scope, r.computeLeaderTimeout(scope), shard, request.CutTimestamp, func(isClosed bool) {
+func (r *Reader) readIfOpen(scope exchange.Scope, shard keyspace.ShardID, request wire.CutBody, done func(*wire.Response)) {
+	r.checkCutIsClosed(scope, r.computeLeaderTimeout(scope), shard, request.GetCutTimestamp(), func(isClosed bool) {
 		if isClosed {
 			done(&wire.Response{Code: wire.CodeCutClosed})
 		} else {
@@ -185,7 +186,7 @@ func (r *Reader) ReadSnapshot(scope exchange.Scope, timestamp uint64, keys []str
 	counter := exchange.ResponseCounter{RemainingCount: len(groups)}
 	rows := make([]kv.Row, len(keys))
 	for _, group := range groups {
-		request := wire.Request{Method: wire.MethodCutRead, CutTimestamp: timestamp, Keys: exchange.AppendSelected(nil, keys, group.Indexes)}
+		request := &wire.CutReadRequest{CutTimestamp: timestamp, Keys: exchange.AppendSelected(nil, keys, group.Indexes)}
 		r.CallSnapshot(scope, group.Shard, request, func(response *wire.Response) {
 			addedBytes := 0
 			if counter.AcceptResponse(response, len(response.Fetched), len(group.Indexes)) {

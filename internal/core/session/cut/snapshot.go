@@ -49,7 +49,7 @@ func (o *Opener) attemptSnapshot(scope exchange.Scope, failedAttemptCount int, d
 				}
 				o.attemptSnapshot(scope, failedAttemptCount+1, done)
 			})
-			o.router.StartExchange(exchange.Spec{Scope: scope, Handler: handler, StartTime: retryTime}, &wire.Request{Method: wire.MethodValidate})
+			o.router.StartExchange(exchange.Spec{Scope: scope, Handler: handler, StartTime: retryTime}, &wire.Request{Body: &wire.ValidateRequest{}})
 		case refused.Reason == kv.RefusalOverloaded:
 			done(0, fmt.Errorf("too many snapshots are open, or were opened recently: %w", err))
 		default:
@@ -61,7 +61,7 @@ func (o *Opener) attemptSnapshot(scope exchange.Scope, failedAttemptCount int, d
 // CloseSnapshot closes a snapshot for all its readers. It fails unless every shard has logged the close before the
 // deadline, which the wait for the followers can exceed by discardTimeout.
 func (o *Opener) CloseSnapshot(options exchange.Options, timestamp uint64, done func(error)) {
-	request := wire.Request{Method: wire.MethodCutClose, CutTimestamp: timestamp}
+	request := wire.Request{Body: &wire.CutCloseRequest{CutTimestamp: timestamp}}
 	o.router.CallAllShards(o.router.NewScope(exchange.Options{Timeout: options.Timeout}), request, func(_ uint64, err error) {
 		if err != nil {
 			err = fmt.Errorf("the snapshot may stay readable until it is closed again or expires: %w", err)

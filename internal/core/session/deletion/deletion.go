@@ -79,7 +79,7 @@ func (d *Deleter) BeginDeletion(options exchange.Options, prefix string, done fu
 			return
 		}
 		deletion.Timestamp = highestClock + exchange.ClockMargin
-		request := wire.Request{Method: wire.MethodBeginDeletion, Prefix: prefix, MinTimestamp: deletion.Timestamp}
+		request := wire.Request{MinTimestamp: deletion.Timestamp, Body: &wire.BeginDeletionRequest{Prefix: prefix}}
 		if mutation.IsActive("deletion-advances-no-clock") {
 			request.MinTimestamp = 0
 		}

@@ -72,7 +72,7 @@ func (r *Router) SendCallReport() {
 		reporter.probedShard = (reporter.probedShard + 1) % keyspace.ShardID(len(reporter.shards))
 		for replica := range keyspace.ReplicaCount {
 			// Routes ignore the response to a probe without an ID.
-			r.sendRequest(wire.GetNodeAddress(reporter.probedShard, replica), &wire.Request{Method: wire.MethodProbe, Timeout: time.Second})
+			r.sendRequest(wire.GetNodeAddress(reporter.probedShard, replica), &wire.Request{Timeout: time.Second, Body: &wire.ProbeRequest{}})
 		}
 	default:
 		reporter.report.Shards = reporter.report.Shards[:0]

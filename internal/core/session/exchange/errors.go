@@ -80,8 +80,8 @@ func GetError(response *wire.Response) error {
 	case wire.CodeMismatch:
 		return &MismatchError{Outcome: response.Outcome}
 	case wire.CodeIDExpired:
-		if response.Message != "" {
-			return &HoldIDExpiredError{HoldID: strings.Clone(response.Message)}
+		if response.HoldID != "" {
+			return &HoldIDExpiredError{HoldID: strings.Clone(response.HoldID)}
 		}
 		return ErrIDExpired
 	case wire.CodeCutClosed:

@@ -106,15 +106,14 @@ type exchange struct {
 
 // isUnknown reports whether the exchange writes and cannot be reported as refused.
 func (e *exchange) isUnknown() bool {
-	isWrite := e.method == wire.MethodCommit || e.method == wire.MethodResolve
-	return isWrite && (e.WasUnknown || e.unansweredSends != 0 && !mutation.IsActive("report-unknown-as-refused"))
+	return e.method.GetDescriptor().MayDecide && (e.WasUnknown || e.unansweredSends != 0 && !mutation.IsActive("report-unknown-as-refused"))
 }
 
 // StartExchange copies request, after setting its ID, Timeout and ClusterID. It trusts request.MinTimestamp, and checks spec.MinTimestamp.
 func (r *Router) StartExchange(spec Spec, request *wire.Request) {
 	now, route := r.config.Clock(), &r.routes[spec.Shard]
 	e := r.exchanges.allocateExchange()
-	e.Spec, e.method, e.state, e.timeout = spec, request.Method, stateBackoff, spec.Deadline-now
+	e.Spec, e.method, e.state, e.timeout = spec, request.GetMethod(), stateBackoff, spec.Deadline-now
 	r.retryBudget = min(r.retryBudget+1, maxRetryBudget)
 	request.ID, request.Timeout = e.getRequestID(0), route.getServerTimeout(spec.Deadline-now)
 	trustedTimestamp := request.MinTimestamp
@@ -219,7 +218,9 @@ func (r *Router) resendExchange(route *route, e *exchange) {
 		e.WasUnknown = true
 	}
 	r.request.ID, r.request.Timeout = e.getRequestID(e.sendNumber), route.getServerTimeout(remaining)
-	r.request.IsPinned = r.request.IsPinned || e.isRedirected
+	if commit, isCommit := r.request.Body.(*wire.CommitRequest); isCommit && e.isRedirected {
+		commit.IsPinned = true
+	}
 	r.buffer = r.request.Append(r.buffer[:0])
 	r.sendPayload(route, e, r.buffer)
 }

@@ -118,7 +118,7 @@ func TestDeposedLeaderCannotReclaimRoute(t *testing.T) {
 	h := sessiontest.NewHarness(t, session.Config{})
 	h.Leaders[0], h.Terms[0] = 1, 5
 	h.ConnectShard(0)
-	probe := sessiontest.SentRequest{Request: wire.Request{Method: wire.MethodProbe, ID: 100}, To: wire.GetNodeAddress(0, 2)}
+	probe := sessiontest.SentRequest{Request: wire.Request{ID: 100, Body: &wire.ProbeRequest{}}, To: wire.GetNodeAddress(0, 2)}
 	h.SendResponse(probe, wire.Response{Leader: 2, Term: 4})
 	h.StartCommit(0, session.Options{})
 	sessiontest.RequireEqual(t, "receiver", h.TakeRequest(wire.MethodCommit).To, wire.GetNodeAddress(0, 1))
@@ -166,7 +166,7 @@ func TestRedirectPinsCommitAndCountsAttempts(t *testing.T) {
 	h.SendResponse(h.TakeRequest(wire.MethodCommit), sessiontest.NewRefusalResponse(kv.RefusalUnavailable))
 	h.AdvanceTime(exchange.MinBackoff + exchange.SweepInterval)
 	request := h.TakeRequest(wire.MethodCommit)
-	if request.To.GetShard() != 2 || !request.IsPinned || request.MinTimestamp != 9 {
+	if request.To.GetShard() != 2 || !request.GetCommit().IsPinned || request.MinTimestamp != 9 {
 		t.Fatalf("request %+v, expected a pinned one to shard 2 with MinTimestamp 9", request)
 	}
 	h.SendResponse(request, sessiontest.NewOutcomeResponse(kv.StatusCommitted))
@@ -182,8 +182,8 @@ func TestRedirectOfAnAdditionAppliesToLaterCommitsWithinItsLimits(t *testing.T) 
 	}
 	requireCoordinator := func(request sessiontest.SentRequest, expected keyspace.ShardID) {
 		t.Helper()
-		if shard := request.To.GetShard(); shard != expected || request.IsPinned != (expected != 0) {
-			t.Fatalf("request to shard %d has IsPinned %v, expected shard %d", shard, request.IsPinned, expected)
+		if shard := request.To.GetShard(); shard != expected || request.GetCommit().IsPinned != (expected != 0) {
+			t.Fatalf("request to shard %d has IsPinned %v, expected shard %d", shard, request.GetCommit().IsPinned, expected)
 		}
 		h.SendResponse(request, sessiontest.NewOutcomeResponse(kv.StatusCommitted))
 	}

@@ -26,7 +26,7 @@ func NeedsIDCheck(reason kv.RefusalReason) bool {
 func (r *Router) LookUpOutcome(scope Scope, transactionID string, done func(*wire.Response)) {
 	spec := Spec{Scope: scope, Shard: r.config.Keyspace.GetTransactionShard(transactionID), IsContinuation: true}
 	spec.Handler = HandlerFunc(func(_ int, response *wire.Response, _ bool) { done(response) })
-	r.StartExchange(spec, &wire.Request{Method: wire.MethodGetOutcome, TransactionID: transactionID})
+	r.StartExchange(spec, &wire.Request{Body: &wire.GetOutcomeRequest{TransactionID: transactionID}})
 }
 
 // CheckID is LookUpOutcome after a refusal.
@@ -45,9 +45,10 @@ func (r *Router) newIDCheckHandler(e *exchange) Handler {
 	if r.request.Decode(e.payload) != nil {
 		return e.Handler
 	}
-	handler, scope, transactionID := e.Handler, e.Scope, strings.Clone(r.request.TransactionID)
+	commit := r.request.Body.(*wire.CommitRequest)
+	handler, scope, transactionID := e.Handler, e.Scope, strings.Clone(commit.TransactionID)
 	var requestHash uint64
-	requestHash, r.buffer = format.HashRequest(r.buffer, r.request.Operations, nil)
+	requestHash, r.buffer = format.HashRequest(r.buffer, commit.Operations, nil)
 	return HandlerFunc(func(groupIndex int, response *wire.Response, _ bool) {
 		refusal := response.Outcome
 		r.CheckID(scope, transactionID, func(lookup *wire.Response) {

@@ -46,15 +46,12 @@ func (c *timestampChecker) recordResponse(response *wire.Response) {
 	if len(response.Bounds) > 0 {
 		c.recordTimestamp(response.Bounds[len(response.Bounds)-1].Timestamp)
 	}
-	// In other responses Timestamp need not be a clock.
-	if response.Method == wire.MethodFetch || response.Method == wire.MethodValidate {
-		c.recordTimestamp(response.Timestamp)
-	}
+	c.recordTimestamp(response.Timestamp)
 }
 
 // ReadClocks passes done the highest clock of all shards. A leader answers a validation only once it has confirmed that it leads.
 func (r *Router) ReadClocks(scope Scope, done func(highestClock uint64, err error)) {
-	r.CallAllShards(scope, wire.Request{Method: wire.MethodValidate}, done)
+	r.CallAllShards(scope, wire.Request{Body: &wire.ValidateRequest{}}, done)
 }
 
 // checkMinTimestamp delays a new exchange until the clocks have been read.
@@ -71,7 +68,7 @@ func (r *Router) startClockCheck() {
 	checkedCount := len(c.waitingIDs)
 	// The waiting exchanges may fill the queue. A refusal of this round would send them unchecked.
 	spec := Spec{Scope: r.NewScope(Options{Timeout: clockCheckTimeout}), IsContinuation: true}
-	r.callAllShards(spec, wire.Request{Method: wire.MethodValidate}, func(_ uint64, err error) {
+	r.callAllShards(spec, wire.Request{Body: &wire.ValidateRequest{}}, func(_ uint64, err error) {
 		if err != nil {
 			checkedCount = len(c.waitingIDs)
 		}

@@ -182,7 +182,7 @@ func (r *Router) requeueInFlight(route *route) {
 
 func (r *Router) sendProbe(route *route, replica int) {
 	route.lastProbeIDs[replica]++
-	request := wire.Request{Method: wire.MethodProbe, ID: route.lastProbeIDs[replica], Timeout: time.Second}
+	request := wire.Request{ID: route.lastProbeIDs[replica], Timeout: time.Second, Body: &wire.ProbeRequest{}}
 	r.sendRequest(wire.GetNodeAddress(route.shard, replica), &request)
 }
 

@@ -193,13 +193,13 @@ func (r *Router) GetBoundaryDelay(interval time.Duration) time.Duration {
 
 // SendRelease asks the leader of shard to release the advisory locks or the barrier of owner. It is not retried.
 func (r *Router) SendRelease(shard keyspace.ShardID, owner lock.Owner) {
-	r.sendRequest(wire.GetNodeAddress(shard, r.routes[shard].leader), &wire.Request{Method: wire.MethodRelease, Owner: owner})
+	r.sendRequest(wire.GetNodeAddress(shard, r.routes[shard].leader), &wire.Request{Owner: owner, Body: &wire.ReleaseRequest{}})
 }
 
 // BroadcastRelease is SendRelease to every replica of shard, for locks that another router has taken. Followers ignore it.
 func (r *Router) BroadcastRelease(shard keyspace.ShardID, owner lock.Owner) {
 	for replica := range keyspace.ReplicaCount {
-		r.sendRequest(wire.GetNodeAddress(shard, replica), &wire.Request{Method: wire.MethodRelease, Owner: owner})
+		r.sendRequest(wire.GetNodeAddress(shard, replica), &wire.Request{Owner: owner, Body: &wire.ReleaseRequest{}})
 	}
 }
 

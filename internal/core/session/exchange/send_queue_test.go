@@ -95,7 +95,7 @@ func TestEndOfHoldPassesAFullWindow(t *testing.T) {
 		h.StartCommit(0, session.Options{})
 	}
 	sentCount := len(h.Requests)
-	h.Commit(session.Options{}, h.Requests[0].TransactionID, []kv.Operation{kv.ConfirmHold("hold")}, func(kv.Outcome, error) {})
+	h.Commit(session.Options{}, h.Requests[0].GetCommit().TransactionID, []kv.Operation{kv.ConfirmHold("hold")}, func(kv.Outcome, error) {})
 	if len(h.Requests) != sentCount+1 {
 		t.Errorf("%d requests were sent for a confirmation, expected 1", len(h.Requests)-sentCount)
 	}

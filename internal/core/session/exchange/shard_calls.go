@@ -7,7 +7,7 @@ import (
 )
 
 // CallAllShards passes done the highest Timestamp of the responses, or the first error as soon as it arrives.
-// wire.MethodCutClose waits for all shards even after an error.
+// A wire.CutCloseRequest waits for all shards even after an error.
 func (r *Router) CallAllShards(scope Scope, request wire.Request, done func(highestTimestamp uint64, err error)) {
 	r.callAllShards(Spec{Scope: scope}, request, done)
 }
@@ -24,7 +24,7 @@ func (r *Router) callAllShards(spec Spec, request wire.Request, done func(highes
 		if err := GetError(response); err != nil && firstErr == nil {
 			firstErr = r.WrapShardError(keyspace.ShardID(shard), err)
 		}
-		if firstErr != nil && (remainingCount == 0 || request.Method != wire.MethodCutClose) {
+		if firstErr != nil && (remainingCount == 0 || request.GetMethod() != wire.MethodCutClose) {
 			remainingCount = 0
 			done(0, firstErr)
 		} else if remainingCount == 0 {

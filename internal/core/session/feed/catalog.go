@@ -12,7 +12,7 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-// Catalog combines the answers of all shards to wire.MethodFeedList.
+// Catalog combines the answers of all shards to a wire.FeedListRequest.
 type Catalog struct {
 	// Feeds are in order of their names.
 	Feeds []Summary
@@ -45,15 +45,15 @@ func (c *Client) DescribeFeeds(options exchange.Options, done func(Catalog, erro
 
 func (c *Client) describeFeeds(scope exchange.Scope, requiredShards []keyspace.ShardID, done func(Catalog, error)) {
 	catalog := Catalog{RecoveryEpochs: map[keyspace.ShardID]format.RecoveryEpoch{}}
-	round := c.newFeedRound(wire.MethodFeedList, wire.FeedRequest{})
+	round := c.newFeedRound("", &wire.FeedListRequest{})
 	round.requiredShards = requiredShards
 	round.visit = func(shard keyspace.ShardID, response *wire.FeedResponse) {
-		catalog.present = max(catalog.present, response.Timestamp)
-		catalog.addRetention(response.Retention)
-		if recoveryEpoch := format.GetRecoveryEpoch(response.Epoch.Term); recoveryEpoch > 0 {
+		catalog.present = max(catalog.present, response.List.HighestCommit)
+		catalog.addRetention(response.List.Retention)
+		if recoveryEpoch := format.GetRecoveryEpoch(response.List.Epoch.Term); recoveryEpoch > 0 {
 			catalog.RecoveryEpochs[shard] = recoveryEpoch
 		}
-		for _, feed := range response.Feeds {
+		for _, feed := range response.List.Feeds {
 			if catalog.findFeed(feed.Name) == nil {
 				catalog.Feeds = append(catalog.Feeds, Summary{
 					FeedStatus: kv.FeedStatus{Feed: feed.Feed.Feed, State: kv.FeedIncomplete}, HasOutcomes: feed.HasOutcomes,

@@ -60,6 +60,6 @@ func (c *Client) parseOwnCursor(text string) (feedCursor, error) {
 	return parseFeedCursor(text, c.router.GetClusterID(), c.router.GetShardCount())
 }
 
-func (c *feedCursor) getRequest(hasOutcomes bool) wire.FeedRequest {
-	return wire.FeedRequest{Feed: format.Feed{Feed: kv.Feed{Name: c.name}, HasOutcomes: hasOutcomes, Start: c.start}, Checkpoint: c.checkpoint}
+func (c *feedCursor) getFeedID(hasOutcomes bool) wire.FeedID {
+	return wire.FeedID{Name: c.name, Start: c.start, HasOutcomes: hasOutcomes}
 }

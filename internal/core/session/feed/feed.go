@@ -30,10 +30,11 @@ func NewClient(router *exchange.Router) *Client { return &Client{router: router}
 
 // feedRound is one request of a feed method for each of several shards.
 type feedRound struct {
-	method       wire.Method
+	// feedName is for error messages.
+	feedName     string
 	minTimestamp uint64
 	shards       []keyspace.ShardID
-	getRequest   func(keyspace.ShardID) wire.FeedRequest
+	getRequest   func(keyspace.ShardID) wire.Body
 	// visit, which may be nil, receives each successful response, and may keep it.
 	visit func(keyspace.ShardID, *wire.FeedResponse)
 	// If requiredShards is not empty, all other shards get at most optionalShardTimeout.
@@ -46,7 +47,7 @@ func (c *Client) runFeedRound(scope exchange.Scope, round feedRound, done func(e
 	var finalErr, refusal, optionalRefusal error
 	remainingCount := len(round.shards)
 	for _, shard := range round.shards {
-		arguments, shardScope := round.getRequest(shard), scope
+		body, shardScope := round.getRequest(shard), scope
 		isOptional := len(round.requiredShards) > 0 && !slices.Contains(round.requiredShards, shard)
 		if isOptional {
 			shardScope.Deadline = min(scope.Deadline, c.router.GetTime()+optionalShardTimeout)
@@ -58,7 +59,7 @@ func (c *Client) runFeedRound(scope exchange.Scope, round feedRound, done func(e
 			case exchange.GetRefusal(err) != kv.RefusalNone:
 				refusal = cmp.Or(refusal, c.router.WrapShardError(shard, err))
 			case err != nil || response.Feed.Failure != wire.FeedFailureNone:
-				finalErr = cmp.Or(finalErr, err, getFeedError(arguments.Name, response.Feed))
+				finalErr = cmp.Or(finalErr, err, getFeedError(round.feedName, response.Feed))
 			case round.visit != nil:
 				round.visit(shard, response.Feed)
 			}
@@ -66,7 +67,7 @@ func (c *Client) runFeedRound(scope exchange.Scope, round feedRound, done func(e
 				done(cmp.Or(finalErr, refusal, optionalRefusal))
 			}
 		})
-		c.router.StartExchange(exchange.Spec{Scope: shardScope, Shard: shard, Handler: handler}, &wire.Request{Method: round.method, MinTimestamp: round.minTimestamp, Feed: &arguments})
+		c.router.StartExchange(exchange.Spec{Scope: shardScope, Shard: shard, Handler: handler}, &wire.Request{MinTimestamp: round.minTimestamp, Body: body})
 	}
 }
 
@@ -103,8 +104,8 @@ func (c *Client) listPartitionShards(partition, partitionCount int) (shards []ke
 }
 
 // newFeedRound returns a round that sends the same request to all shards.
-func (c *Client) newFeedRound(method wire.Method, request wire.FeedRequest) feedRound {
-	return feedRound{method: method, shards: c.listPartitionShards(1, 1), getRequest: func(keyspace.ShardID) wire.FeedRequest { return request }}
+func (c *Client) newFeedRound(feedName string, request wire.Body) feedRound {
+	return feedRound{feedName: feedName, shards: c.listPartitionShards(1, 1), getRequest: func(keyspace.ShardID) wire.Body { return request }}
 }
 
 // CreateFeed creates a feed that has every transaction invoked after the call has succeeded. Repeating
@@ -122,16 +123,17 @@ func (c *Client) CreateFeed(options exchange.Options, definition kv.Feed, hasOut
 // runFeedCreation takes three rounds. Each request names the state that its shard reported in the previous
 // round, so a copy that arrives after a deletion has no effect.
 func (c *Client) runFeedCreation(scope exchange.Scope, feed format.Feed, done func(error)) {
-	requests := slices.Repeat([]wire.FeedRequest{{Feed: feed}}, c.router.GetShardCount())
-	list, creation, start := c.newFeedRound(wire.MethodFeedList, wire.FeedRequest{}), c.newFeedRound(wire.MethodFeedCreate, wire.FeedRequest{}), c.newFeedRound(wire.MethodFeedStart, wire.FeedRequest{})
-	list.visit = func(shard keyspace.ShardID, response *wire.FeedResponse) { requests[shard].Epoch = response.Epoch }
-	creation.getRequest = func(shard keyspace.ShardID) wire.FeedRequest { return requests[shard] }
-	creation.visit = func(shard keyspace.ShardID, response *wire.FeedResponse) {
-		requests[shard].RecordingStart, start.minTimestamp = response.Timestamp, max(start.minTimestamp, response.Timestamp)
+	epochs, recordingStarts := make([]wire.FeedEpoch, c.router.GetShardCount()), make([]uint64, c.router.GetShardCount())
+	list, creation, start := c.newFeedRound(feed.Name, &wire.FeedListRequest{}), c.newFeedRound(feed.Name, nil), c.newFeedRound(feed.Name, nil)
+	list.visit = func(shard keyspace.ShardID, response *wire.FeedResponse) { epochs[shard] = response.List.Epoch }
+	creation.getRequest = func(shard keyspace.ShardID) wire.Body {
+		return &wire.FeedCreateRequest{Definition: feed, Epoch: epochs[shard]}
 	}
-	start.getRequest = func(shard keyspace.ShardID) wire.FeedRequest {
-		requests[shard].Start = start.minTimestamp
-		return requests[shard]
+	creation.visit = func(shard keyspace.ShardID, response *wire.FeedResponse) {
+		recordingStarts[shard], start.minTimestamp = response.RecordingStart, max(start.minTimestamp, response.RecordingStart)
+	}
+	start.getRequest = func(shard keyspace.ShardID) wire.Body {
+		return &wire.FeedStartRequest{Feed: wire.FeedID{Name: feed.Name, Start: start.minTimestamp, HasOutcomes: feed.HasOutcomes}, RecordingStart: recordingStarts[shard]}
 	}
 	c.runFeedRounds(scope, []*feedRound{&list, &creation, &start}, func(err error) {
 		if errors.Is(err, errCreationSuperseded) {
@@ -161,9 +163,9 @@ func (c *Client) DeleteFeed(options exchange.Options, name string, feedID uint64
 		return
 	}
 	scope := c.router.NewScope(options)
-	// A request with Start 0 deletes nothing, but changes the shard's epoch. A delayed request of an earlier
+	// A request with MaxRecordingStart 0 deletes nothing, but changes the shard's epoch. A delayed request of an earlier
 	// creation then cannot add the feed to a shard after describeFeeds has read that shard.
-	fence := c.newFeedRound(wire.MethodFeedDelete, wire.FeedRequest{Feed: format.Feed{Feed: kv.Feed{Name: name}}})
+	fence := c.newFeedRound(name, &wire.FeedDeleteRequest{Name: name})
 	c.runFeedRound(scope, fence, func(err error) {
 		if err != nil {
 			done(err)
@@ -180,14 +182,14 @@ func (c *Client) deleteListedFeed(scope exchange.Scope, name string, feedID uint
 			done(err)
 			return
 		}
-		request := wire.FeedRequest{Feed: format.Feed{Feed: kv.Feed{Name: name}}}
+		request := &wire.FeedDeleteRequest{Name: name}
 		if summary := catalog.findFeed(name); summary != nil {
-			request.Start = min(summary.ID, cmp.Or(feedID, summary.ID))
+			request.MaxRecordingStart = min(summary.ID, cmp.Or(feedID, summary.ID))
 		}
 		// A later feed then starts above the ID in every earlier deletion, also one that reached only some shards.
-		round := c.newFeedRound(wire.MethodFeedDelete, request)
+		round := c.newFeedRound(name, request)
 		if !mutation.IsActive("feed-deletion-keeps-clocks") {
-			round.minTimestamp = max(request.Start, catalog.present)
+			round.minTimestamp = max(request.MaxRecordingStart, catalog.present)
 		}
 		c.runFeedRound(scope, round, done)
 	})
@@ -201,7 +203,7 @@ func (c *Client) AcknowledgeFeed(options exchange.Options, cursorText string, ha
 		done(err)
 		return
 	}
-	round := c.newFeedRound(wire.MethodFeedAcknowledge, cursor.getRequest(hasOutcomes))
+	round := c.newFeedRound(cursor.name, &wire.FeedAcknowledgeRequest{Feed: cursor.getFeedID(hasOutcomes), Checkpoint: cursor.checkpoint})
 	round.shards = c.listPartitionShards(cursor.partition, cursor.partitionCount)
 	c.runFeedRound(c.router.NewScope(options), round, done)
 }

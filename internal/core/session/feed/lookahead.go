@@ -60,10 +60,10 @@ func (r *Reader) IsScanning() bool {
 }
 
 // finishPage advances the shard past a page whose entries have been passed to acceptEntry.
-func (s *feedShard) finishPage(response *wire.FeedResponse) {
+func (s *feedShard) finishPage(page *wire.FeedPage) {
 	l := &s.lookahead
-	resolved := max(s.resolved, response.Timestamp, l.getResolved(response.NextSequence))
-	s.nextSequence, s.resolved, s.hasMore = response.NextSequence, resolved, response.HasMore
+	resolved := max(s.resolved, page.Resolved, l.getResolved(page.NextSequence))
+	s.nextSequence, s.resolved, s.hasMore = page.NextSequence, resolved, page.HasMore
 	switch {
 	case l.ceiling != 0 && resolved >= l.ceiling:
 		s.nextSequence, s.resolved, s.hasMore = l.resumeSequence, l.ceiling, true

@@ -13,11 +13,11 @@ import (
 )
 
 // buildPage returns the entries from start to end that are above checkpoint, of a log with one entry of 16 KiB in each chunk.
-func buildPage(timestamps []uint64, start, end int, checkpoint uint64) wire.FeedResponse {
+func buildPage(timestamps []uint64, start, end int, checkpoint uint64) wire.FeedPage {
 	operations := make([]byte, 16<<10)
-	response := wire.FeedResponse{NextSequence: uint64(end), HasMore: end < len(timestamps), Timestamp: slices.Max(timestamps)}
+	response := wire.FeedPage{NextSequence: uint64(end), HasMore: end < len(timestamps), Resolved: slices.Max(timestamps)}
 	if response.HasMore {
-		response.Timestamp = slices.Min(timestamps[end:]) - 1
+		response.Resolved = slices.Min(timestamps[end:]) - 1
 	}
 	for _, timestamp := range timestamps[start:end] {
 		if timestamp > checkpoint {

@@ -188,30 +188,28 @@ func (f *Reader) SkipTo(timestamp uint64) error {
 // Fetch reads one page from each shard. After a *RefusedError it may be called again.
 func (f *Reader) Fetch(options exchange.Options, done func(error)) {
 	var decodeErr error
-	round := feedRound{method: wire.MethodFeedRead, minTimestamp: f.highestTimestamp}
+	round := feedRound{feedName: f.cursor.name, minTimestamp: f.highestTimestamp}
 	lowestResolved := f.getLowestResolved()
 	for _, id := range f.shardIDs {
 		if shard := &f.shards[id]; shard.byteCount < maxShardBufferBytes || shard.resolved == lowestResolved {
 			round.shards = append(round.shards, id)
 		}
 	}
-	round.getRequest = func(id keyspace.ShardID) wire.FeedRequest {
-		request := f.cursor.getRequest(f.hasOutcomes)
-		request.Checkpoint, request.Sequence = f.readyCheckpoint, f.shards[id].nextSequence
-		return request
+	round.getRequest = func(id keyspace.ShardID) wire.Body {
+		return &wire.FeedReadRequest{Feed: f.cursor.getFeedID(f.hasOutcomes), Checkpoint: f.readyCheckpoint, Sequence: f.shards[id].nextSequence}
 	}
 	round.visit = func(id keyspace.ShardID, response *wire.FeedResponse) {
-		decodeErr = cmp.Or(decodeErr, f.addPage(id, response))
+		decodeErr = cmp.Or(decodeErr, f.addPage(id, &response.Page))
 	}
 	f.client.runFeedRound(f.client.router.NewScope(options), round, func(err error) { done(cmp.Or(decodeErr, err)) })
 }
 
-func (f *Reader) addPage(id keyspace.ShardID, response *wire.FeedResponse) error {
-	shard, r := &f.shards[id], codec.NewReader(response.Entries)
+func (f *Reader) addPage(id keyspace.ShardID, page *wire.FeedPage) error {
+	shard, r := &f.shards[id], codec.NewReader(page.Entries)
 	for r.HasMore() {
 		entry := format.ReadFeedEntry(&r)
 		entry.Shard = id
-		if shard.lookahead.acceptEntry(entry.Timestamp, response.NextSequence) {
+		if shard.lookahead.acceptEntry(entry.Timestamp, page.NextSequence) {
 			shard.entries, shard.byteCount = append(shard.entries, entry), shard.byteCount+entry.CountBytes()
 		}
 		f.highestTimestamp = max(f.highestTimestamp, entry.Timestamp)
@@ -219,8 +217,8 @@ func (f *Reader) addPage(id keyspace.ShardID, response *wire.FeedResponse) error
 	if err := r.Finish(); err != nil {
 		return fmt.Errorf("feed entries of shard %d: %w", id, err)
 	}
-	shard.finishPage(response)
-	f.highestTimestamp = max(f.highestTimestamp, response.Timestamp)
+	shard.finishPage(page)
+	f.highestTimestamp = max(f.highestTimestamp, page.Resolved)
 	return nil
 }
 

@@ -21,7 +21,7 @@ func TestCursorAboveAllClocksIsInvalid(t *testing.T) {
 		position := session.FeedPosition{Name: "orders", Cursor: feed.EncodeCursor(sessiontest.ClusterID, "orders", start, timestamp)}
 		h.OpenFeed(session.Options{}, position, func(_ *session.FeedReader, openErr error) { err = openErr })
 		for _, request := range h.TakeRequests(wire.MethodFeedList, sessiontest.ShardCount) {
-			h.SendResponse(request, wire.Response{Feed: &wire.FeedResponse{Timestamp: clock, Feeds: []wire.FeedStatus{status}}})
+			h.SendResponse(request, wire.Response{Feed: &wire.FeedResponse{List: wire.FeedList{HighestCommit: clock, Feeds: []wire.FeedStatus{status}}}})
 		}
 		if !errors.Is(err, expectedErr) {
 			t.Errorf("the error for a cursor at timestamp %d is %v, expected %v", timestamp, err, expectedErr)

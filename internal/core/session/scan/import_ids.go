@@ -13,7 +13,7 @@ type importIDCall struct {
 	exchange.ResponseCounter
 	router         *exchange.Router
 	spec           exchange.Spec
-	request        wire.Request
+	page           wire.ScanRequest
 	transactionIDs []string
 	done           func([]string, error)
 }
@@ -23,16 +23,16 @@ type importIDCall struct {
 func (s *Scanner) ListImportIDs(options exchange.Options, tag string, done func([]string, error)) {
 	call := &importIDCall{ResponseCounter: exchange.ResponseCounter{RemainingCount: 1}, router: s.router, done: done}
 	call.spec = exchange.Spec{Scope: s.router.NewScope(options), Shard: s.router.GetKeyspace().GetTransactionShard(tag), Handler: call}
-	call.request = wire.Request{Method: wire.MethodScan, Prefix: keyspace.OutcomePrefix + tag, Limit: kv.MaxScanRowCount}
-	s.router.StartExchange(call.spec, &call.request)
+	call.page = wire.ScanRequest{Prefix: keyspace.OutcomePrefix + tag, Limit: kv.MaxScanRowCount}
+	s.router.StartExchange(call.spec, &wire.Request{Body: &call.page})
 }
 
 func (c *importIDCall) HandleResponse(_ int, response *wire.Response, _ bool) {
 	for _, stored := range response.StoredRows {
 		c.transactionIDs = append(c.transactionIDs, strings.Clone(strings.TrimPrefix(stored.Key, keyspace.OutcomePrefix)))
 	}
-	if c.request.StartKey = response.NextKey; response.NextKey != "" {
-		c.router.StartExchange(c.spec, &c.request)
+	if c.page.StartKey = response.NextKey; response.NextKey != "" {
+		c.router.StartExchange(c.spec, &wire.Request{Body: &c.page})
 		return
 	}
 	c.AcceptResponse(response, 0, 0)

@@ -69,9 +69,11 @@ type scanCall struct {
 	exchange.ResponseCounter
 	scanner *Scanner
 	scope   exchange.Scope
-	request wire.Request
-	limit   int
-	entries []kv.Entry
+	page    wire.ScanRequest
+	// snapshotTimestamp is 0 for a scan of current rows.
+	snapshotTimestamp uint64
+	limit             int
+	entries           []kv.Entry
 	// needsSort is false while entries has the rows of one shard.
 	needsSort bool
 	// lastCompleteKey is the lowest last key of the shards that have more rows, or empty. Rows above
@@ -102,19 +104,19 @@ func (s *Scanner) scanShards(options exchange.Options, firstShard keyspace.Shard
 	// Keys hash evenly, so twice the mean row count per shard, plus 8, nearly always fills the page.
 	shardLimit := min(call.limit, 2*call.limit/shardCount+8)
 	call.scanner, call.scope = s, s.router.NewScope(options)
-	call.request = wire.Request{Method: wire.MethodScan, Prefix: request.Prefix, Limit: shardLimit, CutTimestamp: exchange.GetSnapshotTimestamp(options)}
+	call.page, call.snapshotTimestamp = wire.ScanRequest{Prefix: request.Prefix, Limit: shardLimit}, exchange.GetSnapshotTimestamp(options)
 	for offset := range keyspace.ShardID(shardCount) {
 		call.requestPage(firstShard+offset, request.StartAfter+"\x00", call)
 	}
 }
 
 func (c *scanCall) requestPage(shard keyspace.ShardID, startKey string, handler exchange.Handler) {
-	if c.request.StartKey = startKey; c.request.CutTimestamp != 0 && !mutation.IsActive("snapshot-scan-reads-current-rows") {
-		c.request.Method = wire.MethodCutScan
-		c.scanner.snapshots.CallSnapshot(c.scope, shard, c.request, func(response *wire.Response) { handler.HandleResponse(int(shard), response, false) })
+	if c.page.StartKey = startKey; c.snapshotTimestamp != 0 && !mutation.IsActive("snapshot-scan-reads-current-rows") {
+		request := &wire.CutScanRequest{CutTimestamp: c.snapshotTimestamp, Page: c.page}
+		c.scanner.snapshots.CallSnapshot(c.scope, shard, request, func(response *wire.Response) { handler.HandleResponse(int(shard), response, false) })
 		return
 	}
-	c.scanner.router.StartExchange(exchange.Spec{Scope: c.scope, Shard: shard, GroupIndex: int32(shard), Handler: handler}, &c.request)
+	c.scanner.router.StartExchange(exchange.Spec{Scope: c.scope, Shard: shard, GroupIndex: int32(shard), Handler: handler}, &wire.Request{Body: &c.page})
 }
 
 // continueShard follows an empty page. shard has no rows below startKey, so its refusal does not affect those of other shards.

@@ -40,7 +40,7 @@ func TestScanReturnsEveryKeyInOrderFromShortPages(t *testing.T) {
 				request.StartAfter, hasMore = page.NextStartAfter, page.NextStartAfter != ""
 			})
 			for _, sent := range h.TakeRequests(wire.MethodScan, sessiontest.ShardCount) {
-				response := newScanResponse(h, sent, keys, rapid.IntRange(1, sent.Limit).Draw(r, "page length"))
+				response := newScanResponse(h, sent, keys, rapid.IntRange(1, sent.Body.(*wire.ScanRequest).Limit).Draw(r, "page length"))
 				h.SendResponse(sent, response)
 			}
 		}
@@ -52,7 +52,7 @@ func TestScanReturnsEveryKeyInOrderFromShortPages(t *testing.T) {
 
 func newScanResponse(h *sessiontest.Harness, request sessiontest.SentRequest, keys []string, pageLength int) (response wire.Response) {
 	for _, key := range keys {
-		if key < request.StartKey || h.Router.GetKeyspace().GetShard(key) != request.To.GetShard() {
+		if key < request.Body.(*wire.ScanRequest).StartKey || h.Router.GetKeyspace().GetShard(key) != request.To.GetShard() {
 			continue
 		}
 		if len(response.StoredRows) == pageLength {

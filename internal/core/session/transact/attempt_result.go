@@ -82,14 +82,14 @@ func (r *Runner) commitAttempt(scope exchange.Scope, reads *ReadSet, transaction
 	if reads.owner == (lock.Owner{}) {
 		reads.owner = r.router.NewOwner()
 	}
-	request := wire.Request{
-		Method: wire.MethodCommit, Owner: reads.owner, TransactionID: transactionID,
-		Operations: operations, Reads: reads.stamps, IsInteractive: true, Fingerprint: identity.fingerprint, IsPinned: reads.contentionScore > 0,
+	body := &wire.CommitRequest{
+		TransactionID: transactionID,
+		Operations:    operations, Reads: reads.stamps, IsInteractive: true, Fingerprint: identity.fingerprint, IsPinned: reads.contentionScore > 0,
 	}
 	scope.WasUnknown = reads.wasUnknown
 	spec := exchange.Spec{Scope: scope, Shard: reads.contendedShard, IsContinuation: len(reads.stamps) > 0, RerunsConflicts: true}
-	if !request.IsPinned {
-		spec.Shard = commit.SelectCoordinator(r.router.GetKeyspace(), &request)
+	if !body.IsPinned {
+		spec.Shard = commit.SelectCoordinator(r.router.GetKeyspace(), body)
 	}
 	reads.lastShard = spec.Shard
 	spec.Handler = exchange.HandlerFunc(func(_ int, response *wire.Response, wasUnknown bool) {
@@ -106,14 +106,14 @@ func (r *Runner) commitAttempt(scope exchange.Scope, reads *ReadSet, transaction
 				r.Release(reads)
 			}
 			// The retry token of an expired ID must lead to that error, and not to kv.StatusUnknown forever.
-			// With a Message, the expired ID is that of a hold, and the transaction can still get an outcome.
-			reads.wasUnknown = wasUnknown && (response.Code != wire.CodeIDExpired || response.Message != "")
+			// With a HoldID, the expired ID is that of a hold, and the transaction can still get an outcome.
+			reads.wasUnknown = wasUnknown && (response.Code != wire.CodeIDExpired || response.HoldID != "")
 			reads.addSentHash(identity.requestHash)
 			reads.restartAttempt()
 		}
 		done(attemptResult{outcome: outcome, err: err, isConflict: isConflict})
 	})
-	r.router.StartExchange(spec, &request)
+	r.router.StartExchange(spec, &wire.Request{Owner: reads.owner, Body: body})
 }
 
 // ValidateReadSet ends a transaction that has decided not to commit, and says whether that decision

@@ -102,7 +102,8 @@ func (f *fetchRound) refetchDiscardedGroups() {
 
 func (f *fetchRound) startExchanges(startTime time.Duration, mayDefer bool) {
 	spec := exchange.Spec{Scope: f.scope, Handler: f, StartTime: startTime, IsContinuation: len(f.reads.lockedShards) > 0}
-	request := wire.Request{Method: wire.MethodFetch, Owner: f.reads.owner, Lock: f.policy, AbortCount: f.reads.abortCount, MayDefer: mayDefer}
+	owner := f.reads.owner
+	request := wire.FetchRequest{Lock: f.policy, AbortCount: f.reads.abortCount, MayDefer: mayDefer}
 	request.IsConfirmed = f.policy == wire.LockShared && len(f.groups) == 1
 	request.IsMultiShard, request.IsGrouped = len(f.groups) > 1, startTime > 0
 	spec.RerunsConflicts, f.reads.isConfirmed = !request.IsConfirmed, request.IsConfirmed
@@ -112,7 +113,7 @@ func (f *fetchRound) startExchanges(startTime time.Duration, mayDefer bool) {
 		}
 		spec.Shard, spec.GroupIndex = group.Shard, int32(groupIndex)
 		request.Keys = exchange.AppendSelected(request.Keys[:0], f.keys, group.Indexes)
-		f.runner.router.StartExchange(spec, &request)
+		f.runner.router.StartExchange(spec, &wire.Request{Owner: owner, Body: &request})
 	}
 }
 

@@ -42,7 +42,7 @@ func (h *partialReadHarness) checkExcessIsRefetched() {
 		sessiontest.RequireEqual(h.T, "completion without a refetch", call.callbackCount > 0, index < budgetRowCount)
 	}
 	for _, request := range h.TakeRequests(wire.MethodFetch, excessCount) {
-		sessiontest.RequireEqual(h.T, "key of the refetch", request.Keys[0], calls[0].keys[0])
+		sessiontest.RequireEqual(h.T, "key of the refetch", request.GetFetch().Keys[0], calls[0].keys[0])
 		h.sendRow(request)
 	}
 	h.requireAllRows(calls...)
@@ -140,9 +140,9 @@ func (h *partialReadHarness) sendFetchResponse(request sessiontest.SentRequest, 
 	sentRequests := h.Requests
 	h.Requests = nil
 	for _, sent := range sentRequests {
-		if sent.Method == wire.MethodValidate {
+		if sent.GetMethod() == wire.MethodValidate {
 			h.SendResponse(sent, wire.Response{})
-		} else if sent.Method != wire.MethodRelease {
+		} else if sent.GetMethod() != wire.MethodRelease {
 			h.Requests = append(h.Requests, sent)
 		}
 	}

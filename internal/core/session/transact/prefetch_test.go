@@ -37,7 +37,7 @@ func startRerun(h *sessiontest.Harness) (planFetch, seatFetch sessiontest.SentRe
 // requireSeatRelease removes the oldest request, which must release the locks on shard 1.
 func requireSeatRelease(h *sessiontest.Harness) {
 	h.T.Helper()
-	if len(h.Requests) == 0 || h.Requests[0].Method != wire.MethodRelease || h.Requests[0].To.GetShard() != 1 {
+	if len(h.Requests) == 0 || h.Requests[0].GetMethod() != wire.MethodRelease || h.Requests[0].To.GetShard() != 1 {
 		h.T.Fatalf("requests are %+v, expected a release to shard 1 first", h.Requests)
 	}
 	h.Requests = h.Requests[1:]
@@ -50,8 +50,8 @@ func TestRerunOmitsUnrequestedKeysFromReadSet(t *testing.T) {
 	h.SendResponse(seatFetch, sessiontest.NewFetchResponse(6, 2, 9))
 	requireSeatRelease(h)
 	commit := h.TakeRequest(wire.MethodCommit)
-	if len(commit.Reads) != 1 || commit.Reads[0].Key != planFetch.Keys[0] || commit.IsPinned {
-		t.Fatalf("commit is %+v, expected IsPinned false and only the read of %q", commit, planFetch.Keys[0])
+	if len(commit.GetCommit().Reads) != 1 || commit.GetCommit().Reads[0].Key != planFetch.GetFetch().Keys[0] || commit.GetCommit().IsPinned {
+		t.Fatalf("commit is %+v, expected IsPinned false and only the read of %q", commit, planFetch.GetFetch().Keys[0])
 	}
 }
 
@@ -62,7 +62,7 @@ func TestRerunAddsPrefetchedKeyToReadSetOnRequest(t *testing.T) {
 	seatResponse := sessiontest.NewFetchResponse(6, 3, 9)
 	h.SendResponse(seatFetch, seatResponse)
 	commit := h.TakeRequest(wire.MethodCommit)
-	if len(commit.Reads) != 2 || commit.Reads[1].Token != seatResponse.Fetched[0].Token || !commit.IsPinned {
+	if len(commit.GetCommit().Reads) != 2 || commit.GetCommit().Reads[1].Token != seatResponse.Fetched[0].Token || !commit.GetCommit().IsPinned {
 		t.Fatalf("commit is %+v, expected IsPinned true and both reads", commit)
 	}
 }
@@ -74,5 +74,5 @@ func TestRerunRepeatsFailedFetchWithoutPrefetchedKeys(t *testing.T) {
 	h.SendResponse(seatFetch, sessiontest.NewRefusalResponse(kv.RefusalUnreachable))
 	requireSeatRelease(h)
 	h.SendResponse(h.TakeRequest(wire.MethodFetch), sessiontest.NewFetchResponse(0, 3, 0))
-	sessiontest.RequireEqual(t, "read count", len(h.TakeRequest(wire.MethodCommit).Reads), 1)
+	sessiontest.RequireEqual(t, "read count", len(h.TakeRequest(wire.MethodCommit).GetCommit().Reads), 1)
 }

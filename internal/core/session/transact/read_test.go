@@ -14,7 +14,7 @@ func TestSingleShardReadTakesOneRound(t *testing.T) {
 	var result session.ReadResult
 	h.Read(session.Options{}, []string{"key", "key"}, func(r session.ReadResult, _ error) { result = r })
 	request := h.TakeRequest(wire.MethodFetch)
-	sessiontest.RequireEqual(t, "IsConfirmed", request.IsConfirmed, true)
+	sessiontest.RequireEqual(t, "IsConfirmed", request.GetFetch().IsConfirmed, true)
 	h.SendResponse(request, sessiontest.NewFetchResponse(3, 12, 0))
 	sessiontest.RequireEqual(t, "timestamp", result.Timestamp, 12)
 	sessiontest.RequireEqual(t, "repeated key's counter", result.Rows[1].Counter, 3)
@@ -26,8 +26,8 @@ func TestReadValidatesAboveAllClocksAndRerunsConflict(t *testing.T) {
 	h.Read(session.Options{}, []string{sessiontest.GetKey(2, "key"), sessiontest.GetKey(0, "key")}, func(r session.ReadResult, _ error) { result = r })
 	for abortCount, lastResponse := range []wire.Response{sessiontest.NewRefusalResponse(kv.RefusalConflict), {}} {
 		for _, fetch := range h.TakeRequests(wire.MethodFetch, 2) {
-			sessiontest.RequireEqual(t, "abort count", fetch.AbortCount, abortCount)
-			sessiontest.RequireEqual(t, "MayDefer", fetch.MayDefer, true)
+			sessiontest.RequireEqual(t, "abort count", fetch.GetFetch().AbortCount, abortCount)
+			sessiontest.RequireEqual(t, "MayDefer", fetch.GetFetch().MayDefer, true)
 			shard := fetch.To.GetShard()
 			h.SendResponse(fetch, sessiontest.NewFetchResponse(int64(shard), 10+uint64(shard), 0))
 		}

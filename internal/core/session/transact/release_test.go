@@ -31,7 +31,7 @@ func TestReleaseOfATokenReachesTheCurrentLeader(t *testing.T) {
 		decoded.MarkImported()
 		h.Release(decoded)
 		if !slices.ContainsFunc(h.Requests, func(r sessiontest.SentRequest) bool {
-			return r.Method == wire.MethodRelease && r.Owner == fetch.Owner && r.To == wire.GetNodeAddress(shard, leader)
+			return r.GetMethod() == wire.MethodRelease && r.Owner == fetch.Owner && r.To == wire.GetNodeAddress(shard, leader)
 		}) {
 			t.Errorf("hasStaleRoute %t: requests %+v, expected a release at replica %d", hasStaleRoute, h.Requests, leader)
 		}

@@ -61,9 +61,9 @@ func (a *Attempt) readReversal(holdID string, done func([]kv.Operation, error)) 
 	t, router := a.transaction, a.transaction.runner.router
 	spec := exchange.Spec{Scope: t.scope, Shard: router.GetKeyspace().GetTransactionShard(holdID), IsContinuation: true, RerunsConflicts: true}
 	spec.Handler = exchange.HandlerFunc(func(_ int, response *wire.Response, _ bool) { done(a.decodeReversal(holdID, response)) })
-	router.StartExchange(spec, &wire.Request{
-		Method: wire.MethodFetch, Owner: t.reads.owner, Lock: wire.LockShared, IsConfirmed: true, Keys: []string{keyspace.ActiveHoldPrefix + holdID},
-	})
+	router.StartExchange(spec, &wire.Request{Owner: t.reads.owner, Body: &wire.FetchRequest{
+		Lock: wire.LockShared, IsConfirmed: true, Keys: []string{keyspace.ActiveHoldPrefix + holdID},
+	}})
 }
 
 func (a *Attempt) decodeReversal(holdID string, response *wire.Response) ([]kv.Operation, error) {

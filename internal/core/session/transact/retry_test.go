@@ -47,10 +47,10 @@ func TestInvalidFetchNeedsValidReadsAndNoOutcome(t *testing.T) {
 				h.SendResponse(h.TakeRequest(wire.MethodFetch), sessiontest.NewFetchResponse(0, 1, 0))
 				if secondKey != "" {
 					h.SendResponse(h.TakeRequest(wire.MethodFetch), wire.Response{Code: wire.CodeInvalid})
-					h.Requests = slices.DeleteFunc(h.Requests, func(request sessiontest.SentRequest) bool { return request.Method == wire.MethodRelease })
+					h.Requests = slices.DeleteFunc(h.Requests, func(request sessiontest.SentRequest) bool { return request.GetMethod() == wire.MethodRelease })
 				}
 				request := h.TakeRequest(wire.MethodValidate)
-				sessiontest.RequireEqual(t, "validated key", request.Reads[0].Key, "cart")
+				sessiontest.RequireEqual(t, "validated key", request.Body.(*wire.ValidateRequest).Reads[0].Key, "cart")
 				h.SendResponse(request, validation)
 			}
 			h.SendResponse(h.TakeRequest(wire.MethodGetOutcome), recorded)
@@ -90,7 +90,7 @@ func TestRecordedOutcomeTakesPrecedenceOverConflict(t *testing.T) {
 		h.SendResponse(h.TakeRequest(wire.MethodFetch), sessiontest.NewFetchResponse(5, 1, 9))
 		h.CommitReadSet(session.Options{}, reads, sessiontest.GetKey(0, "id"), []kv.Operation{kv.Add(key, -1)}, result.SetResult)
 		commit := h.TakeRequest(wire.MethodCommit)
-		requestHash, _ := format.HashRequest(nil, commit.Operations, commit.Reads)
+		requestHash, _ := format.HashRequest(nil, commit.GetCommit().Operations, commit.GetCommit().Reads)
 		h.SendResponse(commit, sessiontest.NewRefusalResponse(kv.RefusalConflict))
 		h.SendResponse(h.TakeRequest(wire.MethodGetOutcome), buildLookupResponse(requestHash))
 		return result

@@ -118,7 +118,7 @@ func (t *transaction) abortID(functionErr error) {
 		}
 		t.handleAttemptResult(c)
 	})
-	router.StartExchange(spec, &wire.Request{Method: wire.MethodResolve, Owner: router.NewOwner(), TransactionID: t.transactionID})
+	router.StartExchange(spec, &wire.Request{Owner: router.NewOwner(), Body: &wire.ResolveRequest{TransactionID: t.transactionID}})
 }
 
 // Fetch reads keys in parallel. The rows include the effect of earlier Write calls, and have a

@@ -46,16 +46,16 @@ func TestTransactRerunsWithPriorityAndPinsHotShard(t *testing.T) {
 
 	second := h.TakeRequest(wire.MethodFetch)
 	sessiontest.RequireEqual(t, "owner", second.Owner, first.Owner)
-	sessiontest.RequireEqual(t, "abort count", second.AbortCount, 1)
+	sessiontest.RequireEqual(t, "abort count", second.GetFetch().AbortCount, 1)
 	h.SendResponse(second, sessiontest.NewFetchResponse(4, 2, 9))
 	commit = h.TakeRequest(wire.MethodCommit)
-	if commit.To.GetShard() != 1 || !commit.IsPinned || !commit.IsInteractive || len(commit.Reads) != 1 || len(commit.Operations) != 1 {
+	if commit.To.GetShard() != 1 || !commit.GetCommit().IsPinned || !commit.GetCommit().IsInteractive || len(commit.GetCommit().Reads) != 1 || len(commit.GetCommit().Operations) != 1 {
 		t.Fatalf("commit %+v, expected one read and one operation pinned to shard 1", commit)
 	}
 	h.SendResponse(commit, sessiontest.NewOutcomeResponse(kv.StatusCommitted))
 	result.RequireStatus(t, kv.StatusCommitted, kv.RefusalNone)
 	sessiontest.RequireEqual(t, "attempt count", result.AttemptCount, 2)
-	hash, _ := format.HashRequest(nil, commit.Operations, commit.Reads)
+	hash, _ := format.HashRequest(nil, commit.GetCommit().Operations, commit.GetCommit().Reads)
 	sessiontest.RequireEqual(t, "observed hash", records[1].RequestHash, hash)
 	sessiontest.RequireEqual(t, "first observed read", records[0].Reads[0].Row.Counter, 5)
 }

@@ -36,10 +36,10 @@ func (r *Runner) validateStamps(scope exchange.Scope, reads *ReadSet, done func(
 		done(timestamp, round.Err)
 	})
 	spec := exchange.Spec{Scope: scope, Handler: handler, IsContinuation: true, RerunsConflicts: true}
-	request := wire.Request{Method: wire.MethodValidate, Owner: reads.owner}
+	owner, request := reads.owner, wire.ValidateRequest{}
 	for groupIndex, group := range groups {
 		spec.Shard, spec.GroupIndex = group.Shard, int32(groupIndex)
 		request.Reads = exchange.AppendSelected(request.Reads[:0], stamps, group.Indexes)
-		r.router.StartExchange(spec, &request)
+		r.router.StartExchange(spec, &wire.Request{Owner: owner, Body: &request})
 	}
 }

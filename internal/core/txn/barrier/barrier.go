@@ -27,7 +27,7 @@ const (
 	MaxTimestamp = 3 << 61
 )
 
-// Table is a leader's side of the timestamp barrier, which wire.MethodBarrierArm describes. A barrier at
+// Table is a leader's side of the timestamp barrier, which wire.BarrierArmRequest describes. A barrier at
 // timestamp S makes the rows that it covers, as of S, a state of the strict serial order. See journal/barrier.md.
 //
 // Timestamps order conflicting transactions, but not the others. Without a barrier, this could happen:
@@ -145,9 +145,12 @@ func (table *Table) ArmBarrier(request *env.Request, timestamp uint64, deferralT
 	}
 	b := &Barrier{
 		client: request.ReplyTo.Client, owner: request.Owner, timestamp: timestamp,
-		keyHashes: slices.Sorted(slices.Values(request.KeyHashes)), coversAllKeys: coversAllKeys(request),
-		isPrivileged: request.GetRequiredRole() != wire.RoleRead,
-		deadline:     table.Now + min(request.Timeout, maxBarrierLifetime), deferralTimeout: min(deferralTimeout, maxDeferralTimeout), deferralStart: env.Never,
+		coversAllKeys: coversAllKeys(request),
+		isPrivileged:  request.GetRequiredRole() != wire.RoleRead,
+		deadline:      table.Now + min(request.Timeout, maxBarrierLifetime), deferralTimeout: min(deferralTimeout, maxDeferralTimeout), deferralStart: env.Never,
+	}
+	if read, isRead := request.Body.(*wire.BarrierReadArmRequest); isRead {
+		b.keyHashes = slices.Sorted(slices.Values(read.KeyHashes))
 	}
 	table.barriers = append(table.barriers, b)
 	return b
@@ -155,12 +158,12 @@ func (table *Table) ArmBarrier(request *env.Request, timestamp uint64, deferralT
 
 // coversAllKeys reports whether the barrier of an arm request defers the decisions on every key.
 func coversAllKeys(request *env.Request) bool {
-	switch {
-	case request.Method == wire.MethodBarrierReadArm:
+	switch cut, isCut := request.Body.(*wire.CutArmRequest); {
+	case request.GetMethod() == wire.MethodBarrierReadArm:
 		return false
-	case request.Method == wire.MethodBarrierArm:
+	case !isCut:
 		return !mutation.IsActive("restore-point-defers-no-decision")
-	case wire.IsReaderCut(request.CutTimestamp):
+	case wire.IsReaderCut(cut.CutTimestamp):
 		return !mutation.IsActive("full-barrier-defers-no-decision")
 	default:
 		return !mutation.IsActive("cut-defers-no-decision")
@@ -168,20 +171,20 @@ func coversAllKeys(request *env.Request) bool {
 }
 
 // HandleArm arms a barrier on all keys, for a restore point.
-func (table *Table) HandleArm(request *env.Request) {
-	if b := table.ArmBarrier(request, table.log.GetClock()+fullBarrierDistance, request.DeferralTimeout); b != nil {
+func (table *Table) HandleArm(request *env.Request, arm *wire.BarrierArmRequest) {
+	if b := table.ArmBarrier(request, table.log.GetClock()+fullBarrierDistance, arm.DeferralTimeout); b != nil {
 		table.SendArmResponse(request.ReplyTo, b)
 	}
 }
 
 // SendArmResponse tells the client the threshold of b.
 func (table *Table) SendArmResponse(replyTo env.ReplyAddress, b *Barrier) {
-	table.SendResponse(replyTo, &wire.Response{Timestamp: b.timestamp, DeferralTimeout: b.deferralTimeout})
+	table.SendResponse(replyTo, &wire.Response{Threshold: b.timestamp, DeferralTimeout: b.deferralTimeout})
 }
 
 // HandleAdvance fixes the timestamp. Unless the barrier is privileged, the request's MinTimestamp has advanced the clock.
-func (table *Table) HandleAdvance(request *env.Request) {
-	b, timestamp := table.findBarrier(request), request.CutTimestamp
+func (table *Table) HandleAdvance(request *env.Request, timestamp uint64) {
+	b := table.findBarrier(request)
 	if b == nil || b.state != barrierArmed || timestamp < b.timestamp || !IsValidTimestamp(timestamp) || !b.isPrivileged && timestamp > table.log.GetClock() {
 		table.SendRefusal(request.ReplyTo, kv.RefusalConflict, 0)
 		return

@@ -84,9 +84,9 @@ func (r *Reader) findRead(request *env.Request) *barrierRead {
 	return nil
 }
 
-// HandleArm requires the rows of the request's keys to be in memory. If it lacks a large value, or they
+// HandleArm requires the rows of keys to be in memory. If it lacks a large value, or they
 // exceed MaxBarrierReadBytes, the read has no rows on this shard.
-func (r *Reader) HandleArm(request *env.Request) {
+func (r *Reader) HandleArm(request *env.Request, keys []string) {
 	if r.Options.DisableBarrierReads || len(r.reads) >= maxBarrierReadCount || r.findRead(request) != nil {
 		r.SendRefusal(request.ReplyTo, kv.RefusalOverloaded, 0)
 		return
@@ -97,10 +97,10 @@ func (r *Reader) HandleArm(request *env.Request) {
 		return
 	}
 	read := &barrierRead{barrier: b, deadline: r.Now + min(request.Timeout, maxBarrierReadLifetime)}
-	if len(request.Keys) > 0 {
-		read.undoLogs = make(map[*lock.Entry]*[]undoRecord, len(request.Keys))
+	if len(keys) > 0 {
+		read.undoLogs = make(map[*lock.Entry]*[]undoRecord, len(keys))
 	}
-	for _, key := range request.Keys {
+	for _, key := range keys {
 		entry := r.locks.PinKey(key)
 		entry.BarrierReadCount++
 		read.entries, read.undoLogs[entry] = append(read.entries, entry), new([]undoRecord)

@@ -100,9 +100,8 @@ func (t *transaction) sendExpansionRefusal() { t.answerWithoutDecision(t.expansi
 func (m *Manager) StartInternalTransaction(transactionID string, timeout time.Duration, expansion Expansion) {
 	c := &m.coordinator
 	t := c.newTransaction(&env.Request{ReplyTo: env.ReplyAddress{Method: env.MethodInternal}, Request: wire.Request{
-		TransactionID: transactionID, Timeout: timeout,
-		Owner: lock.Owner{Priority: c.GetWallClock().UnixMicro(), Nonce: cmp.Or(c.lastSequence, 1)},
-	}})
+		Timeout: timeout, Owner: lock.Owner{Priority: c.GetWallClock().UnixMicro(), Nonce: cmp.Or(c.lastSequence, 1)},
+	}}, &wire.CommitRequest{TransactionID: transactionID})
 	t.expansion = expansion
 	t.expandHolds()
 	t.ticket.MarkInternal()

@@ -35,7 +35,7 @@ const (
 	preservedRowOverheadBytes = 64
 )
 
-// Table is a leader's side of the cut protocol, which wire.MethodCutArm describes. A cut at
+// Table is a leader's side of the cut protocol, which wire.CutArmRequest describes. A cut at
 // timestamp S is the rows of all shards after exactly the transactions at or below S.
 // A barrier on all keys makes those a prefix of the strict serial order.
 type Table struct {
@@ -145,11 +145,11 @@ func (t *Table) findOpenCut(timestamp uint64) (index int) {
 }
 
 // HandleArm arms a cut and its barrier.
-func (t *Table) HandleArm(request *env.Request) {
-	if clock := t.log.GetClock(); isMovableCut(request) && request.CutTimestamp <= clock {
-		request.CutTimestamp += ((clock-request.CutTimestamp)/wire.ReaderCutStep + 1) * wire.ReaderCutStep
+func (t *Table) HandleArm(request *env.Request, arm *wire.CutArmRequest) {
+	if clock := t.log.GetClock(); isMovableCut(arm) && arm.CutTimestamp <= clock {
+		arm.CutTimestamp += ((clock-arm.CutTimestamp)/wire.ReaderCutStep + 1) * wire.ReaderCutStep
 	}
-	switch timestamp := request.CutTimestamp; {
+	switch timestamp := arm.CutTimestamp; {
 	case !barrier.IsValidTimestamp(timestamp):
 		t.SendInvalid(request.ReplyTo, fmt.Errorf("cut timestamp is %d, expected a multiple of %d up to %d", timestamp, wire.BarrierAlignment, barrier.MaxTimestamp))
 	case timestamp <= t.log.GetClock() || t.findArmedCut(timestamp) != nil:
@@ -157,9 +157,9 @@ func (t *Table) HandleArm(request *env.Request) {
 	case t.countCuts(wire.IsReaderCut(timestamp)) >= MaxCutCount:
 		t.SendRefusal(request.ReplyTo, kv.RefusalOverloaded, 0)
 	case wire.IsReaderCut(timestamp):
-		t.armReaderCut(request)
+		t.armReaderCut(request, arm)
 	default:
-		t.armCut(request)
+		t.armCut(request, arm)
 	}
 }
 
@@ -179,8 +179,8 @@ func (t *Table) countCuts(isReaderCut bool) (count int) {
 }
 
 // armCut makes every transaction load the rows that it overwrites, which the cut may have to preserve.
-func (t *Table) armCut(request *env.Request) {
-	b := t.barriers.ArmBarrier(request, request.CutTimestamp, request.DeferralTimeout)
+func (t *Table) armCut(request *env.Request, arm *wire.CutArmRequest) {
+	b := t.barriers.ArmBarrier(request, arm.CutTimestamp, arm.DeferralTimeout)
 	if b == nil {
 		return
 	}
@@ -191,8 +191,8 @@ func (t *Table) armCut(request *env.Request) {
 		t.locks.BeginLoads(&load.locks)
 	}
 	t.armedCuts = append(t.armedCuts, &armedCut{
-		timestamp: request.CutTimestamp, barrier: b, deadline: t.Now + armedCutTimeout, preserved: map[string][]byte{}, load: load, replyTo: request.ReplyTo,
-		isMovable: isMovableCut(request),
+		timestamp: arm.CutTimestamp, barrier: b, deadline: t.Now + armedCutTimeout, preserved: map[string][]byte{}, load: load, replyTo: request.ReplyTo,
+		isMovable: isMovableCut(arm),
 	})
 	t.updateHooks()
 }
@@ -206,37 +206,37 @@ func (t *Table) endLoad(cut *armedCut) {
 
 // HandleCapture follows the release of the barrier. Every later vote of this shard is above the cut, so only
 // the attempts that already have a timestamp here can still commit at or below it.
-func (t *Table) HandleCapture(request *env.Request) {
-	switch cut := t.findArmedCut(request.CutTimestamp); {
+func (t *Table) HandleCapture(replyTo env.ReplyAddress, timestamp uint64) {
+	switch cut := t.findArmedCut(timestamp); {
 	case cut != nil && cut.barrier.IsReleasedAt(cut.timestamp):
 		t.endLoad(cut)
-		cut.isCapturing, cut.replyTo = true, request.ReplyTo
+		cut.isCapturing, cut.replyTo = true, replyTo
 		cut.writers = t.manager.ListWritersUpTo(cut.timestamp)
-	case t.findOpenCut(request.CutTimestamp) >= 0:
-		t.log.RespondAfterBatch(request.ReplyTo, &wire.Response{})
+	case t.findOpenCut(timestamp) >= 0:
+		t.log.RespondAfterBatch(replyTo, &wire.Response{})
 	default:
-		t.SendRefusal(request.ReplyTo, kv.RefusalConflict, 0)
+		t.SendRefusal(replyTo, kv.RefusalConflict, 0)
 	}
 }
 
 // HandleRenew postpones the timeout of an open cut. It reports any other as closed, which a deposed leader must not do.
-func (t *Table) HandleRenew(request *env.Request) {
-	index := t.findOpenCut(request.CutTimestamp)
+func (t *Table) HandleRenew(replyTo env.ReplyAddress, timestamp uint64) {
+	index := t.findOpenCut(timestamp)
 	if index < 0 {
-		t.log.RespondAfterBatch(request.ReplyTo, &wire.Response{Code: wire.CodeCutClosed, Leader: wire.NoLeader})
+		t.log.RespondAfterBatch(replyTo, &wire.Response{Code: wire.CodeCutClosed, Leader: wire.NoLeader})
 		return
 	}
 	t.openCuts[index].renewDeadline(t.Now)
-	t.SendResponse(request.ReplyTo, &wire.Response{})
+	t.SendResponse(replyTo, &wire.Response{})
 }
 
 // HandleClose ends an armed or open cut. It answers once no later leader can have the cut open.
-func (t *Table) HandleClose(request *env.Request) {
+func (t *Table) HandleClose(request *env.Request, timestamp uint64) {
 	mayClose := func(owner lock.Owner) bool { return request.Owner == lock.Owner{} || request.Owner == owner }
-	if cut := t.findArmedCut(request.CutTimestamp); cut != nil && mayClose(cut.barrier.GetOwner()) {
+	if cut := t.findArmedCut(timestamp); cut != nil && mayClose(cut.barrier.GetOwner()) {
 		t.abandonCut(cut, kv.RefusalConflict)
 	}
-	if index := t.findOpenCut(request.CutTimestamp); index >= 0 && mayClose(t.openCuts[index].owner) {
+	if index := t.findOpenCut(timestamp); index >= 0 && mayClose(t.openCuts[index].owner) {
 		t.closeCut(index)
 	}
 	t.log.RespondAfterBatch(request.ReplyTo, &wire.Response{})

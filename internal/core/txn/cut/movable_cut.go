@@ -15,19 +15,19 @@ import (
 // A cut moves only to a timestamp above all applied writes, where it has no row to preserve. It then equals a
 // cut that was armed at that timestamp, except that its barrier has deferred more decisions.
 
-func isMovableCut(armRequest *env.Request) bool {
-	return wire.IsReaderCut(armRequest.CutTimestamp) && armRequest.AbortCount > 0
+func isMovableCut(arm *wire.CutArmRequest) bool {
+	return wire.IsReaderCut(arm.CutTimestamp) && arm.IsMovable
 }
 
-// MoveCut handles the first wire.MethodBarrierAdvance of a movable cut, and returns false for any other.
+// MoveCut handles the first wire.BarrierAdvanceRequest of a movable cut, and returns false for any other.
 // That advance does not use the budget for client timestamps, which other clients can spend. If the timestamp
 // is far above the clock, the request waits until the pong of another leader has advanced the clock.
-func (t *Table) MoveCut(request *env.Request) (isHandled bool) {
+func (t *Table) MoveCut(request *env.Request, timestamp uint64) (isHandled bool) {
 	index := slices.IndexFunc(t.armedCuts, func(c *armedCut) bool { return c.isMovable && c.barrier.IsOwnedBy(request) })
 	if index < 0 {
 		return false
 	}
-	cut, timestamp := t.armedCuts[index], request.CutTimestamp
+	cut := t.armedCuts[index]
 	if cut.hasWaitingRequest() || timestamp != cut.timestamp && !t.canMoveCut(cut, timestamp) {
 		t.abandonCut(cut, kv.RefusalConflict)
 		t.SendRefusal(request.ReplyTo, kv.RefusalConflict, 0)
@@ -40,7 +40,7 @@ func (t *Table) MoveCut(request *env.Request) (isHandled bool) {
 		}
 	}
 	cut.isMovable, cut.replyTo = false, request.ReplyTo
-	cut.advanceRequest = &env.Request{Request: wire.Request{Owner: request.Owner, CutTimestamp: timestamp}, ReplyTo: request.ReplyTo}
+	cut.advanceRequest = &env.Request{Request: wire.Request{Owner: request.Owner}, ReplyTo: request.ReplyTo}
 	if !t.isNearClock(timestamp) {
 		t.peers.PingAllLeadersNow()
 	}
@@ -59,6 +59,6 @@ func (t *Table) continueAdvance(cut *armedCut) {
 		return
 	}
 	t.log.AdvanceClock(cut.timestamp)
-	t.barriers.HandleAdvance(cut.advanceRequest)
+	t.barriers.HandleAdvance(cut.advanceRequest, cut.timestamp)
 	cut.advanceRequest = nil
 }

@@ -36,14 +36,14 @@ func (b *readerCutBudget) spendTime(now, cost time.Duration) {
 	b.fullTime = max(b.fullTime, now) + cost
 }
 
-func (t *Table) armReaderCut(request *env.Request) {
+func (t *Table) armReaderCut(request *env.Request, arm *wire.CutArmRequest) {
 	if retryDelay := t.readerBudget.fullTime - ReaderBudgetBurst - t.Now; retryDelay > 0 {
 		t.SendOverloaded(request.ReplyTo, retryDelay, false)
 		return
 	}
 	t.readerBudget.spendTime(t.Now, readerCutCost)
-	request.DeferralTimeout = min(request.DeferralTimeout, max(ReaderDeferralTimeout, readerDeferralVoteCount*t.peers.GetVoteDelay()))
-	t.armCut(request)
+	arm.DeferralTimeout = min(arm.DeferralTimeout, max(ReaderDeferralTimeout, readerDeferralVoteCount*t.peers.GetVoteDelay()))
+	t.armCut(request, arm)
 }
 
 // IsExemptAdvance reports whether the clock may advance to timestamp, which is above it, outside the budget for client
@@ -72,10 +72,10 @@ func (t *Table) chargeDeferral(cut *armedCut) {
 }
 
 // DiscardReaderView makes a close take effect before its record arrives.
-func (t *ViewTable) DiscardReaderView(request *env.Request) {
-	if wire.IsReaderCut(request.CutTimestamp) && request.Owner == (lock.Owner{}) {
-		t.discardedTimestamp = request.CutTimestamp
-		t.closeView(request.CutTimestamp)
+func (t *ViewTable) DiscardReaderView(timestamp uint64, owner lock.Owner) {
+	if wire.IsReaderCut(timestamp) && owner == (lock.Owner{}) {
+		t.discardedTimestamp = timestamp
+		t.closeView(timestamp)
 	}
 }
 
@@ -84,7 +84,7 @@ func (t *ViewTable) DiscardReaderView(request *env.Request) {
 func (t *ViewTable) ReportExpiredViews(leader wire.Address) {
 	for _, timestamp := range *t.open {
 		if view := t.views[timestamp]; view != nil && t.Now >= computeFinalDeadline(timestamp, view.openTime) {
-			request := wire.Request{Method: wire.MethodCutClose, CutTimestamp: timestamp}
+			request := wire.Request{Body: &wire.CutCloseRequest{CutTimestamp: timestamp}}
 			t.Sender.Send(leader, request.Append(nil))
 		}
 	}

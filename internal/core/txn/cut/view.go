@@ -91,12 +91,12 @@ func (t *ViewTable) CloseEndedViews() {
 	t.pendingRows = nil
 }
 
-func (t *ViewTable) handleScan(request *env.Request, view *cutView) {
-	replyTo, isReaderCut, pageCount := request.ReplyTo, wire.IsReaderCut(request.CutTimestamp), &t.backupPageCount
-	selection := rowstore.Range{StartKey: strings.Clone(request.StartKey), EndKey: rowstore.KeyLimit, RowLimit: request.Limit, ByteLimit: env.MaxPageBytes}
+func (t *ViewTable) handleScan(replyTo env.ReplyAddress, request *wire.CutScanRequest, view *cutView) {
+	isReaderCut, pageCount := wire.IsReaderCut(request.CutTimestamp), &t.backupPageCount
+	selection := rowstore.Range{StartKey: strings.Clone(request.Page.StartKey), EndKey: rowstore.KeyLimit, RowLimit: request.Page.Limit, ByteLimit: env.MaxPageBytes}
 	if isReaderCut {
-		selection, pageCount = read.SelectClientRows(request), &t.readerPageCount
-		if request.Prefix == keyspace.ActiveHoldPrefix && !mutation.IsActive("snapshot-omits-active-holds") {
+		selection, pageCount = read.SelectClientRows(&request.Page), &t.readerPageCount
+		if request.Page.Prefix == keyspace.ActiveHoldPrefix && !mutation.IsActive("snapshot-omits-active-holds") {
 			selection.EndKey = keyspace.EndedHoldPrefix
 		}
 	}
@@ -108,7 +108,7 @@ func (t *ViewTable) handleScan(request *env.Request, view *cutView) {
 	view.rows.BeginScan(selection, func(page rowstore.Page) {
 		*pageCount--
 		page = view.rewindPage(selection, page)
-		t.SendResponse(replyTo, &wire.Response{Timestamp: t.state.GetMinIDTime(), StoredRows: page.Rows, NextKey: page.NextKey})
+		t.SendResponse(replyTo, &wire.Response{MinIDTime: t.state.GetMinIDTime(), StoredRows: page.Rows, NextKey: page.NextKey})
 	})
 }
 
@@ -155,31 +155,30 @@ func (v *cutView) rewindPage(selection rowstore.Range, page rowstore.Page) rowst
 }
 
 // HandleViewRequest answers a page or a read of keys, in any role.
-func (t *ViewTable) HandleViewRequest(request *env.Request) {
-	timestamp := request.CutTimestamp
+func (t *ViewTable) HandleViewRequest(replyTo env.ReplyAddress, request wire.CutBody) {
+	timestamp := request.GetCutTimestamp()
 	switch view := t.views[timestamp]; {
 	case wire.IsReaderCut(timestamp) && t.IsServing && t.state.GetClock() >= timestamp && !slices.Contains(*t.open, timestamp):
 		// A leader whose clock has passed the cut has applied its open record, if any client received the cut.
-		t.SendResponse(request.ReplyTo, &wire.Response{Code: wire.CodeCutClosed, Leader: wire.NoLeader})
+		t.SendResponse(replyTo, &wire.Response{Code: wire.CodeCutClosed, Leader: wire.NoLeader})
 	case view == nil && timestamp != t.discardedTimestamp && !slices.Contains(*t.open, timestamp) && !mutation.IsActive("lagging-replica-has-lost-the-cut"):
 		// The open record may have committed although this replica has not applied it.
-		t.SendRefusal(request.ReplyTo, kv.RefusalInDoubt, 0)
+		t.SendRefusal(replyTo, kv.RefusalInDoubt, 0)
 	case view == nil:
-		t.SendRefusal(request.ReplyTo, kv.RefusalConflict, 0)
+		t.SendRefusal(replyTo, kv.RefusalConflict, 0)
 	case t.Now >= computeFinalDeadline(timestamp, view.openTime):
 		// A leader that has restarted since the opening does not know the cut's age. The client closes a cut that no replica serves.
-		t.SendRefusal(request.ReplyTo, kv.RefusalConflict, 0)
-	case t.Sender.GetUnsentBytes(request.ReplyTo.Client) >= batchlog.MaxBacklogBytes:
-		t.SendRefusal(request.ReplyTo, kv.RefusalOverloaded, 0)
-	case request.Method == wire.MethodCutRead:
-		t.handleRead(request, view)
+		t.SendRefusal(replyTo, kv.RefusalConflict, 0)
+	case t.Sender.GetUnsentBytes(replyTo.Client) >= batchlog.MaxBacklogBytes:
+		t.SendRefusal(replyTo, kv.RefusalOverloaded, 0)
+	case request.GetMethod() == wire.MethodCutRead:
+		t.handleRead(replyTo, request.(*wire.CutReadRequest), view)
 	default:
-		t.handleScan(request, view)
+		t.handleScan(replyTo, request.(*wire.CutScanRequest), view)
 	}
 }
 
-func (t *ViewTable) handleRead(request *env.Request, view *cutView) {
-	replyTo := request.ReplyTo
+func (t *ViewTable) handleRead(replyTo env.ReplyAddress, request *wire.CutReadRequest, view *cutView) {
 	if t.readCount >= maxViewReadCount {
 		t.SendRefusal(replyTo, kv.RefusalOverloaded, 0)
 		return

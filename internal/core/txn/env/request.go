@@ -24,7 +24,7 @@ func (q *Request) DecodePayload(from wire.Address, payload []byte) error {
 	}
 	q.Payload = append(q.Payload[:0], payload...)
 	err := q.Decode(q.Payload)
-	q.ReplyTo, q.IsPaced = ReplyAddress{Client: from, Method: q.Method, RequestID: q.ID}, false
+	q.ReplyTo, q.IsPaced = ReplyAddress{Client: from, Method: wire.PeekMethod(payload), RequestID: q.ID}, false
 	return err
 }
 

@@ -16,12 +16,13 @@ func TestSmallRequestDoesNotRetainTheBuffersOfALargeOne(t *testing.T) {
 	}
 	var request Request
 	for _, count := range []int{len(operations), 1} {
-		commit := wire.Request{Method: wire.MethodCommit, TransactionID: "a", Operations: operations[:count]}
+		commit := wire.Request{Body: &wire.CommitRequest{TransactionID: "a", Operations: operations[:count]}}
 		if err := request.DecodePayload(wire.FirstClientAddress, commit.Append(nil)); err != nil {
 			t.Fatal(err)
 		}
 	}
-	if cap(request.Payload) > MaxPooledBytes || cap(request.Operations) >= len(operations) {
-		t.Errorf("a small request retains %d payload bytes and capacity for %d operations", cap(request.Payload), cap(request.Operations))
+	operationCapacity := cap(request.Body.(*wire.CommitRequest).Operations)
+	if cap(request.Payload) > MaxPooledBytes || operationCapacity >= len(operations) {
+		t.Errorf("a small request retains %d payload bytes and capacity for %d operations", cap(request.Payload), operationCapacity)
 	}
 }

@@ -16,24 +16,6 @@ import (
 // maxReadingFeedPageCount limits the feed pages in the store's queue.
 const maxReadingFeedPageCount = 2 * kv.MaxFeedCount
 
-// HandleRequest answers a request with any of the feed methods.
-func (f *Log) HandleRequest(request *env.Request) {
-	switch request.Method {
-	case wire.MethodFeedRead:
-		f.handleRead(request)
-	case wire.MethodFeedAcknowledge:
-		f.handleAcknowledge(request)
-	case wire.MethodFeedCreate:
-		f.handleCreate(request)
-	case wire.MethodFeedStart:
-		f.handleStart(request)
-	case wire.MethodFeedDelete:
-		f.handleDelete(request)
-	default:
-		f.handleList(request)
-	}
-}
-
 func (f *Log) findFeed(name string) *format.Feed {
 	if index := slices.IndexFunc(f.feeds, func(feed format.Feed) bool { return feed.Name == name }); index >= 0 {
 		return &f.feeds[index]
@@ -41,15 +23,15 @@ func (f *Log) findFeed(name string) *format.Feed {
 	return nil
 }
 
-// checkFeed returns the started feed of request, or answers with a failure and returns nil.
-func (f *Log) checkFeed(replyTo env.ReplyAddress, request *wire.FeedRequest) *format.Feed {
+// checkFeed returns the started feed with id, or answers with a failure and returns nil.
+func (f *Log) checkFeed(replyTo env.ReplyAddress, id wire.FeedID) *format.Feed {
 	var response wire.FeedResponse
-	switch feed := f.findFeed(request.Name); {
+	switch feed := f.findFeed(id.Name); {
 	case feed == nil:
 		response.Failure = wire.FeedFailureNotFound
-	case feed.HasOutcomes && !request.HasOutcomes:
+	case feed.HasOutcomes && !id.HasOutcomes:
 		response.Failure = wire.FeedFailureBackup
-	case feed.Start == 0 || feed.Start != request.Start:
+	case feed.Start == 0 || feed.Start != id.Start:
 		response.Failure = wire.FeedFailureOtherStart
 	case feed.IsExpired && !mutation.IsActive("expired-feed-has-gap"):
 		response.Failure = wire.FeedFailureExpired
@@ -73,26 +55,28 @@ func (f *Log) getEpoch() wire.FeedEpoch {
 	return wire.FeedEpoch{Term: f.Term, DeletionCount: f.deletionCount}
 }
 
-func (f *Log) handleList(request *env.Request) {
-	response := wire.FeedResponse{Timestamp: f.log.GetClock(), Epoch: f.getEpoch()}
-	response.Retention = wire.Retention{MinIDTime: f.state.GetMinIDTime(), OutcomeRetention: f.Options.OutcomeRetention, ErasureTime: f.Options.ErasureTime}
+// HandleList answers a wire.FeedListRequest.
+func (f *Log) HandleList(replyTo env.ReplyAddress) {
+	list := wire.FeedList{HighestCommit: f.log.GetClock(), Epoch: f.getEpoch()}
+	list.Retention = wire.Retention{MinIDTime: f.state.GetMinIDTime(), OutcomeRetention: f.Options.OutcomeRetention, ErasureTime: f.Options.ErasureTime}
 	if f.manager.IsRecovering() && !mutation.IsActive("feed-present-ignores-recovery") {
 		// The previous leader may have told a client of a commit above this clock.
-		response.Timestamp = f.getIntentLimit()
+		list.HighestCommit = f.getIntentLimit()
 	}
 	for index := range f.feeds {
-		response.Feeds = append(response.Feeds, wire.FeedStatus{Feed: f.feeds[index], UnacknowledgedBytes: f.store.countUnacknowledgedBytes(&f.feeds[index])})
+		list.Feeds = append(list.Feeds, wire.FeedStatus{Feed: f.feeds[index], UnacknowledgedBytes: f.store.countUnacknowledgedBytes(&f.feeds[index])})
 	}
-	f.respondAfterBatch(request.ReplyTo, response)
+	f.respondAfterBatch(replyTo, wire.FeedResponse{List: list})
 }
 
-func (f *Log) handleCreate(request *env.Request) {
-	definition, err := request.Feed.Feed, request.Feed.Validate(f.Shards.ShardCount)
+// HandleCreate begins to record a feed.
+func (f *Log) HandleCreate(replyTo env.ReplyAddress, request *wire.FeedCreateRequest) {
+	definition, err := request.Definition, request.Definition.Validate(f.Shards.ShardCount)
 	feed := f.findFeed(definition.Name)
 	switch {
 	case err != nil:
-	case request.Feed.Epoch != f.getEpoch():
-		f.respondAfterBatch(request.ReplyTo, wire.FeedResponse{Failure: wire.FeedFailureSuperseded})
+	case request.Epoch != f.getEpoch():
+		f.respondAfterBatch(replyTo, wire.FeedResponse{Failure: wire.FeedFailureSuperseded})
 		return
 	case feed != nil && !feed.HasSameDefinition(&definition):
 		err = fmt.Errorf("feed %q exists with prefixes %q, %d partitions and max bytes %d", feed.Name, feed.Prefixes, feed.PartitionCount, feed.MaxBytes)
@@ -109,33 +93,34 @@ func (f *Log) handleCreate(request *env.Request) {
 		f.logFeeds()
 	}
 	if err != nil {
-		f.log.RespondAfterBatch(request.ReplyTo, env.NewInvalidResponse(err))
+		f.log.RespondAfterBatch(replyTo, env.NewInvalidResponse(err))
 	} else {
-		f.respondAfterBatch(request.ReplyTo, wire.FeedResponse{Timestamp: feed.RecordingStart})
+		f.respondAfterBatch(replyTo, wire.FeedResponse{RecordingStart: feed.RecordingStart})
 	}
 }
 
-// handleStart completes a creation. MinTimestamp has advanced the clock, so every later decision is above the start.
-func (f *Log) handleStart(request *env.Request) {
+// HandleStart completes a creation. MinTimestamp has advanced the clock, so every later decision is above the start.
+func (f *Log) HandleStart(replyTo env.ReplyAddress, request *wire.FeedStartRequest) {
 	feed := f.findFeed(request.Feed.Name)
-	if feed == nil || feed.RecordingStart != request.Feed.RecordingStart && !mutation.IsActive("feed-start-ignores-identity") {
-		f.respondAfterBatch(request.ReplyTo, wire.FeedResponse{Failure: wire.FeedFailureSuperseded})
+	if feed == nil || feed.RecordingStart != request.RecordingStart && !mutation.IsActive("feed-start-ignores-identity") {
+		f.respondAfterBatch(replyTo, wire.FeedResponse{Failure: wire.FeedFailureSuperseded})
 		return
 	}
-	if !f.checkTimestamp(request.ReplyTo, request.Feed.Start) {
+	if !f.checkTimestamp(replyTo, request.Feed.Start) {
 		return
 	}
 	if feed.Start == 0 {
 		feed.Start = request.Feed.Start
 	}
-	if f.checkFeed(request.ReplyTo, request.Feed) != nil {
-		f.acknowledgeCheckpoint(request.ReplyTo, feed, format.FeedCheckpoint{Timestamp: feed.Start})
+	if f.checkFeed(replyTo, request.Feed) != nil {
+		f.acknowledgeCheckpoint(replyTo, feed, format.FeedCheckpoint{Timestamp: feed.Start})
 	}
 }
 
-func (f *Log) handleAcknowledge(request *env.Request) {
-	if feed := f.checkFeed(request.ReplyTo, request.Feed); feed != nil && f.checkTimestamp(request.ReplyTo, request.Feed.Checkpoint.Timestamp) {
-		f.acknowledgeCheckpoint(request.ReplyTo, feed, request.Feed.Checkpoint)
+// HandleAcknowledge advances a feed's checkpoint.
+func (f *Log) HandleAcknowledge(replyTo env.ReplyAddress, request *wire.FeedAcknowledgeRequest) {
+	if feed := f.checkFeed(replyTo, request.Feed); feed != nil && f.checkTimestamp(replyTo, request.Checkpoint.Timestamp) {
+		f.acknowledgeCheckpoint(replyTo, feed, request.Checkpoint)
 	}
 }
 
@@ -156,39 +141,39 @@ func (f *Log) acknowledgeCheckpoint(replyTo env.ReplyAddress, feed *format.Feed,
 	f.respondAfterBatch(replyTo, wire.FeedResponse{})
 }
 
-func (f *Log) handleDelete(request *env.Request) {
+// HandleDelete removes a feed, unless it is a later one than the request names.
+func (f *Log) HandleDelete(replyTo env.ReplyAddress, request *wire.FeedDeleteRequest) {
 	if !mutation.IsActive("feed-creation-ignores-deletion") {
 		f.deletionCount++
 	}
-	if feed := f.findFeed(request.Feed.Name); feed != nil && (feed.RecordingStart <= request.Feed.Start || mutation.IsActive("feed-deletion-ignores-identity")) {
-		f.feeds = slices.DeleteFunc(f.feeds, func(feed format.Feed) bool { return feed.Name == request.Feed.Name })
+	if feed := f.findFeed(request.Name); feed != nil && (feed.RecordingStart <= request.MaxRecordingStart || mutation.IsActive("feed-deletion-ignores-identity")) {
+		f.feeds = slices.DeleteFunc(f.feeds, func(feed format.Feed) bool { return feed.Name == request.Name })
 		f.logFeeds()
 	}
-	f.respondAfterBatch(request.ReplyTo, wire.FeedResponse{})
+	f.respondAfterBatch(replyTo, wire.FeedResponse{})
 }
 
-// handleRead answers from the applied chunks, which is correct even if this leader has been deposed. It
+// HandleRead answers from the applied chunks, which is correct even if this leader has been deposed. It
 // needs a batch only to resolve a timestamp, so the consumer of an idle cluster causes no log write.
-func (f *Log) handleRead(request *env.Request) {
-	replyTo, arguments, minTimestamp := request.ReplyTo, request.Feed, request.MinTimestamp
+func (f *Log) HandleRead(replyTo env.ReplyAddress, request *wire.FeedReadRequest, minTimestamp uint64) {
 	if minTimestamp <= f.appliedResolved {
-		f.readPage(replyTo, arguments, minTimestamp)
+		f.readPage(replyTo, request, minTimestamp)
 	} else {
-		f.log.RunAfterBatch(replyTo, func() { f.readPage(replyTo, arguments, minTimestamp) })
+		f.log.RunAfterBatch(replyTo, func() { f.readPage(replyTo, request, minTimestamp) })
 	}
 }
 
 // selectReadFeeds returns copies of the feeds whose entries request reads, or answers it and returns none.
-func (f *Log) selectReadFeeds(replyTo env.ReplyAddress, request *wire.FeedRequest, minTimestamp uint64) []format.Feed {
+func (f *Log) selectReadFeeds(replyTo env.ReplyAddress, request *wire.FeedReadRequest, minTimestamp uint64) []format.Feed {
 	if request.IsBacklogRead() {
 		// An acknowledgement or deletion that is not applied may be lost, and then its entries are needed.
 		feeds := slices.DeleteFunc(slices.Clone(f.store.feeds), func(feed format.Feed) bool { return feed.HasOutcomes || feed.IsExpired })
 		if len(feeds) == 0 {
-			f.respondAfterBatch(replyTo, wire.FeedResponse{Timestamp: minTimestamp})
+			f.respondAfterBatch(replyTo, wire.FeedResponse{Page: wire.FeedPage{Resolved: minTimestamp}})
 		}
 		return feeds
 	}
-	switch feed := f.checkFeed(replyTo, request); {
+	switch feed := f.checkFeed(replyTo, request.Feed); {
 	case feed == nil:
 	case request.Checkpoint.IsBefore(feed.Acknowledged):
 		f.respondAfterBatch(replyTo, wire.FeedResponse{Failure: wire.FeedFailureAcknowledged})
@@ -198,7 +183,7 @@ func (f *Log) selectReadFeeds(replyTo env.ReplyAddress, request *wire.FeedReques
 	return nil
 }
 
-func (f *Log) readPage(replyTo env.ReplyAddress, request *wire.FeedRequest, minTimestamp uint64) {
+func (f *Log) readPage(replyTo env.ReplyAddress, request *wire.FeedReadRequest, minTimestamp uint64) {
 	feeds, pageBytes := f.selectReadFeeds(replyTo, request, minTimestamp), getPageBytes(&f.Options)
 	if len(feeds) == 0 {
 		return
@@ -216,15 +201,15 @@ func (f *Log) readPage(replyTo env.ReplyAddress, request *wire.FeedRequest, minT
 	f.readingCount++
 	f.store.readChunks(sequence, pageBytes, f.rows, func(chunks [][]byte, hasMore bool) {
 		f.readingCount--
-		response := wire.FeedResponse{Entries: f.scratch[:0]}
+		page := wire.FeedPage{Entries: f.scratch[:0]}
 		for _, chunk := range chunks {
-			response.Entries, response.Timestamp = appendNeededEntries(response.Entries, chunk, feeds)
+			page.Entries, page.Resolved = appendNeededEntries(page.Entries, chunk, feeds)
 		}
-		if response.NextSequence, response.HasMore = sequence+uint64(len(chunks)), hasMore; !hasMore || mutation.IsActive("feed-page-resolves-later-pages") {
-			response.Timestamp = resolved
+		if page.NextSequence, page.HasMore = sequence+uint64(len(chunks)), hasMore; !hasMore || mutation.IsActive("feed-page-resolves-later-pages") {
+			page.Resolved = resolved
 		}
-		f.scratch = response.Entries
-		f.SendResponse(replyTo, &wire.Response{Feed: &response})
+		f.scratch = page.Entries
+		f.SendResponse(replyTo, &wire.Response{Feed: &wire.FeedResponse{Page: page}})
 	})
 }
 

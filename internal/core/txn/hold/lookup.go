@@ -45,10 +45,10 @@ type lookup struct {
 }
 
 // LookUpHold answers an outcome query for a committed ID, whose hold rows are in memory.
-func (t *LookupTable) LookUpHold(request *env.Request, outcome *kv.Outcome) {
+func (t *LookupTable) LookUpHold(request *env.Request, holdID string, outcome *kv.Outcome) {
 	query := lookup{
 		replyTo: request.ReplyTo, outcome: *outcome, deadline: t.Now,
-		active: t.locks.PinKey(keyspace.ActiveHoldPrefix + request.TransactionID), ended: t.locks.PinKey(keyspace.EndedHoldPrefix + request.TransactionID),
+		active: t.locks.PinKey(keyspace.ActiveHoldPrefix + holdID), ended: t.locks.PinKey(keyspace.EndedHoldPrefix + holdID),
 	}
 	if len(t.waiting) < maxWaitingLookupCount {
 		query.deadline += min(request.Timeout/2, maxHoldLookupDelay)

@@ -6,11 +6,11 @@ import (
 )
 
 // handleBounds answers without a log entry if it can. See journal/availability-reads.md.
-func (r *Reader) handleBounds(request *env.Request) {
+func (r *Reader) handleBounds(replyTo env.ReplyAddress, keys []string) {
 	r.Counters.Reads++
 	response, lastDecisionBatch := &r.boundsResponse, uint64(0)
 	response.Bounds = response.Bounds[:0]
-	for _, key := range request.Keys {
+	for _, key := range keys {
 		bounds, decisionBatch := r.locks.GetBounds(key)
 		bounds.Timestamp, lastDecisionBatch = r.log.TakeTimestamp(), max(lastDecisionBatch, decisionBatch)
 		response.Bounds = append(response.Bounds, bounds)
@@ -19,8 +19,8 @@ func (r *Reader) handleBounds(request *env.Request) {
 		lastDecisionBatch = 0
 	}
 	if r.log.AllowsLeadershipCheck(lastDecisionBatch) {
-		r.log.SendAfterLeadershipCheck(request.ReplyTo.Client, r.EncodeResponse(request.ReplyTo, response))
+		r.log.SendAfterLeadershipCheck(replyTo.Client, r.EncodeResponse(replyTo, response))
 	} else {
-		r.log.RespondAfterBatch(request.ReplyTo, response)
+		r.log.RespondAfterBatch(replyTo, response)
 	}
 }

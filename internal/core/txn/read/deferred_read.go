@@ -39,18 +39,22 @@ type deferredRead struct {
 
 // listKeys returns the keys whose rows the request reads. The result is valid until the next call.
 func (r *Reader) listKeys(request *env.Request) []string {
-	switch request.Method {
-	case wire.MethodValidate:
+	switch body := request.Body.(type) {
+	case *wire.BoundsRequest:
+		return body.Keys
+	case *wire.FetchRequest:
+		return body.Keys
+	case *wire.BarrierReadArmRequest:
+		return body.Keys
+	case *wire.ValidateRequest:
 		r.keyScratch = pool.ResetSlice(r.keyScratch)
-		for _, read := range request.Reads {
+		for _, read := range body.Reads {
 			r.keyScratch = append(r.keyScratch, read.Key)
 		}
 		return r.keyScratch
-	case wire.MethodGetOutcome:
-		return append(r.keyScratch[:0], keyspace.OutcomePrefix+request.TransactionID,
-			keyspace.ActiveHoldPrefix+request.TransactionID, keyspace.EndedHoldPrefix+request.TransactionID)
 	default:
-		return request.Keys
+		transactionID := body.(*wire.GetOutcomeRequest).TransactionID
+		return append(r.keyScratch[:0], keyspace.OutcomePrefix+transactionID, keyspace.ActiveHoldPrefix+transactionID, keyspace.EndedHoldPrefix+transactionID)
 	}
 }
 
@@ -60,7 +64,7 @@ func (r *Reader) HandleRead(request *env.Request) {
 	switch valueBytes, residency := r.locks.CountValueBytes(keys); {
 	case residency == lock.ResidencyNone:
 		r.deferRead(request, keys)
-	case request.Method != wire.MethodFetch:
+	case request.ReplyTo.Method != wire.MethodFetch:
 		r.evaluateRead(request)
 	case valueBytes > kv.MaxReadBytes:
 		r.RejectOversizedRead(request.ReplyTo)
@@ -89,7 +93,7 @@ func (d *deferredRead) beginStep() {
 	locks, step, keyCount := d.reader.locks, &lock.Request{Handler: d}, min(len(d.remainingKeys), LoadStepKeyCount)
 	if d.request.IsPaced {
 		step.ValueBudget, keyCount = kv.MaxReadBytes, len(d.remainingKeys)
-	} else if d.request.Method == wire.MethodFetch {
+	} else if d.request.ReplyTo.Method == wire.MethodFetch {
 		step.ValueBudget = int32(max(LargeReadBytes-d.valueBytes, 0))
 	}
 	d.stepKeys, d.remainingKeys, d.steps = d.remainingKeys[:keyCount], d.remainingKeys[keyCount:], append(d.steps, step)
@@ -101,17 +105,17 @@ func (d *deferredRead) beginStep() {
 }
 
 func (r *Reader) evaluateRead(request *env.Request) {
-	switch request.Method {
-	case wire.MethodFetch:
-		r.handleFetch(request)
-	case wire.MethodValidate:
-		r.handleValidate(request)
-	case wire.MethodBounds:
-		r.handleBounds(request)
-	case wire.MethodBarrierReadArm:
-		r.barrierReader.HandleArm(request)
+	switch body := request.Body.(type) {
+	case *wire.BoundsRequest:
+		r.handleBounds(request.ReplyTo, body.Keys)
+	case *wire.FetchRequest:
+		r.handleFetch(request, body)
+	case *wire.BarrierReadArmRequest:
+		r.barrierReader.HandleArm(request, body.Keys)
+	case *wire.ValidateRequest:
+		r.handleValidate(request, body.Reads)
 	default:
-		r.handleGetOutcome(request)
+		r.handleGetOutcome(request, body.(*wire.GetOutcomeRequest).TransactionID)
 	}
 }
 
@@ -121,7 +125,7 @@ func (d *deferredRead) HandleLoaded() {
 	stepBytes, _ := r.locks.CountValueBytes(d.stepKeys)
 	d.valueBytes += stepBytes
 	remainingTimeout := d.request.Timeout - (r.Now - d.arrivalTime)
-	isOversized := d.request.Method == wire.MethodFetch && d.valueBytes > kv.MaxReadBytes
+	isOversized := d.request.ReplyTo.Method == wire.MethodFetch && d.valueBytes > kv.MaxReadBytes
 	if len(d.remainingKeys) > 0 && remainingTimeout > 0 && !isOversized {
 		d.beginStep()
 		return

@@ -134,38 +134,38 @@ type fetch struct {
 	locks lock.Request
 }
 
-func (r *Reader) getLockScope(request *env.Request) lock.Scope {
+func (r *Reader) getLockScope(body *wire.FetchRequest) lock.Scope {
 	mode := r.Options.Concurrency
 	switch {
-	case request.IsConfirmed:
+	case body.IsConfirmed:
 		return lock.ScopeAll
 	case mode == env.ConcurrencyOptimistic:
 		return lock.ScopeNone
-	case mode == env.ConcurrencyLocking || request.AbortCount >= LockAllAbortCount:
+	case mode == env.ConcurrencyLocking || body.AbortCount >= LockAllAbortCount:
 		return lock.ScopeAll
 	default:
 		return lock.ScopeContended
 	}
 }
 
-func (r *Reader) handleFetch(request *env.Request) {
+func (r *Reader) handleFetch(request *env.Request, body *wire.FetchRequest) {
 	if len(r.fetches) >= env.MaxWaiterCount {
 		r.SendRefusal(request.ReplyTo, kv.RefusalOverloaded, 0)
 		return
 	}
 	request.TakePayload(nil)
 	f := &fetch{
-		reader: r, replyTo: request.ReplyTo, keys: slices.Clone(request.Keys), isConfirmed: request.IsConfirmed,
-		isExclusive: request.Lock == wire.LockExclusive && !request.IsConfirmed,
-		abortCount:  request.AbortCount, lockTimes: r.leases.getEstimate(request.IsMultiShard),
+		reader: r, replyTo: request.ReplyTo, keys: body.Keys, isConfirmed: body.IsConfirmed,
+		isExclusive: body.Lock == wire.LockExclusive && !body.IsConfirmed,
+		abortCount:  body.AbortCount, lockTimes: r.leases.getEstimate(body.IsMultiShard),
 		deadline: r.Now + request.Timeout, index: len(r.fetches), arrivalTime: r.Now,
 	}
-	f.mayRegroup = f.isExclusive && (request.MayDefer || request.IsGrouped) && !r.Options.DisableReadGroups
+	f.mayRegroup = f.isExclusive && (body.MayDefer || body.IsGrouped) && !r.Options.DisableReadGroups
 	f.locks.Handler, f.locks.Owner = f, request.Owner
-	f.locks.IsRerun, f.locks.IsMultiShard = f.isExclusive && f.abortCount > 0, request.IsMultiShard
+	f.locks.IsRerun, f.locks.IsMultiShard = f.isExclusive && f.abortCount > 0, body.IsMultiShard
 	// A transaction that keeps aborting reads only decided rows, so no predecessor can abort it again.
-	f.locks.AllowsHandoff = f.isExclusive && !r.Options.DisableEarlyHandoff && request.AbortCount < noHandoffAbortCount
-	f.locks.IsDryRun = f.isExclusive && request.AbortCount < noDryRunAbortCount
+	f.locks.AllowsHandoff = f.isExclusive && !r.Options.DisableEarlyHandoff && body.AbortCount < noHandoffAbortCount
+	f.locks.IsDryRun = f.isExclusive && body.AbortCount < noDryRunAbortCount
 	r.fetches = append(r.fetches, f)
 	r.ownerFetches[request.Owner] = append(r.ownerFetches[request.Owner], f)
 
@@ -173,14 +173,14 @@ func (r *Reader) handleFetch(request *env.Request) {
 	if f.isExclusive {
 		mode = lock.ModeExclusive
 	}
-	r.locks.BuildFetch(&f.locks, f.keys, mode, r.getLockScope(request))
+	r.locks.BuildFetch(&f.locks, f.keys, mode, r.getLockScope(body))
 	if (f.locks.StopsHotDeltas() || r.Options.DeferAllReads && !f.isExclusive) && !r.Options.DisableReadGroups {
 		interval := r.grouper.getInterval(r.Now, request.Timeout, r.peers.GetVoteDelay())
 		if !f.isExclusive && !r.Options.DisableBarrierReads {
 			// Even a lone read stops no delta if it can use a barrier.
 			interval = max(interval, loneReadInterval)
 		}
-		if interval > 0 && request.MayDefer {
+		if interval > 0 && body.MayDefer {
 			f.deferFetch(interval)
 			return
 		}
@@ -389,8 +389,8 @@ func (r *Reader) HandleDisconnect(client wire.Address) {
 	r.leases.forgetClient(client)
 }
 
-func (r *Reader) handleValidate(request *env.Request) {
-	if r.locks.ValidateReads(request.Reads) {
+func (r *Reader) handleValidate(request *env.Request, reads []lock.ReadStamp) {
+	if r.locks.ValidateReads(reads) {
 		r.log.RespondAfterBatch(request.ReplyTo, &wire.Response{Timestamp: r.log.GetClock()})
 	} else {
 		r.Counters.Conflicts++
@@ -399,19 +399,19 @@ func (r *Reader) handleValidate(request *env.Request) {
 	r.ReleaseAdvisoryLocks(request.Owner)
 }
 
-func (r *Reader) handleGetOutcome(request *env.Request) {
+func (r *Reader) handleGetOutcome(request *env.Request, transactionID string) {
 	outcome := kv.Outcome{Status: kv.StatusNotFound}
-	if row, hasWriter := r.locks.PeekRow(keyspace.OutcomePrefix + request.TransactionID); row.Exists() {
+	if row, hasWriter := r.locks.PeekRow(keyspace.OutcomePrefix + transactionID); row.Exists() {
 		if outcome = protocol.GetOutcome(&row); outcome.Status == kv.StatusCommitted {
-			r.holdLookups.LookUpHold(request, &outcome)
+			r.holdLookups.LookUpHold(request, transactionID, &outcome)
 			return
 		}
-	} else if hasWriter || r.locks.HasWaiter(keyspace.OutcomePrefix+request.TransactionID) || r.mayWaitElsewhere(request.TransactionID) {
+	} else if hasWriter || r.locks.HasWaiter(keyspace.OutcomePrefix+transactionID) || r.mayWaitElsewhere(transactionID) {
 		outcome.Status = kv.StatusPending
-	} else if !mutation.IsActive("expired-id-is-not-found") && r.ids.ExpireID(request.TransactionID) {
+	} else if !mutation.IsActive("expired-id-is-not-found") && r.ids.ExpireID(transactionID) {
 		r.log.RespondAfterBatch(request.ReplyTo, retention.NewExpiredIDResponse())
 		return
-	} else if err := kv.ValidateUnusedTransactionID(request.TransactionID); err != nil {
+	} else if err := kv.ValidateUnusedTransactionID(transactionID); err != nil {
 		r.log.RespondAfterBatch(request.ReplyTo, env.NewInvalidResponse(err))
 		return
 	}

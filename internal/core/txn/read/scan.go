@@ -58,7 +58,7 @@ type pageRequest struct {
 func getPrefixEnd(prefix string) string { return min(prefix+"\xff", keyspace.HoldPrefix) }
 
 // SelectClientRows returns the range of a request's page, which shares no memory with the request.
-func SelectClientRows(request *env.Request) rowstore.Range {
+func SelectClientRows(request *wire.ScanRequest) rowstore.Range {
 	return rowstore.Range{
 		StartKey: strings.Clone(max(request.Prefix, request.StartKey)), EndKey: getPrefixEnd(request.Prefix),
 		RowLimit: request.Limit, ByteLimit: env.MaxPageBytes,
@@ -66,14 +66,14 @@ func SelectClientRows(request *env.Request) rowstore.Range {
 }
 
 // HandleScan queues the request for a page.
-func (s *Scanner) HandleScan(request *env.Request) {
+func (s *Scanner) HandleScan(request *env.Request, scan *wire.ScanRequest) {
 	if s.pageCount >= maxPageCount {
 		s.SendRefusal(request.ReplyTo, kv.RefusalOverloaded, 0)
 		return
 	}
-	selection := SelectClientRows(request)
-	if strings.HasPrefix(request.Prefix, keyspace.OutcomePrefix+keyspace.ImportIDPrefix) && !mutation.IsActive("scan-omits-import-ids") {
-		selection.EndKey = request.Prefix + "\xff"
+	selection := SelectClientRows(scan)
+	if strings.HasPrefix(scan.Prefix, keyspace.OutcomePrefix+keyspace.ImportIDPrefix) && !mutation.IsActive("scan-omits-import-ids") {
+		selection.EndKey = scan.Prefix + "\xff"
 	}
 	writers := s.manager.ListPreparedWriters(selection.StartKey, selection.EndKey)
 	s.pageCount++

@@ -31,6 +31,6 @@ func (x *IDExpiry) MarkExpiredHoldID(failure *kv.Failure) {
 // NewExpiredHoldIDResponse returns the answer to a request that failed with FailureHoldIDExpired on holdID.
 func NewExpiredHoldIDResponse(holdID string) *wire.Response {
 	response := NewExpiredIDResponse()
-	response.Message = strings.Clone(holdID)
+	response.HoldID = strings.Clone(holdID)
 	return response
 }
