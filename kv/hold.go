@@ -109,18 +109,10 @@ type FailedReversal struct {
 	Timestamp uint64
 }
 
-// IsHoldKind reports whether an operation of this kind creates, extends or ends a hold. Its Key is not that of a row.
-func (k OperationKind) IsHoldKind() bool { return k >= OperationHold && k <= OperationExtendHold }
-
-// HasTimeout reports whether the Number of an operation of this kind is the timeout of a hold.
-func (k OperationKind) HasTimeout() bool { return k == OperationHold || k == OperationExtendHold }
-
 // IsHoldReason reports whether the Key of a failure with this reason is the ID of a hold.
 func (r FailureReason) IsHoldReason() bool {
 	return r >= FailureHoldNotFound && r <= FailureHoldExpired
 }
-
-func (k OperationKind) namesHold() bool { return k != OperationHold && k.IsHoldKind() }
 
 // EndsHold reports whether operations confirm or release a hold, or set the time of its end with ExtendHold.
 func EndsHold(operations []Operation) bool {

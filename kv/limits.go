@@ -104,7 +104,7 @@ func validateOperation(operations []Operation, index int) error {
 	operation := &operations[index]
 	keepsBound := operation.KeepsMin || operation.KeepsMax
 	switch {
-	case !operation.Kind.IsWrite() && !operation.Kind.isCheck():
+	case !operation.Kind.IsValid():
 		return fmt.Errorf("%w: operation kind is %v", ErrInvalid, operation.Kind)
 	case len(operation.Value) > MaxValueBytes:
 		return fmt.Errorf("%w: value has %d bytes, the limit is %d", ErrInvalid, len(operation.Value), MaxValueBytes)
@@ -112,7 +112,7 @@ func validateOperation(operations []Operation, index int) error {
 		return fmt.Errorf("%w: version timestamp %d is reserved", ErrInvalid, operation.Version.Timestamp)
 	case operation.IsUpdate || operation.IsReversal():
 		return fmt.Errorf("%w: only the store sets IsUpdate, or the Version of an addition", ErrInvalid)
-	case keepsBound && operation.Kind != OperationPutCounter && operation.Kind != OperationSetBounds:
+	case keepsBound && !operation.Kind.HasField(FieldBounds):
 		return fmt.Errorf("%w: %v has KeepsMin or KeepsMax, which apply only to put_counter and set_bounds", ErrInvalid, operation.Kind)
 	case operation.Kind == OperationSetBounds && operation.KeepsMin && operation.KeepsMax:
 		return fmt.Errorf("%w: set_bounds requires min or max", ErrInvalid)

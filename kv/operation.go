@@ -8,58 +8,6 @@ import (
 	"github.com/puckett-rail/puckett/internal/base/mutation"
 )
 
-// OperationKind selects the effect of an Operation.
-type OperationKind uint8
-
-// The operation kinds. The numeric values are part of the stored format.
-const (
-	OperationPut OperationKind = iota + 1
-	OperationPutCounter
-	OperationAdd
-	OperationDelete
-	OperationCheckExists
-	OperationCheckAbsent
-	OperationCheckVersion
-	OperationSetBounds
-	OperationHold
-	OperationConfirmHold
-	OperationReleaseHold
-	// OperationExpireHold occurs only in change feeds.
-	OperationExpireHold
-	OperationExtendHold
-)
-
-// String returns the name of the kind in the API.
-func (k OperationKind) String() string {
-	return getEnumName(uint8(k), "", "put", "put_counter", "add", "delete", "check_exists", "check_absent", "check_version", "set_bounds",
-		"hold", "confirm_hold", "release_hold", "expire_hold", "extend_hold")
-}
-
-// IsWrite reports whether an operation of this kind can change its row.
-func (k OperationKind) IsWrite() bool {
-	//exhaustive:enforce
-	switch k {
-	case OperationPut, OperationPutCounter, OperationAdd, OperationDelete, OperationSetBounds,
-		OperationHold, OperationConfirmHold, OperationReleaseHold, OperationExpireHold, OperationExtendHold:
-		return true
-	case OperationCheckExists, OperationCheckAbsent, OperationCheckVersion:
-	}
-	return false
-}
-
-// isCheck reports whether an operation of this kind only evaluates a condition. A kind that is
-// neither a write nor a check is invalid.
-func (k OperationKind) isCheck() bool {
-	//exhaustive:enforce
-	switch k {
-	case OperationCheckExists, OperationCheckAbsent, OperationCheckVersion:
-		return true
-	case OperationPut, OperationPutCounter, OperationAdd, OperationDelete, OperationSetBounds,
-		OperationHold, OperationConfirmHold, OperationReleaseHold, OperationExpireHold, OperationExtendHold:
-	}
-	return false
-}
-
 // Operation is one step of a transaction. Build it with Put, PutCounter, SetCounter, SetBounds,
 // SetMin, SetMax, Add, AddOrCreate, Delete, CheckExists, CheckAbsent, CheckVersion, Hold, ExtendHold, ConfirmHold or ReleaseHold.
 type Operation struct {
@@ -87,16 +35,13 @@ func (o *Operation) IsReversal() bool { return o.Kind == OperationAdd && o.Versi
 
 // IsBlind reports whether the result of the operation is independent of the existing row.
 func (o *Operation) IsBlind() bool {
-	//exhaustive:enforce
-	switch o.Kind {
-	case OperationPut, OperationDelete, OperationHold:
-		return true
-	case OperationPutCounter:
-		return (!o.KeepsMin && !o.KeepsMax || mutation.IsActive("put-that-keeps-bounds-is-blind")) && !o.IsUpdate
-	case OperationAdd, OperationSetBounds, OperationCheckExists, OperationCheckAbsent, OperationCheckVersion,
-		OperationConfirmHold, OperationReleaseHold, OperationExpireHold, OperationExtendHold:
-	}
-	return false
+	keepsBound := (o.KeepsMin || o.KeepsMax) && !mutation.IsActive("put-that-keeps-bounds-is-blind")
+	return o.Kind.GetAccess() == AccessReplace && !keepsBound && !o.IsUpdate
+}
+
+// HasBounds reports whether the operation uses Min and Max, which it may also keep.
+func (o *Operation) HasBounds() bool {
+	return o.Kind.HasField(FieldBounds) || o.Create && o.Kind.HasField(FieldCreate)
 }
 
 // Put stores value as a bytes row, replacing any existing row.

@@ -34,19 +34,17 @@ func appendFeedBatch(buffer []byte, batch *kv.FeedBatch, isJSON, printsCursor bo
 func appendTransactionText(buffer []byte, transaction *kv.FeedTransaction) []byte {
 	buffer = fmt.Appendf(buffer, "id=%s timestamp=%d", quoteIfNeeded(transaction.TransactionID), transaction.Timestamp)
 	for _, operation := range transaction.Operations {
-		argument := quoteIfNeeded(operation.Key)
-		if operation.Kind == kv.OperationHold {
-			argument = time.Duration(operation.Number).String()
+		buffer = fmt.Appendf(buffer, "\t%v", operation.Kind)
+		if operation.Kind.HasField(kv.FieldKey | kv.FieldHoldID) {
+			buffer = append(append(buffer, ' '), quoteIfNeeded(operation.Key)...)
 		}
-		buffer = fmt.Appendf(buffer, "\t%v %s", operation.Kind, argument)
-		switch operation.Kind {
-		case kv.OperationPut:
+		switch kind := operation.Kind; {
+		case kind.HasField(kv.FieldValue):
 			buffer = strconv.AppendQuote(append(buffer, ' '), string(operation.Value))
-		case kv.OperationExtendHold:
+		case kind.HasField(kv.FieldTimeout):
 			buffer = fmt.Appendf(buffer, " %v", time.Duration(operation.Number))
-		case kv.OperationPutCounter, kv.OperationAdd:
+		case kind.HasField(kv.FieldCounter | kv.FieldDelta):
 			buffer = strconv.AppendInt(append(buffer, ' '), operation.Number, 10)
-		default:
 		}
 	}
 	return append(buffer, '\n')
@@ -67,26 +65,25 @@ func appendTransactionJSON(buffer []byte, transaction *kv.FeedTransaction) []byt
 func appendOperationJSON(buffer []byte, operation *kv.Operation) []byte {
 	buffer = append(append(append(buffer, `{"kind":"`...), operation.Kind.String()...), `","key":`...)
 	buffer = rowfile.AppendJSONString(buffer, operation.Key)
-	switch operation.Kind {
-	case kv.OperationPut:
-		if utf8.Valid(operation.Value) {
-			buffer = rowfile.AppendJSONString(append(buffer, `,"value":`...), string(operation.Value))
-		} else {
-			buffer = append(base64.StdEncoding.AppendEncode(append(buffer, `,"value_base64":"`...), operation.Value), '"')
-		}
-	case kv.OperationPutCounter:
-		buffer = appendBoundsJSON(rowfile.AppendJSONInteger(append(buffer, `,"counter":`...), operation.Number), operation)
-	case kv.OperationAdd:
-		if buffer = rowfile.AppendJSONInteger(append(buffer, `,"delta":`...), operation.Number); operation.Create {
-			buffer = appendBoundsJSON(append(buffer, `,"create":true`...), operation)
-		}
-	case kv.OperationSetBounds:
-		buffer = appendBoundsJSON(buffer, operation)
-	case kv.OperationHold, kv.OperationExtendHold:
+	switch kind := operation.Kind; {
+	case kind.HasField(kv.FieldValue) && utf8.Valid(operation.Value):
+		buffer = rowfile.AppendJSONString(append(buffer, `,"value":`...), string(operation.Value))
+	case kind.HasField(kv.FieldValue):
+		buffer = append(base64.StdEncoding.AppendEncode(append(buffer, `,"value_base64":"`...), operation.Value), '"')
+	case kind.HasField(kv.FieldCounter):
+		buffer = rowfile.AppendJSONInteger(append(buffer, `,"counter":`...), operation.Number)
+	case kind.HasField(kv.FieldDelta):
+		buffer = rowfile.AppendJSONInteger(append(buffer, `,"delta":`...), operation.Number)
+	case kind.HasField(kv.FieldTimeout):
 		buffer = fmt.Appendf(buffer, `,"timeout_ms":%d`, time.Duration(operation.Number).Milliseconds())
-	case kv.OperationCheckVersion:
+	case kind.HasField(kv.FieldVersion):
 		buffer = fmt.Appendf(buffer, `,"version":%q`, formatVersion(operation.Version))
-	default:
+	}
+	if operation.Create && operation.Kind.HasField(kv.FieldCreate) {
+		buffer = append(buffer, `,"create":true`...)
+	}
+	if operation.HasBounds() {
+		buffer = appendBoundsJSON(buffer, operation)
 	}
 	return append(buffer, '}')
 }

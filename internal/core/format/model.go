@@ -28,6 +28,12 @@ const (
 	fingerprintFlag = 0x40
 )
 
+// An operation with one of numberFields stores its Number, and one with valueFields its Value.
+const (
+	numberFields = kv.FieldCounter | kv.FieldDelta | kv.FieldTimeout | kv.FieldHoldState
+	valueFields  = kv.FieldValue | kv.FieldHoldState
+)
+
 func encodeFlag(flag uint8, isSet bool) uint8 {
 	if isSet {
 		return flag
@@ -60,52 +66,50 @@ func AppendOperation(buffer []byte, operation *kv.Operation) []byte {
 	flags := encodeFlag(createFlag, operation.Create) | encodeFlag(keepsMinFlag, operation.KeepsMin) | encodeFlag(keepsMaxFlag, operation.KeepsMax)
 	flags |= encodeFlag(updateFlag, operation.IsUpdate) | encodeFlag(reversalFlag, operation.IsReversal())
 	buffer = codec.AppendBytes(append(buffer, uint8(operation.Kind)|flags), operation.Key)
-	switch operation.Kind {
-	case kv.OperationPut:
-		return codec.AppendBytes(buffer, operation.Value)
-	case kv.OperationPutCounter, kv.OperationAdd:
-		if buffer = codec.AppendInt(buffer, operation.Number); operation.IsReversal() {
-			buffer = codec.AppendUint(buffer, operation.Version.Timestamp)
-		}
-		if operation.Kind == kv.OperationPutCounter || operation.Create {
-			return AppendLimits(buffer, operation.Min, operation.Max)
-		}
-	case kv.OperationSetBounds:
-		return AppendLimits(buffer, operation.Min, operation.Max)
-	case kv.OperationCheckVersion:
-		return AppendVersion(buffer, operation.Version)
-	case kv.OperationHold, kv.OperationConfirmHold, kv.OperationReleaseHold, kv.OperationExpireHold, kv.OperationExtendHold:
-		return codec.AppendBytes(codec.AppendInt(buffer, operation.Number), operation.Value)
-	default:
+	fields := operation.Kind.GetFields()
+	if fields&numberFields != 0 {
+		buffer = codec.AppendInt(buffer, operation.Number)
+	}
+	if operation.IsReversal() {
+		buffer = codec.AppendUint(buffer, operation.Version.Timestamp)
+	}
+	if operation.HasBounds() {
+		buffer = AppendLimits(buffer, operation.Min, operation.Max)
+	}
+	if fields&kv.FieldVersion != 0 {
+		buffer = AppendVersion(buffer, operation.Version)
+	}
+	if fields&valueFields != 0 {
+		buffer = codec.AppendBytes(buffer, operation.Value)
 	}
 	return buffer
 }
 
-// ReadOperation reads what AppendOperation wrote into a zeroed operation.
+// ReadOperation reads what AppendOperation wrote into a zeroed operation. It fails for a kind that this build does not know.
 func ReadOperation(r *codec.Reader, operation *kv.Operation) {
 	tag := r.ReadUint8()
 	operation.Kind, operation.Key = kv.OperationKind(tag&tagMask), r.ReadString()
 	operation.Create, operation.KeepsMin, operation.KeepsMax = tag&createFlag != 0, tag&keepsMinFlag != 0, tag&keepsMaxFlag != 0
-	switch operation.Kind {
-	case kv.OperationPut:
-		operation.Value = r.ReadBytes()
-	case kv.OperationPutCounter:
-		operation.Number, operation.Create, operation.IsUpdate = r.ReadInt(), false, tag&updateFlag != 0
+	fields := operation.Kind.GetFields()
+	if fields&numberFields != 0 {
+		operation.Number = r.ReadInt()
+	}
+	switch {
+	case fields == 0:
+		r.Fail()
+	case operation.Kind == kv.OperationPutCounter:
+		operation.Create, operation.IsUpdate = false, tag&updateFlag != 0
+	case operation.Kind == kv.OperationAdd && tag&reversalFlag != 0:
+		operation.KeepsMin, operation.Version.Timestamp = false, r.ReadUint()
+	}
+	if operation.HasBounds() {
 		operation.Min, operation.Max = ReadLimits(r)
-	case kv.OperationAdd:
-		if operation.Number = r.ReadInt(); tag&reversalFlag != 0 {
-			operation.KeepsMin, operation.Version.Timestamp = false, r.ReadUint()
-		}
-		if operation.Create {
-			operation.Min, operation.Max = ReadLimits(r)
-		}
-	case kv.OperationSetBounds:
-		operation.Min, operation.Max = ReadLimits(r)
-	case kv.OperationCheckVersion:
+	}
+	if fields&kv.FieldVersion != 0 {
 		operation.Version = ReadVersion(r)
-	case kv.OperationHold, kv.OperationConfirmHold, kv.OperationReleaseHold, kv.OperationExpireHold, kv.OperationExtendHold:
-		operation.Number, operation.Value = r.ReadInt(), r.ReadBytes()
-	default:
+	}
+	if fields&valueFields != 0 {
+		operation.Value = r.ReadBytes()
 	}
 }
 

@@ -269,7 +269,7 @@ func (c *claim) addStep(stepIndex int32) {
 	c.entry.needsValue = c.entry.needsValue || step.readsHoldValue()
 
 	isDecrease := step.Number < 0
-	isAddition := step.Kind == kv.OperationAdd || mutation.IsActive("set-bounds-takes-delta-lock") && step.Kind == kv.OperationSetBounds
+	isAddition := step.Kind.GetAccess() == kv.AccessDelta || mutation.IsActive("set-bounds-takes-delta-lock") && step.Kind == kv.OperationSetBounds
 	switch {
 	case isAddition && c.read == nil && (isFirst || c.mode == ModeDelta && c.isDecrease == isDecrease):
 		c.mode, c.isDecrease = ModeDelta, isDecrease

@@ -110,6 +110,9 @@ func (q *Request) Decode(payload []byte) error {
 	}
 	q.codeHeader(&c, method)
 	q.codeBody(&c)
+	if commit, isCommit := q.Body.(*CommitRequest); isCommit && c.reader.HasFailed() {
+		return commit.describeFailure()
+	}
 	return c.reader.Finish()
 }
 

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"fmt"
+
 	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/base/pool"
 	"github.com/puckett-rail/puckett/internal/core/format"
@@ -69,6 +71,16 @@ func (q *CommitRequest) readFields(r *codec.Reader) {
 	if q.Reads, q.Fingerprint = readReads(r, q.Reads), 0; q.IsInteractive {
 		q.Fingerprint = r.ReadFixed()
 	}
+}
+
+// describeFailure returns the error of a failed readFields. A client of a later release may know more kinds of operations.
+func (q *CommitRequest) describeFailure() error {
+	for index, operation := range q.Operations {
+		if operation.Kind != 0 && !operation.Kind.IsValid() {
+			return fmt.Errorf("operations[%d]: this node does not support operation kind %d", index, uint8(operation.Kind))
+		}
+	}
+	return codec.ErrMalformed
 }
 
 func readReads(r *codec.Reader, reads []lock.ReadStamp) []lock.ReadStamp {

@@ -3,6 +3,7 @@ package apiwire_test
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -72,6 +73,26 @@ func TestCommitRequestMatchesGeneratedCode(t *testing.T) {
 		if actual := describeCommit(encoded); actual != fmt.Sprintf("%+v", expected) || apiwire.HasToken(encoded) {
 			t.Errorf("the encoding of %.100s decodes to %.300s", text, actual)
 		}
+	}
+}
+
+func TestEveryOperationKindHasItsGeneratedMessage(t *testing.T) {
+	missingKinds := kv.ListOperationKinds()
+	cases := map[string]kv.Operation{`{"expire_hold":{"transaction_id":"h"}}`: {Kind: kv.OperationExpireHold, Key: "h"}}
+	maps.Copy(cases, operationCases)
+	for text, operation := range cases {
+		var expected puckettv1.Operation
+		if operation.Create && operation.Min == 0 {
+			text = strings.Replace(text, `"create":true`, `"create":true,"min":0`, 1)
+		}
+		encodeJSON(t, &expected, text)
+		if actual, err := apiwire.NewOperationMessage(&operation); err != nil || !proto.Equal(actual, &expected) {
+			t.Errorf("message is %.100v with error %v, expected %.100s", actual, err, text)
+		}
+		missingKinds = slices.DeleteFunc(missingKinds, func(kind kv.OperationKind) bool { return kind == operation.Kind })
+	}
+	if len(missingKinds) > 0 {
+		t.Errorf("operationCases lacks %v", missingKinds)
 	}
 }
 

@@ -8,6 +8,9 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"google.golang.org/protobuf/proto"
+
+	puckettv1 "github.com/puckett-rail/puckett/api/puckett/v1"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -211,6 +214,9 @@ func (f *operationFields) buildCheck() (kv.Operation, error) {
 	}
 }
 
+// maxOperationOverheadBytes is a capacity for the fields of an operation besides its key and value.
+const maxOperationOverheadBytes = 48
+
 // kindTags has the case of Operation for each kv.OperationKind.
 var kindTags = [...]uint64{
 	kv.OperationPut: tagPut, kv.OperationPutCounter: tagPutCounter, kv.OperationAdd: tagAdd, kv.OperationDelete: tagDelete,
@@ -222,16 +228,20 @@ var kindTags = [...]uint64{
 // AppendOperation appends the fields of an Operation message. The kind of operation must be valid.
 func AppendOperation(output []byte, operation *kv.Operation) []byte {
 	output, contentStart := beginMessage(output, kindTags[operation.Kind])
-	if operation.Kind != kv.OperationHold {
+	if operation.Kind.HasField(kv.FieldKey | kv.FieldHoldID) {
 		output = appendContent(output, tagKey, operation.Key)
 	}
 	number, minimum, maximum := uint64(operation.Number), uint64(operation.Min), uint64(operation.Max)
 	//exhaustive:enforce
 	switch operation.Kind {
 	case kv.OperationPut:
-		output = appendContent(output, tagPutBinary, operation.Value)
+		if utf8.Valid(operation.Value) {
+			output = appendContent(output, tagPutText, operation.Value)
+		} else {
+			output = appendContent(output, tagPutBinary, operation.Value)
+		}
 	case kv.OperationPutCounter:
-		output = appendInteger(appendInteger(appendInteger(output, tagCounterValue, number), tagCounterMin, minimum), tagCounterMax, maximum)
+		output = appendMaximum(appendInteger(appendInteger(output, tagCounterValue, number), tagCounterMin, minimum), tagCounterMax, maximum)
 		output = appendFlag(appendFlag(output, tagCounterKeepMin, operation.KeepsMin), tagCounterKeepMax, operation.KeepsMax)
 	case kv.OperationSetBounds:
 		if !operation.KeepsMin {
@@ -242,7 +252,7 @@ func AppendOperation(output []byte, operation *kv.Operation) []byte {
 		}
 	case kv.OperationAdd:
 		if output = appendInteger(output, tagAddDelta, number); operation.Create {
-			output = appendInteger(appendInteger(appendFlag(output, tagAddCreate, true), tagAddMin, minimum), tagAddMax, maximum)
+			output = appendMaximum(appendInteger(appendFlag(output, tagAddCreate, true), tagAddMin, minimum), tagAddMax, maximum)
 		}
 	case kv.OperationHold:
 		output = appendDuration(output, tagHoldTimeout, time.Duration(operation.Number))
@@ -257,6 +267,20 @@ func AppendOperation(output []byte, operation *kv.Operation) []byte {
 		output = appendVersion(output, operation.Version)
 	}
 	return endMessage(output, contentStart)
+}
+
+// appendMaximum omits the maximum of an unbounded counter.
+func appendMaximum(output []byte, tag, maximum uint64) []byte {
+	if maximum == math.MaxInt64 {
+		return output
+	}
+	return appendInteger(output, tag, maximum)
+}
+
+// NewOperationMessage returns the generated type for the message of AppendOperation. It fails for a key that is not UTF-8.
+func NewOperationMessage(operation *kv.Operation) (*puckettv1.Operation, error) {
+	message := new(puckettv1.Operation)
+	return message, proto.Unmarshal(AppendOperation(make([]byte, 0, len(operation.Key)+len(operation.Value)+maxOperationOverheadBytes), operation), message)
 }
 
 func appendVersion(output []byte, version kv.Version) []byte {
