@@ -1,96 +1,135 @@
 package node
 
 import (
+	"fmt"
+	"runtime"
+	"slices"
 	"sync/atomic"
-	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/replica"
+	"github.com/puckett-rail/puckett/internal/core/replica/rejoin"
+	"github.com/puckett-rail/puckett/internal/disk/datadir"
+	"github.com/puckett-rail/puckett/internal/disk/wal"
 )
 
-// A write to the page cache can wait for the disk, as on ext4 with data=journal, and a slow disk would then count as scheduling
-// delay. So after maxSlowRecordCount consecutive writes of slowRecordDuration, a goroutine writes for backgroundRecordDuration.
-const (
-	slowRecordDuration       = 2 * time.Millisecond
-	maxSlowRecordCount       = 3
-	backgroundRecordDuration = 10 * time.Minute
-)
+// gateRequest is what the machine must record before the replica learns of the sync with sequence.
+type gateRequest struct {
+	sequence uint64
+	write    rejoin.LogWrite
+	replica.MachineRecord
+}
 
-// acknowledgementGate withholds each completed sync of the log from the replica until the write record has its frame. So a
-// copy of the data directory that lacks an acknowledged write contradicts the record. The event loop writes the record
-// itself, unless that is slow or fails.
+// acknowledgementGate withholds each completed sync of the log from the replica until a goroutine has recorded it outside
+// the data directory. So a copy that lacks an acknowledged write contradicts the record, and the event loop waits for no disk.
 type acknowledgementGate struct {
-	recordFrame func() error
-	// requests has the latest synced sequence that the goroutine has not taken.
-	requests chan uint64
-	// recordedSequence is the latest sequence that the goroutine has recorded and pollSequence has not returned, or 0.
+	// requests has the latest request that the goroutine has not taken.
+	requests chan gateRequest
+	// recordedSequence is the latest sequence that the goroutine has recorded and takeRecordedSequence has not returned, or 0.
 	recordedSequence atomic.Uint64
-
-	// The remaining fields belong to the event loop.
-
-	// pendingSequence is the latest request until pollSequence returns it, and then 0.
-	pendingSequence   uint64
-	slowRecordCount   int
-	backgroundEndTime time.Time
+	// isYielding is true while the event loop is certain to call takeRecordedSequence without a wake-up.
+	isYielding atomic.Bool
+	// recordedEpoch is the highest recovery epoch that is durable outside the data directory.
+	recordedEpoch atomic.Uint64
 }
 
-func newAcknowledgementGate(recordFrame func() error) *acknowledgementGate {
-	return &acknowledgementGate{recordFrame: recordFrame, requests: make(chan uint64, 1)}
+func newAcknowledgementGate(recordedEpoch format.RecoveryEpoch) *acknowledgementGate {
+	gate := &acknowledgementGate{requests: make(chan gateRequest, 1)}
+	gate.recordedEpoch.Store(uint64(recordedEpoch))
+	return gate
 }
 
-// pollSequence takes a result of wal.Log.Poll, and returns, once, the latest one that is recorded, or else 0.
-func (g *acknowledgementGate) pollSequence(syncedSequence uint64) (recordedSequence uint64) {
-	if syncedSequence != 0 {
-		if g.pendingSequence == 0 && g.recordOnLoop() {
-			return syncedSequence
-		}
-		select {
-		case <-g.requests:
-		default:
-		}
-		g.pendingSequence = syncedSequence
-		g.requests <- syncedSequence
+// submitRequest runs on the event loop. request includes all earlier ones.
+func (g *acknowledgementGate) submitRequest(request gateRequest) {
+	select {
+	case replaced := <-g.requests:
+		request.HasJoined = request.HasJoined || replaced.HasJoined
+	default:
 	}
-	if recordedSequence = g.recordedSequence.Swap(0); recordedSequence == g.pendingSequence {
-		g.pendingSequence = 0
-	}
-	return recordedSequence
+	// The goroutine is next on this thread, so a write to the page cache costs no wake-up of another. If
+	// the write blocks, the runtime continues the event loop on another thread. See journal/evidence-for-a-start.md.
+	g.isYielding.Store(true)
+	g.requests <- request
+	runtime.Gosched()
+	g.isYielding.Store(false)
 }
 
-func (g *acknowledgementGate) recordOnLoop() (isRecorded bool) {
-	startTime := time.Now()
-	if startTime.Before(g.backgroundEndTime) || g.recordFrame() != nil {
-		return false
-	}
-	if time.Since(startTime) < slowRecordDuration {
-		g.slowRecordCount = 0
-	} else if g.slowRecordCount++; g.slowRecordCount == maxSlowRecordCount {
-		g.slowRecordCount, g.backgroundEndTime = 0, time.Now().Add(backgroundRecordDuration)
-	}
-	return true
-}
+// takeRecordedSequence returns, once, the latest sequence that is recorded, or else 0.
+func (g *acknowledgementGate) takeRecordedSequence() uint64 { return g.recordedSequence.Swap(0) }
 
-// serveRequests passes recordFrame to retryWrite and then calls wake for each request, until stopped is closed or retryWrite fails.
-func (g *acknowledgementGate) serveRequests(stopped <-chan struct{}, retryWrite func(func() error) error, wake func()) error {
+// serveRequests passes each request to saveRequest, until stopped is closed or that fails.
+func (g *acknowledgementGate) serveRequests(stopped <-chan struct{}, saveRequest func(gateRequest) error, wake func()) error {
 	for {
 		select {
 		case <-stopped:
 			return nil
-		case sequence := <-g.requests:
-			if err := retryWrite(g.recordFrame); err != nil {
+		case request := <-g.requests:
+			if err := saveRequest(request); err != nil {
 				return err
 			}
-			g.recordedSequence.Store(sequence)
-			wake()
+			if g.recordedSequence.Store(request.sequence); !g.isYielding.Load() {
+				wake()
+			}
 		}
 	}
 }
 
-// startAcknowledgementGate returns the gate of loop. A full disk stalls the gate, and any other error stops loop.
-func (n *node) startAcknowledgementGate(loop *eventLoop) *acknowledgementGate {
-	gate := newAcknowledgementGate(n.writeRecorder.recordSyncedFrame)
-	retryWrite := func(write func() error) error { return n.saveMachineRecord("its last write", write) }
-	go func() {
-		if err := gate.serveRequests(loop.stopped, retryWrite, loop.transport.Wake); err != nil {
-			loop.requestStop(err)
+// serveGate runs the goroutine of loop.gate. A full disk stalls it, and any other error stops loop.
+func (n *node) serveGate(loop *eventLoop, recorder *datadir.Recorder) {
+	hasJoined, shard := false, n.Self.GetShard()
+	saveRequest := func(request gateRequest) error {
+		if epoch := request.RecoveryEpoch; uint64(epoch) > loop.gate.recordedEpoch.Load() {
+			subject := fmt.Sprintf("recovery epoch %d of shard %d", epoch, shard)
+			if err := n.saveMachineRecord(recorder, subject, func() error { return n.Cluster.SaveRecoveryEpoch(shard, epoch) }); err != nil {
+				return err
+			}
+			loop.gate.recordedEpoch.Store(uint64(epoch))
 		}
-	}()
-	return gate
+		if request.HasJoined && !hasJoined {
+			hasJoined = true
+			return n.saveMachineRecord(recorder, "its data directory", func() error { return recorder.RecordJoin(request.write) })
+		}
+		return n.saveMachineRecord(recorder, "its last write", func() error { return recorder.RecordWrite(request.write) })
+	}
+	if err := loop.gate.serveRequests(loop.stopped, saveRequest, loop.transport.Wake); err != nil {
+		loop.requestStop(err)
+	}
+}
+
+// replicaLog adapts a log to eventloop.Log, whose reads cannot return an error, and passes its syncs through loop.gate.
+type replicaLog struct {
+	*wal.Log
+	loop     *eventLoop
+	instance *datadir.Instance
+	// pending has the sequence, term and incarnation number of each sync that Poll has not reported.
+	pending []gateRequest
+}
+
+func (l *replicaLog) Sync(sequence uint64) {
+	l.pending = append(l.pending, gateRequest{sequence: sequence, write: datadir.DescribeWrite(l.instance.Address, wal.FrameID{}, l.GetState())})
+	l.Log.Sync(sequence)
+}
+
+func (l *replicaLog) Poll() (sequence uint64, err error) {
+	if sequence, err = l.Log.Poll(); err != nil {
+		return 0, err
+	}
+	if sequence != 0 {
+		index := slices.IndexFunc(l.pending, func(request gateRequest) bool { return request.sequence == sequence })
+		request := l.pending[index]
+		l.pending = slices.Delete(l.pending, 0, index+1)
+		request.write.Frame, request.MachineRecord = rejoin.Frame(l.GetSyncedFrame()), l.loop.Replica.GetMachineRecord(sequence)
+		l.loop.gate.submitRequest(request)
+	}
+	return l.loop.gate.takeRecordedSequence(), nil
+}
+
+// Read reports a failure as the store does: it stops the loop, and unwinds it with a panic.
+func (l *replicaLog) Read(index uint64) []byte {
+	data, err := l.ReadData(index)
+	if err != nil {
+		l.loop.requestStop(err)
+		panic(err)
+	}
+	return data
 }

@@ -2,59 +2,51 @@ package node
 
 import (
 	"errors"
+	"slices"
 	"syscall"
 	"testing"
 	"testing/synctest"
-	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/replica"
 )
 
-func expectPolledSequence(t *testing.T, gate *acknowledgementGate, syncedSequence, expected uint64) {
+func expectRecordedSequence(t *testing.T, gate *acknowledgementGate, expected uint64) {
 	t.Helper()
 	synctest.Wait()
-	if actual := gate.pollSequence(syncedSequence); actual != expected {
-		t.Errorf("pollSequence(%d) returned %d, expected %d", syncedSequence, actual, expected)
+	if actual := gate.takeRecordedSequence(); actual != expected {
+		t.Errorf("takeRecordedSequence returned %d, expected %d", actual, expected)
 	}
 }
 
+// The calls of the event loop would deadlock if they waited for a record.
 func TestGateWithholdsEachSyncUntilItsFrameIsRecorded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		recordResults, gateResult, wakeups := make(chan error, 1), make(chan error, 1), make(chan struct{}, 10)
-		gate := newAcknowledgementGate(func() error { return <-recordResults })
-		go func() {
-			gateResult <- gate.serveRequests(nil, func(write func() error) error { return write() }, func() { wakeups <- struct{}{} })
-		}()
-		recordResults <- syscall.ENOSPC
-		for sequence := range uint64(4) {
-			expectPolledSequence(t, gate, sequence, 0)
+		recordResults, gateResult, wakeups := make(chan error), make(chan error, 1), make(chan struct{}, 10)
+		gate := newAcknowledgementGate(0)
+		var joins []bool
+		saveRequest := func(request gateRequest) error {
+			joins = append(joins, request.HasJoined)
+			return <-recordResults
+		}
+		go func() { gateResult <- gate.serveRequests(nil, saveRequest, func() { wakeups <- struct{}{} }) }()
+		for sequence := uint64(1); sequence <= 3; sequence++ {
+			gate.submitRequest(gateRequest{sequence: sequence, MachineRecord: replica.MachineRecord{HasJoined: sequence == 2}})
+			expectRecordedSequence(t, gate, 0)
 		}
 		// The write in progress began before syncs 2 and 3.
 		recordResults <- nil
-		expectPolledSequence(t, gate, 0, 1)
-		expectPolledSequence(t, gate, 0, 0)
+		expectRecordedSequence(t, gate, 1)
+		expectRecordedSequence(t, gate, 0)
 		recordResults <- nil
-		expectPolledSequence(t, gate, 0, 3)
-		// Without a pending request, the caller writes.
-		recordResults <- nil
-		expectPolledSequence(t, gate, 4, 4)
+		expectRecordedSequence(t, gate, 3)
+		gate.submitRequest(gateRequest{sequence: 4})
 		recordResults <- syscall.EIO
-		expectPolledSequence(t, gate, 5, 0)
-		recordResults <- syscall.EIO
-		expectPolledSequence(t, gate, 0, 0)
+		expectRecordedSequence(t, gate, 0)
 		if err := <-gateResult; !errors.Is(err, syscall.EIO) || len(wakeups) != 2 {
 			t.Errorf("serveRequests returned %v after %d wake-ups, expected EIO after 2", err, len(wakeups))
 		}
-	})
-}
-
-func TestGateLeavesSlowWritesToItsGoroutine(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		gate := newAcknowledgementGate(func() error {
-			time.Sleep(slowRecordDuration)
-			return nil
-		})
-		for sequence := range uint64(maxSlowRecordCount) {
-			expectPolledSequence(t, gate, sequence+1, sequence+1)
+		if expected := []bool{false, true, false}; !slices.Equal(joins, expected) {
+			t.Errorf("the saved requests have the joins %v, expected %v, because sync 3 releases sync 2", joins, expected)
 		}
-		expectPolledSequence(t, gate, maxSlowRecordCount+1, 0)
 	})
 }

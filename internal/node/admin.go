@@ -44,17 +44,13 @@ func (n *node) GetStatus(ctx context.Context) (admin.Status, error) {
 	if reason := n.replacementReason.Load(); reason != nil {
 		status.Reason = *reason
 	}
-	status.Generation, status.Move, status.SharingNodeCount = n.getInstance().Generation, n.getMove(), int(n.sharingNodeCount.Load())
-	if reason := n.explainMove(); reason != "" {
-		status.IsReady, status.Reason = false, reason
-	}
+	status.Generation, status.SharingNodeCount = n.getInstance().Generation, int(n.sharingNodeCount.Load())
+	n.DescribeMove(&status)
 	if status.Process.IsDiskFull {
 		status.IsReady, status.Reason = false, "the disk is full"
 	}
 	status.Reason = fileutil.ResolveDescriptorPaths(status.Reason)
-	if status.Credentials = n.credentials.GetStatus(); n.destination != nil {
-		n.destination.describeProgress(&status)
-	}
+	status.Credentials = n.credentials.GetStatus()
 	if n.injector != nil {
 		status.FaultEvidence = admin.FaultEvidence{
 			Disk: n.injector.GetEvidence(), SkewedClockReads: wallclock.GetShiftedReadCount(), ContinueSignals: n.continueSignalCount.Load(),
@@ -99,7 +95,13 @@ func (n *node) GetDigest(ctx context.Context) (admin.Digest, error) {
 // ForceRejoin implements admin.Node.
 func (n *node) ForceRejoin(ctx context.Context) error {
 	overrideErr, err := callOnLoop(ctx, n, func(loop *eventLoop) error { return loop.Replica.OverrideRejoin(loop.getTime()) })
-	return errors.Join(err, overrideErr)
+	if err = errors.Join(err, overrideErr); err != nil {
+		return err
+	}
+	// A replacement of the disk must not undo an override that has succeeded.
+	return n.waitForReplica(ctx, func(*replica.Replica) {}, func(loop *eventLoop) bool {
+		return loop.gate.recordedEpoch.Load() >= uint64(loop.Replica.GetRecoveryEpoch())
+	})
 }
 
 // SetFaults implements admin.Node. It does not wait for the event loop, which a fault may be blocking.

@@ -11,6 +11,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
 	"github.com/puckett-rail/puckett/internal/core/txn"
 	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/disk/datadir"
 	"github.com/puckett-rail/puckett/internal/disk/storage"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 )
@@ -38,11 +39,11 @@ func NewShardBuilder(cluster *clusterfile.Config, shard keyspace.ShardID, minClo
 
 func createStore(cluster *clusterfile.Config, self wire.Address) (*storage.Builder, error) {
 	directory := cluster.Nodes[self].DataDirectory
-	if err := os.MkdirAll(directory, directoryMode); err != nil {
+	if err := os.MkdirAll(directory, datadir.DirectoryMode); err != nil {
 		return nil, fmt.Errorf("create data directory: %w", err)
 	}
 	return storage.NewBuilder(storage.Config{
-		Directory: filepath.Join(directory, StoreDirectoryName), Identity: formatIdentity(cluster, self),
+		Directory: filepath.Join(directory, StoreDirectoryName), Identity: newMachine(cluster).FormatIdentity(self),
 	})
 }
 

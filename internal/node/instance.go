@@ -2,18 +2,19 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"net"
+	"net/netip"
+	"slices"
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/disk/datadir"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
-	"github.com/puckett-rail/puckett/internal/net/placement"
-	"github.com/puckett-rail/puckett/internal/node/admin"
-	"github.com/puckett-rail/puckett/internal/node/monitor"
+	"github.com/puckett-rail/puckett/internal/node/move"
 )
 
 // ErrMoved means that this machine does not hold the replica, or no longer does. A restart would not change that.
-var ErrMoved = errors.New("the replica is on another host")
+var ErrMoved = move.ErrMoved
 
 // MovedExitCode is the exit status of a node process that ends with ErrMoved.
 const MovedExitCode = 3
@@ -22,6 +23,10 @@ const MovedExitCode = 3
 // the one on this machine. Two machines must never be the same instance, so that needs evidence.
 func selectInstance(cluster *clusterfile.Config, self wire.Address, host string) (*clusterfile.Node, error) {
 	instance, incoming := &cluster.Nodes[self], cluster.FindIncoming(self)
+	machine := newMachine(cluster)
+	isOnThisMachine := func(candidate *clusterfile.Node) bool {
+		return machine.FindManifest(candidate.DataDirectory).Host == candidate.Host || IsLocalHost(candidate.Host)
+	}
 	switch {
 	case host == instance.Host, host == "" && isOnThisMachine(instance):
 		return instance, nil
@@ -29,7 +34,7 @@ func selectInstance(cluster *clusterfile.Config, self wire.Address, host string)
 		return incoming, nil
 	case host != "":
 		return nil, fmt.Errorf("%w: %s assigns node %v to %s, not to %s", ErrMoved, cluster.Path, self, instance.Host, host)
-	case instance.Generation == 0 && incoming == nil && isFirstInstanceOnThisMachine(cluster, instance):
+	case instance.Generation == 0 && incoming == nil && isFirstInstanceOnThisMachine(machine, instance):
 		return instance, nil
 	}
 	// The name may resolve at the next start, so this is not ErrMoved.
@@ -43,79 +48,45 @@ func selectInstance(cluster *clusterfile.Config, self wire.Address, host string)
 // getInstance returns the entry of this process.
 func (n *node) getInstance() *clusterfile.Node { return &n.Cluster.Nodes[n.Self] }
 
-// runInstance runs the life of an instance: it receives the replica if it is the destination of a move,
-// runs it, and serves its files if it is the source of one. It returns nil when ctx ends.
-func (n *node) runInstance(ctx context.Context) (err error) {
-	if n.destination != nil {
-		err = n.destination.receiveReplica(ctx)
-	}
-	if err == nil {
-		// Until now the source was the instance, so the location must not spread earlier.
-		n.locations.MergeEntries([]placement.Entry{n.getInstance().GetEntry()})
-		err = n.source.runUntilMoved(ctx)
-	}
-	if errors.Is(err, ErrMoved) {
-		_ = n.saveMoves(n.configured.Reload()) // Without the file, the next start ends in the same way.
-	} else if ctx.Err() != nil && errors.Is(err, context.Canceled) {
-		return nil
-	}
-	return err
+// IsLocalHost reports whether host is an address of this machine.
+func IsLocalHost(host string) bool {
+	addresses, _ := resolveHost(host) // A name that does not resolve has no address.
+	return slices.ContainsFunc(addresses, func(address netip.Addr) bool { return isLocalAddress(net.Dialer{}, address) })
 }
 
-// checkIsLatestInstance fails with ErrMoved if n.locations has an instance that supersedes this one.
-func (n *node) checkIsLatestInstance() error {
-	own, latest := n.getInstance(), n.locations.GetRevision().Locations[n.Self]
-	if latest.Generation > own.Generation || n.getMove().Phase.IsDestination() && latest.Generation == own.Generation && latest != own.Location {
-		return fmt.Errorf("%w: node %v has moved to %s", ErrMoved, n.Self, latest.Host)
+func resolveHost(host string) ([]netip.Addr, error) {
+	if address, err := netip.ParseAddr(host); err == nil {
+		return []netip.Addr{address}, nil // The resolver would drop an IPv6 zone.
 	}
-	return nil
+	return net.DefaultResolver.LookupNetIP(context.Background(), "ip", host)
 }
 
-// waitUntilSuperseded returns the error of checkIsLatestInstance, or that of ctx.
-func (n *node) waitUntilSuperseded(ctx context.Context) error {
-	for {
-		revision := n.locations.GetRevision()
-		if err := n.checkIsLatestInstance(); err != nil {
-			return err
-		}
-		select {
-		case <-revision.Replaced:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+// isLocalAddress connects a UDP socket to address, which sends no packet, and reports whether address is
+// its source too. A bind alone proves nothing with ip_nonlocal_bind, and a list of the interfaces needs
+// a netlink socket, which the systemd unit forbids.
+func isLocalAddress(dialer net.Dialer, address netip.Addr) bool {
+	const discardPort = 9
+	address = address.Unmap()
+	// IPv6 selects a local destination as the source. IPv4 may select another, but refuses a source that is not local.
+	if address.Is4() {
+		dialer.LocalAddr = net.UDPAddrFromAddrPort(netip.AddrPortFrom(address, 0))
 	}
-}
-
-// saveMoves records the moves that cluster, the current content of the cluster file, lacks.
-func (n *node) saveMoves(cluster *clusterfile.Config) error {
-	if moved := cluster.FilterUnknownEntries(n.locations.GetRevision().GetMovedEntries(nil)); len(moved) > 0 {
-		return cluster.SaveMoves(moved)
+	socket, err := dialer.Dial("udp", netip.AddrPortFrom(address, discardPort).String())
+	if err != nil {
+		return false
 	}
-	return nil
+	defer socket.Close()
+	return socket.LocalAddr().(*net.UDPAddr).IP.Equal(address.AsSlice())
 }
 
-// newMonitor returns a monitor that knows the moves in n.locations. The caller closes its connections.
-func (n *node) newMonitor() *monitor.Monitor {
-	observer := monitor.New(n.configured, &n.credentials.Credentials)
-	observer.MergeEntries(n.locations.GetRevision().GetMovedEntries(nil))
-	return observer
-}
-
-// refreshLocations learns of moves through the HTTP ports, for a node that has no transport.
-func (n *node) refreshLocations(ctx context.Context, observer *monitor.Monitor) {
-	observer.RefreshPlacement(ctx)
-	n.locations.MergeConfigured(observer.GetConfig().GetLocations())
-}
-
-// GetPlacement implements admin.Mover.
-func (n *node) GetPlacement(context.Context) (admin.Placement, error) {
-	return admin.Placement{ClusterID: n.Cluster.ClusterID.String(), Entries: n.locations.GetRevision().GetMovedEntries(nil)}, nil
-}
-
-// CancelMove implements admin.Mover.
-func (n *node) CancelMove(ctx context.Context) error {
-	if n.getMove().Phase.IsDestination() {
-		return n.destination.cancelMove(ctx)
+// isFirstInstanceOnThisMachine is for a replica that has never moved. It accepts the evidence that a machine behind
+// NAT has: its listen_address, a used directory that names no host, or another node's directory that was used on the same host.
+func isFirstInstanceOnThisMachine(machine *datadir.Machine, instance *clusterfile.Node) bool {
+	listenAddress, err := netip.ParseAddrPort(instance.HTTPListenAddress)
+	if address := listenAddress.Addr(); err == nil && !address.IsUnspecified() && !address.IsLoopback() && isLocalAddress(net.Dialer{}, address) {
+		return true
 	}
-	return n.source.releaseReservation()
+	return machine.FindManifest(instance.DataDirectory).Host == datadir.UnknownHost || slices.ContainsFunc(machine.Instances, func(other datadir.Instance) bool {
+		return other.Host == instance.Host && machine.FindManifest(other.Directory).Host == instance.Host
+	})
 }

@@ -23,13 +23,13 @@ func (n *node) runMaintenance(ctx context.Context) {
 		case <-ticker.C:
 		}
 		loop, err := n.getLoop()
-		n.processors.updateCount(n.getUptime(), readCPUTime(), err == nil && loop.transport.HasRelay())
+		n.processors.updateCount(n.GetUptime(), readCPUTime(), err == nil && loop.transport.HasRelay())
 		if reloaded := cluster.Reload(); reloaded != cluster {
 			cluster = reloaded
 			n.locations.MergeConfigured(cluster.GetLocations())
 			n.Logger.Info("reloaded the peer addresses", "file", n.Cluster.Path)
 		}
-		if err := n.saveMoves(cluster); err != nil && !errors.Is(err, syscall.EWOULDBLOCK) && !hasReportedFailure {
+		if err := n.SaveMoves(cluster); err != nil && !errors.Is(err, syscall.EWOULDBLOCK) && !hasReportedFailure {
 			hasReportedFailure = true
 			n.Logger.Warn("cannot save the moves of replicas; copy the current cluster file to this host", "error", err)
 		}

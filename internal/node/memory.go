@@ -72,8 +72,10 @@ func HasExcessMemory(sharingNodeCount, nodeCount int) bool {
 
 // ShareMemory implements admin.Mover. A store cannot shrink, so the node reopens its files.
 func (n *node) ShareMemory(ctx context.Context, nodeCount int) error {
-	n.source.phaseMutex.Lock()
-	defer n.source.phaseMutex.Unlock()
+	return n.RunWithoutPhaseChange(func() error { return n.lowerMemoryShare(ctx, nodeCount) })
+}
+
+func (n *node) lowerMemoryShare(ctx context.Context, nodeCount int) error {
 	if !HasExcessMemory(int(n.sharingNodeCount.Load()), nodeCount) {
 		return nil
 	}
@@ -81,7 +83,7 @@ func (n *node) ShareMemory(ctx context.Context, nodeCount int) error {
 	if err != nil {
 		return err
 	}
-	return n.handOverReplica(func() error {
+	return n.HandOverReplica(func() error {
 		n.sharingNodeCount.Store(int64(nodeCount))
 		loop.requestStop(errReopen)
 		select {

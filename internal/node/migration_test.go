@@ -44,12 +44,17 @@ func createMigrationFixture(t *testing.T, configuredShardCount, copiedShardCount
 	return f
 }
 
+// formatFirstIdentity returns the identity of format 1.
+func (f *fixture) formatFirstIdentity(address wire.Address) string {
+	return fmt.Sprintf("node %v of cluster %v", address, f.GetConfig().ClusterID)
+}
+
 func (f *fixture) isMigrated(node wire.Address) bool {
 	f.t.Helper()
 	identity, _, err := wal.ReadIdentity(filepath.Join(f.getDataDirectory(node), "log"))
 	f.requireSuccess(err)
 	// The previous release opens a log only if the identity is exactly this.
-	return identity != fmt.Sprintf("node %v of cluster %v", node, f.GetConfig().ClusterID)
+	return identity != f.formatFirstIdentity(node)
 }
 
 // expectRefusal starts all nodes, and checks that refusingNode exits and that shard 0 is not migrated.
@@ -126,7 +131,7 @@ func TestMigrationRefusesRaisedShardCountByLastShard(t *testing.T) {
 func TestMigrationRefusesAnInitializedLastShardWithoutRows(t *testing.T) {
 	f := createMigrationFixture(t, 2, 1)
 	f.requireSuccess(os.MkdirAll(f.getDataDirectory(5), 0o700))
-	f.requireSuccess(wal.Initialize(filepath.Join(f.getDataDirectory(5), node.LogDirectoryName), format1.FormatIdentity(f.GetConfig(), 5)))
+	f.requireSuccess(wal.Initialize(filepath.Join(f.getDataDirectory(5), node.LogDirectoryName), f.formatFirstIdentity(5)))
 	f.expectRefusal(5, "has no row that shows it to be the last one")
 }
 
@@ -135,7 +140,7 @@ func (f *fixture) recreateEmptyLog(address wire.Address) {
 	directory := f.getDataDirectory(address)
 	f.requireSuccess(errors.Join(os.RemoveAll(directory), os.MkdirAll(filepath.Join(directory, node.StoreDirectoryName), 0o700)))
 	log, err := wal.Open(wal.Config{
-		FS: vfs.Default, Directory: filepath.Join(directory, node.LogDirectoryName), Identity: format1.FormatIdentity(f.GetConfig(), address), Wake: func() {},
+		FS: vfs.Default, Directory: filepath.Join(directory, node.LogDirectoryName), Identity: f.formatFirstIdentity(address), Wake: func() {},
 	})
 	f.requireSuccess(err)
 	f.requireSuccess(log.Close())

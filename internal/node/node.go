@@ -7,11 +7,13 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,21 +22,20 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/base/fileutil"
 	"github.com/puckett-rail/puckett/internal/base/hostmemory"
-	"github.com/puckett-rail/puckett/internal/base/retry"
-	"github.com/puckett-rail/puckett/internal/core/replica"
+	"github.com/puckett-rail/puckett/internal/base/vmclock"
 	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/disk/datadir"
 	"github.com/puckett-rail/puckett/internal/disk/diskfault"
-	"github.com/puckett-rail/puckett/internal/disk/storage"
-	"github.com/puckett-rail/puckett/internal/disk/wal"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/net/pki"
 	"github.com/puckett-rail/puckett/internal/net/placement"
 	"github.com/puckett-rail/puckett/internal/node/admin"
+	"github.com/puckett-rail/puckett/internal/node/move"
 	"github.com/puckett-rail/puckett/internal/node/server"
 )
 
-// corruptionBackoff separates repeated attempts to replace corrupt files.
-const corruptionBackoff = time.Second
+// vmClockVariable is the environment variable that replaces vmclock.DefaultPath.
+const vmClockVariable = "PUCKETT_VMCLOCK_DEVICE"
 
 // Config describes a node.
 type Config struct {
@@ -71,21 +72,22 @@ type node struct {
 	// locations is at least as current as configured.
 	locations *placement.Table
 	startTime time.Time
-	directory dataDirectory
-	marker    *marker
-	fs        *retryingFS
+	vmClock   vmclock.Counter
 
-	writeRecorder *writeRecorder
+	// machine and instance describe Cluster and Self.
+	machine   *datadir.Machine
+	instance  *datadir.Instance
+	directory *datadir.Directory
+	marker    *datadir.Marker
+	fs        *datadir.RetryingFS
+	// recorder is that of the last loop, or of the destination of a move.
+	recorder atomic.Pointer[datadir.Recorder]
 	// injector is nil unless EnableFaultInjection is set.
 	injector            *diskfault.Injector
 	continueSignalCount atomic.Uint64
 
-	move   atomic.Pointer[admin.Move]
-	source *moveSource
-	// destination is nil unless the process started as the destination of a move.
-	destination *moveDestination
-	// closedLogFileNames has the result of wal.Log.ListFiles if the last loop opened its log. Others
-	// may read it once moveSource.replicaStopped is closed.
+	*move.Mover
+	// closedLogFileNames is the result of ListClosedLogFiles.
 	closedLogFileNames []string
 
 	// sharingNodeCount is the number of nodes that divide the memory of the host, or 0 if memory_bytes is set.
@@ -127,7 +129,6 @@ func runNode(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	defer n.directory.root.Close()
 	syncConfiguration(ctx, config.Cluster, config.Logger)
 	listener, err := n.openListener("HTTP", n.getInstance().HTTPListenAddress)
 	if err != nil {
@@ -141,9 +142,9 @@ func runNode(ctx context.Context, config Config) error {
 	defer stopLoop()
 	serverResult, loopResult := make(chan error, 1), make(chan error, 1)
 	go func() { serverResult <- httpServer.Serve(listener) }()
-	go func() { loopResult <- errors.Join(n.runInstance(loopContext), n.close()) }()
+	go func() { loopResult <- errors.Join(n.RunInstance(loopContext), n.close()) }()
 	go n.runMaintenance(loopContext)
-	go n.recordWritesPeriodically(loopContext)
+	go n.syncRecordPeriodically(loopContext)
 	go n.eraseDirectoriesPeriodically(loopContext)
 	go n.credentials.WatchFiles(loopContext)
 
@@ -174,16 +175,12 @@ func newNode(config Config) (*node, error) {
 	if n.Cluster, err = config.Cluster.MergeEntries([]placement.Entry{instance.GetEntry()}); err != nil {
 		return nil, err
 	}
-	if err := checkDirectoryChoice(n.Cluster, n.Self, instance.Location != config.Cluster.Nodes[n.Self].Location); err != nil {
+	n.machine = newMachine(n.Cluster)
+	n.instance = &n.machine.Instances[n.Self]
+	if err := n.checkStart(instance.Location != config.Cluster.Nodes[n.Self].Location); err != nil {
 		return nil, err
 	}
-	if config.InitializesDirectory {
-		if err := initializeUnusedDirectory(config.Cluster, n.Self, n.Logger); err != nil {
-			return nil, err
-		}
-	}
-	n.writeRecorder = &writeRecorder{path: getWriteRecordPath(n.Cluster, instance), replicaNumber: n.Self.GetReplica()}
-	n.fs = &retryingFS{FS: vfs.Default, logger: config.Logger}
+	n.fs = datadir.NewRetryingFS(vfs.Default, config.Logger)
 	if config.EnableFaultInjection {
 		n.injector = diskfault.NewInjector(vfs.Default)
 		n.fs.FS = n.injector
@@ -207,25 +204,51 @@ func newNode(config Config) (*node, error) {
 	if n.credentials, err = config.Cluster.LoadNodeCredentials(config.Logger); err != nil {
 		return nil, err
 	}
-	if n.directory, err = lockDirectory(instance.DataDirectory); err != nil {
-		return nil, err
+	if n.vmClock, err = vmclock.Open(cmp.Or(os.Getenv(vmClockVariable), vmclock.DefaultPath)); err != nil {
+		n.Logger.Warn("a restore of this virtual machine with its memory would go unnoticed", "error", err)
 	}
-	if n.directory.descriptorPath == "" {
-		n.Logger.Warn("/proc is not mounted; stop the node before a rename of its data directory or a mount over it", "directory", instance.DataDirectory)
-	}
-	if n.marker, err = openMarker(getMarkerLocation(n.Cluster, n.Self), n.Logger); err != nil {
-		return nil, errors.Join(err, n.directory.close())
-	}
-	if err := n.prepareMove(); err != nil {
-		return nil, errors.Join(err, n.marker.close(), n.directory.close())
-	}
-	n.startedEmpty.Store(n.directory.isEmpty())
-	return n, nil
+	return n, n.lockFiles()
 }
 
-// close releases the locks. directory.root stays open, because syncStopToken runs afterwards. The directory stays
-// pinned until the process exits, because an abandoned job of the store could otherwise follow a reused descriptor.
-func (n *node) close() error { return errors.Join(n.marker.close(), n.directory.file.Close()) }
+// checkStart precedes every change of the data directory. isIncoming is true for the destination of a move.
+func (n *node) checkStart(isIncoming bool) error {
+	role := n.getRole()
+	if isIncoming {
+		role = datadir.RoleDestination
+	}
+	if err := checkDirectory(n.machine, n.instance, role); err != nil || !n.InitializesDirectory {
+		return err
+	}
+	return initializeUnusedDirectory(n.configured, n.Self, n.Logger)
+}
+
+// getRole returns the role of an instance that is not, or no longer, the destination of a move.
+func (n *node) getRole() datadir.Role { return datadir.RoleReplica }
+
+// lockFiles takes the data directory and the marker, and continues any move.
+func (n *node) lockFiles() (err error) {
+	if n.directory, err = datadir.Lock(n.instance.Directory); err != nil {
+		return err
+	}
+	if !n.directory.IsPinned() {
+		n.Logger.Warn("/proc is not mounted; stop the node before a rename of its data directory or a mount over it", "directory", n.instance.Directory)
+	}
+	if n.marker, err = datadir.OpenMarker(n.machine.LocateMarker(n.instance.Name), n.vmClock.GetGeneration(), n.Logger); err != nil {
+		return errors.Join(err, n.directory.Close())
+	}
+	n.Mover, err = move.New(move.Config{
+		Node: n, Self: n.Self, Configured: n.configured, Cluster: n.Cluster, Machine: n.machine, Locations: n.locations,
+		Credentials: &n.credentials.Credentials, Directory: n.directory, FS: n.fs, Logger: n.Logger,
+	})
+	if err != nil {
+		return errors.Join(err, n.marker.Close(), n.directory.Close())
+	}
+	n.startedEmpty.Store(n.directory.IsEmpty())
+	return nil
+}
+
+// close releases the locks.
+func (n *node) close() error { return errors.Join(n.marker.Close(), n.directory.Unlock()) }
 
 func (n *node) openListener(portName, address string) (net.Listener, error) {
 	listener, err := net.Listen("tcp", address)
@@ -233,58 +256,6 @@ func (n *node) openListener(portName, address string) (net.Listener, error) {
 		return nil, fmt.Errorf("open the %s port of node %v: %w", portName, n.Self, err)
 	}
 	return listener, nil
-}
-
-// runReplica runs the event loop until ctx ends. After corruption it starts again without data.
-func (n *node) runReplica(ctx context.Context) error {
-	for {
-		err := n.runGuardedLoop(ctx)
-		if errors.Is(err, errReopen) {
-			if err = n.applyMemoryShare(); err == nil {
-				n.Logger.Info("reopening the files with less memory", "memory_bytes", n.tuning.Storage.MemoryBytes)
-				continue
-			}
-		}
-		if !errors.Is(err, wal.ErrCorrupt) && !errors.Is(err, storage.ErrCorrupt) && !errors.Is(err, replica.ErrCorrupt) {
-			return err
-		}
-		n.Logger.Error("quarantining corrupt files; a peer will supply the data",
-			"error", err, "directory", n.directory.getPath(CorruptDirectoryName))
-		if err := n.fs.retryOperation(func() error { return n.directory.quarantineFiles(n.fs.FS.Rename) }); err != nil {
-			return fmt.Errorf("quarantine corrupt files: %w", err)
-		}
-		if n.corruptions.Add(1) > 1 {
-			_ = retry.Sleep(ctx, corruptionBackoff) // The next runLoop returns if ctx has ended.
-		}
-	}
-}
-
-func (n *node) runLoop(ctx context.Context, guard *guardedFS) error {
-	n.closedLogFileNames = nil
-	if err := n.prepareDirectory(ctx); errors.Is(err, context.Canceled) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	if n.startedEmpty.Load() {
-		n.newRecoveryPacer().waitForStartSlot(ctx)
-	}
-	loop, err := retryWithResult(n.fs, func() (*eventLoop, error) { return n.openLoop(ctx, guard) })
-	if err != nil {
-		return err
-	}
-	loop.abandonments.Store(&n.storeAbandonments)
-	go guard.stopLoopOnReplacement(loop)
-	if err = n.publishLoop(loop); err == nil {
-		n.Logger.Info("node started", "cluster", n.Cluster.ClusterID.String(), "started_empty", n.startedEmpty.Load(), "uptime", n.getUptime())
-		err = loop.runIterations(ctx)
-		n.saveStopToken()
-		n.logWriteRecordError(n.writeRecorder.updateRecord(false))
-	}
-	if err = errors.Join(err, n.publishLoop(nil), loop.close()); err == nil {
-		n.closedLogFileNames = loop.log.ListFiles()
-	}
-	return err
 }
 
 // publishLoop makes loop, which may be nil, the target of administrative calls, and gives it the
@@ -315,5 +286,5 @@ func (n *node) getLoop() (*eventLoop, error) {
 	return n.loop, nil
 }
 
-// getUptime is the monotonic clock of the core.
-func (n *node) getUptime() time.Duration { return time.Since(n.startTime) }
+// GetUptime is the monotonic clock of the core.
+func (n *node) GetUptime() time.Duration { return time.Since(n.startTime) }

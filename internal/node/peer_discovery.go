@@ -29,7 +29,7 @@ func (n *node) discoverPeersPeriodically(ctx context.Context) {
 func (n *node) discoverPeers(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, peerDiscoveryInterval)
 	defer cancel()
-	observer := n.newMonitor()
+	observer := n.NewMonitor()
 	defer observer.CloseConnections()
 	var requests sync.WaitGroup
 	for _, peer := range n.Self.ListPeers() {

@@ -51,15 +51,12 @@ func (n *node) describeProcess() admin.Process {
 	usage := readResourceUsage()
 	samples := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}}
 	metrics.Read(samples)
-	diskUsage, _ := vfs.Default.GetDiskUsage(n.directory.getPath()) // It is zero after an error.
-	uptime, replicaStartUptime := n.getUptime(), time.Duration(0)
-	if n.destination != nil {
-		replicaStartUptime = time.Duration(n.destination.replicaStartUptime.Load())
-	}
+	diskUsage, _ := vfs.Default.GetDiskUsage(n.directory.GetPath()) // It is zero after an error.
+	uptime := n.GetUptime()
 	return admin.Process{
 		PID:             os.Getpid(),
 		Uptime:          uptime,
-		ReplicaUptime:   uptime - replicaStartUptime,
+		ReplicaUptime:   uptime,
 		WallClock:       wallclock.Now(),
 		UserTime:        time.Duration(usage.Utime.Nano()),
 		SystemTime:      time.Duration(usage.Stime.Nano()),
@@ -69,7 +66,7 @@ func (n *node) describeProcess() admin.Process {
 		GCCycles:        samples[1].Value.Uint64(),
 		StartedEmpty:    n.startedEmpty.Load(),
 		Corruptions:     n.corruptions.Load(),
-		IsDiskFull:      n.fs.isFull(),
+		IsDiskFull:      n.fs.IsFull(),
 		DiskFreeBytes:   diskUsage.AvailBytes,
 		DiskTotalBytes:  diskUsage.TotalBytes,
 		ProcessorCount:  runtime.GOMAXPROCS(0),

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/disk/datadir"
 	"github.com/puckett-rail/puckett/internal/disk/diskfault"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/node"
@@ -186,6 +187,21 @@ func TestCorruptFilesAreSetAsideAtStart(t *testing.T) {
 		})
 		_, err := os.Stat(filepath.Join(f.getDataDirectory(0), node.CorruptDirectoryName, node.LogDirectoryName))
 		f.requireSuccess(err)
+	}
+	f.verifyBalances()
+}
+
+func TestCorruptTableLeavesTheLogInPlace(t *testing.T) {
+	f := startFixture(t)
+	f.waitForCheckpoint(0)
+	f.requireSuccess(f.Kill(0))
+	directory := f.getDataDirectory(0)
+	expectedLogID := datadir.FindLastWrite(0, directory).Frame.LogID
+	f.damageFiles(0, "store/tables/*.sst")
+	f.requireSuccess(f.Start(0))
+	f.waitForStatus(0, "recovers from the damage", func(status admin.Status) bool { return status.Process.Corruptions == 1 && status.IsReady })
+	if actual := datadir.FindLastWrite(0, directory).Frame.LogID; actual != expectedLogID || !datadir.HasEntry(directory, "corrupt/store") {
+		t.Errorf("the log has ID %x, expected %x and the former store in corrupt/", actual, expectedLogID)
 	}
 	f.verifyBalances()
 }

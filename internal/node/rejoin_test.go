@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -8,8 +9,10 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/net/transport"
 	"github.com/puckett-rail/puckett/internal/node/admin"
+	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
 )
 
 func getZone(replica int) []wire.Address {
@@ -65,7 +68,7 @@ func TestDiskRolledBackWithItsMarkerRejoins(t *testing.T) {
 	f.requireSuccess(os.CopyFS(directory, os.DirFS(copyDirectory)))
 	f.requireSuccess(os.WriteFile(paths[0], marker, 0o600))
 	// Without the write record, only the peers have evidence of the rollback.
-	f.requireSuccess(os.Remove(fmt.Sprintf("%s/directories/%v-0.1.last-write", f.GetConfig().GetDirectory(), f.GetConfig().ClusterID)))
+	f.requireSuccess(os.Remove(fmt.Sprintf("%s/directories/%v-0.1.record", f.GetConfig().GetDirectory(), f.GetConfig().ClusterID)))
 	f.requireSuccess(f.Start(1))
 	if actual := f.waitUntilReady(1).Incarnation; actual <= incarnation {
 		t.Errorf("incarnation %d, expected a handshake to raise it above %d", actual, incarnation)
@@ -115,5 +118,35 @@ func TestLeadersStayInZoneThatReachesBothOthers(t *testing.T) {
 		t.Errorf("%d leadership transfers, expected at most %d", count, 2*shardCount)
 	}
 	dropMessages(nil)
+	f.verifyBalances()
+}
+
+// The test replaces the hypervisor's page by a file, and changes its counter as a restore does.
+func TestRestoreOfTheVirtualMachineCountsAsAReboot(t *testing.T) {
+	const flagsOffset, generationOffset = 24, 104
+	page := make([]byte, os.Getpagesize())
+	copy(page, "VCLK\x00\x10")
+	page[flagsOffset+1] = 1
+	device, err := os.Create(filepath.Join(t.TempDir(), "vmclock"))
+	requireSuccess(t, err)
+	defer device.Close()
+	_, err = device.Write(page)
+	requireSuccess(t, err)
+	t.Setenv("PUCKETT_VMCLOCK_DEVICE", device.Name())
+	f := startFixtureOnCluster(t, clustertest.StartLayout(t, clusterfile.Layout{ShardCount: shardCount}))
+
+	// Node 0.0 is running at the time of the snapshot, and 0.1 has left only its marker.
+	running, stopped := f.waitUntilReady(0), f.waitUntilReady(1)
+	f.requireSuccess(f.Kill(1))
+	_, err = device.WriteAt([]byte{1}, generationOffset)
+	f.requireSuccess(errors.Join(err, f.Start(1)))
+	for address, before := range []admin.Status{running, stopped} {
+		f.waitForStatus(wire.Address(address), "has completed another handshake", func(status admin.Status) bool {
+			return status.IsReady && status.Incarnation > before.Incarnation
+		})
+	}
+	if actual := f.waitUntilReady(0).Process.PID; actual != running.Process.PID {
+		t.Errorf("PID %d, expected %d", actual, running.Process.PID)
+	}
 	f.verifyBalances()
 }

@@ -27,7 +27,7 @@ func TestRunningNodesWriteNothingToReplacementsOfTheirDirectories(t *testing.T) 
 	nodes := f.GetConfig().GetAllNodes()
 	// A node exits if its directory is replaced before its join.
 	f.waitUntil("all nodes have recorded their joins", func() bool {
-		paths, err := filepath.Glob(filepath.Join(f.GetConfig().GetDirectory(), "directories", "*.json"))
+		paths, err := filepath.Glob(filepath.Join(f.GetConfig().GetDirectory(), "directories", "*.record"))
 		return err == nil && len(paths) == len(nodes)
 	})
 	for _, address := range nodes {

@@ -20,7 +20,7 @@ const (
 	drainTimeout      = 5 * time.Second
 	checkpointTimeout = 3 * time.Second
 	closeTimeout      = 2 * time.Second
-	tokenSyncTimeout  = time.Second
+	recordSyncTimeout = time.Second
 
 	// redirectPeriod is how long a former leader still tells clients and other shards its successor.
 	redirectPeriod       = 100 * time.Millisecond
@@ -39,8 +39,8 @@ func (n *node) shutDown(httpServer *server.Server, stopLoop context.CancelFunc, 
 	redirectEnd := time.Now().Add(redirectPeriod)
 	runShutdownStep(n.Logger, "finish HTTP calls", drainTimeout, httpServer.Shutdown)
 	runShutdownStep(n.Logger, "write a checkpoint", checkpointTimeout, func(ctx context.Context) error {
-		// Without a descriptorPath, the open manifest would list a table that is written to the other directory.
-		if err := n.directory.checkNotReplaced(n.directory.getPath()); err != nil {
+		// Unless the directory is pinned, the open manifest would list a table that is written to the other directory.
+		if err := n.directory.CheckNotReplaced(n.directory.GetPath()); err != nil {
 			return err
 		}
 		return n.waitForReplica(ctx, (*replica.Replica).RequestCheckpoint, func(loop *eventLoop) bool {
@@ -51,7 +51,7 @@ func (n *node) shutDown(httpServer *server.Server, stopLoop context.CancelFunc, 
 	stopLoop()
 	select {
 	case err := <-loopResult:
-		runShutdownStep(n.Logger, "sync the stop token", tokenSyncTimeout, n.awaitTokenSync)
+		runShutdownStep(n.Logger, "sync the machine record", recordSyncTimeout, n.awaitRecordSync)
 		n.Logger.Info("node stopped", "duration", time.Since(startTime))
 		return err
 	case <-time.After(closeTimeout):
@@ -59,17 +59,13 @@ func (n *node) shutDown(httpServer *server.Server, stopLoop context.CancelFunc, 
 	}
 }
 
-// awaitTokenSync syncs the write record and the stop token, and abandons both when ctx ends.
-func (n *node) awaitTokenSync(ctx context.Context) error {
-	done := make(chan struct{})
-	go func() {
-		n.logWriteRecordError(n.writeRecorder.updateRecord(true))
-		n.syncStopToken()
-		close(done)
-	}()
+// awaitRecordSync syncs the machine record, and abandons that when ctx ends.
+func (n *node) awaitRecordSync(ctx context.Context) error {
+	result := make(chan error, 1)
+	go func() { result <- n.syncRecord() }()
 	select {
-	case <-done:
-		return nil
+	case err := <-result:
+		return err
 	case <-ctx.Done():
 		return ctx.Err()
 	}

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"os"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -19,14 +20,14 @@ func TestNodeStartsWithTestOptionInItsClusterFile(t *testing.T) {
 		t.Fatalf("a new cluster file has a test option:\n%s", content)
 	}
 	requireSuccess(t, started.Kill(0))
-	requireSuccess(t, os.WriteFile(path, append(content, "tuning: {disable_in_doubt_refusal: 'true'}\n"...), 0o600))
+	// Only the files of earlier releases could have one.
+	earlierContent := regexp.MustCompile(`(?m)^format_version: \d+`).ReplaceAllString(string(content), "format_version: 1")
+	requireSuccess(t, os.WriteFile(path, []byte(earlierContent+"tuning: {disable_in_doubt_refusal: 'true'}\n"), 0o600))
 	requireSuccess(t, started.Start(0))
 	requireSuccess(t, started.WaitUntilServing(t.Context(), 0))
 	output, err := os.ReadFile(started.GetLogPath(0))
 	requireSuccess(t, err)
-	for _, expected := range []string{"ignoring removed switches and test options", "disable_in_doubt_refusal", "test_options=map[concurrency:locking]"} {
-		if !strings.Contains(string(output), expected) {
-			t.Errorf("the node's log lacks %q:\n%s", expected, output)
-		}
+	if expected := "test_options=map[concurrency:locking]"; strings.Count(string(output), expected) != 2 {
+		t.Errorf("the node's log lacks %q for one of its two starts:\n%s", expected, output)
 	}
 }

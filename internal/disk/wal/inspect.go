@@ -1,7 +1,9 @@
 package wal
 
 import (
+	"cmp"
 	"iter"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,32 +13,51 @@ import (
 
 // The functions of this file write nothing, so another process may have the log open.
 
-// readIntactFrames yields the frames of the log in directory, in no order. It skips files that it cannot read.
-func readIntactFrames(directory string) iter.Seq2[logHeader, scannedFrame] {
-	return func(yield func(logHeader, scannedFrame) bool) {
+// readSegments yields the intact frames of each file of the log in directory, from the newest to the oldest, and whether no
+// older file can have a later frame. It skips files that it cannot read.
+func readSegments(directory string) iter.Seq2[[]scannedFrame, bool] {
+	return func(yield func([]scannedFrame, bool) bool) {
 		header, err := readHeaderFile(vfs.Default, directory)
 		if err != nil {
 			return
 		}
 		entries, _ := os.ReadDir(directory) // A partial list still has whole files.
+		var candidates []*segment
 		for _, entry := range entries {
-			candidate := &segment{path: filepath.Join(directory, entry.Name())}
+			path := filepath.Join(directory, entry.Name())
+			candidates = append(candidates, &segment{path: path, firstFrame: findFirstFrameNumber(path, header.logID)})
+		}
+		slices.SortFunc(candidates, func(a, b *segment) int { return cmp.Compare(b.firstFrame, a.firstFrame) })
+		for _, candidate := range candidates {
 			data, _ := os.ReadFile(candidate.path) // Partial content still has whole frames.
 			frames, _ := scanFrames(candidate, data, header.logID)
-			for _, found := range frames {
-				if !yield(header, found) {
-					return
-				}
+			if !yield(frames, len(frames) > 0 && frames[0].number == candidate.firstFrame) {
+				return
 			}
 		}
 	}
 }
 
+// findFirstFrameNumber is Log.readFirstFrameNumber for a log that is not open.
+func findFirstFrameNumber(path string, logID uint64) uint64 {
+	data := make([]byte, frameHeaderSize)
+	if file, err := os.Open(path); err == nil {
+		defer file.Close()
+		_, _ = file.ReadAt(data, 0) // A partial header is not valid.
+	}
+	if header, isValid := decodeFrameHeader(data, logID); isValid {
+		return header.number
+	}
+	return math.MaxUint64
+}
+
 // HasIndexAbove reports whether an intact frame of the log in directory has an entry or a base above index.
 func HasIndexAbove(directory string, index uint64) bool {
-	for _, found := range readIntactFrames(directory) {
-		if found.baseIndex > index || slices.ContainsFunc(found.entries, func(entry scannedEntry) bool { return entry.index > index }) {
-			return true
+	for frames := range readSegments(directory) {
+		for _, found := range frames {
+			if found.baseIndex > index || slices.ContainsFunc(found.entries, func(entry scannedEntry) bool { return entry.index > index }) {
+				return true
+			}
 		}
 	}
 	return false
@@ -48,23 +69,19 @@ type FrameID struct {
 	Number uint64 `json:"number"`
 }
 
-// FindLastFrame returns the last intact frame of the log in directory, or the zero value if it has none.
-func FindLastFrame(directory string) (last FrameID) {
-	for header, found := range readIntactFrames(directory) {
-		last = FrameID{LogID: header.logID, Number: max(last.Number, found.number)}
-	}
-	return last
-}
-
-// FindLastState returns the state in the last intact frame of the log in directory, or nil if it has none.
-func FindLastState(directory string) (state []byte) {
-	var lastNumber uint64
-	for _, found := range readIntactFrames(directory) {
-		if found.number > lastNumber {
-			lastNumber, state = found.number, found.state
+// FindLastFrame returns the last intact frame of the log in directory and its state, or zero values if it has none.
+func FindLastFrame(directory string) (last FrameID, state []byte) {
+	for frames, hasLastFrame := range readSegments(directory) {
+		for _, found := range frames {
+			if found.number > last.Number {
+				last, state = FrameID{LogID: found.logID, Number: found.number}, found.state
+			}
+		}
+		if hasLastFrame {
+			break
 		}
 	}
-	return state
+	return last, state
 }
 
 // CheckSegmentNames returns the error with which Open would refuse the name of a file in directory.

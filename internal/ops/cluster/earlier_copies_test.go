@@ -1,6 +1,7 @@
 package cluster_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -9,21 +10,26 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/disk/datadir"
 	"github.com/puckett-rail/puckett/internal/disk/wal"
 	"github.com/puckett-rail/puckett/internal/node"
-	"github.com/puckett-rail/puckett/internal/node/format1"
 	"github.com/puckett-rail/puckett/internal/tester/clienttest"
 	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 	"github.com/puckett-rail/puckett/kv"
 )
+
+// formatFirstIdentity returns the identity of format 1.
+func (i *installation) formatFirstIdentity(address wire.Address) string {
+	return fmt.Sprintf("node %v of cluster %v", address, i.config.ClusterID)
+}
 
 // markAsFormat1 gives the used directories of nodes the identity of format 1, which records no host.
 func (i *installation) markAsFormat1(nodes ...wire.Address) {
 	requireNoError(i.t, os.RemoveAll(filepath.Join(i.directory, "directories")))
 	for _, address := range nodes {
 		directory := i.config.Nodes[address].DataDirectory
-		requireNoError(i.t, os.Remove(filepath.Join(directory, "host")))
-		requireNoError(i.t, wal.ReplaceIdentity(vfs.Default, filepath.Join(directory, node.LogDirectoryName), format1.FormatIdentity(i.config, address)))
+		requireNoError(i.t, os.Remove(filepath.Join(directory, datadir.ManifestFileName)))
+		requireNoError(i.t, wal.ReplaceIdentity(vfs.Default, filepath.Join(directory, node.LogDirectoryName), i.formatFirstIdentity(address)))
 	}
 }
 
@@ -95,7 +101,7 @@ func TestReplacementStartsOnAnInstallationCopyOfFormat1(t *testing.T) {
 	i := newInstallation(t, 1, 3)
 	spare := i.installMachines()[0]
 	logDirectory := filepath.Join(spare.config.Nodes[2].DataDirectory, node.LogDirectoryName)
-	requireNoError(t, wal.ReplaceIdentity(vfs.Default, logDirectory, format1.FormatIdentity(i.config, 2)))
+	requireNoError(t, wal.ReplaceIdentity(vfs.Default, logDirectory, i.formatFirstIdentity(2)))
 	i.requireCommand("up")
 	i.commitRow()
 	i.requireCommand("down", "--host", "127.0.0.3")

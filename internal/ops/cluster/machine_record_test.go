@@ -10,9 +10,19 @@ import (
 	"testing"
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/disk/datadir"
 	"github.com/puckett-rail/puckett/internal/node"
 	"github.com/puckett-rail/puckett/internal/node/admin"
 )
+
+func (i *installation) getRecordPath(address wire.Address) string {
+	return fmt.Sprintf("%s/directories/%v-%v.record", i.directory, i.config.ClusterID, address)
+}
+
+func (i *installation) readRecord(address wire.Address) (record datadir.MachineRecord) {
+	requireNoError(i.t, datadir.ReadJSONRecord(i.getRecordPath(address), &datadir.Instance{Address: address}, &record))
+	return record
+}
 
 // copyData copies the data directories of the stopped nodes to disk2.
 func (i *installation) copyData() {
@@ -47,11 +57,11 @@ func TestNodeRefusesAnOutdatedCopyWhileTheOriginalIsAbsent(t *testing.T) {
 			i.hideOriginalData()
 			i.editFile("cluster.yaml", "data_directory: data", "data_directory: disk2")
 			for _, address := range i.config.GetAllNodes() {
-				i.expectStartRefusal(address, "may be an outdated copy")
+				i.expectStartRefusal(address, "is an outdated copy")
 			}
 			// The error names this override.
 			for _, address := range i.config.GetAllNodes() {
-				requireNoError(t, os.Remove(fmt.Sprintf("%s/directories/%v-%v.json", i.directory, i.config.ClusterID, address)))
+				requireNoError(t, os.Remove(i.getRecordPath(address)))
 			}
 			// The restart markers of killed nodes still prove the loss.
 			if name == "killed" {
@@ -65,7 +75,7 @@ func TestNodeRefusesAnOutdatedCopyWhileTheOriginalIsAbsent(t *testing.T) {
 
 // changeFileSystemID gives the only record of node 0.1 the ID of another file system, because a mount needs privileges.
 func (i *installation) changeFileSystemID() {
-	name := fmt.Sprintf("directories/%v-0.1.json", i.config.ClusterID)
+	name := fmt.Sprintf("directories/%v-0.1.record", i.config.ClusterID)
 	i.editFile(name, regexp.MustCompile(`"file_system_id":\[.*?]`).FindString(i.readFile(name)), `"file_system_id":[1,2]`)
 }
 
@@ -76,37 +86,19 @@ func (i *installation) mountCopy() {
 	i.changeFileSystemID()
 }
 
-// runUntilTokenIsSynced repeats runAndStop, because node 0.1 exits without that sync if its disk stalls.
-func (i *installation) runUntilTokenIsSynced() {
-	waitUntil(newContext(i.t), i.t, func() bool {
-		i.runAndStop()
-		events, err := os.ReadFile(fmt.Sprintf("%s/directories/%v-0.1.token-log", i.directory, i.config.ClusterID))
-		return err == nil && strings.Contains(string(events), "synced "+i.readFile("data/0.1/stop-token"))
-	})
-}
-
 func TestNodeRefusesAnOutdatedCopyAtTheMountPointOfItsOriginal(t *testing.T) {
 	t.Parallel()
-	for name, testCase := range map[string]struct {
-		runNodes   func(*installation)
-		lacksToken bool
-	}{
-		"stopped":            {runNodes: (*installation).runAndStop},
-		"killed":             {runNodes: (*installation).runAndKill},
-		"copy without token": {runNodes: (*installation).runUntilTokenIsSynced, lacksToken: true},
-	} {
+	for name, runNodes := range map[string]func(*installation){"stopped": (*installation).runAndStop, "killed": (*installation).runAndKill} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			i := newInstallation(t, 1, 1)
 			i.runAndStop()
-			if i.copyData(); testCase.lacksToken {
-				requireNoError(t, os.Remove(filepath.Join(i.directory, "disk2/0.1/stop-token")))
-			}
-			testCase.runNodes(i)
+			i.copyData()
+			runNodes(i)
 			i.mountCopy()
 			i.expectStartRefusal(1, "is an outdated copy")
 			// The error names this override.
-			requireNoError(t, os.Remove(fmt.Sprintf("%s/directories/%v-0.1.json", i.directory, i.config.ClusterID)))
+			requireNoError(t, os.Remove(i.getRecordPath(1)))
 			requireNoError(t, node.CheckStart(i.loadConfig(), []wire.Address{1}))
 		})
 	}
@@ -141,7 +133,7 @@ func TestSwitchToACopyBeforeTheStopRefusesItAndKeepsTheOriginal(t *testing.T) {
 			}
 			i.hideOriginalData()
 			i.setDataLink("unmounted")
-			i.runUntilTokenIsSynced()
+			i.runAndStop()
 			i.copyData()
 			i.startAndAwaitJoins()
 			if i.commitRow(); isRename {
@@ -215,35 +207,23 @@ func TestCurrentFilesPassWithAnotherFileSystemID(t *testing.T) {
 	i.copyData()
 	i.mountCopy()
 	requireNoError(t, node.CheckStart(i.loadConfig(), []wire.Address{1}))
-	expectStart := func(token, recordedToken, events string) {
-		prefix := fmt.Sprintf("directories/%v-0.1.", i.config.ClusterID)
-		for name, content := range map[string]string{"data/0.1/stop-token": token, prefix + "stop-token": recordedToken, prefix + "token-log": "synced OLD\nrevoked OLD\n" + events} {
-			path := filepath.Join(i.directory, name)
-			if requireNoError(t, os.RemoveAll(path)); content != "absent" {
-				requireNoError(t, os.WriteFile(path, []byte(content), 0o600))
-			}
-		}
+	// A power loss can undo the updates of the write record since its last sync.
+	record := i.readRecord(1)
+	earlierWrite := record.Writes.LastWrite
+	earlierWrite.Frame.Number--
+	for _, writes := range []datadir.WriteRecord{{LastWrite: record.Writes.LastWrite}, {LastWrite: earlierWrite}, {}} {
+		record.Writes = writes
+		requireNoError(t, datadir.WriteMachineRecord(i.getRecordPath(1), record))
 		if err := node.CheckStart(i.loadConfig(), []wire.Address{1}); err != nil {
-			t.Errorf("token %q, recorded token %q, events %q: %v", token, recordedToken, events, err)
+			t.Errorf("write record %+v: %v", writes, err)
 		}
 	}
-	// A power loss during a stop can leave each unsynced file in any of these states.
-	states := []string{"absent", "", "NE", "\x00\x00\x00\x00", "NEW\n"}
-	for _, recordedToken := range states {
-		for _, token := range states {
-			expectStart(token, recordedToken, "")
-		}
-		expectStart("NEW\n", recordedToken, "synced NEW\n")
-	}
-	// These result from a power loss during and after a join.
-	expectStart("absent", "absent", "synced NEW\n")
-	expectStart("absent", "absent", "synced NEW\nrevoked NEW\n")
 }
 
 func TestEmptiedDirectoryPassesAfterAPowerLossBeforeItsJoin(t *testing.T) {
 	t.Parallel()
 	i := newInstallation(t, 1, 1)
-	i.runUntilTokenIsSynced()
+	i.runAndStop()
 	requireNoError(t, errors.Join(os.RemoveAll(filepath.Join(i.directory, "data/0.1")), i.processes.Start(1)))
 	i.waitForNode(1, func(status admin.Status) bool { return status.HasOpenedFiles })
 	requireNoError(t, i.processes.Kill(1))
@@ -260,7 +240,7 @@ func TestNodeRefusesTheFormerDiskOfItsMountPoint(t *testing.T) {
 	i.runAndStop()
 	i.hideOriginalData()
 	requireNoError(t, os.Rename(filepath.Join(i.directory, "disk2"), filepath.Join(i.directory, "data")))
-	i.expectStartRefusal(1, "is outdated, because node 0.1 has since run on")
+	i.expectStartRefusal(1, "is an outdated copy: node 0.1 has since run on")
 }
 
 func TestCopyOfAKilledNodeNeedsItsOriginalForOneStart(t *testing.T) {
@@ -281,8 +261,10 @@ func TestCopyOfAKilledNodeNeedsItsOriginalForOneStart(t *testing.T) {
 func TestNodeExitsIfItCannotRecordItsJoin(t *testing.T) {
 	t.Parallel()
 	i := newInstallation(t, 1, 1)
-	// A file cannot replace a directory.
-	requireNoError(t, errors.Join(os.Mkdir(filepath.Join(i.config.Nodes[1].DataDirectory, "directory-number"), 0o700), i.processes.Start(0, 2)))
+	requireNoError(t, i.processes.Start(0, 2))
+	requireNoError(t, i.processes.WaitUntilListening(newContext(t), 0, 2))
+	// The records are absent, and cannot be created.
+	requireNoError(t, os.Symlink("absent/directories", filepath.Join(i.directory, "directories")))
 	i.expectNodeExit(1, "node 0.1 cannot continue without recording its data directory", "--id", "0.1")
 }
 

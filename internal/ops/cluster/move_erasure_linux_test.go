@@ -89,7 +89,7 @@ func TestCopyOfADestinationThatMissedTheCancellationIsErased(t *testing.T) {
 			machine.requireCommand("up", "--host", "127.0.0.4")
 			// A destination answers before it has recorded its directory, but copies only afterwards.
 			waitUntil(newContext(t), t, func() bool {
-				paths, err := filepath.Glob(filepath.Join(machine.directory, "directories", "*.destinations"))
+				paths, err := filepath.Glob(filepath.Join(machine.directory, "directories", "*-g1.record"))
 				return err == nil && len(paths) == 1
 			})
 			requireNoError(t, machine.newDestinationSupervisor().Kill(m.destination.Address))

@@ -6,11 +6,13 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/disk/datadir"
 	"github.com/puckett-rail/puckett/internal/node"
 	"github.com/puckett-rail/puckett/internal/node/admin"
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
@@ -43,7 +45,7 @@ func startMachines(machines []*installation) {
 
 // renameHosts makes the stopped installation one of foreignHosts.
 func (i *installation) renameHosts() {
-	paths, err := filepath.Glob(filepath.Join(i.directory, "data", "*", "host"))
+	paths, err := filepath.Glob(filepath.Join(i.directory, "data", "*", datadir.ManifestFileName))
 	requireNoError(i.t, err)
 	for _, path := range append(paths, i.config.Path) {
 		i.editFile(strings.TrimPrefix(path, i.directory), foreignHosts...)
@@ -243,7 +245,7 @@ func TestRestartStopsNoNodeBesideACopyOfASegment(t *testing.T) {
 
 func TestNodeRefusesASupersededDirectoryWhileTheLatestIsAbsent(t *testing.T) {
 	t.Parallel()
-	const defaultEntry, editedEntry, expectedText = `id: "0.1",`, `id: "0.1", data_directory: disk2,`, "is outdated, because node 0.1 has since run on"
+	const defaultEntry, editedEntry, expectedText = `id: "0.1",`, `id: "0.1", data_directory: disk2,`, "is an outdated copy: node 0.1 has since run on"
 	i := newInstallation(t, 1, 1)
 	i.requireCommand("up")
 	i.requireCommand("down")
@@ -274,14 +276,13 @@ func (i *installation) switchDirectories() (originalDirectory string) {
 
 func (i *installation) runAndStop() {
 	i.t.Helper()
-	// A node whose disk stalls exits without its stop token.
+	// A node whose disk stalls exits without recording its final frame.
 	waitUntil(newContext(i.t), i.t, func() bool {
 		i.requireCommand("up")
 		i.waitUntilAllReady()
 		i.commitRow()
 		i.requireCommand("down")
-		paths, err := filepath.Glob(filepath.Join(i.directory, "directories", "*.stop-token"))
-		return err == nil && len(paths) == len(i.config.Nodes)
+		return !slices.ContainsFunc(i.config.GetAllNodes(), func(address wire.Address) bool { return i.readRecord(address).Writes.FinalFrame.Number == 0 })
 	})
 }
 
@@ -298,7 +299,7 @@ func TestNodeRefusesFilesFromBeforeASwitchAtAnyPath(t *testing.T) {
 		configuredName = name
 		for _, outdatedDirectory := range []string{originalDirectory, earlierCopy} {
 			requireNoError(t, os.Rename(outdatedDirectory, filepath.Join(i.directory, name)))
-			i.expectStartRefusal(1, "is outdated, because node 0.1 has since run on")
+			i.expectStartRefusal(1, "is an outdated copy: node 0.1 has since run on")
 			requireNoError(t, os.Rename(filepath.Join(i.directory, name), outdatedDirectory))
 		}
 	}
@@ -350,7 +351,7 @@ func TestNodeRefusesAnAbsentDirectoryWhoseVolumeIsNotMounted(t *testing.T) {
 	requireNoError(t, os.RemoveAll(i.config.Nodes[1].DataDirectory))
 	requireNoError(t, node.CheckStart(i.config, []wire.Address{1}))
 	// A mount needs privileges, so the record gets a mount point that is an ordinary directory.
-	paths, err := filepath.Glob(filepath.Join(i.directory, "directories", "*0.1.json"))
+	paths, err := filepath.Glob(filepath.Join(i.directory, "directories", "*0.1.record"))
 	requireNoError(t, err)
 	content, mountPoint := i.readFile(strings.TrimPrefix(paths[0], i.directory)), filepath.Join(i.directory, "data")
 	content = regexp.MustCompile(`"mount_point":"[^"]+"`).ReplaceAllLiteralString(content, `"mount_point":"`+mountPoint+`"`)

@@ -1,26 +1,25 @@
 package cluster_test
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/disk/datadir"
 	"github.com/puckett-rail/puckett/internal/disk/wal"
 	"github.com/puckett-rail/puckett/internal/node"
 	"github.com/puckett-rail/puckett/internal/node/admin"
 	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 	"github.com/puckett-rail/puckett/kv"
 )
-
-func (i *installation) getWriteRecordName(address wire.Address) string {
-	return fmt.Sprintf("directories/%v-%v.last-write", i.config.ClusterID, address)
-}
 
 func (i *installation) killAndRemoveMarkers() {
 	requireNoError(i.t, i.processes.Kill(0, 1, 2))
@@ -111,10 +110,9 @@ func TestOutdatedCopiesAtTheSamePathWaitForTheirOriginals(t *testing.T) {
 
 // countRecordsAboveCopy returns the number of nodes whose write record has a later frame than their copy in disk2.
 func (i *installation) countRecordsAboveCopy() (nodeCount int) {
-	const frameFieldIndex = 3
 	for _, address := range i.config.GetAllNodes() {
-		copied := wal.FindLastFrame(filepath.Join(i.directory, "disk2", address.String(), node.LogDirectoryName))
-		if strings.Fields(i.readFile(i.getWriteRecordName(address)))[frameFieldIndex] > fmt.Sprintf("%016x", copied.Number) {
+		copied := datadir.FindLastWrite(address, filepath.Join(i.directory, "disk2", address.String()))
+		if i.readRecord(address).Writes.LastWrite.Frame.Number > copied.Frame.Number {
 			nodeCount++
 		}
 	}
@@ -156,7 +154,9 @@ func TestCurrentFilesPassWithAnEarlierOrTornWriteRecord(t *testing.T) {
 	t.Parallel()
 	i := newInstallation(t, 1, 1)
 	i.runAndKill()
-	contents := []string{i.readFile(i.getWriteRecordName(0)), "f" + i.readFile(i.getWriteRecordName(1))[1:], ""}
+	contents := i.readRecordFiles()
+	contents[1] = strings.Replace(contents[1], `"writes":"0`, `"writes":"f`, 1)
+	contents[2] = regexp.MustCompile(`"writes":"\w+"`).ReplaceAllLiteralString(contents[2], `"writes":""`)
 	i.runAndStop()
 	i.replaceWriteRecords(contents)
 	i.runAndStop()
@@ -167,9 +167,16 @@ func TestCurrentFilesPassWithAnEarlierOrTornWriteRecord(t *testing.T) {
 	}
 }
 
+func (i *installation) readRecordFiles() (contents []string) {
+	for _, address := range i.config.GetAllNodes() {
+		contents = append(contents, i.readFile(strings.TrimPrefix(i.getRecordPath(address), i.directory)))
+	}
+	return contents
+}
+
 func (i *installation) replaceWriteRecords(contents []string) {
 	for index, content := range contents {
-		requireNoError(i.t, os.WriteFile(filepath.Join(i.directory, i.getWriteRecordName(wire.Address(index))), []byte(content), 0o600))
+		requireNoError(i.t, os.WriteFile(i.getRecordPath(wire.Address(index)), []byte(content), 0o600))
 	}
 }
 
@@ -183,17 +190,27 @@ func (i *installation) setFormat3Identities() {
 	}
 }
 
+// migrateWithoutStart makes the first start of each node fail after its migration, before any write of its log.
+func (i *installation) migrateWithoutStart() {
+	for _, instance := range i.config.Nodes {
+		path := filepath.Join(instance.DataDirectory, node.StoreDirectoryName)
+		requireNoError(i.t, errors.Join(os.Rename(path, path+".hidden"), os.WriteFile(path, nil, 0o600)))
+		i.expectNodeExit(1, "not a directory", "--id", instance.Address.String())
+		requireNoError(i.t, errors.Join(os.Remove(path), os.Rename(path+".hidden", path)))
+	}
+}
+
 func TestUpgradeRecognizesOutdatedDirectoriesByTheSavedOutput(t *testing.T) {
 	t.Parallel()
 	for name, testCase := range map[string]struct {
-		runBeforeCopy    func(*installation)
-		isMigrated       bool
-		hasRecoveryEpoch bool
+		runBeforeCopy func(*installation)
+		isInterrupted bool
+		hasHistory    bool
 	}{
 		"later handshake":         {runBeforeCopy: (*installation).runAndStop},
 		"only a later election":   {runBeforeCopy: (*installation).runAndKill},
-		"interrupted first start": {runBeforeCopy: (*installation).runAndStop, isMigrated: true},
-		"no write record":         {runBeforeCopy: (*installation).runAndStop, isMigrated: true, hasRecoveryEpoch: true},
+		"interrupted first start": {runBeforeCopy: (*installation).runAndStop, isInterrupted: true},
+		"no write record":         {runBeforeCopy: (*installation).runAndStop, hasHistory: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -205,15 +222,18 @@ func TestUpgradeRecognizesOutdatedDirectoriesByTheSavedOutput(t *testing.T) {
 			i.waitUntilAllReady()
 			requireNoError(t, i.processes.Kill(0, 1, 2))
 			i.runAndStop()
-			// An earlier release has left no write record, and before format 4 no directory recovery epoch.
+			// An earlier release has left no write record, and before format 4 no directory history.
 			for _, address := range i.config.GetAllNodes() {
-				requireNoError(t, os.Remove(filepath.Join(i.directory, i.getWriteRecordName(address))))
+				history, err := json.Marshal(i.readRecord(address).Locations)
+				if requireNoError(t, errors.Join(err, os.Remove(i.getRecordPath(address)))); testCase.hasHistory {
+					requireNoError(t, os.WriteFile(strings.TrimSuffix(i.getRecordPath(address), "record")+"json", history, 0o600))
+				}
 			}
-			if !testCase.hasRecoveryEpoch {
-				requireNoError(t, os.RemoveAll(filepath.Join(i.directory, "directories")))
-			}
-			if i.exchangeData(); !testCase.isMigrated {
+			if i.exchangeData(); !testCase.hasHistory {
 				i.setFormat3Identities()
+			}
+			if testCase.isInterrupted {
+				i.migrateWithoutStart()
 			}
 			requireNoError(t, i.checkOutdatedShardWaits())
 			i.requireCommand("down")
@@ -228,10 +248,7 @@ func TestKnownIssueCopyOfRunningNodesPassesAfterAnImmediatePowerLoss(t *testing.
 	t.Parallel()
 	i := newInstallation(t, 1, 1)
 	i.startAndAwaitJoins()
-	var contents []string
-	for _, address := range i.config.GetAllNodes() {
-		contents = append(contents, i.readFile(i.getWriteRecordName(address)))
-	}
+	contents := i.readRecordFiles()
 	i.copyRunningNodes()
 	i.sellSeat()
 	i.killAndRemoveMarkers()
