@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"log/slog"
 
 	"github.com/spf13/cobra"
 
@@ -19,7 +20,7 @@ func newClusterEraseUnusedCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := node.EraseUnusedDirectories(command.Context(), config, newLogger(command, false)); err != nil {
+			if err := node.EraseUnusedDirectories(command.Context(), config, slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))); err != nil {
 				return fmt.Errorf("erase the unused data directories: %w", err)
 			}
 			return nil

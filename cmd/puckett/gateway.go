@@ -2,10 +2,12 @@ package main
 
 import (
 	"errors"
+	"log/slog"
 	"os"
 
 	"github.com/spf13/cobra"
 
+	"github.com/puckett-rail/puckett/internal/base/logfile"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/node"
 )
@@ -16,7 +18,7 @@ const defaultGatewayAddress = "127.0.0.1:7399"
 func newGatewayCommand() *cobra.Command {
 	var config node.GatewayConfig
 	var clusterPath string
-	var isJSON bool
+	var logOptions logfile.Options
 	command := &cobra.Command{
 		Use:   "gateway",
 		Short: "Serve the API from a process without a replica",
@@ -28,15 +30,17 @@ write token to the nodes, such as that of PUCKETT_TOKEN_FILE. On SIGTERM it give
 time to notice, finishes the requests that it has started and exits.`,
 		Example: "  puckett gateway --cluster /var/lib/puckett/cluster.yaml --listen :7399",
 		Args:    cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) (err error) {
-			if clusterPath == "" {
-				return errors.New("--cluster FILE is required")
-			}
-			if config.Cluster, err = clusterfile.Load(clusterPath); err != nil {
-				return err
-			}
-			config.Logger = newLogger(command, isJSON)
-			return node.RunGateway(command.Context(), config)
+		RunE: func(command *cobra.Command, _ []string) error {
+			return runWithLog(logOptions, func(logger *slog.Logger) (err error) {
+				if clusterPath == "" {
+					return errors.New("--cluster FILE is required")
+				}
+				if config.Cluster, err = clusterfile.Load(clusterPath); err != nil {
+					return err
+				}
+				config.Logger = logger
+				return node.RunGateway(command.Context(), config)
+			})
 		},
 	}
 	flags := command.Flags()
@@ -46,7 +50,7 @@ time to notice, finishes the requests that it has started and exits.`,
 	flags.StringVar(&config.KeyPath, "tls-key", "", "PEM `FILE` with the key of --tls-certificate")
 	flags.IntVar(&config.CoreCount, "cores", node.DefaultGatewayCoreCount, "most cores to use; one carries about 50,000 streamed commits or 5,000 calls a second")
 	addDrainTimeFlag(command, &config.DrainTime)
-	flags.BoolVar(&isJSON, "log-json", false, logJSONUsage)
+	flags.BoolVar(&logOptions.IsJSON, "log-json", false, logJSONUsage)
 	command.MarkFlagsRequiredTogether("tls-certificate", "tls-key")
 	return command
 }

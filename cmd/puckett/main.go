@@ -17,6 +17,8 @@ import (
 // that a repeated Ctrl-C does not interrupt the removal of processes and files.
 const cleanupGracePeriod = 10 * time.Second
 
+const errorPrefix = "puckett:"
+
 func main() {
 	signals := []os.Signal{os.Interrupt, syscall.SIGTERM}
 	// nohup starts a process with SIGHUP ignored, and subscribing to the signal would undo that.
@@ -26,7 +28,9 @@ func main() {
 	ctx, stopSignals := signal.NotifyContext(context.Background(), signals...)
 	context.AfterFunc(ctx, func() { time.AfterFunc(cleanupGracePeriod, stopSignals) })
 	if err := executeCommand(ctx, newRootCommand(), os.Args[1:]); err != nil {
-		fmt.Fprintln(newGracefulWriter(ctx, os.Stderr), "puckett:", err)
+		if _, isLogged := errors.AsType[loggedError](err); !isLogged {
+			fmt.Fprintln(newGracefulWriter(ctx, os.Stderr), errorPrefix, err)
+		}
 		if errors.Is(err, node.ErrMoved) {
 			os.Exit(node.MovedExitCode)
 		}

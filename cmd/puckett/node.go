@@ -3,14 +3,12 @@ package main
 import (
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"os"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/puckett-rail/puckett/internal/base/fileutil"
 	"github.com/puckett-rail/puckett/internal/base/logfile"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/node"
@@ -20,8 +18,8 @@ import (
 
 func newNodeCommand() *cobra.Command {
 	var config node.Config
-	var clusterPath, nodeID, logPath string
-	var isJSON bool
+	var clusterPath, nodeID string
+	var logOptions logfile.Options
 	command := &cobra.Command{
 		Use:   "node",
 		Short: "Run one replica in the foreground",
@@ -32,33 +30,23 @@ directory is empty, outdated or corrupt copies the data from its peers by itself
 status 3 if its replica is on another host.`,
 		Example: "  puckett node --cluster /var/lib/puckett/cluster.yaml --id 0.1",
 		Args:    cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) (err error) {
+		RunE: func(command *cobra.Command, _ []string) error {
 			if err := cluster.RecordOwnPID(); err != nil {
 				return err
 			}
-			if clusterPath == "" || nodeID == "" {
-				return errors.New("both --cluster FILE and --id SHARD.REPLICA are required")
-			}
-			if logPath != "" {
-				logFile, err := logfile.Redirect(os.Stderr, logPath)
-				if err != nil {
+			return runWithLog(logOptions, func(logger *slog.Logger) (err error) {
+				if clusterPath == "" || nodeID == "" {
+					return errors.New("both --cluster FILE and --id SHARD.REPLICA are required")
+				}
+				if config.Cluster, err = clusterfile.Load(clusterPath); err != nil {
 					return err
 				}
-				command.SetErr(logFile)
-			}
-			if config.Cluster, err = clusterfile.Load(clusterPath); err != nil {
-				return err
-			}
-			if config.Self, err = config.Cluster.ParseNodeID(nodeID); err != nil {
-				return err
-			}
-			logger := newLogger(command, isJSON)
-			// A device or a pipe is not rotated.
-			if info, err := os.Lstat(logPath); err == nil && info.Mode().IsRegular() {
-				logger = addAuditFile(logger, logPath+auditLogSuffix, isJSON)
-			}
-			config.Logger = logger.With("node", config.Self.String())
-			return node.Run(command.Context(), config)
+				if config.Self, err = config.Cluster.ParseNodeID(nodeID); err != nil {
+					return err
+				}
+				config.Logger = logger.With("node", config.Self.String())
+				return node.Run(command.Context(), config)
+			})
 		},
 	}
 	flags := command.Flags()
@@ -70,9 +58,9 @@ status 3 if its replica is on another host.`,
 	flags.BoolVar(&config.EnableFaultInjection, "enable-fault-injection", false,
 		"let an administrator inject network, disk and clock faults (test clusters only)")
 	flags.StringToStringVar(&config.TestOptions, "test-option", nil, "option that reproduces a failure, as name=value (test clusters only)")
-	flags.StringVar(&logPath, "log-file", "", "append standard error to `FILE` and the audit log to FILE.audit*, and rotate them")
+	flags.StringVar(&logOptions.Path, "log-file", "", "append standard error to `FILE` and the audit log to FILE.audit*, and rotate them")
 	addDrainTimeFlag(command, &config.DrainTime)
-	flags.BoolVar(&isJSON, "log-json", false, logJSONUsage)
+	flags.BoolVar(&logOptions.IsJSON, "log-json", false, logJSONUsage)
 	return command
 }
 
@@ -85,18 +73,4 @@ func addDrainTimeFlag(command *cobra.Command, drainTime *time.Duration) {
 		}
 		return nil
 	}
-}
-
-const logJSONUsage = "log JSON objects instead of key=value lines"
-
-func newLogger(command *cobra.Command, isJSON bool) *slog.Logger {
-	return slog.New(newLogHandler(command.ErrOrStderr(), isJSON))
-}
-
-func newLogHandler(output io.Writer, isJSON bool) slog.Handler {
-	options := &slog.HandlerOptions{ReplaceAttr: fileutil.ResolveAttributePaths}
-	if isJSON {
-		return slog.NewJSONHandler(output, options)
-	}
-	return slog.NewTextHandler(output, options)
 }

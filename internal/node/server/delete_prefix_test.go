@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
@@ -19,7 +20,8 @@ func (e endpoint) beginDeletion(prefix string) string {
 }
 
 func TestRepeatedDeletePrefixRequestsKeepNewerRows(t *testing.T) {
-	config := clustertest.Start(t, 2).GetConfig()
+	testCluster := clustertest.Start(t, 2)
+	config := testCluster.GetConfig()
 	e := newEndpoint(t, config)
 	e.expectCommit("old", `{"put":{"key":"d/1","value":"old"}},{"put":{"key":"d/2","value":"old"}},{"put_counter":{"key":"d/3"}}`, http.StatusOK, "committed")
 	page := e.beginDeletion("d/")
@@ -33,6 +35,7 @@ func TestRepeatedDeletePrefixRequestsKeepNewerRows(t *testing.T) {
 	e.expectCall("DeletePrefix", strings.Replace(page, `"d/"`, `"d"`, 1), http.StatusBadRequest, "belongs to a deletion of the prefix")
 	e.expectCall("DeletePrefix", `{"prefix":"d/","page_token":"x"}`, http.StatusBadRequest, "malformed")
 
+	requireNoError(t, testCluster.Stop(0)) // This flushes the log.
 	log, err := os.ReadFile(filepath.Join(filepath.Dir(config.Path), "logs", "0.0.log"))
 	if expected := `action="delete-prefix d/" allowed=true remote=`; strings.Count(string(log), expected) != 2 {
 		t.Errorf("the log is %q with error %v, expected %q twice", log, err, expected)
@@ -41,11 +44,13 @@ func TestRepeatedDeletePrefixRequestsKeepNewerRows(t *testing.T) {
 
 func TestRepeatedDeletionsFillOnlyTheDeletionFileOfANode(t *testing.T) {
 	const requestCount = 200
-	config := clustertest.Start(t, 1).GetConfig()
+	testCluster := clustertest.Start(t, 1)
+	config := testCluster.GetConfig()
 	e := newEndpoint(t, config)
 	for range requestCount {
 		e.beginDeletion("absent/")
 	}
+	requireNoError(t, testCluster.Stop(0)) // This flushes the log.
 	countEntries := func(fileName string) int {
 		log, err := os.ReadFile(filepath.Join(config.GetDirectory(), "logs", fileName))
 		requireNoError(t, err)
@@ -62,10 +67,11 @@ func TestRepeatedDeletionsWithoutRowsDoNotFloodTheLog(t *testing.T) {
 	testCluster, logDirectory := clustertest.Start(t, 1), t.TempDir()
 	// The gateway's standard error is a temporary file.
 	t.Setenv("TMPDIR", logDirectory)
-	_, e := startGateway(t, testCluster)
+	gateway, e := startGateway(t, testCluster)
 	for range requestCount {
 		e.beginDeletion("absent/")
 	}
+	gateway.EndWithSignal(syscall.SIGTERM) // This flushes the log.
 	logPaths, err := filepath.Glob(filepath.Join(logDirectory, "puckett-gateway-*.log"))
 	if err != nil || len(logPaths) != 1 {
 		t.Fatalf("the gateway's logs are %q with error %v, expected one", logPaths, err)

@@ -1,4 +1,3 @@
-// Package logfile limits the size of a process's log by rotating its file.
 package logfile
 
 import (
@@ -6,7 +5,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -18,25 +16,23 @@ const (
 	backupCount = 3
 )
 
-// Writer appends to a file through a descriptor whose number never changes. With that of standard
-// error, a panic of the Go runtime goes to the current file. It is safe for concurrent use.
-type Writer struct {
+// rotatingWriter appends to a file through a descriptor whose number never changes. With that of standard
+// error, a panic of the Go runtime goes to the current file.
+type rotatingWriter struct {
 	path       string
 	descriptor *os.File
-
-	mutex     sync.Mutex
-	byteCount int64
+	byteCount  int64
 	// isRegular is false for a device or a pipe, which is never rotated.
 	isRegular bool
 }
 
-// Redirect makes descriptor refer to the end of the file at path, which it creates if necessary.
-func Redirect(descriptor *os.File, path string) (*Writer, error) {
-	w := &Writer{path: path, descriptor: descriptor}
+// redirect makes descriptor refer to the end of the file at path, which it creates if necessary.
+func redirect(descriptor *os.File, path string) (*rotatingWriter, error) {
+	w := &rotatingWriter{path: path, descriptor: descriptor}
 	return w, w.reopenFile()
 }
 
-func (w *Writer) reopenFile() error {
+func (w *rotatingWriter) reopenFile() error {
 	file, err := os.OpenFile(w.path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return fmt.Errorf("open log file: %w", err)
@@ -51,9 +47,7 @@ func (w *Writer) reopenFile() error {
 }
 
 // Write keeps record in one file. While the rotation fails, as without a free descriptor, the current file grows.
-func (w *Writer) Write(record []byte) (int, error) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
+func (w *rotatingWriter) Write(record []byte) (int, error) {
 	if w.isRegular && w.byteCount+int64(len(record)) > MaxBytes && w.renameFiles() == nil {
 		_ = w.reopenFile() // The next call tries again.
 	}
@@ -62,11 +56,8 @@ func (w *Writer) Write(record []byte) (int, error) {
 	return byteCount, err
 }
 
-// Close closes the descriptor that was passed to Redirect.
-func (w *Writer) Close() error { return w.descriptor.Close() }
-
 // renameFiles does nothing if the file is absent, so that repeated calls discard no backup.
-func (w *Writer) renameFiles() error {
+func (w *rotatingWriter) renameFiles() error {
 	if _, err := os.Lstat(w.path); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
@@ -78,4 +69,6 @@ func (w *Writer) renameFiles() error {
 	return os.Rename(w.path, w.getBackupPath(1))
 }
 
-func (w *Writer) getBackupPath(number int) string { return fmt.Sprintf("%s.%d", w.path, number) }
+func (w *rotatingWriter) getBackupPath(number int) string {
+	return fmt.Sprintf("%s.%d", w.path, number)
+}

@@ -14,7 +14,7 @@ func TestRotationKeepsTheLatestFilesAndMovesTheDescriptor(t *testing.T) {
 	}
 	defer descriptor.Close()
 	path := filepath.Join(t.TempDir(), "log")
-	writer, err := Redirect(descriptor, path)
+	writer, err := redirect(descriptor, path)
 	if err != nil {
 		t.Fatal(err)
 	}
