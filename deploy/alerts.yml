@@ -12,6 +12,24 @@ groups:
           summary: "{{ $value }} shards have no leader that Prometheus can reach"
           action: Run 'puckett cluster status'. If all shards serve, check the token and the network of Prometheus.
 
+      - alert: PuckettShardAwaitsOperator
+        expr: max by (shard) (puckett_awaiting_operator) == 1
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: "Two replicas of shard {{ $labels.shard }} have lost data, so it waits for an operator"
+          action: Restore a current data directory or a backup, or accept the loss with 'puckett cluster force-rejoin'.
+
+      - alert: PuckettLossAccepted
+        # The second condition covers a loss on a node whose clock was behind.
+        expr: >-
+          max by (shard) (puckett_accepted_loss_timestamp_seconds) > time() - 3600 > 0
+          or max by (shard) (puckett_accepted_loss_timestamp_seconds) > max by (shard) (puckett_accepted_loss_timestamp_seconds offset 1h)
+        labels: {severity: page}
+        annotations:
+          summary: "Shard {{ $labels.shard }} has continued without commits that it may have confirmed"
+          action: Reconcile recent orders with your own records, and create every feed again.
+
       - alert: PuckettNotMonitored
         expr: absent(up{job="puckett"})
         for: 30s

@@ -22,3 +22,25 @@ tests:
       - expr: *firing
         eval_time: 80m
         exp_samples: []
+  - interval: 1m
+    input_series:
+      - {series: 'puckett_awaiting_operator{shard="0"}', values: 0x99 1x5 0x99}
+      - {series: 'puckett_accepted_loss_timestamp_seconds{shard="0"}', values: 0x105 6360x99}
+      - {series: 'puckett_accepted_loss_timestamp_seconds{shard="1"}', values: 0x105 60x99}
+      - {series: 'puckett_accepted_loss_timestamp_seconds{shard="2"}', values: 0x205}
+    promql_expr_test:
+      - expr: &losses count by (alertname, shard) (ALERTS{alertstate="firing", alertname!="PuckettNotMonitored"})
+        eval_time: 30m
+        exp_samples: []
+      - expr: *losses
+        eval_time: 103m
+        exp_samples:
+          - {labels: '{alertname="PuckettShardAwaitsOperator", shard="0"}', value: 1}
+      - expr: *losses
+        eval_time: 110m
+        exp_samples:
+          - {labels: '{alertname="PuckettLossAccepted", shard="0"}', value: 1}
+          - {labels: '{alertname="PuckettLossAccepted", shard="1"}', value: 1}
+      - expr: *losses
+        eval_time: 180m
+        exp_samples: []

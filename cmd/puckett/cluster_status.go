@@ -119,11 +119,21 @@ func printOverview(output io.Writer, overview *monitor.Overview) error {
 	}
 	printSection(table, "SHARD\tSTATE\tZONE 0\tZONE 1\tZONE 2\tCOMMITS/S\tP99 MS\tQUEUED\tUNREACHABLE SHARDS", shardRows)
 	printSection(table, "NODE OR SHARD\tSTATE\tREASON", append(problemRows, shardProblemRows...))
+	printSection(table, "SHARD\tLAST ACCEPTED LOSS OF COMMITS", formatAcceptedLosses(overview))
 	printSection(table, "FEED\tSTATE\tACKNOWLEDGED\tSIZE LIMIT USED", feedRows)
 	printSection(table, "MOVING NODE\tSTEP\tFROM\tTO", moveRows)
 	printSection(table, "HOT KEY\tSHARD\tMODE\tWRITES/S\tQUEUE DEPTH\tHOLDERS", keyRows)
 	printSection(table, "IN-DOUBT ATTEMPT\tSHARDS\tCOORDINATOR\tAGE\tBLOCKS", attemptRows)
 	return table.Flush()
+}
+
+func formatAcceptedLosses(overview *monitor.Overview) (rows []string) {
+	for _, shard := range overview.Shards {
+		if !shard.AcceptedLossTime.IsZero() {
+			rows = append(rows, fmt.Sprintf("%d\t%s", shard.ID, shard.AcceptedLossTime.Format(time.RFC3339)))
+		}
+	}
+	return rows
 }
 
 func printSection(output io.Writer, header string, rows []string) {

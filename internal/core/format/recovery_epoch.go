@@ -23,6 +23,14 @@ func GetRecoveryEpoch(term uint64) RecoveryEpoch { return RecoveryEpoch(term >> 
 // GetFirstTerm returns the lowest term of the recovery epoch.
 func (h RecoveryEpoch) GetFirstTerm() uint64 { return uint64(h) << electionCountBits }
 
+// GetTime returns the start of the minute that h stands for in GetNext, or the zero time for 0.
+func (h RecoveryEpoch) GetTime() time.Time {
+	if h == 0 {
+		return time.Time{}
+	}
+	return time.Unix(int64(h)*60, 0).UTC()
+}
+
 // GetEndMilliseconds returns the end of the minute that h stands for in GetNext, as a Unix time.
 func (h RecoveryEpoch) GetEndMilliseconds() uint64 {
 	return (uint64(h) + 1) * uint64(time.Minute.Milliseconds())

@@ -73,6 +73,8 @@ type Shard struct {
 	IsTailOnly bool                           `json:"is_tail_only"`
 	Replicas   [keyspace.ReplicaCount]Replica `json:"replicas"`
 	Traffic    Traffic                        `json:"traffic"`
+	// AcceptedLossTime is the minute of the last accepted loss of commits, if there was one.
+	AcceptedLossTime time.Time `json:"accepted_loss_time,omitzero"`
 	// QueuedCount counts the requests that wait for admission or for a lock.
 	QueuedCount int `json:"queued_count"`
 	// UnreachableShards lists the shards that do not answer this one's leader.
@@ -142,6 +144,9 @@ func (o *Overview) addShard(config *clusterfile.Config, id keyspace.ShardID, cur
 		node := wire.GetNodeAddress(id, replica)
 		status := &current[node].status
 		shard.Replicas[replica] = describeReplica(config, node, &current[node])
+		if lossTime := status.RecoveryEpoch.GetTime(); lossTime.After(shard.AcceptedLossTime) {
+			shard.AcceptedLossTime = lossTime
+		}
 		if status.IsReady {
 			o.ReadyNodeCount++
 		} else if shard.Replicas[replica].State != ReplicaMoving {

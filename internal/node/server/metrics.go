@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/puckett-rail/puckett/internal/base/histogram"
+	"github.com/puckett-rail/puckett/internal/core/replica/rejoin"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/node/admin"
 )
@@ -61,6 +62,8 @@ func (s metricSink) addReplicaMetrics(status *admin.Status) {
 	s.addFlag("ready", status.IsReady, "1 if the replica has caught up and knows a leader.")
 	s.addFlag("serving", status.IsServing, "1 if the replica leads its shard and answers clients.")
 	s.addFlag("rejoined", status.HasRejoined, "1 if the replica has all the data that it may ever have acknowledged.")
+	s.addFlag("awaiting_operator", status.RejoinPhase == rejoin.PhaseAwaitingOperator, "1 if commits may be lost, and the replica waits for a current disk or an operator's consent.")
+	s.addGauge("accepted_loss_timestamp_seconds", uint64(max(status.RecoveryEpoch.GetTime().Unix(), 0)), "Minute of the shard's last accepted loss of commits, or 0.")
 	s.addFlag("excluded", status.IsExcluded, "1 if a peer has excluded the replica.")
 	s.addFlag("peer_excluded", status.IsExclusionConfirmed, "1 if the replica has excluded a peer, so that the other can reboot.")
 	s.addGauge("host_spare_percent", uint64(status.HostLoad.SparePercent), "Idle share of the host's CPU time. It is 0 in a cluster on one host.")
