@@ -16,8 +16,11 @@ spec:
   serviceName: puckett
   # Pod r is zone r, and has replica r of every shard.
   replicas: 3
+  # OrderedReady would wait for the first pod, which is not ready without a second.
   podManagementPolicy: Parallel
-  minReadySeconds: 10
+  # With Parallel, a RollingUpdate deletes a pod while another is unready, and ignores the PodDisruptionBudget.
+  # rollout.sh evicts the pods instead. The null removes the default of an existing StatefulSet.
+  updateStrategy: {type: OnDelete, rollingUpdate: null}
   selector:
     matchLabels: {app.kubernetes.io/name: puckett}
   template:
