@@ -162,8 +162,8 @@ groups:
           action: Enlarge it, add hosts, or delete old rows.
 
       - alert: PuckettDiskCorrupt
-        # increase() would miss a corruption that a node finds before its first scrape.
-        expr: count by (host) (puckett_disk_corruptions_total > (puckett_disk_corruptions_total offset 1h or 0 * puckett_disk_corruptions_total))
+        # A comparison of samples would miss a corruption before the first scrape, or see a new one after a gap in the scrapes.
+        expr: count by (host) (time() - (puckett_disk_last_corruption_timestamp_seconds > 0) < 3600)
         labels: {severity: ticket}
         annotations:
           summary: "{{ $value }} nodes on {{ $labels.host }} have replaced corrupt files from a peer"

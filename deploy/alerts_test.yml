@@ -7,8 +7,8 @@ tests:
       - {series: 'puckett_holds_overdue{node="1.1"}', values: 0x3 600x9}
       - {series: 'puckett_disk_free_bytes{host="a"}', values: 11x3 9x9}
       - {series: 'puckett_disk_total_bytes{host="a"}', values: 100x13}
-      - {series: 'puckett_disk_corruptions_total{host="a"}', values: _x5 1x90}
-      - {series: 'puckett_disk_corruptions_total{host="b"}', values: 0x95}
+      - {series: 'puckett_disk_last_corruption_timestamp_seconds{host="a"}', values: _x5 290x90}
+      - {series: 'puckett_disk_last_corruption_timestamp_seconds{host="b"}', values: 0x95}
     promql_expr_test:
       - expr: &firing count by (alertname, host) (ALERTS{alertstate="firing", alertname!="PuckettNotMonitored"})
         eval_time: 3m
@@ -43,4 +43,19 @@ tests:
           - {labels: '{alertname="PuckettLossAccepted", shard="1"}', value: 1}
       - expr: *losses
         eval_time: 180m
+        exp_samples: []
+  # An old event causes no alert after a gap in the scrapes, from 100m to 110m.
+  - interval: 1m
+    input_series:
+      - {series: 'puckett_disk_corruptions_total{host="a"}', values: 0 1x98 stale _x10 1x90}
+      - {series: 'puckett_disk_last_corruption_timestamp_seconds{host="a"}', values: 0 50x98 stale _x10 50x90}
+      - {series: 'puckett_hold_failed_reversals_total{host="a"}', values: 0 1x98 stale _x10 1x90}
+    promql_expr_test:
+      - expr: &fired count by (alertname) (max_over_time(ALERTS{alertname!="PuckettNotMonitored"}[100m]))
+        eval_time: 99m
+        exp_samples:
+          - {labels: '{alertname="PuckettDiskCorrupt"}', value: 1}
+          - {labels: '{alertname="PuckettReversalsFailed"}', value: 1}
+      - expr: *fired
+        eval_time: 199m
         exp_samples: []

@@ -247,5 +247,5 @@ func TestEveryGrafanaQueryHasData(t *testing.T) {
 		}
 	}
 	// The synthetic series must be real ones.
-	m.waitForSeries("puckett_holds_overdue and puckett_disk_corruptions_total and puckett_disk_free_bytes < puckett_disk_total_bytes")
+	m.waitForSeries("puckett_holds_overdue and puckett_disk_last_corruption_timestamp_seconds and puckett_disk_free_bytes < puckett_disk_total_bytes")
 }

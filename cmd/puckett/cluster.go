@@ -102,7 +102,7 @@ func printCreatedCluster(output io.Writer, config *clusterfile.Config, directory
 		fmt.Fprintf(output, "Certificates and tokens: %s\n", config.CredentialsDirectory)
 	}
 	if len(config.GetHosts()) > 1 {
-		fmt.Fprintf(output, "Copy %s to every host before the first start, and run on each:\n", directory)
+		fmt.Fprintf(output, "Copy %s, without credentials/ca-key.pem, to every host before the first start, and run on each:\n", directory)
 	}
 	fmt.Fprintf(output, "  puckett cluster up %s\n", directory)
 }

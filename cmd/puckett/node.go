@@ -27,7 +27,7 @@ func newNodeCommand() *cobra.Command {
 
 On SIGTERM the node hands over leadership, finishes its HTTP calls and exits. A node whose data
 directory is empty, outdated or corrupt copies the data from its peers by itself. It exits with
-status 3 if its replica is on another host.`,
+status 3 if it runs on a host of the cluster, and its replica is on another.`,
 		Example: "  puckett node --cluster /var/lib/puckett/cluster.yaml --id 0.1",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -15,6 +16,10 @@ import (
 
 // ErrMoved means that this machine does not hold the replica, or no longer does. A restart would not change that.
 var ErrMoved = move.ErrMoved
+
+// errUnknownHost means that the process cannot tell which host it runs on. A name may be mistyped or an address not yet
+// assigned, so unlike ErrMoved it must not end the restarts. It is also the state of a host that has been removed.
+var errUnknownHost = errors.New("this machine is not a host of the cluster")
 
 // MovedExitCode is the exit status of a node process that ends with ErrMoved.
 const MovedExitCode = 3
@@ -33,7 +38,7 @@ func selectInstance(cluster *clusterfile.Config, self wire.Address, host string)
 	case incoming != nil && (host == incoming.Host || host == "" && isOnThisMachine(incoming)):
 		return incoming, nil
 	case host != "":
-		return nil, fmt.Errorf("%w: %s assigns node %v to %s, not to %s", ErrMoved, cluster.Path, self, instance.Host, host)
+		return nil, fmt.Errorf("%w: %s assigns node %v to %s, not to %s", classifyOtherHost(cluster, host), cluster.Path, self, instance.Host, host)
 	case instance.Generation == 0 && incoming == nil && isFirstInstanceOnThisMachine(machine, instance):
 		return instance, nil
 	}
@@ -42,7 +47,16 @@ func selectInstance(cluster *clusterfile.Config, self wire.Address, host string)
 		return nil, fmt.Errorf("%s assigns node %v to %s; if this is that host, pass --host: %w", cluster.Path, self, instance.Host, err)
 	}
 	return nil, fmt.Errorf("%w: %s assigns node %v to %s, which is not an address of this machine; if this is that host, pass --host",
-		ErrMoved, cluster.Path, self, instance.Host)
+		classifyOtherHost(cluster, ""), cluster.Path, self, instance.Host)
+}
+
+// classifyOtherHost returns ErrMoved if the host of this process is known, and otherwise errUnknownHost. host may be empty.
+func classifyOtherHost(cluster *clusterfile.Config, host string) error {
+	hosts := cluster.GetHosts()
+	if host == "" && slices.ContainsFunc(hosts, IsLocalHost) || host != "" && (slices.Contains(hosts, host) || IsLocalHost(host)) {
+		return ErrMoved
+	}
+	return errUnknownHost
 }
 
 // getInstance returns the entry of this process.

@@ -95,6 +95,8 @@ type node struct {
 
 	startedEmpty atomic.Bool
 	corruptions  atomic.Uint64
+	// lastCorruptionUnixSeconds is 0 until the first corruption.
+	lastCorruptionUnixSeconds atomic.Uint64
 	// storeAbandonments receives the first storage.ErrManifestFailure, after which the event loop may never return.
 	storeAbandonments chan error
 	// migrationReason is nil unless the node is migrating its data directory, or waits to.
@@ -114,7 +116,7 @@ type node struct {
 // the process does.
 func Run(ctx context.Context, config Config) error {
 	err := fileutil.ResolveErrorPaths(runNode(ctx, config))
-	if errors.Is(err, ErrMoved) {
+	if errors.Is(err, ErrMoved) || errors.Is(err, errUnknownHost) {
 		// The machine may have no other node.
 		eraseInBackground(ctx, config.Cluster.Reload(), config.Logger)
 	}

@@ -183,7 +183,7 @@ func TestCorruptFilesAreSetAsideAtStart(t *testing.T) {
 		f.damageFiles(0, pattern)
 		f.requireSuccess(f.Start(0))
 		f.waitForStatus(0, "recovers from damage to "+pattern, func(status admin.Status) bool {
-			return status.Process.Corruptions == 1 && status.IsReady
+			return status.Process.Corruptions == 1 && status.Process.LastCorruptionUnixSeconds > 0 && status.IsReady
 		})
 		_, err := os.Stat(filepath.Join(f.getDataDirectory(0), node.CorruptDirectoryName, node.LogDirectoryName))
 		f.requireSuccess(err)

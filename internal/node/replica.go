@@ -36,6 +36,7 @@ func (n *node) RunReplica(ctx context.Context) error {
 			err = n.applyMemoryShare()
 			n.Logger.Info("reopening the files with less memory", "memory_bytes", n.tuning.Storage.MemoryBytes)
 		case isCorruption(err):
+			n.lastCorruptionUnixSeconds.Store(uint64(time.Now().Unix()))
 			if err = n.quarantineFiles(err); n.corruptions.Add(1) > 1 {
 				_ = retry.Sleep(ctx, corruptionBackoff) // The next runLoop returns if ctx has ended.
 			}

@@ -103,6 +103,8 @@ type Process struct {
 	StartedEmpty bool `json:"started_empty"`
 	// Corruptions counts the times that the node quarantined corrupt files.
 	Corruptions uint64 `json:"corruptions"`
+	// LastCorruptionUnixSeconds is the time of the last of Corruptions, or 0.
+	LastCorruptionUnixSeconds uint64 `json:"last_corruption_unix_seconds"`
 	// IsDiskFull is true while a write waits for free space.
 	IsDiskFull bool `json:"is_disk_full"`
 	// DiskFreeBytes and DiskTotalBytes describe the file system of the data directory. Both are 0 if that does not exist.

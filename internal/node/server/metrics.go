@@ -157,6 +157,7 @@ func (s metricSink) addResourceMetrics(status *admin.Status) {
 	s.addGauge("disk_free_bytes", status.Process.DiskFreeBytes, "Free space in the file system of the data directory.")
 	s.addGauge("disk_total_bytes", status.Process.DiskTotalBytes, "Size of that file system.")
 	s.addCounter("disk_corruptions", status.Process.Corruptions, "Times that the node quarantined corrupt files.")
+	s.addGauge("disk_last_corruption_timestamp_seconds", status.Process.LastCorruptionUnixSeconds, "Time of the last of those, or 0.")
 	s.addGauge("connections", status.Transport.ConnectionCount, "Connections of the binary protocol.")
 	s.addCounter("connections_refused", status.Transport.RefusedConnections, "Handshakes of the binary protocol that were refused.")
 	s.addCounter("network_sent_bytes", status.Transport.BytesSent, "Bytes sent in the binary protocol.")

@@ -131,12 +131,19 @@ func TestMachineThatTheFileDoesNotNameRunsNoReplica(t *testing.T) {
 	i.renameHosts()
 	// Like a host name, this listen_address can be bound on any machine, so it is no evidence.
 	i.editFile("cluster.yaml", "    zone: 0\n", "    zone: 0\n    listen_address: 127.0.0.1\n")
-	i.expectNodeExit(node.MovedExitCode, "203.0.113.1, which is not an address of this machine", "--id", "0.0")
+	i.expectNodeExit(1, "203.0.113.1, which is not an address of this machine", "--id", "0.0")
 	requireNoError(t, os.RemoveAll(filepath.Join(i.directory, "data")))
-	i.expectNodeExit(node.MovedExitCode, "203.0.113.1, which is not an address of this machine", "--id", "0.0", "--initialize")
+	i.expectNodeExit(1, "203.0.113.1, which is not an address of this machine", "--id", "0.0", "--initialize")
 	if _, err := os.Stat(i.config.Nodes[0].DataDirectory); !errors.Is(err, os.ErrNotExist) {
 		t.Errorf("the data directory: %v, expected it to be absent", err)
 	}
+}
+
+func TestOnlyAKnownHostExitsAsMoved(t *testing.T) {
+	t.Parallel()
+	i := newInstallation(t, 1, 3)
+	i.expectNodeExit(node.MovedExitCode, "is on another host", "--id", "0.0", "--host", i.config.Nodes[1].Host)
+	i.expectNodeExit(1, "is not a host of the cluster", "--id", "0.0", "--host", "203.0.113.9")
 }
 
 func TestNodeRefusesToStartBesideItsData(t *testing.T) {
