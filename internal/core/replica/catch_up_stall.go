@@ -13,7 +13,7 @@ const noCatchUpIndex = math.MaxUint64
 // catchUpProgress changes whenever a follower's catch-up advances or restarts.
 type catchUpProgress struct {
 	matchIndex      uint64
-	stateTransferID stateTransferID
+	stateTransferID streamID
 	sentBytes       int
 }
 

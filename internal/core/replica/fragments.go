@@ -2,7 +2,6 @@ package replica
 
 import (
 	"math"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -23,17 +22,6 @@ const (
 	fragmentWindowCount = 8
 )
 
-// appendID identifies one fragmented append. The numbers of a term increase.
-type appendID struct{ term, number uint64 }
-
-func (id appendID) appendTo(buffer []byte) []byte {
-	return codec.AppendUint(codec.AppendUint(buffer, id.term), id.number)
-}
-
-func readAppendID(reader *codec.Reader) appendID {
-	return appendID{term: reader.ReadUint(), number: reader.ReadUint()}
-}
-
 func countEntryBytes(message *raftpb.Message) (byteCount int) {
 	for _, entry := range message.GetEntries() {
 		byteCount += len(entry.GetData()) + maxEntryPrefixBytes
@@ -41,27 +29,12 @@ func countEntryBytes(message *raftpb.Message) (byteCount int) {
 	return byteCount
 }
 
-// outgoingAppend is a MsgApp that is sent with go-back-N retransmission. A fragment has the ID, the size of
-// the encoded message, an offset in it, and data. An acknowledgement has the ID and the received size.
+// outgoingAppend is a MsgApp that is sent as a stream. Chunk 0 has the size of the encoded message, and the others its fragments.
 type outgoingAppend struct {
-	id        appendID
+	streamSender
 	lastIndex uint64
-	// prefix and lastData are the encoded message. lastData shares the memory of its last entry.
-	prefix, lastData      []byte
-	sentBytes, ackedBytes int
-	// progressTime is that of the start, the last retransmission or the last increase of ackedBytes.
-	progressTime time.Duration
-}
-
-func (a *outgoingAppend) getSize() int { return len(a.prefix) + len(a.lastData) }
-
-// getFragment returns 1 to maxBytes bytes from offset, which must be below getSize.
-func (a *outgoingAppend) getFragment(offset, maxBytes int) []byte {
-	remainder := a.lastData[max(offset-len(a.prefix), 0):]
-	if offset < len(a.prefix) {
-		remainder = a.prefix[offset:]
-	}
-	return remainder[:min(len(remainder), maxBytes)]
+	// unsent has the remaining parts of the encoded message, none of them empty. The last entry is not copied.
+	unsent [][]byte
 }
 
 // fragmentSender sends one follower the appends above Options.MaxAppendBytes, one at a time. To Raft that is a network delay.
@@ -78,40 +51,35 @@ func (s *fragmentSender) isSending() bool { return s.current != nil }
 // startAppend requires a MsgApp with entries.
 func (s *fragmentSender) startAppend(message *raftpb.Message) {
 	s.counters.FragmentedAppendCount++
+	id := streamID{message.GetTerm(), s.counters.FragmentedAppendCount}
+	prefix, lastData := appendRaftMessagePrefix(nil, message)
 	s.current = &outgoingAppend{
-		id:        appendID{message.GetTerm(), s.counters.FragmentedAppendCount},
-		lastIndex: message.GetIndex() + uint64(len(message.GetEntries())), progressTime: s.now,
+		streamSender: newStreamSender(s.sender, s.to, kindAppendFragment, id, fragmentWindowCount),
+		lastIndex:    message.GetIndex() + uint64(len(message.GetEntries())), unsent: [][]byte{prefix},
 	}
-	s.current.prefix, s.current.lastData = appendRaftMessagePrefix(nil, message)
+	if len(lastData) > 0 {
+		s.current.unsent = append(s.current.unsent, lastData)
+	}
+	s.current.addChunk(codec.AppendCount(nil, len(prefix)+len(lastData)), false)
 	s.fillWindow()
 }
 
 func (s *fragmentSender) fillWindow() {
-	outgoing, fragmentBytes := s.current, min(s.options.MaxAppendBytes, maxFragmentBytes)
-	for outgoing.sentBytes < min(outgoing.getSize(), outgoing.ackedBytes+fragmentWindowCount*fragmentBytes) {
-		fragment := outgoing.getFragment(outgoing.sentBytes, fragmentBytes)
-		payload := outgoing.id.appendTo(s.sender.beginMessage(kindAppendFragment, s.to))
-		payload = codec.AppendCount(codec.AppendCount(payload, outgoing.getSize()), outgoing.sentBytes)
-		s.sender.sendPayload(s.to, append(payload, fragment...))
-		outgoing.sentBytes += len(fragment)
+	for outgoing := s.current; outgoing.canAddChunk(); {
+		part := outgoing.unsent[0]
+		size := min(len(part), s.options.MaxAppendBytes, maxFragmentBytes)
+		if outgoing.unsent[0] = part[size:]; size == len(part) {
+			outgoing.unsent = outgoing.unsent[1:]
+		}
+		outgoing.addChunk(part[:size], len(outgoing.unsent) == 0)
 	}
 }
 
-// handleAck also accepts a lower size than before, because a follower that restarts loses its fragments.
 func (s *fragmentSender) handleAck(reader *codec.Reader) {
-	outgoing := s.current
-	if outgoing == nil || readAppendID(reader) != outgoing.id {
-		return
+	if s.current != nil {
+		s.current.handleAck(reader)
+		s.fillWindow()
 	}
-	receivedBytes := reader.ReadBounded(outgoing.getSize())
-	if reader.Finish() != nil {
-		return
-	}
-	if receivedBytes > outgoing.ackedBytes {
-		outgoing.progressTime = s.now
-	}
-	outgoing.ackedBytes, outgoing.sentBytes = receivedBytes, max(outgoing.sentBytes, receivedBytes)
-	s.fillWindow()
 }
 
 // handleAppendResponse ends the append in progress if a MsgAppResp covers it, or makes Raft choose another.
@@ -124,13 +92,12 @@ func (s *fragmentSender) handleAppendResponse(response *raftpb.Message) {
 // checkProgress runs at every heartbeat. isSilent is true if the follower does not answer heartbeats.
 func (s *fragmentSender) checkProgress(isSilent bool) {
 	switch outgoing := s.current; {
-	case outgoing == nil || s.now-outgoing.progressTime < s.options.ElectionTimeout:
-	case isSilent || outgoing.ackedBytes == outgoing.getSize():
+	case outgoing == nil || !outgoing.isRetransmissionDue():
+	case isSilent || outgoing.isDelivered() || outgoing.isReceiverBehind:
 		// Raft repeats the append if the follower lacks it.
 		s.abortAppend()
 	default:
-		outgoing.sentBytes, outgoing.progressTime = outgoing.ackedBytes, s.now
-		s.fillWindow()
+		outgoing.retransmitWindow()
 	}
 }
 
@@ -139,29 +106,33 @@ func (s *fragmentSender) abortAppend() { s.current = nil }
 // fragmentReceiver assembles the latest fragmented append of the leader.
 type fragmentReceiver struct {
 	sender *peerSender
-	id     appendID
-	// data has the first receivedBytes of the encoded message, and is nil once that is complete.
-	data          []byte
-	receivedBytes int
+	id     streamID
+	// data has the fragments among the first chunkCount chunks, and is nil once the message is complete.
+	data       []byte
+	chunkCount uint64
 }
 
 // handleFragment acknowledges a fragment from the leader of term. If that completes an append, it returns the
 // encoded message, which the caller owns.
 func (r *fragmentReceiver) handleFragment(leader int, term uint64, reader *codec.Reader) (message []byte) {
-	id, size, offset, fragment := readAppendID(reader), reader.ReadBounded(maxEncodedAppendBytes), reader.ReadBounded(maxEncodedAppendBytes), reader.ReadRest()
-	if reader.Finish() != nil || id.term != term || id.term == r.id.term && id.number < r.id.number {
+	fragment, err := decodeChunk(reader)
+	if err != nil || fragment.id.term != term || fragment.id.isBefore(r.id) {
 		return nil
 	}
-	if id != r.id {
-		r.id, r.data, r.receivedBytes = id, make([]byte, 0, size), 0
+	if fragment.id != r.id {
+		r.id, r.data, r.chunkCount = fragment.id, nil, 0
 	}
-	if (offset == r.receivedBytes || mutation.IsActive("accept-fragment-at-any-offset")) && len(fragment) <= cap(r.data)-len(r.data) {
-		r.data, r.receivedBytes = append(r.data, fragment...), offset+len(fragment)
-		if len(r.data) == cap(r.data) {
+	switch {
+	case fragment.sequence == 0 && r.chunkCount == 0:
+		sizeReader := codec.NewReader(fragment.data)
+		r.data, r.chunkCount = make([]byte, 0, sizeReader.ReadBounded(maxEncodedAppendBytes)), 1
+	case (fragment.sequence == r.chunkCount || mutation.IsActive("accept-fragment-at-any-offset")) && len(fragment.data) <= cap(r.data)-len(r.data):
+		r.data, r.chunkCount = append(r.data, fragment.data...), r.chunkCount+1
+		if fragment.isLast {
 			message, r.data = r.data, nil
 		}
 	}
-	r.sender.sendPayload(leader, codec.AppendCount(id.appendTo(r.sender.beginMessage(kindAppendFragmentAck, leader)), r.receivedBytes))
+	r.sender.sendStreamAck(leader, kindAppendFragmentAck, r.id, r.chunkCount)
 	return message
 }
 

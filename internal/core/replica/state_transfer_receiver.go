@@ -32,7 +32,7 @@ type stateTransferReceiver struct {
 
 // incomingStateTransfer stages the chunks of an outgoingStateTransfer.
 type incomingStateTransfer struct {
-	id            stateTransferID
+	id            streamID
 	from          int
 	checkpoint    rowstore.Checkpoint
 	metadataBytes int
@@ -50,29 +50,26 @@ type incomingStateTransfer struct {
 }
 
 func (r *stateTransferReceiver) handleChunk(from int, term uint64, reader *codec.Reader) {
-	id, sequence := readStateTransferID(reader), reader.ReadUint()
-	var isLast bool
-	reader.ReadFlags(&isLast)
-	data := reader.ReadRest()
-	if reader.Finish() != nil || id.term != term {
+	received, err := decodeChunk(reader)
+	if err != nil || received.id.term != term {
 		return
 	}
-	if current := r.current; sequence == 0 && (current == nil || current.id.term < id.term || current.id.number < id.number) {
-		r.startStateTransfer(from, id, data)
+	if received.sequence == 0 && (r.current == nil || r.current.id.isBefore(received.id)) {
+		r.startStateTransfer(from, received.id, received.data)
 	}
 	stream := r.current
-	if stream == nil || stream.id != id {
+	if stream == nil || stream.id != received.id {
 		return
 	}
 	stream.lastChunkTime = r.now
-	if sequence == stream.writtenCount+uint64(len(stream.queue)) && !stream.hasLastChunk {
-		stream.queue, stream.hasLastChunk = append(stream.queue, bytes.Clone(data)), isLast
+	if received.sequence == stream.writtenCount+uint64(len(stream.queue)) && !stream.hasLastChunk {
+		stream.queue, stream.hasLastChunk = append(stream.queue, bytes.Clone(received.data)), received.isLast
 	} else {
 		r.acknowledgeChunks()
 	}
 }
 
-func (r *stateTransferReceiver) startStateTransfer(from int, id stateTransferID, data []byte) {
+func (r *stateTransferReceiver) startStateTransfer(from int, id streamID, data []byte) {
 	reader := codec.NewReader(data)
 	last, metadataBytes := readPosition(&reader), reader.ReadBounded(math.MaxInt)
 	if reader.Finish() != nil {
@@ -87,8 +84,7 @@ func (r *stateTransferReceiver) startStateTransfer(from int, id stateTransferID,
 func (r *stateTransferReceiver) acknowledgeChunks() {
 	stream := r.current
 	stream.lastAckTime = r.now
-	buffer := stream.id.appendTo(r.sender.beginMessage(kindStateTransferAck, stream.from))
-	r.sender.sendPayload(stream.from, codec.AppendUint(buffer, stream.writtenCount))
+	r.sender.sendStreamAck(stream.from, kindStateTransferAck, stream.id, stream.writtenCount)
 }
 
 func (r *stateTransferReceiver) isInstalling() bool {

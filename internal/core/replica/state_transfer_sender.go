@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -19,46 +18,17 @@ const (
 	stateTransferTimeoutFactor = 6
 )
 
-// stateTransferID identifies one transfer. The numbers of a term increase.
-type stateTransferID struct{ term, number uint64 }
-
-func (id stateTransferID) appendTo(buffer []byte) []byte {
-	return codec.AppendUint(codec.AppendUint(buffer, id.term), id.number)
-}
-
-func readStateTransferID(reader *codec.Reader) stateTransferID {
-	return stateTransferID{term: reader.ReadUint(), number: reader.ReadUint()}
-}
-
-// outgoingStateTransfer streams a checkpoint to a follower, with go-back-N retransmission. A chunk is
-// the ID, a sequence, the last-chunk flag and data. The data of chunk 0 is the checkpoint's
-// position and the size of its metadata. The metadata follows in chunks of its own, because it can
-// exceed wire.MaxMessageBytes, and then the rows. The follower ends the transfer with a MsgAppResp.
+// outgoingStateTransfer streams a checkpoint to a follower. Chunk 0 has the checkpoint's position and the size of its
+// metadata. The metadata follows in chunks of its own, because it can exceed wire.MaxMessageBytes, and then the rows.
+// The follower ends the transfer with a MsgAppResp.
 type outgoingStateTransfer struct {
-	id             stateTransferID
+	streamSender
 	index          uint64
 	unsentMetadata []byte
 	// reader is nil once the last chunk has been read.
 	reader rowstore.StateTransferReader
 	// isReading is true while reader reads the chunk that follows the window.
 	isReading bool
-	// window has the encoded chunks from ackedCount.
-	window     [][]byte
-	ackedCount uint64
-	// lastAckTime is that of any acknowledgement, and lastSendTime that of any chunk.
-	lastAckTime, lastSendTime time.Duration
-}
-
-// isDelivered reports whether the follower has acknowledged the last chunk.
-func (s *outgoingStateTransfer) isDelivered() bool { return s.reader == nil && len(s.window) == 0 }
-
-// beginChunk returns the start of the next chunk, which ends with the last-chunk flag.
-func (s *outgoingStateTransfer) beginChunk() []byte {
-	return s.beginChunkAt(s.ackedCount + uint64(len(s.window)))
-}
-
-func (s *outgoingStateTransfer) beginChunkAt(sequence uint64) []byte {
-	return codec.AppendFlags(codec.AppendUint(s.id.appendTo(nil), sequence), false)
 }
 
 // stateTransferSender sends state transfers to one follower during one term.
@@ -79,7 +49,7 @@ type stateTransferSender struct {
 	// sentBytes is the size of the chunks of the last state transfer so far. It is 0 unless isCatchingUp.
 	sentBytes int
 	// lastID and lastIndex are those of the last state transfer, even after its end.
-	lastID    stateTransferID
+	lastID    streamID
 	lastIndex uint64
 }
 
@@ -94,59 +64,48 @@ func (s *stateTransferSender) startStateTransfer(term uint64, canReceive bool) {
 	reader := s.store.OpenStateTransfer()
 	checkpoint := reader.GetCheckpoint()
 	s.logger.Info("sending state transfer", "follower", s.to, "index", checkpoint.Index)
+	id := streamID{term, s.counters.StateTransferSendCount}
 	stream := &outgoingStateTransfer{
-		id: stateTransferID{term, s.counters.StateTransferSendCount}, index: checkpoint.Index, reader: reader, lastAckTime: s.now,
-		unsentMetadata: checkpoint.Metadata,
+		streamSender: newStreamSender(s.sender, s.to, kindStateTransferChunk, id, stateTransferWindowChunks),
+		index:        checkpoint.Index, reader: reader, unsentMetadata: checkpoint.Metadata,
 	}
 	s.current, s.isCatchingUp, s.sentBytes = stream, true, 0
 	s.lastID, s.lastIndex = stream.id, stream.index
-	chunk := position{checkpoint.Term, checkpoint.Index}.appendTo(stream.beginChunk())
-	s.addChunk(codec.AppendCount(chunk, len(checkpoint.Metadata)))
-}
-
-func (s *stateTransferSender) sendChunk(chunk []byte) {
-	s.current.lastSendTime = s.now
-	s.sender.sendBody(s.to, kindStateTransferChunk, chunk)
+	s.addChunk(codec.AppendCount(position{checkpoint.Term, checkpoint.Index}.appendTo(nil), len(checkpoint.Metadata)), false)
 }
 
 func (s *stateTransferSender) handleAck(reader *codec.Reader) {
-	id, count, stream := readStateTransferID(reader), reader.ReadUint(), s.current
-	if reader.Finish() != nil || stream == nil || stream.id != id ||
-		count < stream.ackedCount || count-stream.ackedCount > uint64(len(stream.window)) {
-		return
+	if s.current != nil {
+		s.current.handleAck(reader)
+		s.fillWindow()
 	}
-	stream.window = slices.Delete(stream.window, 0, int(count-stream.ackedCount))
-	stream.ackedCount, stream.lastAckTime = count, s.now
-	s.fillWindow()
 }
 
-// fillWindow sends the metadata that fits in the window, and then starts to read a chunk of rows.
+// fillWindow sends the metadata that fits in the window, and then starts to read a chunk of rows. It
+// waits for the acknowledgement of chunk 0, so that nothing is read for a follower that does not answer.
 func (s *stateTransferSender) fillWindow() {
 	stream, targetBytes := s.current, s.options.MessageBytes
-	for stream.reader != nil && !stream.isReading && len(stream.window) < stateTransferWindowChunks {
-		chunk := stream.beginChunk()
+	for stream.ackedCount > 0 && stream.canAddChunk() && !stream.isReading {
 		if size := min(len(stream.unsentMetadata), targetBytes); size > 0 {
-			s.addChunk(append(chunk, stream.unsentMetadata[:size]...))
+			s.addChunk(stream.unsentMetadata[:size], false)
 			stream.unsentMetadata = stream.unsentMetadata[size:]
 			continue
 		}
 		stream.isReading = true
-		stream.reader.BeginChunk(slices.Grow(chunk, targetBytes+targetBytes/8), targetBytes, func(extended []byte, isLast bool) {
+		stream.reader.BeginChunk(make([]byte, 0, targetBytes+targetBytes/8), targetBytes, func(rows []byte, isLast bool) {
 			if stream.isReading = false; isLast {
-				codec.AppendFlags(extended[:len(chunk)-1], true)
 				stream.reader.Close()
 				stream.reader = nil
 			}
-			s.addChunk(extended)
+			s.addChunk(rows, isLast)
 			s.fillWindow()
 		})
 	}
 }
 
-func (s *stateTransferSender) addChunk(chunk []byte) {
-	s.current.window = append(s.current.window, chunk)
-	s.sentBytes += len(chunk)
-	s.sendChunk(chunk)
+func (s *stateTransferSender) addChunk(data []byte, isLast bool) {
+	s.sentBytes += len(data)
+	s.current.addChunk(data, isLast)
 }
 
 // checkProgress runs at every heartbeat. It finishes, aborts or retransmits. isSilent is true if
@@ -167,14 +126,12 @@ func (s *stateTransferSender) checkProgress(matchIndex uint64, isSilent bool) {
 	case isExpired:
 		s.logger.Warn("state transfer timed out", "follower", s.to, "index", stream.index)
 		s.abortStateTransfer()
-	case s.now-stream.lastSendTime >= s.options.ElectionTimeout:
-		for _, chunk := range stream.window {
-			s.sendChunk(chunk)
-		}
+	case stream.isRetransmissionDue():
+		stream.retransmitWindow()
 		if len(stream.window) == 0 && stream.isReading && !mutation.IsActive("state-transfer-silent-during-read") {
 			// A read that passes many deleted keys can outlast the timeout of both ends. The follower
 			// acknowledges a repeated chunk 0, and without data that cannot start a transfer.
-			s.sendChunk(stream.beginChunkAt(0))
+			stream.sendChunk(&chunk{id: stream.id})
 		}
 	}
 }
