@@ -1,8 +1,15 @@
 package format
 
-// Version numbers the set of records that a shard's log may contain. A shard's version is part of
-// its replicated state, and its leader raises it only once all three replicas support the next one.
-// Nodes can therefore be upgraded one at a time.
+import (
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// Version numbers the set of stored encodings, and of messages between nodes, that a cluster may use. Three of them matter:
+//
+//   - A build reads every version up to CurrentVersion, and can limit itself to writing any from MinPeerVersion on.
+//   - A node's active version is durable on that node. It rises only when an operator finalizes an upgrade, on this node
+//     or a peer. Until then the previous build can return.
+//   - A shard's version is part of its replicated state. Its leader raises it once it is active on all three replicas.
 type Version uint8
 
 // The versions.
@@ -23,7 +30,38 @@ const (
 const (
 	// CurrentVersion is the highest version that this build reads and writes.
 	CurrentVersion = Version5
-	// MinPeerVersion is supported by every node that this build accepts as a peer. A leader raises its
-	// shard to this version before it handles a request.
+	// MinPeerVersion is active on every node of this build. A leader raises its shard to it before it handles a request.
+	// The first release of a version keeps the previous one here, so that nodes can be upgraded one at a time.
 	MinPeerVersion = Version5
 )
+
+// Feature is a part of the format that not every version has. Its value is the first version with it.
+// A writer of one that is above MinPeerVersion must ask its shard's version first.
+type Feature Version
+
+// The features.
+const (
+	FeatureBase = Feature(Version1)
+
+	FeatureCuts             = Feature(Version2)
+	FeatureFeeds            = Feature(Version2)
+	FeatureIntents          = Feature(Version2)
+	FeatureOutcomeRetention = Feature(Version2)
+	FeatureStagedValues     = Feature(Version2)
+
+	FeatureCommitRecords   = Feature(Version3)
+	FeatureFeedErasure     = Feature(Version3)
+	FeatureRetentionCutoff = Feature(Version3)
+
+	FeatureRecoveryEpochs = Feature(Version4)
+
+	FeatureHoldClock = Feature(Version5)
+)
+
+// GetOperationFeature returns the feature that operations of kind need.
+func GetOperationFeature(kind kv.OperationKind) Feature {
+	return Feature(kind.GetDescriptor().MinFormat)
+}
+
+// Supports reports whether the version has feature.
+func (v Version) Supports(feature Feature) bool { return v >= Version(feature) }

@@ -3,6 +3,7 @@ package txn
 import (
 	"fmt"
 
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/txn/env"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/kv"
@@ -10,6 +11,12 @@ import (
 
 // handleRequest passes a valid request to the component that serves its method.
 func (l *leader) handleRequest(request *env.Request) {
+	if version := l.log.GetFormatVersion(); version < format.CurrentVersion {
+		if err := request.CheckFormat(version); err != nil {
+			l.SendInvalid(request.ReplyTo, err)
+			return
+		}
+	}
 	if advance, isAdvance := request.Body.(*wire.BarrierAdvanceRequest); isAdvance && l.cuts.MoveCut(request, advance.Timestamp) {
 		return
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/flow"
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/txn/peer"
@@ -190,11 +191,11 @@ func FuzzClientRequest(f *testing.F) {
 func FuzzRestoreMetadata(f *testing.F) {
 	f.Add(protocol.AppendRecord(protocol.AppendRecord(protocol.AppendBatchHeader(nil, 0, 0, 7), protocol.RecordPrepare, 0, []byte("p")), protocol.RecordDecision, 1, nil))
 	f.Fuzz(func(t *testing.T, metadata []byte) {
-		first, err := decodeShardState(metadata)
+		first, err := decodeShardState(metadata, format.CurrentVersion)
 		if err != nil {
 			return
 		}
-		if second, err := decodeShardState(first.encodeMetadata()); err != nil || string(second.encodeMetadata()) != string(first.encodeMetadata()) {
+		if second, err := decodeShardState(first.encodeMetadata(), format.CurrentVersion); err != nil || string(second.encodeMetadata()) != string(first.encodeMetadata()) {
 			t.Errorf("state %+v became %+v with error %v", first, second, err)
 		}
 	})

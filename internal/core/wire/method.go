@@ -1,6 +1,10 @@
 package wire
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/puckett-rail/puckett/internal/core/format"
+)
 
 // Method is the second byte of a request and of its response. It selects the type of the request's Body, whose comment
 // describes the call. To add one, give it a number, a body type and a row in methods, and handle the body in package txn.
@@ -42,6 +46,8 @@ type MethodDescriptor struct {
 	Name string
 	// Role suffices for any arguments. Request.GetRequiredRole may be lower.
 	Role Role
+	// Feature must be enabled in the format of the shard. It is 0 for a method that logs nothing of its own.
+	Feature format.Feature
 	// IsAudited is true if Request.GetAuditAction can have a result.
 	IsAudited bool
 	// IsServedByAnyReplica is false if only the shard's leader executes the method.
@@ -72,12 +78,12 @@ var methods = [...]MethodDescriptor{
 	MethodResolve:       {Name: "resolve", Role: RoleWrite, MayDecide: true, newBody: newBody[ResolveRequest], result: layoutOutcome},
 	MethodBeginDeletion: {Name: "begin-deletion", Role: RoleWrite, IsAudited: true, newBody: newBody[BeginDeletionRequest]},
 
-	MethodCutArm:     {Name: "cut-arm", Role: RoleAdmin, newBody: newBody[CutArmRequest], result: layoutBarrier},
-	MethodCutCapture: {Name: "cut-capture", Role: RoleAdmin, IsAudited: true, newBody: newBody[CutCaptureRequest]},
+	MethodCutArm:     {Name: "cut-arm", Role: RoleAdmin, Feature: format.FeatureCuts, newBody: newBody[CutArmRequest], result: layoutBarrier},
+	MethodCutCapture: {Name: "cut-capture", Role: RoleAdmin, Feature: format.FeatureCuts, IsAudited: true, newBody: newBody[CutCaptureRequest]},
 	MethodCutScan:    {Name: "cut-scan", Role: RoleAdmin, IsServedByAnyReplica: true, newBody: newBody[CutScanRequest], result: layoutPage},
 	MethodCutRead:    {Name: "cut-read", Role: RoleAdmin, IsServedByAnyReplica: true, newBody: newBody[CutReadRequest], result: layoutRows},
 	MethodCutRenew:   {Name: "cut-renew", Role: RoleAdmin, newBody: newBody[CutRenewRequest]},
-	MethodCutClose:   {Name: "cut-close", Role: RoleAdmin, newBody: newBody[CutCloseRequest]},
+	MethodCutClose:   {Name: "cut-close", Role: RoleAdmin, Feature: format.FeatureCuts, newBody: newBody[CutCloseRequest]},
 
 	MethodBarrierArm:     {Name: "barrier-arm", Role: RoleAdmin, newBody: newBody[BarrierArmRequest], result: layoutBarrier},
 	MethodBarrierAdvance: {Name: "barrier-advance", Role: RoleRead, newBody: newBody[BarrierAdvanceRequest]},
@@ -87,10 +93,10 @@ var methods = [...]MethodDescriptor{
 
 	MethodFeedList:        {Name: "feed-list", Role: RoleRead, newBody: newBody[FeedListRequest], result: layoutFeed},
 	MethodFeedRead:        {Name: "feed-read", Role: RoleAdmin, newBody: newBody[FeedReadRequest], result: layoutFeed},
-	MethodFeedAcknowledge: {Name: "feed-acknowledge", Role: RoleAdmin, newBody: newBody[FeedAcknowledgeRequest], result: layoutFeed},
-	MethodFeedCreate:      {Name: "feed-create", Role: RoleAdmin, IsAudited: true, newBody: newBody[FeedCreateRequest], result: layoutFeed},
-	MethodFeedStart:       {Name: "feed-start", Role: RoleAdmin, newBody: newBody[FeedStartRequest], result: layoutFeed},
-	MethodFeedDelete:      {Name: "feed-delete", Role: RoleAdmin, IsAudited: true, newBody: newBody[FeedDeleteRequest], result: layoutFeed},
+	MethodFeedAcknowledge: {Name: "feed-acknowledge", Role: RoleAdmin, Feature: format.FeatureFeeds, newBody: newBody[FeedAcknowledgeRequest], result: layoutFeed},
+	MethodFeedCreate:      {Name: "feed-create", Role: RoleAdmin, Feature: format.FeatureFeeds, IsAudited: true, newBody: newBody[FeedCreateRequest], result: layoutFeed},
+	MethodFeedStart:       {Name: "feed-start", Role: RoleAdmin, Feature: format.FeatureFeeds, newBody: newBody[FeedStartRequest], result: layoutFeed},
+	MethodFeedDelete:      {Name: "feed-delete", Role: RoleAdmin, Feature: format.FeatureFeeds, IsAudited: true, newBody: newBody[FeedDeleteRequest], result: layoutFeed},
 }
 
 func newBody[T any, P interface {

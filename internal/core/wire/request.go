@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 )
 
@@ -60,6 +61,22 @@ func (q *Request) GetRequiredRole() Role {
 		return body.getRole()
 	}
 	return q.GetMethod().GetDescriptor().Role
+}
+
+// CheckFormat fails if the method or an operation of the request needs a later format than version.
+func (q *Request) CheckFormat(version format.Version) error {
+	const advice = "and the cluster has version %d; finalize its upgrade first"
+	if method := q.GetMethod(); !version.Supports(method.GetDescriptor().Feature) {
+		return fmt.Errorf("%v needs format version %d, "+advice, method, method.GetDescriptor().Feature, version)
+	}
+	if commit, isCommit := q.Body.(*CommitRequest); isCommit {
+		for index := range commit.Operations {
+			if kind := commit.Operations[index].Kind; !version.Supports(format.GetOperationFeature(kind)) {
+				return fmt.Errorf("operations[%d]: %v needs format version %d, "+advice, index, kind, format.GetOperationFeature(kind), version)
+			}
+		}
+	}
+	return nil
 }
 
 // GetAuditAction returns the text that the audit log records for the request, or "".

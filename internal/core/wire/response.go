@@ -15,37 +15,38 @@ import (
 // Code classifies a Response.
 type Code uint8
 
-// The codes. A request answered with any code but CodeOK, CodeUnknown, CodeEarlyRedirect and CodeLoading had no effect.
+// The codes, whose numbers are part of the client protocol.
+// A request answered with any code but CodeOK, CodeUnknown, CodeEarlyRedirect and CodeLoading had no effect.
 const (
 	// CodeOK carries the method's results.
-	CodeOK Code = iota
+	CodeOK Code = 0
 	// CodeRefused sets Outcome.Refusal, and for a commit Outcome.AttemptCount. The caller reruns a
 	// read or Transact after RefusalConflict, retries with backoff after RefusalUnavailable, and
 	// reports the other reasons.
-	CodeRefused
+	CodeRefused Code = 1
 	// CodeUnknown means that the leader stepped down after it proposed a decision.
-	CodeUnknown
+	CodeUnknown Code = 2
 	// CodeMismatch carries the Outcome that the ID recorded for other operations.
-	CodeMismatch
+	CodeMismatch Code = 3
 	// CodeNotLeader sets Leader, which may be NoLeader, and Term.
-	CodeNotLeader
+	CodeNotLeader Code = 4
 	// CodeRedirect asks the caller to resend the commit to Shard with IsPinned. It may set AdditionHash.
-	CodeRedirect
+	CodeRedirect Code = 5
 	// CodeEarlyRedirect asks the same, but this copy of the commit may take effect until CodeRedirect follows.
-	CodeEarlyRedirect
+	CodeEarlyRedirect Code = 6
 	// CodeInvalid sets Message.
-	CodeInvalid
+	CodeInvalid Code = 7
 	// CodeDenied means that the connection's role is too low for the method.
-	CodeDenied
+	CodeDenied Code = 8
 	// CodeDefer asks the caller to release the locks of its fetch, and to repeat it with a new priority
 	// at the next multiple of GroupInterval on its wall clock. A read-only caller may take a barrier read instead.
-	CodeDefer
+	CodeDefer Code = 9
 	// CodeLoading is not final. It tells the caller that its commit waits in a long queue for the disk, or for units.
-	CodeLoading
+	CodeLoading Code = 10
 	// CodeCutClosed means that a reader's cut has been closed or has expired.
-	CodeCutClosed
+	CodeCutClosed Code = 11
 	// CodeIDExpired means that the transaction ID has no outcome on record, and can no longer get one. It may set HoldID.
-	CodeIDExpired
+	CodeIDExpired Code = 12
 )
 
 // StoredRow is a key and value in the stored format. format.DecodeRow decodes the value of a client key,

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/tester/wiretest"
 	"github.com/puckett-rail/puckett/kv"
@@ -105,6 +106,22 @@ func TestMethodTableIsConsistent(t *testing.T) {
 			t.Errorf("%v requires role %d with audit action %q, which contradicts %+v", method, request.GetRequiredRole(), request.GetAuditAction(), descriptor)
 		}
 		names = append(names, descriptor.Name)
+	}
+}
+
+func TestRequestNeedsTheFormatOfItsMethodAndOperations(t *testing.T) {
+	newCommit := func(operation kv.Operation) wire.Body {
+		return &wire.CommitRequest{Operations: []kv.Operation{kv.Delete("a"), operation}}
+	}
+	for body, minVersion := range map[wire.Body]format.Version{
+		newCommit(kv.Add("b", 1)): format.Version1, newCommit(kv.SetMin("b", 1)): format.Version2, newCommit(kv.ExtendHold("b", 1)): format.Version3,
+		&wire.BoundsRequest{}: format.Version1, &wire.FeedCreateRequest{}: format.Version2,
+	} {
+		for version := format.Version1; version <= format.CurrentVersion; version++ {
+			if err := (&wire.Request{Body: body}).CheckFormat(version); (err == nil) != (version >= minVersion) {
+				t.Errorf("%+v has error %v in version %d, expected one only below version %d", body, err, version, minVersion)
+			}
+		}
 	}
 }
 

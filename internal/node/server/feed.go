@@ -185,5 +185,9 @@ func readBatch(ctx context.Context, subscription *client.Subscription, present u
 		return nil, err
 	}
 	hasReachedPresent := batch.Timestamp >= present || subscription.HasReachedPresent() && subscription.GetPresentTimestamp() >= present
-	return &puckettv1.FeedBatch{Transactions: encodeTransactions(batch.Transactions), Cursor: subscription.GetCursor(), ReachedPresent: hasReachedPresent}, nil
+	transactions, err := encodeTransactions(batch.Transactions)
+	if err != nil {
+		return nil, err
+	}
+	return &puckettv1.FeedBatch{Transactions: transactions, Cursor: subscription.GetCursor(), ReachedPresent: hasReachedPresent}, nil
 }

@@ -30,7 +30,10 @@ func FuzzCommitRecord(f *testing.F) {
 		}
 		restored, metadata := State{}, codec.NewReader(state.EncodeMetadata())
 		restored.ApplyHeader(&metadata)
-		if _, _, err := restored.ApplyRecords(&metadata, nil); r.Finish() == nil && err != nil {
+		for metadata.HasMore() {
+			restored.ApplyRecord(protocol.RecordKind(metadata.ReadUint8()), &metadata, nil)
+		}
+		if err := metadata.Finish(); r.Finish() == nil && err != nil {
 			t.Errorf("decode the metadata: %v", err)
 		}
 	})

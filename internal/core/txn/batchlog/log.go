@@ -76,7 +76,7 @@ type Log struct {
 
 	// clock is at least every timestamp that this leader has taken or heard. Every batch records it.
 	clock uint64
-	// formatVersion includes the open batch. It is at least format.MinPeerVersion once the leader serves.
+	// formatVersion includes the open batch. It is at least format.MinPeerVersion.
 	formatVersion format.Version
 	trailer       Trailer
 	open          *batch
@@ -111,6 +111,7 @@ func NewLog(e *env.Environment, locks *lock.Table, state *State) *Log {
 		}
 	}
 	log.openBatch(1)
+	log.RaiseFormatVersion(format.MinPeerVersion)
 	return log
 }
 
@@ -193,6 +194,7 @@ func (log *Log) AddRecord(kind protocol.RecordKind, body []byte) protocol.Record
 
 // ReplaceRecord overwrites the record at index.
 func (log *Log) ReplaceRecord(kind protocol.RecordKind, index protocol.RecordIndex, body []byte) {
+	log.checkRecordKind(kind)
 	log.open.data = protocol.AppendRecord(log.open.data, kind, index, body)
 	log.ScheduleBatch(LazyFlushDelay)
 }
@@ -214,6 +216,7 @@ func (log *Log) FreeIndex(index protocol.RecordIndex) {
 
 // AddStateRecord adds an encoded record that has no record index.
 func (log *Log) AddStateRecord(encoded []byte) {
+	log.checkRecordKind(protocol.RecordKind(encoded[0]))
 	log.open.data = append(log.open.data, encoded...)
 	log.ScheduleBatch(LazyFlushDelay)
 }
@@ -223,6 +226,16 @@ func (log *Log) RaiseFormatVersion(version format.Version) {
 	if version > log.formatVersion {
 		log.formatVersion = version
 		log.AddStateRecord(protocol.AppendFormatRecord(log.Scratch[:0], version))
+	}
+}
+
+// GetFormatVersion returns the version that the next record may use.
+func (log *Log) GetFormatVersion() format.Version { return log.formatVersion }
+
+// checkRecordKind stops only the leader for a writer that lacks its gate. In the log, the record would stop every replica at each start.
+func (log *Log) checkRecordKind(kind protocol.RecordKind) {
+	if feature := kind.GetDescriptor().Feature; !log.formatVersion.Supports(feature) {
+		panic(fmt.Sprintf("log record %v, which needs format version %d, in version %d", kind, feature, log.formatVersion))
 	}
 }
 

@@ -12,17 +12,17 @@ import (
 // OpenList is replicated state: the timestamps of the cuts that are opened and not closed.
 type OpenList []uint64
 
-// ApplyRecord applies a record of a cut, and fails on any other kind. With nil views it accepts only what metadata has.
+// ApplyRecord applies what follows the kind of a record of protocol.ComponentCuts. views is nil for metadata.
 func (list *OpenList) ApplyRecord(kind protocol.RecordKind, r *codec.Reader, views *ViewTable) {
-	switch timestamp := r.ReadUint(); {
-	case kind == protocol.RecordCutRow && views != nil:
+	switch timestamp := r.ReadUint(); kind {
+	case protocol.RecordCutRow:
 		views.addPreservedRow(timestamp, rowstore.Row{Key: r.ReadString(), Value: r.ReadBytes()})
-	case kind == protocol.RecordCutOpen:
+	case protocol.RecordCutOpen:
 		*list = append(*list, timestamp)
 		if rowCount := r.ReadBounded(math.MaxInt32); views != nil {
 			views.openView(timestamp, rowCount)
 		}
-	case kind == protocol.RecordCutClose && views != nil:
+	case protocol.RecordCutClose:
 		*list = slices.DeleteFunc(*list, func(other uint64) bool { return other == timestamp })
 		views.closeView(timestamp)
 	default:

@@ -112,21 +112,21 @@ func (s *Store) isOverLimit(feed *format.Feed) bool {
 	return minBytes > feed.MaxBytes
 }
 
-// ApplyRecord accepts no chunk and no trim if rows is nil.
+// ApplyRecord applies what follows the kind of a record of protocol.ComponentFeeds. rows and options are nil for metadata.
 func (s *Store) ApplyRecord(kind protocol.RecordKind, r *codec.Reader, rows rowstore.Rows, options *env.Options) {
-	switch {
-	case kind == protocol.RecordFeeds:
+	switch kind {
+	case protocol.RecordFeeds:
 		s.feeds = nil
 		for range r.ReadBounded(kv.MaxFeedCount) {
 			s.feeds = append(s.feeds, format.ReadFeed(r))
 		}
-	case kind == protocol.RecordFeedChunk && rows != nil:
+	case protocol.RecordFeedChunk:
 		s.applyChunk(r, rows, recentPageCount*getPageBytes(options))
-	case kind == protocol.RecordFeedTrim && rows != nil:
+	case protocol.RecordFeedTrim:
 		s.deleteChunks(min(r.ReadUint(), s.nextSequence), rows)
-	case kind == protocol.RecordFeedRewrite && rows != nil:
+	case protocol.RecordFeedRewrite:
 		s.replaceChunk(r.ReadUint(), r.ReadBytes(), rows)
-	case kind == protocol.RecordFeedSegments:
+	case protocol.RecordFeedSegments:
 		s.firstSequence, s.nextSequence, s.endOffset = r.ReadUint(), r.ReadUint(), r.ReadUint()
 		for range r.ReadCount() {
 			s.segments = append(s.segments, feedSegment{firstSequence: r.ReadUint(), offset: r.ReadUint(), highestTimestamp: r.ReadUint()})
