@@ -32,7 +32,7 @@ func (r *Request) AllowsBlocks(minHolderCount int, minRate float32, headroomFact
 	for index := range r.claims {
 		c := &r.claims[index]
 		entry := c.entry
-		if len(entry.holders) < minHolderCount || entry.writeRate < minRate || c.mode != ModeDelta || entry.blockBackoff > 0 || entry.row.Kind != kv.RowCounter {
+		if len(entry.holders) < minHolderCount || entry.writeRate < minRate || c.mode != ModeDelta || c.isMixed || entry.blockBackoff > 0 || entry.row.Kind != kv.RowCounter {
 			return false
 		}
 		if entry.getHeadroom(c.isDecrease)/headroomFactor < GetMagnitude(c.delta) {

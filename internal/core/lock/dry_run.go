@@ -17,10 +17,24 @@ func (e *Entry) rejectsReaders() bool { return e.rejectedReaderCount >= minRejec
 func (t *Table) ReleaseRejected(r *Request) {
 	for index := range r.claims {
 		if c := &r.claims[index]; c.read != nil {
-			c.entry.rejectedReaderCount = min(c.entry.rejectedReaderCount+1, maxRejectedReaderCount)
+			c.entry.countRejectedReader()
 		}
 	}
 	t.ReleaseRequest(r)
+}
+
+// RecordDeclinedTurn notes that the transaction of an advisory holder has decided not to write, as after "sold out".
+// Like a rejected one, it needed no exclusive lock.
+func (r *Request) RecordDeclinedTurn() {
+	for index := range r.claims {
+		if c := &r.claims[index]; c.mode != ModeNone {
+			c.entry.countRejectedReader()
+		}
+	}
+}
+
+func (e *Entry) countRejectedReader() {
+	e.rejectedReaderCount = min(e.rejectedReaderCount+1, maxRejectedReaderCount)
 }
 
 // PrefersDryRun reports whether a request has read a key that rejects most readers, without having had a turn on it.

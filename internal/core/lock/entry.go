@@ -77,6 +77,8 @@ type Entry struct {
 	// pendingDecrease (<= 0) and pendingIncrease (>= 0) sum the delta holders, modulo 2^64. Adding
 	// either to the counter gives a value within its bounds.
 	pendingDecrease, pendingIncrease int64
+	// transientDecrease and transientIncrease are the parts of those that only the intermediate values of mixed deltas reach.
+	transientDecrease, transientIncrease int64
 	advisoryLocks
 	scarcity
 	// queue is nil while the entry has no waiter.
@@ -131,7 +133,7 @@ func (e *Entry) addHolder(c *claim) {
 	if e.holders = append(e.holders, c); len(e.holders) > len(e.firstHolder) {
 		e.firstHolder[0] = nil
 	}
-	e.reserveUnits(c, c.delta)
+	e.reserveUnits(c, 1)
 }
 
 func (e *Entry) removeHolder(c *claim) {
@@ -144,18 +146,24 @@ func (e *Entry) removeHolder(c *claim) {
 		last := e.getLastHolder()
 		e.holders[c.holderIndex], last.holderIndex = last, c.holderIndex
 		pool.TakeLast(&e.holders)
-		e.reserveUnits(c, -c.delta)
+		e.reserveUnits(c, -1)
 	}
 }
 
-// reserveUnits adds amount to the escrow sum of c's direction.
-func (e *Entry) reserveUnits(c *claim, amount int64) {
+// reserveUnits adds the units of c to the escrow sums if sign is 1, and removes them if it is -1.
+func (e *Entry) reserveUnits(c *claim, sign int64) {
 	switch {
 	case c.mode != ModeDelta, mutation.IsActive("escrow-reserves-nothing") && c.isDecrease:
+	case c.isMixed:
+		lowest, highest := c.getPartialSums()
+		e.pendingDecrease += sign * lowest
+		e.pendingIncrease += sign * highest
+		e.transientDecrease += sign * (lowest - min(c.delta, 0))
+		e.transientIncrease += sign * (highest - max(c.delta, 0))
 	case c.isDecrease:
-		e.pendingDecrease += amount
+		e.pendingDecrease += sign * c.delta
 	default:
-		e.pendingIncrease += amount
+		e.pendingIncrease += sign * c.delta
 	}
 }
 

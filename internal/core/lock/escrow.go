@@ -10,19 +10,31 @@ import (
 // wait for units if they disagree: reserved units never cause a rejection.
 func (t *Table) evaluateEscrow(c *claim) kv.Failure {
 	entry := c.entry
-	worst, best := entry.row, entry.row
-	worst.Counter += entry.pendingIncrease
-	best.Counter += entry.pendingDecrease
-	if c.isDecrease {
-		worst, best = best, worst
+	lowest, highest := entry.row, entry.row
+	lowest.Counter += entry.pendingDecrease
+	highest.Counter += entry.pendingIncrease
+	var failure kv.Failure
+	var isCertain bool
+	switch {
+	case c.isMixed:
+		failure, isCertain = c.evaluateMixedDelta(&lowest, &highest)
+	case c.isDecrease:
+		failure, isCertain = c.evaluateDelta(&lowest, &highest)
+	default:
+		failure, isCertain = c.evaluateDelta(&highest, &lowest)
 	}
-	failure := c.applySteps(&worst, kv.UndecidedTimestamp)
-	if failure.Reason == kv.FailureNone || failure == c.applySteps(&best, kv.UndecidedTimestamp) || mutation.IsActive("sold-out-for-reserved-units") {
+	if isCertain || mutation.IsActive("sold-out-for-reserved-units") {
 		return failure
 	}
 	t.setNeedsUnits(c, true)
 	c.markScarce()
 	return kv.Failure{}
+}
+
+// evaluateDelta returns the failure of additions of one sign on the row worst, and whether best has the same result.
+func (c *claim) evaluateDelta(worst, best *kv.Row) (failure kv.Failure, isCertain bool) {
+	failure = c.applySteps(worst, kv.UndecidedTimestamp)
+	return failure, failure.Reason == kv.FailureNone || failure == c.applySteps(best, kv.UndecidedTimestamp)
 }
 
 func (t *Table) setNeedsUnits(c *claim, needsUnits bool) {
@@ -71,8 +83,8 @@ func (t *Table) GetBounds(key string) (bounds kv.Bounds, decisionBatch uint64) {
 	}
 	row := *t.GetRow(entry)
 	includeRow(&bounds, row)
-	bounds.Lowest += entry.pendingDecrease
-	bounds.Highest += entry.pendingIncrease
+	bounds.Lowest += entry.pendingDecrease - entry.transientDecrease
+	bounds.Highest += entry.pendingIncrease - entry.transientIncrease
 	if entry.getHolderMode() == ModeExclusive {
 		for _, holder := range entry.holders {
 			if !holder.request.HasFailed() {

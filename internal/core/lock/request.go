@@ -151,6 +151,8 @@ type claim struct {
 	isDecrease          bool
 	hasWrite            bool
 	checksVersion       bool
+	// isMixed is true if the additions of a delta claim have both signs.
+	isMixed bool
 	// needsUnits is true while the claim waits for escrow.
 	needsUnits bool
 	// isBlockedByOrder is true if every younger waiter of this mode is blocked as well.
@@ -271,7 +273,8 @@ func (c *claim) addStep(stepIndex int32) {
 	isDecrease := step.Number < 0
 	isAddition := step.Kind.GetAccess() == kv.AccessDelta || mutation.IsActive("set-bounds-takes-delta-lock") && step.Kind == kv.OperationSetBounds
 	switch {
-	case isAddition && c.read == nil && (isFirst || c.mode == ModeDelta && c.isDecrease == isDecrease):
+	case isAddition && c.read == nil && (isFirst || c.mode == ModeDelta):
+		c.isMixed = c.isMixed || !isFirst && c.isDecrease != isDecrease
 		c.mode, c.isDecrease = ModeDelta, isDecrease
 		c.delta += step.Number
 	case c.hasWrite:

@@ -81,7 +81,7 @@ func (e *Entry) checkInvariants() error {
 		if holder.mode == ModeExclusive && index > 0 && !holder.request.AllowsHandoff {
 			return fmt.Errorf("%d exclusive holders outside a hand-off chain", len(e.holders))
 		}
-		expected.reserveUnits(holder, holder.delta)
+		expected.reserveUnits(holder, 1)
 	}
 	if expected.pendingDecrease != e.pendingDecrease || expected.pendingIncrease != e.pendingIncrease {
 		return fmt.Errorf("escrow sums are %d and %d, expected %d and %d",

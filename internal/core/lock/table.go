@@ -163,6 +163,9 @@ func (t *Table) BuildClaims(r *Request) {
 				c.read = nil
 			}
 		}
+		if c.mode == ModeDelta && c.isMixed {
+			c.classifyMixedDelta()
+		}
 		if c.mode != ModeDelta {
 			c.entry.blockBackoff = t.blockBackoff
 		} else if c.entry.referenceCount > 1 {

@@ -20,7 +20,7 @@ const (
 	accessExclusive accessKind = iota
 	// accessShared depends on the exact row.
 	accessShared
-	// accessDelta is additions of one sign to an existing counter.
+	// accessDelta is additions to an existing counter. If they have both signs, no partial sum may overflow.
 	accessDelta
 	// accessRejectedDelta is such additions in a transaction that they caused to be rejected, or a failed check of a counter.
 	accessRejectedDelta
@@ -68,6 +68,8 @@ const (
 	flagAcceptsNonCounter accessFlags = 1 << iota
 	flagLeavesCounter
 	flagDecrease
+	// flagMixed marks additions of both signs.
+	flagMixed
 	flagNearLimit
 	flagScheduled
 )
@@ -225,13 +227,15 @@ func (a *access) setTransaction(s step, key string, before, after *history.Row) 
 	}
 	isRead := slices.ContainsFunc(s.request.Reads, func(read history.Entry) bool { return read.Key == key })
 	summary := summarizeOperations(operations, key)
-	isDelta := summary.isAddition && summary.hasIncrease != summary.hasDecrease && !isRead && before.Kind == kv.RowCounter
+	isDelta := summary.isAddition && summary.isWrite && !isRead && before.Kind == kv.RowCounter && (!summary.isMixed() || summary.magnitude <= math.MaxInt64)
 	switch {
 	case isDelta && isCommitted:
 		a.setDelta(&summary, before, after)
 	case isDelta && s.Outcome.Failure.Reason == kv.FailureCounterReplaced,
 		!isCommitted && !isRead && before.Kind == kv.RowCounter && isFailedCheckOfCounter(operations, s.Outcome.Failure.Reason):
 		a.kind = accessRejectedDelta
+	case isDelta && summary.isMixed():
+		a.setRejectedMixedDelta(summarizeOperations(operations[:len(operations)-1], key), summary.sum, before)
 	case isDelta:
 		a.setRejectedDelta(&summary, before)
 	case isCommitted && summary.isWrite:
@@ -249,6 +253,12 @@ func (a *access) setDelta(summary *operationSummary, before, after *history.Row)
 		a.lowest, a.highest = before.Min-a.number, before.Max
 	}
 	a.setFlag(flagDecrease, summary.hasDecrease)
+	if summary.isMixed() {
+		headroom = min(headroom, uint64(after.Max-after.Counter))
+		a.lowest, a.highest = before.Min-summary.lowestSum, before.Max-summary.highestSum
+		a.setFlag(flagDecrease, a.number < 0)
+		a.setFlag(flagMixed, true)
+	}
 	a.setFlag(flagNearLimit, headroom/headroomFactor < summary.magnitude)
 }
 
@@ -262,6 +272,12 @@ func (a *access) setRejectedDelta(summary *operationSummary, row *history.Row) {
 	}
 }
 
+// setRejectedMixedDelta describes additions with sum, of which the last failed after those of passed.
+func (a *access) setRejectedMixedDelta(passed operationSummary, sum int64, row *history.Row) {
+	a.setRejectedDelta(&operationSummary{hasDecrease: sum < 0, magnitude: uint64(max(sum, -sum))}, row)
+	a.lowest, a.highest = max(a.lowest, row.Min-passed.lowestSum), min(a.highest, row.Max-passed.highestSum)
+}
+
 // operationSummary describes the operations of one request on one key.
 type operationSummary struct {
 	// isAddition is true if all are additions, and hasOtherWrite if one is any other write.
@@ -271,7 +287,11 @@ type operationSummary struct {
 	hasIncrease, hasDecrease bool
 	// magnitude is the saturating sum of the absolute values of the additions.
 	magnitude uint64
+	// sum is that of the additions, and lowestSum and highestSum delimit their partial sums. They can overflow unless magnitude is an int64.
+	sum, lowestSum, highestSum int64
 }
+
+func (s *operationSummary) isMixed() bool { return s.hasIncrease && s.hasDecrease }
 
 func summarizeOperations(operations []history.Operation, key string) operationSummary {
 	summary, isFirst := operationSummary{isAddition: true}, true
@@ -294,6 +314,8 @@ func summarizeOperations(operations []history.Operation, key string) operationSu
 			summary.isAddition, summary.hasOtherWrite = false, summary.hasOtherWrite || kind.IsWrite()
 			continue
 		}
+		summary.sum += operation.Number
+		summary.lowestSum, summary.highestSum = min(summary.lowestSum, summary.sum), max(summary.highestSum, summary.sum)
 		magnitude := uint64(operation.Number)
 		if operation.Number < 0 {
 			summary.hasDecrease, magnitude = true, -magnitude
@@ -314,7 +336,7 @@ func (b *queueBuilder) dependsOnOrder() bool {
 	first := &b.accesses[0]
 	return slices.ContainsFunc(b.accesses, func(a access) bool {
 		if first.kind == accessDelta {
-			return a.kind != accessDelta || a.hasFlag(flagDecrease) != first.hasFlag(flagDecrease)
+			return a.kind != accessDelta || a.hasFlag(flagMixed) || a.hasFlag(flagDecrease) != first.hasFlag(flagDecrease)
 		}
 		return a.isWrite()
 	})

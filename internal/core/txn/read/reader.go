@@ -396,6 +396,11 @@ func (r *Reader) handleValidate(request *env.Request, reads []lock.ReadStamp) {
 		r.Counters.Conflicts++
 		r.SendRefusal(request.ReplyTo, kv.RefusalConflict, 0)
 	}
+	for _, f := range r.ownerFetches[request.Owner] {
+		if f.isExclusive && f.locks.IsHolding() {
+			f.locks.RecordDeclinedTurn()
+		}
+	}
 	r.ReleaseAdvisoryLocks(request.Owner)
 }
 
