@@ -77,7 +77,7 @@ func newResizeCommand(name, summary string, resize *clusterfile.Resize) *cobra.C
 	flags.IntVar(&options.BasePort, "base-port", 0, "first port to use on each host (default: the lowest in the cluster file)")
 	flags.IntVar(&options.MovesPerHost, "moves-per-host", 2, "copies in which one host takes part at once")
 	flags.Int64Var(&options.Copy.BytesPerSecond, "bytes-per-second", 24<<20, "rate of each copy; 0 is unlimited")
-	flags.DurationVar(&options.Timeout, "timeout", time.Hour, "longest time for one move")
+	flags.DurationVar(&options.Timeout, "timeout", time.Hour, "longest time in which no move ends")
 	return command
 }
 

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/pki"
 	"github.com/puckett-rail/puckett/internal/net/placement"
@@ -75,11 +76,25 @@ type Node struct {
 
 // GetName returns the name of the instance's files: SHARD.REPLICA, and from its first move on -gGENERATION.
 // Two instances of a replica can share a directory, as those on loopback addresses do.
-func (n *Node) GetName() string {
-	if n.Generation == 0 {
-		return n.Address.String()
+func (n *Node) GetName() string { return FormatInstanceName(n.Address, n.Generation) }
+
+// FormatInstanceName is Node.GetName for the instance of address with generation.
+func FormatInstanceName(address wire.Address, generation replica.Generation) string {
+	if generation == 0 {
+		return address.String()
 	}
-	return fmt.Sprintf("%v-g%d", n.Address, n.Generation)
+	return fmt.Sprintf("%v-g%d", address, generation)
+}
+
+// ParseInstanceName is the inverse of FormatInstanceName, for a node of this cluster.
+func (c *Config) ParseInstanceName(name string) (wire.Address, replica.Generation, error) {
+	nodeID, generationText, hasGeneration := strings.Cut(name, "-g")
+	address, err := c.ParseNodeID(nodeID)
+	if err != nil || !hasGeneration {
+		return address, 0, err
+	}
+	generation, err := strconv.ParseUint(generationText, 10, 32)
+	return address, replica.Generation(generation), err
 }
 
 // GetEntry returns the address and the location.

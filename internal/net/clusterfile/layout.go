@@ -12,6 +12,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/pki"
+	"github.com/puckett-rail/puckett/internal/net/placement"
 )
 
 const (
@@ -44,6 +45,9 @@ type Layout struct {
 	SourceCredentials string
 }
 
+// NewID returns a random ID.
+func NewID() ID { return ID(1 + rand.Uint64N(math.MaxUint64)) }
+
 // New returns the configuration of a new cluster with a random ID in directory. It writes nothing.
 func New(directory string, layout Layout) (*Config, error) {
 	path, err := filepath.Abs(filepath.Join(directory, FileName))
@@ -56,9 +60,12 @@ func New(directory string, layout Layout) (*Config, error) {
 	if err := layout.validateCounts(); err != nil {
 		return nil, err
 	}
+	if layout.ClusterID == 0 {
+		layout.ClusterID = NewID()
+	}
 	source := Content{
 		FormatVersion: FormatVersion,
-		ClusterID:     cmp.Or(layout.ClusterID, ID(1+rand.Uint64N(math.MaxUint64))).String(),
+		ClusterID:     layout.ClusterID.String(),
 		ShardCount:    layout.ShardCount,
 		RestorePoint:  layout.RestorePoint.UTC(),
 		Sources:       layout.Sources,
@@ -86,9 +93,9 @@ func (l *Layout) validateCounts() error {
 	return nil
 }
 
-// chooseHosts returns the index of each node's host. Within a zone, both the node counts and the
+// chooseHosts assigns each node the index of a host. Within a zone, both the node counts and the
 // leader counts of the hosts differ by at most one.
-func chooseHosts(shardCount, hostCount int) []int {
+func chooseHosts(shardCount, hostCount int) *placement.Spread {
 	// vacancies has, for each zone, a host for every unassigned node, in round-robin order.
 	var vacancies [keyspace.ReplicaCount][]int
 	for zone := range vacancies {
@@ -96,29 +103,30 @@ func chooseHosts(shardCount, hostCount int) []int {
 			vacancies[zone] = append(vacancies[zone], (index*keyspace.ReplicaCount+zone)%hostCount)
 		}
 	}
-	spread := newFollowerSpread(shardCount)
+	spread := placement.NewSpread(shardCount)
 	for shard := range keyspace.ShardID(shardCount) {
 		vacant := &vacancies[keyspace.GetPreferredLeader(shard)]
-		spread.assignNode(getPreferredLeader(shard), (*vacant)[0])
+		spread.AssignNode(placement.GetPreferredLeader(shard), (*vacant)[0])
 		*vacant = (*vacant)[1:]
 	}
 	for shard := range keyspace.ShardID(shardCount) {
-		for _, follower := range getPreferredLeader(shard).ListPeers() {
+		for _, follower := range placement.GetPreferredLeader(shard).ListPeers() {
 			vacant := &vacancies[follower.GetReplica()]
-			index := findMinIndex(*vacant, func(host int) int { return spread.countFollowers(follower, host) })
-			spread.assignNode(follower, (*vacant)[index])
+			index := placement.FindMinIndex(*vacant, func(host int) int { return spread.CountFollowers(follower, host) })
+			spread.AssignNode(follower, (*vacant)[index])
 			*vacant = slices.Delete(*vacant, index, index+1)
 		}
 	}
-	return spread.hostIndexes
+	return spread
 }
 
 func (l *Layout) assignNodes() []HostEntry {
 	hosts := make([]HostEntry, len(l.Hosts))
-	for node, hostIndex := range chooseHosts(l.ShardCount, len(hosts)) {
-		host := &hosts[hostIndex]
+	spread := chooseHosts(l.ShardCount, len(hosts))
+	for node := range wire.Address(l.ShardCount * keyspace.ReplicaCount) {
+		host := &hosts[spread.GetHostIndex(node)]
 		port := cmp.Or(l.BasePort, DefaultBasePort) + PortsPerNode*len(host.Nodes)
-		host.Nodes = append(host.Nodes, NodeEntry{ID: wire.Address(node).String(), HTTPPort: port, BinaryPort: port + 1})
+		host.Nodes = append(host.Nodes, NodeEntry{ID: node.String(), HTTPPort: port, BinaryPort: port + 1})
 	}
 	for index := range hosts {
 		hosts[index].Address = l.Hosts[index]

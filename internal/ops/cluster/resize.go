@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/base/retry"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
@@ -22,18 +23,18 @@ var ErrMoveInProgress = errors.New("another move is in progress")
 
 // ResizeOptions configure Resize.
 type ResizeOptions struct {
-	// BasePort is that of clusterfile.Config.PlanResize.
+	// BasePort is that of PlanResize.
 	BasePort int
 	// IsPlanOnly ends the call once the moves are planned and reserved.
 	IsPlanOnly bool
 	// MovesPerHost limits the moves in which a host takes part at once.
 	MovesPerHost int
 	Copy         admin.CopyOptions
-	// Timeout limits each move.
+	// Timeout limits the time in which no move ends.
 	Timeout time.Duration
 	// OnPlan receives the cluster file with the moves that remain, once it is saved.
 	OnPlan func(planned *clusterfile.Config)
-	// OnProgress receives a line of text for each move that ends or waits. Calls can be concurrent.
+	// OnProgress receives a line of text for each move that ends or waits.
 	OnProgress func(line string)
 }
 
@@ -64,12 +65,10 @@ func (s *Supervisor) Resize(ctx context.Context, resize clusterfile.Resize, opti
 	if err := s.startLoopbackDestinations(ctx, planned); err != nil {
 		return err
 	}
-	if err := s.shareMemory(ctx, planned, &options); err != nil {
-		return err
-	}
 	if err := s.runMoves(ctx, planned, &options); err != nil {
 		return err
 	}
+	defer s.waitForSourceExits(ctx, planned)
 	return s.finishResize(ctx, planned, &options)
 }
 
@@ -103,9 +102,33 @@ func (s *Supervisor) waitForAllShards(ctx context.Context, options *ResizeOption
 	ctx, cancel := context.WithTimeout(ctx, options.Timeout)
 	defer cancel()
 	for shard := range keyspace.ShardID(s.config.ShardCount) {
-		reportWait := func(err error) { options.OnProgress(fmt.Sprintf("Shard %d: %v", shard, err)) }
-		if err := waitWithReports(ctx, reportWait, func() error { return s.checkShardServes(ctx, wire.GetNodeAddress(shard, 0)) }); err != nil {
+		reportTime := time.Now().Add(waitReportInterval)
+		err := retry.RunUntilSuccess(ctx, movePollInterval, func() error {
+			err := s.checkShardServes(ctx, shard)
+			if errors.Is(err, admin.ErrDenied) {
+				return retry.MarkPermanent(err)
+			} else if err != nil && time.Now().After(reportTime) {
+				reportTime = time.Now().Add(waitReportInterval)
+				options.OnProgress(fmt.Sprintf("Shard %d: %v", shard, err))
+			}
+			return err
+		})
+		if err != nil {
 			return fmt.Errorf("no move is left, but shard %d does not have three ready replicas: %w", shard, err)
+		}
+	}
+	return nil
+}
+
+// checkShardServes fails unless all replicas of shard are ready and have all their data.
+func (s *Supervisor) checkShardServes(ctx context.Context, shard keyspace.ShardID) error {
+	for _, node := range getShardReplicas([]wire.Address{wire.GetNodeAddress(shard, 0)}) {
+		if status, err := s.GetStatus(ctx, node); err != nil {
+			// A move that an earlier command started may have ended since the plan was loaded.
+			s.RefreshPlacement(ctx)
+			return fmt.Errorf("waiting for node %v: %w", node, err)
+		} else if !status.IsReady || !status.HasRejoined {
+			return fmt.Errorf("waiting for node %v: %s", node, cmp.Or(status.Reason, "it has not rejoined"))
 		}
 	}
 	return nil
@@ -138,14 +161,14 @@ func (s *Supervisor) planResize(ctx context.Context, resize clusterfile.Resize, 
 			ErrMoveInProgress, config.Path, len(config.Incoming), pending)
 	}
 	// Invalid hosts are reported even if a node does not answer.
-	if _, err := config.PlanResize(resize, basePort); err != nil {
+	if _, err := PlanResize(config, resize, basePort); err != nil {
 		return nil, err
 	}
 	if err := s.checkNoOtherMove(ctx, config, true); err != nil {
 		return nil, err
 	}
 	return s.updateClusterFile(ctx, func(current *clusterfile.Config) (*clusterfile.Config, error) {
-		planned, err := current.PlanResize(resize, basePort)
+		planned, err := PlanResize(current, resize, basePort)
 		if err == nil && planned.IsSecure() && len(resize.AddedHosts) > 0 {
 			err = planned.IssueNodeCertificate()
 		}

@@ -72,8 +72,9 @@ type Options struct {
 // on different nodes.
 type Supervisor struct {
 	*monitor.Monitor
-	config  *clusterfile.Config
-	options Options
+	config      *clusterfile.Config
+	options     Options
+	credentials *pki.Credentials
 	// checkStart is node.CheckStart, or node.CheckDestinationStart if the nodes are the destinations of moves.
 	checkStart func(*clusterfile.Config, []wire.Address) error
 
@@ -95,11 +96,12 @@ func NewSupervisor(config *clusterfile.Config, options Options) (*Supervisor, er
 		}
 	}
 	return &Supervisor{
-		Monitor:    monitor.New(config, credentials),
-		config:     config,
-		options:    options,
-		checkStart: node.CheckStart,
-		children:   make([]*child, len(config.Nodes)),
+		Monitor:     monitor.New(config, credentials),
+		config:      config,
+		options:     options,
+		credentials: credentials,
+		checkStart:  node.CheckStart,
+		children:    make([]*child, len(config.Nodes)),
 	}, nil
 }
 

@@ -1,15 +1,15 @@
-package clusterfile
+package cluster
 
 import (
-	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/net/placement"
 )
 
@@ -20,11 +20,11 @@ func requireValue[T any](value T, err error) T {
 	return value
 }
 
-func newThreeHostConfig(t *testing.T, shardCount int) *Config {
-	return requireValue(New(t.TempDir(), Layout{ShardCount: shardCount, Hosts: []string{"127.0.0.1", "127.0.0.2", "127.0.0.3"}}))
+func newThreeHostConfig(t *testing.T, shardCount int) *clusterfile.Config {
+	return requireValue(clusterfile.New(t.TempDir(), clusterfile.Layout{ShardCount: shardCount, Hosts: []string{"127.0.0.1", "127.0.0.2", "127.0.0.3"}}))
 }
 
-func checkBalance(config *Config) error {
+func checkBalance(config *clusterfile.Config) error {
 	for zone := range keyspace.ReplicaCount {
 		var nodeCounts, leaderCounts []int
 		for _, host := range config.GetHosts() {
@@ -46,18 +46,18 @@ func checkBalance(config *Config) error {
 	return nil
 }
 
-func expectSeedsStay(t *testing.T, planned *Config) {
+func expectSeedsStay(t *testing.T, planned *clusterfile.Config) {
 	for _, destination := range planned.Incoming {
-		if source := planned.Nodes[destination.Address]; source.HTTPPort == DefaultBasePort && !slices.Contains(planned.GetResize().RemovedHosts, source.Host) {
+		if source := planned.Nodes[destination.Address]; source.HTTPPort == clusterfile.DefaultBasePort && !slices.Contains(planned.GetResize().RemovedHosts, source.Host) {
 			t.Fatalf("'%v' closes the seed address %s", planned.GetResize(), source.HTTPAddress)
 		}
 	}
 }
 
-func drawResize(random *rand.Rand, hosts []string) (resize Resize) {
+func drawResize(random *rand.Rand, hosts []string) (resize clusterfile.Resize) {
 	if random.IntN(2) == 0 {
 		random.Shuffle(len(hosts), func(a, b int) { hosts[a], hosts[b] = hosts[b], hosts[a] })
-		return Resize{RemovedHosts: hosts[:1+random.IntN(3)]}
+		return clusterfile.Resize{RemovedHosts: hosts[:1+random.IntN(3)]}
 	}
 	for _, number := range random.Perm(24)[:1+random.IntN(9)] {
 		if host := fmt.Sprintf("127.0.0.%d", 1+number); !slices.Contains(hosts, host) {
@@ -72,10 +72,10 @@ func TestRandomResizesStayBalanced(t *testing.T) {
 	for seed := range uint64(40) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		config := newThreeHostConfig(t, 1+random.IntN(60))
-		recoveryEpoch := []*Config{config}
+		recoveryEpoch := []*clusterfile.Config{config}
 		for range 12 {
 			resize := drawResize(random, config.GetHosts())
-			planned, err := config.PlanResize(resize, 0)
+			planned, err := PlanResize(config, resize, 0)
 			if err != nil && (strings.Contains(err.Error(), "would have") || strings.Contains(err.Error(), "no hosts")) {
 				continue
 			}
@@ -99,28 +99,38 @@ func TestRandomResizesStayBalanced(t *testing.T) {
 }
 
 func TestGrowthMovesOnlyWhatTheNewHostsHold(t *testing.T) {
-	planned := requireValue(newThreeHostConfig(t, 48).PlanResize(Resize{AddedHosts: []string{"127.0.0.4", "127.0.0.5", "127.0.0.6"}}, 0))
+	planned := requireValue(PlanResize(newThreeHostConfig(t, 48), clusterfile.Resize{AddedHosts: []string{"127.0.0.4", "127.0.0.5", "127.0.0.6"}}, 0))
 	if len(planned.Incoming) != 72 {
 		t.Errorf("%d moves, expected 72", len(planned.Incoming))
 	}
 }
 
-func TestLoadAppliesSavedMoves(t *testing.T) {
-	planned := requireValue(newThreeHostConfig(t, 4).PlanResize(Resize{AddedHosts: []string{"127.0.0.4"}}, 0))
-	first := planned.Incoming[0]
-	if err := errors.Join(planned.Save(), planned.SaveMoves([]placement.Entry{first.GetEntry()}), planned.SaveMoves(nil)); err != nil {
-		t.Fatal(err)
-	}
-	if loaded := requireValue(Load(planned.Path)); loaded.Nodes[first.Address] != first || len(loaded.Incoming) != 1 {
-		t.Errorf("node is %+v with %d pending moves, expected %+v and 1", loaded.Nodes[first.Address], len(loaded.Incoming), first)
-	}
-	moves := string(requireValue(os.ReadFile(getMoveCachePath(planned.Path))))
-	for _, content := range []string{"{", strings.Replace(moves, planned.ClusterID.String(), ID(1).String(), 1), strings.Replace(moves, "127.0.0.4", "a b", 1)} {
-		if err := os.WriteFile(getMoveCachePath(planned.Path), []byte(content), 0o600); err != nil {
+func TestFollowersOfOneHostAreSpread(t *testing.T) {
+	for _, c := range []struct{ shardCount, initialHostCount, hostCount, maxFollowerCount int }{
+		{48, 6, 6, 4}, {48, 12, 12, 1}, {96, 24, 24, 1}, {192, 48, 48, 1}, {100, 9, 9, 5}, {48, 6, 12, 1}, {96, 3, 24, 1},
+	} {
+		var hosts []string
+		for index := range c.hostCount {
+			hosts = append(hosts, fmt.Sprintf("127.0.0.%d", index+1))
+		}
+		config, err := clusterfile.New(t.TempDir(), clusterfile.Layout{ShardCount: c.shardCount, Hosts: hosts[:c.initialHostCount]})
+		if err == nil && c.hostCount > c.initialHostCount {
+			if config, err = PlanResize(config, clusterfile.Resize{AddedHosts: hosts[c.initialHostCount:]}, 0); err == nil {
+				config, err = config.CompleteMoves()
+			}
+		}
+		if err != nil {
 			t.Fatal(err)
 		}
-		if loaded := requireValue(Load(planned.Path)); !slices.Equal(loaded.Nodes, planned.Nodes) {
-			t.Errorf("the moves %q were applied, expected them to be ignored", content)
+		followerCounts := map[[2]string]int{}
+		for shard := range keyspace.ShardID(c.shardCount) {
+			leader := placement.GetPreferredLeader(shard)
+			for _, follower := range leader.ListPeers() {
+				followerCounts[[2]string{config.Nodes[leader].Host, config.Nodes[follower].Host}]++
+			}
+		}
+		if actual := slices.Max(slices.Collect(maps.Values(followerCounts))); actual > c.maxFollowerCount {
+			t.Errorf("%+v: one host has %d followers of another's leaders", c, actual)
 		}
 	}
 }

@@ -1,0 +1,121 @@
+package controller
+
+import (
+	"slices"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/net/placement"
+	"github.com/puckett-rail/puckett/internal/ops/catalog"
+)
+
+// maxBalancingDelay is how long an agent must have answered before its host is balanced, unless replace_after is shorter.
+// Hosts that join together then need one plan.
+const maxBalancingDelay = 10 * time.Second
+
+// PlanMoves adds to document the moves that empty its draining hosts and balance the active ones. No replica may have an operation.
+func PlanMoves(document *catalog.Document) {
+	spread := newSpread(document)
+	for zone := range keyspace.ReplicaCount {
+		planZone(document, spread, zone, func(*catalog.Host) bool { return true }, func(catalog.ReplicaID) bool { return true })
+	}
+}
+
+// newSpread has the hosts that the data nodes have after their operations.
+func newSpread(document *catalog.Document) *placement.Spread {
+	hostIndexes := map[catalog.HostID]int{}
+	for index, host := range document.Hosts {
+		hostIndexes[host.ID] = index
+	}
+	spread := placement.NewSpread(len(document.Data.Replicas) / keyspace.ReplicaCount)
+	for address, entry := range document.Data.Replicas {
+		instance := entry.Instance
+		if entry.Operation.Destination.HostID != "" {
+			instance = entry.Operation.Destination
+		}
+		spread.AssignNode(wire.Address(address), hostIndexes[instance.HostID])
+	}
+	return spread
+}
+
+// planZone plans the moves among the active hosts of zone that isEligible accepts, and to them of those nodes of draining hosts that canMove accepts.
+func planZone(document *catalog.Document, spread *placement.Spread, zone int, isEligible func(*catalog.Host) bool, canMove func(catalog.ReplicaID) bool) {
+	var targets []placement.Target
+	var displaced []wire.Address
+	for index := range document.Hosts {
+		host := &document.Hosts[index]
+		nodes := listHostNodes(document, host.ID)
+		switch {
+		case host.Zone != zone:
+		case host.State == catalog.HostDraining:
+			displaced = append(displaced, slices.DeleteFunc(nodes, func(node wire.Address) bool { return !canMove(getDataID(node)) })...)
+		case host.State == catalog.HostActive && isEligible(host):
+			target := placement.Target{HostIndex: index, Nodes: nodes, MaxNodeCount: host.MaxNodeCount}
+			if len(nodes) > 0 {
+				target.Seed = new(slices.MinFunc(nodes, func(a, b wire.Address) int {
+					return document.Data.Replicas[a].Instance.HTTPPort - document.Data.Replicas[b].Instance.HTTPPort
+				}))
+			}
+			targets = append(targets, target)
+		}
+	}
+	spread.BalanceZone(targets, displaced)
+	for address := zone; address < len(document.Data.Replicas); address += keyspace.ReplicaCount {
+		id := getDataID(wire.Address(address))
+		if entry, host := document.GetReplica(id), &document.Hosts[spread.GetHostIndex(id.Address)]; host.ID != entry.Instance.HostID {
+			entry.Operation = catalog.Operation{Phase: catalog.PhasePlanned, Destination: document.AllocateInstance(id, host)}
+		}
+	}
+}
+
+func getDataID(address wire.Address) catalog.ReplicaID {
+	return catalog.ReplicaID{Group: catalog.DataGroup, Address: address}
+}
+
+func listHostNodes(document *catalog.Document, host catalog.HostID) (nodes []wire.Address) {
+	for address := range document.Data.Replicas {
+		if document.Data.Replicas[address].Instance.HostID == host {
+			nodes = append(nodes, wire.Address(address))
+		}
+	}
+	return nodes
+}
+
+// planManagedMoves plans each zone whose earlier operations have ended. During a rolling restart it only drains.
+func (p *planner) planManagedMoves(isRestarting bool) {
+	var isZoneBusy, isZoneDraining [keyspace.ReplicaCount]bool
+	canMove := func(id catalog.ReplicaID) bool { return p.getStatus(id) != nil }
+	isDraining := func(id catalog.ReplicaID) bool {
+		entry := p.GetReplica(id)
+		return entry.Operation.Phase == "" && p.FindHost(entry.Instance.HostID).State == catalog.HostDraining && canMove(id)
+	}
+	for _, id := range p.ListReplicas() {
+		zone := id.Address.GetReplica()
+		isZoneBusy[zone] = isZoneBusy[zone] || id.Group == catalog.DataGroup && p.GetReplica(id).Operation.Phase != ""
+		if !isDraining(id) {
+			continue
+		}
+		switch host := p.selectHost(id); {
+		case host == nil:
+			p.reportMissingCapacity(id)
+		case id.Group == catalog.CatalogGroup:
+			p.setOperation(id, catalog.Operation{Phase: catalog.PhasePlanned, Destination: p.AllocateInstance(id, host)})
+		default:
+			// A spare takes the place of the draining host.
+			isZoneDraining[zone], host.Zone = true, zone
+		}
+	}
+	spread := newSpread(p.Document)
+	for zone := range keyspace.ReplicaCount {
+		if !isZoneBusy[zone] && (isZoneDraining[zone] || !isRestarting) {
+			planZone(p.Document, spread, zone, p.isStable, canMove)
+		}
+	}
+}
+
+// isStable reports whether host may take part in balancing. A node that does not answer would keep its move planned, and its zone busy.
+func (p *planner) isStable(host *catalog.Host) bool {
+	return hasLasted(p.availabilityTimes, host.ID, min(p.Settings.ReplaceAfter, maxBalancingDelay), p.now) &&
+		!slices.ContainsFunc(listHostNodes(p.Document, host.ID), func(node wire.Address) bool { return p.getStatus(getDataID(node)) == nil })
+}

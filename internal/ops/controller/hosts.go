@@ -1,0 +1,77 @@
+package controller
+
+import (
+	"slices"
+
+	"github.com/puckett-rail/puckett/internal/ops/catalog"
+)
+
+// restartBatchSize is the highest number of nodes that a rolling restart stops at once.
+const restartBatchSize = 8
+
+func (p *planner) forgetDeletedInstances() {
+	for _, id := range p.ListReplicas() {
+		entry := p.GetReplica(id)
+		entry.FormerInstances = slices.DeleteFunc(entry.FormerInstances, func(former catalog.Instance) bool {
+			status := p.Agents[former.HostID]
+			return status != nil && slices.Contains(status.DeletedInstances, catalog.InstanceID{ReplicaID: id, Generation: former.Generation})
+		})
+	}
+}
+
+// removeDrainedHosts releases a host only once each shard that it had has three ready replicas elsewhere, because
+// the operator then turns it off. The host stays listed while it has directories to delete.
+func (p *planner) removeDrainedHosts() {
+	isListed, isNeeded := map[catalog.HostID]bool{}, map[catalog.HostID]bool{}
+	for _, id := range p.ListReplicas() {
+		entry := p.GetReplica(id)
+		isNeeded[entry.Instance.HostID], isNeeded[entry.Operation.Destination.HostID] = true, true
+		for _, former := range entry.FormerInstances {
+			isListed[former.HostID] = true
+			isNeeded[former.HostID] = isNeeded[former.HostID] || p.explainUnready(id.ListShardReplicas()...) != ""
+		}
+	}
+	for index := range p.Hosts {
+		if host := &p.Hosts[index]; host.State == catalog.HostDraining && !isNeeded[host.ID] {
+			host.State = catalog.HostRemoved
+		}
+	}
+	p.Hosts = slices.DeleteFunc(p.Hosts, func(host catalog.Host) bool { return host.State == catalog.HostRemoved && !isListed[host.ID] })
+}
+
+// restartNodes restarts the outdated nodes of one host at a time, each while both of its peers serve. It stops while a
+// node that runs with the current settings is not ready, so that a bad setting takes down one batch at most.
+func (p *planner) restartNodes() (isRestarting bool) {
+	var outdated, current []catalog.ReplicaID
+	for _, id := range p.ListReplicas() {
+		switch status := p.Agents[p.GetReplica(id).Instance.HostID]; {
+		case status == nil:
+		case slices.Contains(status.OutdatedInstances, p.GetInstanceID(id)):
+			outdated = append(outdated, id)
+		default:
+			current = append(current, id)
+		}
+	}
+	if len(outdated) == 0 {
+		return false
+	}
+	if reason := p.explainUnready(current...); reason != "" {
+		p.reportWait(outdated[0], "the rolling restart is "+reason)
+		return true
+	}
+	var host catalog.HostID
+	batchSize := 0
+	for _, id := range outdated {
+		if host != "" && p.GetReplica(id).Instance.HostID != host || batchSize == restartBatchSize || p.isShardBusy(id) {
+			continue
+		}
+		if reason := p.explainUnready(id.ListPeers()...); reason != "" {
+			p.reportWait(id, "its restart is "+reason)
+			continue
+		}
+		host, batchSize = p.GetReplica(id).Instance.HostID, batchSize+1
+		p.reportWait(id, "it restarts")
+		p.addCall(Call{Kind: CallRestartNode, Target: p.GetInstanceID(id)})
+	}
+	return true
+}

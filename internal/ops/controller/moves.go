@@ -1,0 +1,150 @@
+package controller
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/puckett-rail/puckett/internal/node"
+	"github.com/puckett-rail/puckett/internal/node/admin"
+	"github.com/puckett-rail/puckett/internal/ops/catalog"
+)
+
+// advanceMove repeats the calls that a restart of either end may have undone. The nodes decide the outcome: the source's seal is the commit point.
+func (p *planner) advanceMove(id catalog.ReplicaID) {
+	entry, destination := p.GetReplica(id), p.Nodes[getDestinationID(p.Document, id)]
+	operation := entry.Operation
+	switch isAbandoned := p.isDestinationLost(id) && !p.isSealed(id); {
+	case destination != nil && !destination.Move.Phase.IsDestination():
+		p.countOperation(id, -1)
+		entry.ReplaceInstance(operation.Destination)
+	case operation.Phase == catalog.PhasePlanned && isAbandoned:
+		p.countOperation(id, -1)
+		entry.DropMove()
+	case operation.Phase == catalog.PhasePlanned:
+		// A cluster file does not record that an earlier command has started the move.
+		if !p.IsManaged() && destination != nil && (destination.IsMoveStarted || destination.Move.Phase == admin.MoveFinishing || p.isSealed(id)) {
+			p.setPhase(id, catalog.PhaseMoving)
+		}
+	case operation.Phase == catalog.PhaseCancelling:
+		p.advanceCancellation(id)
+	case isAbandoned:
+		p.setPhase(id, catalog.PhaseCancelling)
+	default:
+		p.reportWait(id, p.continueMove(id))
+	}
+}
+
+func (p *planner) setPhase(id catalog.ReplicaID, phase catalog.Phase) {
+	p.setOperation(id, catalog.Operation{Phase: phase, Destination: p.GetReplica(id).Operation.Destination})
+}
+
+func (p *planner) isDestinationLost(id catalog.ReplicaID) bool {
+	return p.IsManaged() && (p.FindHost(p.GetReplica(id).Operation.Destination.HostID).State == catalog.HostDraining ||
+		hasLasted(p.silenceTimes, getDestinationID(p.Document, id), p.Settings.ReplaceAfter, p.now))
+}
+
+// isSealed reports whether id has a move whose source is known to have given the replica up.
+func (p *planner) isSealed(id catalog.ReplicaID) bool {
+	if !p.GetReplica(id).Operation.Phase.IsMove() {
+		return false
+	}
+	source, destination := p.getStatus(id), p.Nodes[getDestinationID(p.Document, id)]
+	return source != nil && source.Move.Phase.IsSource() && source.Move.Phase != admin.MoveReserved || destination != nil && destination.Move.IsSealConfirmed
+}
+
+// continueMove adds the next call of the move of id, if there is one, and returns what the move waits for.
+func (p *planner) continueMove(id catalog.ReplicaID) string {
+	destination := p.Nodes[getDestinationID(p.Document, id)]
+	if destination != nil && destination.Move.Phase == admin.MoveFinishing {
+		return destination.Reason
+	}
+	if reason := p.explainUnreadyMove(id); reason != "" {
+		return reason
+	}
+	switch source := p.getStatus(id); {
+	case source.Move.Phase == "":
+		p.addCall(Call{Kind: CallReserveMove, Target: p.GetInstanceID(id)})
+	case source.Move.Destination != p.GetLocation(p.GetReplica(id).Operation.Destination):
+		return "the source is reserved for another move, to " + source.Move.Destination.Host
+	case !destination.IsMoveStarted:
+		p.addCall(Call{Kind: CallStartMove, Target: getDestinationID(p.Document, id)})
+	}
+	return destination.Reason
+}
+
+// explainUnreadyMove returns why the move of id cannot copy now, or "".
+func (p *planner) explainUnreadyMove(id catalog.ReplicaID) string {
+	if p.Nodes[getDestinationID(p.Document, id)] != nil {
+		return p.explainUnready(id.ListShardReplicas()...)
+	}
+	reason := fmt.Sprintf("its destination on %s does not answer", p.FindHost(p.GetReplica(id).Operation.Destination.HostID).Address)
+	if !p.IsManaged() {
+		reason += "; copy the cluster file to that host and start its nodes"
+	}
+	return reason
+}
+
+func (p *planner) advanceCancellation(id catalog.ReplicaID) {
+	switch source := p.getStatus(id); {
+	case p.isSealed(id):
+		p.setPhase(id, catalog.PhaseMoving)
+	case source == nil:
+		p.reportWait(id, p.explainUnready(id))
+	case source.Move.Phase == admin.MoveReserved:
+		p.addCall(Call{Kind: CallCancelMove, Target: p.GetInstanceID(id)})
+	default:
+		p.countOperation(id, -1)
+		p.GetReplica(id).DropMove()
+	}
+}
+
+// cancelStrayReservation undoes a late call of an outdated controller, which would block the next move.
+func (p *planner) cancelStrayReservation(id catalog.ReplicaID) {
+	source, operation := p.getStatus(id), p.GetReplica(id).Operation
+	if p.IsManaged() && source != nil && source.Move.Phase == admin.MoveReserved && (!operation.Phase.IsMove() || source.Move.Destination != p.GetLocation(operation.Destination)) {
+		p.addCall(Call{Kind: CallCancelMove, Target: p.GetInstanceID(id)})
+	}
+}
+
+// lowerMemoryBudgets has the nodes of a host that receives others reopen their files with less memory, while their peers
+// serve. It returns a node of each host that still has to.
+func (p *planner) lowerMemoryBudgets() (pendingNodes map[catalog.HostID]catalog.ReplicaID) {
+	pendingNodes = map[catalog.HostID]catalog.ReplicaID{}
+	callCounts := map[catalog.HostID]int{}
+	for _, id := range p.ListReplicas() {
+		host, status := p.GetReplica(id).Instance.HostID, p.getStatus(id)
+		nodeCount := p.loads[host].nodeCount
+		if id.Group != catalog.DataGroup || status == nil || !node.HasExcessMemory(status.SharingNodeCount, nodeCount) {
+			continue
+		}
+		pendingNodes[host] = id
+		if callCounts[host] < p.Settings.CopiesPerHost && !p.isShardBusy(id) && p.explainUnready(id.ListShardReplicas()...) == "" {
+			callCounts[host]++
+			p.addCall(Call{Kind: CallShareMemory, Target: p.GetInstanceID(id), NodeCount: nodeCount})
+		}
+	}
+	return pendingNodes
+}
+
+// startMoves starts each planned move once its shard has no other operation, and both of its hosts have a free slot.
+func (p *planner) startMoves(pendingNodes map[catalog.HostID]catalog.ReplicaID) {
+	for _, id := range p.ListReplicas() {
+		entry := p.GetReplica(id)
+		if entry.Operation.Phase != catalog.PhasePlanned {
+			continue
+		}
+		source, destination := entry.Instance.HostID, entry.Operation.Destination.HostID
+		if p.isShardBusy(id) || id.Group == catalog.DataGroup && max(p.loads[source].copyCount, p.loads[destination].copyCount) >= p.Settings.CopiesPerHost {
+			continue
+		}
+		reason := p.explainUnreadyMove(id)
+		if pending, found := pendingNodes[destination]; found {
+			reason = cmp.Or(reason, p.explainUnready(pending.ListShardReplicas()...), fmt.Sprintf("waiting until node %v has lowered its memory budget", pending))
+		}
+		if reason == "" {
+			p.setPhase(id, catalog.PhaseMoving)
+		} else {
+			p.reportWait(id, reason)
+		}
+	}
+}
