@@ -28,6 +28,7 @@ type (
 
 // CommitAsync is Commit with a callback. It copies its arguments and does not allocate.
 func (c *Client) CommitAsync(options CallOptions, transactionID string, operations []kv.Operation, done func(kv.Outcome, error)) {
+	options, done = c.trackCall(options, transactionID, done)
 	err := kv.ValidateTransactionID(transactionID)
 	if err == nil {
 		err = transact.ValidateOperations(operations)
@@ -54,6 +55,7 @@ func (c *Client) CommitAsync(options CallOptions, transactionID string, operatio
 // overloaded, or 0. It sends nothing, so a caller can shed load before it builds the transaction. The
 // cluster's metrics count a result above 0 as a refused transaction. The end of a hold is exempt, so do not ask for one.
 func (c *Client) CheckOverload(options CallOptions, transactionID string) time.Duration {
+	options.WasUnknown = options.WasUnknown || c.wasUnknown(transactionID)
 	return c.checkShardOverload(options, c.shardMap.GetTransactionShard(transactionID), nil)
 }
 
@@ -101,11 +103,14 @@ func (c *Client) GetOutcomeAsync(options CallOptions, transactionID string, done
 
 // ResolveOutcomeAsync is ResolveOutcome with a callback.
 func (c *Client) ResolveOutcomeAsync(options CallOptions, transactionID string, done func(kv.Outcome, error)) {
+	// Its status is never refused, and WasUnknown would only make it wait for an unreachable shard.
+	_, done = c.trackCall(options, transactionID, done)
 	c.postTransactionCall(options, transactionID, done, func(s *session.Session, options CallOptions) { s.ResolveOutcome(options, transactionID, done) })
 }
 
 // TransactAsync is Transact with callbacks. It retains the keys and values given to each Attempt.
 func (c *Client) TransactAsync(options CallOptions, transactionID string, call TransactCall) {
+	options, call.Done = c.trackCall(options, transactionID, call.Done)
 	c.postTransactionCall(options, transactionID, call.Done, func(s *session.Session, options CallOptions) { s.Transact(options, transactionID, call) })
 }
 

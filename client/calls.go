@@ -25,15 +25,14 @@ type (
 // Commit applies operations atomically and in order, at most once for transactionID. A repeated
 // call returns the recorded outcome. If ctx is canceled, the status is kv.StatusUnknown.
 func (c *Client) Commit(ctx context.Context, transactionID string, operations ...kv.Operation) (kv.Outcome, error) {
-	return markCanceled(driver.Await(ctx, func(done func(kv.Outcome, error)) {
-		c.CommitAsync(c.getOptions(ctx), transactionID, operations, done)
-	}))
+	outcome, err := driver.Await(ctx, func(done func(kv.Outcome, error)) { c.CommitAsync(c.getOptions(ctx), transactionID, operations, done) })
+	return c.markCanceled(transactionID, outcome, err)
 }
 
 // markCanceled gives a write whose context was canceled the status kv.StatusUnknown.
-func markCanceled(outcome kv.Outcome, err error) (kv.Outcome, error) {
+func (c *Client) markCanceled(transactionID string, outcome kv.Outcome, err error) (kv.Outcome, error) {
 	if errors.Is(err, context.Canceled) {
-		outcome.Status = kv.StatusUnknown
+		outcome = c.recordOutcome(transactionID, kv.Outcome{Status: kv.StatusUnknown})
 	}
 	return outcome, err
 }
@@ -47,9 +46,8 @@ func (c *Client) GetOutcome(ctx context.Context, transactionID string) (kv.Outco
 // ResolveOutcome returns the final outcome of transactionID. An ID without one becomes
 // kv.StatusAborted and never commits. After kv.StatusUnknown, the only other status, call again.
 func (c *Client) ResolveOutcome(ctx context.Context, transactionID string) (kv.Outcome, error) {
-	return markCanceled(driver.Await(ctx, func(done func(kv.Outcome, error)) {
-		c.ResolveOutcomeAsync(c.getOptions(ctx), transactionID, done)
-	}))
+	outcome, err := driver.Await(ctx, func(done func(kv.Outcome, error)) { c.ResolveOutcomeAsync(c.getOptions(ctx), transactionID, done) })
+	return c.markCanceled(transactionID, outcome, err)
 }
 
 // Read returns a strictly serializable snapshot of keys.

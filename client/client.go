@@ -40,7 +40,7 @@ type (
 	MismatchError = session.MismatchError
 	// CallOptions are the settings of one call. Timeout includes retries. MinTimestamp is a lower
 	// bound for the result's timestamp. WasUnknown marks the retry of a call that ended with
-	// kv.StatusUnknown, which then never ends with kv.StatusRefused.
+	// kv.StatusUnknown in another Client, or whose result was lost. It then never ends with kv.StatusRefused.
 	CallOptions = session.Options
 	// NodeLocation has the Host, HTTPPort, BinaryPort and Generation of a Node.
 	NodeLocation = placement.Entry
@@ -64,6 +64,9 @@ type Config struct {
 	// MaxQueuedBytes limits the memory of unfinished requests. Further calls are refused with
 	// kv.RefusalOverloaded. The default is 192 MiB, about 500,000 purchases.
 	MaxQueuedBytes int
+	// IsGateway marks a client that forwards the requests of other clients, which retry through any server. It does
+	// not remember the IDs that it has reported as unknown, so each status describes one request.
+	IsGateway bool
 }
 
 // Client is a connection to one cluster. It is safe for concurrent use; share one in a process.
@@ -73,6 +76,8 @@ type Client struct {
 	shardMap       keyspace.Map
 	defaultTimeout time.Duration
 	options        CallOptions
+	// unknownIDs is nil with Config.IsGateway.
+	unknownIDs *unknownIDSet
 }
 
 // Open returns a client for the cluster file at path, which may also be the file's directory. It
@@ -87,7 +92,11 @@ func Open(path string, config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{pool: pool, clusterID: uint64(cluster.ClusterID), shardMap: cluster.GetKeyspace(), defaultTimeout: config.Timeout}, nil
+	c := &Client{pool: pool, clusterID: uint64(cluster.ClusterID), shardMap: cluster.GetKeyspace(), defaultTimeout: config.Timeout}
+	if !config.IsGateway {
+		c.unknownIDs = newUnknownIDSet(unknownIDGenerationSize)
+	}
+	return c, nil
 }
 
 // Close ends unfinished calls as refused or unknown, and closes the connections. A callback must

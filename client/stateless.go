@@ -59,7 +59,9 @@ var errRetryToken = fmt.Errorf("%w: token is a retry token without reads; pass i
 // runFinalStep is runStep for a step that validates the reads. It refuses a retry token, with which
 // results of the previous attempt's stale rows would pass validation.
 func runFinalStep(ctx context.Context, c *Client, transactionID string, token []byte, operations []kv.Operation, step func(*session.Session, CallOptions, *session.ReadSet, func(kv.Outcome, error))) (kv.Outcome, []byte, error) {
-	result, err := runStep(ctx, c, c.getTransactionLoop(transactionID), token, operations, func(s *session.Session, options CallOptions, reads *session.ReadSet, done func(kv.Outcome, error)) {
+	options := c.options
+	options.WasUnknown = options.WasUnknown || c.wasUnknown(transactionID)
+	result, err := runStep(ctx, c.WithOptions(options), c.getTransactionLoop(transactionID), token, operations, func(s *session.Session, options CallOptions, reads *session.ReadSet, done func(kv.Outcome, error)) {
 		if reads.IsRetry() && !reads.HasReads() {
 			done(kv.Outcome{}, errRetryToken)
 			return
@@ -69,7 +71,7 @@ func runFinalStep(ctx context.Context, c *Client, transactionID string, token []
 	if result.isUnknown {
 		result.value.Status = kv.StatusUnknown
 	}
-	return result.value, result.token, err
+	return c.recordOutcome(transactionID, result.value), result.token, err
 }
 
 // NewToken returns a token for the first step of a transaction, with the effect of Txn.SetFingerprint.

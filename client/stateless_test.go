@@ -5,6 +5,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/puckett-rail/puckett/client"
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
 	"github.com/puckett-rail/puckett/internal/tester/clienttest"
 	"github.com/puckett-rail/puckett/kv"
@@ -28,6 +29,9 @@ func TestCanceledStepReturnsRetryToken(t *testing.T) {
 	}
 	if outcome, _, err := c.Validate(t.Context(), fetchRow(commitToken), "order"); outcome.Status != kv.StatusUnknown {
 		t.Errorf("after a canceled commit, Validate returned %+v and error %v, expected unknown", outcome, err)
+	}
+	if outcome, err := c.WithOptions(client.CallOptions{Timeout: -1}).Commit(t.Context(), "order", kv.Put("row", nil)); outcome.Status != kv.StatusUnknown {
+		t.Errorf("after a canceled commit, an expired call returned %+v and error %v, expected unknown", outcome, err)
 	}
 	_, fetchToken, _ := c.Fetch(canceled, token, "other")
 	_, validationToken, _ := c.Validate(canceled, token, "order")

@@ -47,14 +47,14 @@ func (c *Client) Transact(ctx context.Context, transactionID string, function fu
 	for {
 		event, err := driver.Receive(ctx, events)
 		if err != nil {
-			return markCanceled(kv.Outcome{}, err)
+			return c.markCanceled(transactionID, kv.Outcome{}, err)
 		}
 		if event.attempt == nil {
 			return event.outcome, event.err
 		}
 		txn := &Txn{ctx: ctx, loop: c.getTransactionLoop(transactionID), attempt: event.attempt}
 		if err := txn.finishAttempt(function(txn)); err != nil {
-			return kv.Outcome{Status: kv.StatusUnknown}, err
+			return c.recordOutcome(transactionID, kv.Outcome{Status: kv.StatusUnknown}), err
 		}
 	}
 }

@@ -31,16 +31,37 @@ its own effects.
 | All fetched keys | The same, for reads that depend on reads. |
 | Any overlap of keys, in a Bloom filter | Two orders of one wallet overlap. |
 | The call's owner (priority and nonce) | A retry after a client crash has a new one. |
-| **The keys of the first fetch** | Chosen. They are all that a deterministic function fixes before it sees any row. |
+| The keys of the first fetch | The default of formats 2 to 4: they are all that a deterministic function fixes before it sees any row. But a debit of 500 under the ID of a debit of 10 has the same keys, and was answered `committed`. |
+| A random value for each call | It recognizes a call's own attempts exactly, but makes a second call with equal operations a mismatch. Storing both needs another field in every interactive outcome. |
+| Whether any attempt of the call was `unknown` | Another transaction's outcome then passes for the call's own. |
+| **The caller's fingerprint, or else the operations; and the hashes of the call's own requests** | Chosen. |
 
-The fingerprint is set once and travels in the retry token, so the attempts of one call match even if they choose keys at
-random. Two cases remain undecidable: equal first keys with other parameters, and random first keys across calls. For those
-the caller sets the fingerprint, as `rail` does. A duplicate whose request hash differs is also marked `rerun`, which is the
-only signal for outcomes of format 1.
+Without a fingerprint, the hash of the operations is stored in its field, so the encoding is unchanged. The client keeps the hashes of its last 256 commit requests, also in the retry token,
+and turns the coordinator's mismatch into a rerun if one of them is the recorded one. A new call that reads its own effects and writes something else cannot be told from a reuse.
+It now gets the mismatch error, which carries the recorded outcome. So does a retry of an outcome of format 1, which used to match every fingerprint.
 
 The fingerprint adds 8 bytes to interactive outcomes and nothing to a purchase. Taking half of the request hash for it would
 have kept the encoding, but old outcomes could not have been told from new ones. The coordinator's format version gates it.
 The ID's shard may differ, which is safe because every accepted peer reads version 2.
+
+## A refusal of a committed ID
+
+`refused` describes one call, but programs read it as "not charged". An option, `WasUnknown`, fixed that only for those who passed it. Each client now remembers the IDs that it has
+reported as `unknown`, in two generations of 100,000.
+
+| At the bound | Why not |
+|---|---|
+| Forget the oldest silently | A large outage, which is when retries matter, brings the wrong answer back. |
+| A Bloom filter that never forgets | A long-running process ends up answering `unknown` to everything. |
+| Treat every call as `WasUnknown` | Such calls bypass load shedding and wait for their deadline, at the worst moment. |
+| **Report each refusal as `unknown` until the evicted IDs are ten minutes old** | Chosen. Those calls had no effect, so their IDs are not added, and the state ends by itself. |
+
+A final outcome does not remove an ID, because two callers may share it. API servers remember nothing: their callers retry through any server, and a remembered ID would hide a permanent error behind `unknown` forever.
+
+With the memory, a Go function's "sold out" after an `unknown` would have been `unknown` on every retry, since the first request might still arrive. `Transact` now aborts the ID first, as Node.js and Python did.
+
+For a new client, a refusal has `id_checked`. A flag from the coordinator would have been free, but a deposed leader can refuse an ID that its successor has committed. So the client looks the ID up, for at most
+250 ms, after the refusals that last: `unreachable`, `in_doubt` and `disk_full`. That also finds the outcome of a call that was refused at a hot key's shard or at its first read. After `overloaded` it would add load, and a timeout leaves no time.
 
 ## Whitespace around an ID
 

@@ -88,6 +88,7 @@ type outcomeJSON struct {
 	IsDuplicate      bool                `json:"duplicate"`
 	Timestamp        jsonInteger[uint64] `json:"timestamp,omitzero"`
 	Refusal          string              `json:"refusal,omitempty"`
+	IsIDChecked      *bool               `json:"id_checked,omitempty"`
 	RetryAfterMillis int64               `json:"retry_after_ms,omitzero"`
 	Failure          *failureJSON        `json:"failure,omitempty"`
 	RestorePoint     time.Time           `json:"restore_point,omitzero"`
@@ -138,11 +139,14 @@ func printOutcome(output io.Writer, transactionID string, outcome kv.Outcome, is
 		printed.Failure = &failureJSON{Reason: failure.Reason.String(), Key: jsonText(failure.Key), OperationIndex: failure.OperationIndex}
 		line += fmt.Sprintf(" reason=%v key=%s", failure.Reason, quoteIfNeeded(failure.Key))
 	case kv.StatusRefused:
-		printed.Refusal = outcome.Refusal.String()
+		printed.Refusal, printed.IsIDChecked = outcome.Refusal.String(), &outcome.IsIDChecked
 		line += " reason=" + printed.Refusal
 	}
 	if printed.RetryAfterMillis = outcome.RetryAfter.Milliseconds(); printed.RetryAfterMillis > 0 {
 		line += fmt.Sprintf(" retry_after_ms=%d", printed.RetryAfterMillis)
+	}
+	if printed.IsIDChecked != nil {
+		line += fmt.Sprintf(" id_checked=%t", outcome.IsIDChecked)
 	}
 	if printed.RestorePoint = outcome.RestorePoint.UTC(); !printed.RestorePoint.IsZero() {
 		line += " restore_point=" + printed.RestorePoint.Format(time.RFC3339)

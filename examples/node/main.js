@@ -67,11 +67,14 @@ function commitOperations(transactionId, operations) {
   return retryUntilFinal(transactionId, () => store.commit({ transactionId, operations }));
 }
 
-/** Commits buildOperations(rows) if the rows of keys are still unchanged, and otherwise reads again. */
-function runTransaction(transactionId, keys, buildOperations) {
+/**
+ * Commits buildOperations(rows) if the rows of keys are still unchanged, and otherwise reads again. A retry after a lost
+ * response reads its own effects, and builds other operations. The fingerprint tells it from a reuse of the ID.
+ */
+function runTransaction(transactionId, fingerprint, keys, buildOperations) {
   let retryToken;
   return retryUntilFinal(transactionId, async () => {
-    const { rows, token, refusal, retryAfter } = await store.fetch({ keys, token: retryToken });
+    const { rows, token, refusal, retryAfter } = await store.fetch({ keys, token: retryToken, fingerprint });
     if (refusal !== undefined) {
       retryToken = token;
       return { status: Status.refused, retryAfter };
@@ -104,7 +107,9 @@ printOutcome(
 for (const order of [1, 1, 2, 3]) printOutcome(`order ${order}`, await buySeat(`${runId}-${order}`));
 printOutcome(
   "10% bonus",
-  await runTransaction(`${runId}-bonus`, [walletKey], ([wallet]) => [buildAdd(walletKey, wallet.content.value.value / 10n)]),
+  await runTransaction(`${runId}-bonus`, `10% bonus for ${walletKey}`, [walletKey], ([wallet]) => [
+    buildAdd(walletKey, wallet.content.value.value / 10n),
+  ]),
 );
 
 const [seats, wallet] = (await store.read({ keys: [seatsKey, walletKey] })).rows.map((row) => row.content.value.value);

@@ -1,12 +1,14 @@
-# Node.js and Python abandon a slow response (open)
+# Node.js and Python abandoned a slow response
 
 **Found by** an independent test of the clients.
 
-**Symptom.** At 1 MB/s, a page of 4 MB fails after the default timeout of 10 s. With 30 s it takes 4 s.
+**Symptom.** At 1 MB/s, a page of 4 MB failed after the default timeout of 10 s. With 30 s it took 4 s.
 
-**Cause.** A unary request has a third of the call's timeout, and each retry starts the transfer again.
+**Cause.** One deadline, a third of the call's timeout, limited the server's work, detected a silent server, and limited the transfer. Each retry started the transfer again.
 
-**Attempt.** In Node.js, a retry after a timeout got all the remaining time. A response that needs half of the timeout then arrived, but a commit that met two silent connections ended as `unknown` instead of `committed`.
-A read would lose its third attempt likewise, and one that needs over two thirds would still fail. A fix must measure silence within a response, which these unary calls return only whole.
+**Failed attempt.** A retry after a timeout got all the remaining time. A commit that met two silent connections then ended as `unknown`, and a response that needs over two thirds still failed.
 
-**Test.** `TestKnownIssueSlowResponseIsAbandoned` is expected to fail.
+**Fix.** A read has the call's whole deadline, and tells the server its third in the header `Puckett-Timeout-Ms`. The client gives up after that third only if no response has begun.
+Python's gRPC reports headers early only for a streaming request, so these methods use `stream_unary`. A server that stops within a response now costs the call its whole timeout.
+
+**Test.** `TestSlowResponseIsReceived`.

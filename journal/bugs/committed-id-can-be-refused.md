@@ -1,11 +1,11 @@
-# A new call can be refused although its ID has committed (open)
+# A retry was refused although its ID had committed
 
 **Found by:** review of the documented limits.
 
-**Symptom.** While the ID's shard is unreachable, the repeat of a committed request is `refused`, unless the caller passes `WasUnknown`.
+**Symptom.** While a shard was unreachable, the repeat of a committed request was `refused`, unless the caller passed `WasUnknown`.
 
-**Cause.** Only that shard knows the outcome, and a client cannot know that an ID has been used.
+**Cause.** A client forgot that it had reported the ID as `unknown`. And a call that began at another shard was refused without asking the ID's shard, even if that was healthy.
 
-**Fix.** None exists. Answering `unknown` to every call in an outage would give up the refusal that promise 3 requires. `refused` is true of the request itself.
+**Fix.** Clients [remember such IDs](../client-outcomes.md#a-refusal-of-a-committed-id), a lasting refusal looks up its ID, and `id_checked` says whether that succeeded.
 
-**Test.** `TestNewCallWithACommittedIDIsNotRefused`, as an expected failure.
+**Tests.** `TestRefusalSaysWhetherItsIDWasChecked`, `TestEvictedIDIsNotRefusedWithinItsRetention`, and `clients/retry-scenarios.json`.

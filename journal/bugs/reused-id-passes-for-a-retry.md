@@ -1,11 +1,11 @@
-# Without a fingerprint, a reused ID can pass for a retry (open)
+# Without a fingerprint, a reused ID passed for a retry
 
 **Found by:** review of the documented limits.
 
-**Symptom.** A `Transact` that adds 200 under the ID of one that added 100 is answered `committed`, as a duplicate, and is not applied.
+**Symptom.** A `Transact` that added 200 under the ID of one that added 100 was answered `committed`, as a duplicate, and was not applied.
 
-**Cause.** A true retry runs its function on other rows, and so may write anything. Without a fingerprint, only the keys of the first read identify the transaction.
+**Cause.** The default fingerprint was the keys of the first read. An earlier analysis concluded that no fix exists, because a true retry may write anything. But the undecidable case can be an error that carries the recorded outcome.
 
-**Fix.** None exists: the two cases send the same messages. Requiring a fingerprint would break every program that omits it.
+**Fix.** There is no default. See [the options](../client-outcomes.md#a-rerun-or-the-reuse-of-an-id).
 
-**Test.** `TestAnotherTransactionWithTheSameFirstKeysIsAMismatch`, as an expected failure.
+**Test.** `TestAnotherTransactionWithTheSameFirstKeysIsAMismatch`.

@@ -1519,8 +1519,11 @@ type Outcome struct {
 	// the error detail of a read that is refused for that reason.
 	RetryAfter *durationpb.Duration `protobuf:"bytes,11,opt,name=retry_after,json=retryAfter,proto3" json:"retry_after,omitempty"`
 	// GetOutcome sets these for a committed hold.
-	HoldState     *Hold_State  `protobuf:"varint,12,opt,name=hold_state,json=holdState,proto3,enum=puckett.v1.Hold_State,oneof" json:"hold_state,omitempty"`
-	Hold          *HoldDetails `protobuf:"bytes,13,opt,name=hold,proto3" json:"hold,omitempty"`
+	HoldState *Hold_State  `protobuf:"varint,12,opt,name=hold_state,json=holdState,proto3,enum=puckett.v1.Hold_State,oneof" json:"hold_state,omitempty"`
+	Hold      *HoldDetails `protobuf:"bytes,13,opt,name=hold,proto3" json:"hold,omitempty"`
+	// Set for refused. True if the ID's shard has confirmed, during the request, that the ID has no
+	// outcome. Otherwise an earlier request with the ID may have committed.
+	IdChecked     *bool `protobuf:"varint,14,opt,name=id_checked,json=idChecked,proto3,oneof" json:"id_checked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1644,6 +1647,13 @@ func (x *Outcome) GetHold() *HoldDetails {
 		return x.Hold
 	}
 	return nil
+}
+
+func (x *Outcome) GetIdChecked() bool {
+	if x != nil && x.IdChecked != nil {
+		return *x.IdChecked
+	}
+	return false
 }
 
 // Failure names an operation whose guard failed.
@@ -2822,8 +2832,9 @@ type FetchRequest struct {
 	// Empty to begin a transaction. Otherwise the token of the last Fetch, or a retry_token.
 	Token []byte `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
 	// Describes the request that the transaction serves, such as its parameters. If the ID has the outcome
-	// of another fingerprint, Commit and Validate fail with already_exists. The default is the set of
-	// keys of the first Fetch. It is ignored with a token, which contains the fingerprint.
+	// of another fingerprint, Commit and Validate fail with already_exists. Without one they do so unless
+	// the recorded operations are equal, or are those of a Commit from whose retry_token the token descends.
+	// It is ignored with a token, which contains the fingerprint.
 	Fingerprint   string `protobuf:"bytes,3,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4540,7 +4551,7 @@ const file_puckett_v1_store_proto_rawDesc = "" +
 	"\vdelta_count\x18\x02 \x01(\x04R\n" +
 	"deltaCount\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"\xef\x04\n" +
+	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"\xa2\x05\n" +
 	"\aOutcome\x12*\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x12.puckett.v1.StatusR\x06status\x12\x1c\n" +
 	"\tduplicate\x18\x02 \x01(\bR\tduplicate\x12\x1c\n" +
@@ -4558,11 +4569,14 @@ const file_puckett_v1_store_proto_rawDesc = "" +
 	"retryAfter\x12:\n" +
 	"\n" +
 	"hold_state\x18\f \x01(\x0e2\x16.puckett.v1.Hold.StateH\x02R\tholdState\x88\x01\x01\x12+\n" +
-	"\x04hold\x18\r \x01(\v2\x17.puckett.v1.HoldDetailsR\x04holdB\n" +
+	"\x04hold\x18\r \x01(\v2\x17.puckett.v1.HoldDetailsR\x04hold\x12\"\n" +
+	"\n" +
+	"id_checked\x18\x0e \x01(\bH\x03R\tidChecked\x88\x01\x01B\n" +
 	"\n" +
 	"\b_refusalB\x0e\n" +
 	"\f_retry_tokenB\r\n" +
-	"\v_hold_state\"w\n" +
+	"\v_hold_stateB\r\n" +
+	"\v_id_checked\"w\n" +
 	"\aFailure\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x121\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x19.puckett.v1.FailureReasonR\x06reason\x12'\n" +

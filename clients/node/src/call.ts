@@ -5,6 +5,7 @@ import type { CommitRequest } from "./generated/puckett/v1/store_pb.js";
 import type { NodePool } from "./node-pool.js";
 import type { Sized } from "./operations.js";
 import { convertFinalOutcome, type FinalOutcome, type Outcome } from "./results.js";
+import type { UnknownIdSet } from "./unknown-ids.js";
 
 const FIRST_BACKOFF_MS = 10;
 const MAX_BACKOFF_MS = 250;
@@ -21,14 +22,10 @@ export class Call {
   readonly deadline: number;
   readonly #requestTimeoutMs: number;
   #backoffMs = FIRST_BACKOFF_MS;
-  /** A request of this call, and not only an earlier one, may have had an effect. */
-  #hasUnknownRequest = false;
 
   constructor(
     private readonly pool: NodePool,
     timeoutMs: number,
-    /** A request with the call's transaction ID may have had an effect, or may still have one. */
-    public wasUnknown = false,
   ) {
     this.deadline = performance.now() + timeoutMs;
     this.#requestTimeoutMs = Math.min(Math.max(timeoutMs / 3, MIN_REQUEST_TIMEOUT_MS), MAX_REQUEST_TIMEOUT_MS);
@@ -54,7 +51,7 @@ export class Call {
    */
   async retryRequest<Result>(
     request: (connection: Connection, timeoutMs: number) => Promise<Result>,
-    isWrite = false,
+    observeError?: (error: AttemptError) => void,
   ): Promise<Result> {
     for (;;) {
       try {
@@ -63,7 +60,7 @@ export class Call {
         return await this.pool.runRequest(connection, () => request(connection, timeoutMs));
       } catch (error) {
         if (!(error instanceof AttemptError)) throw error;
-        if (isWrite && error.details.refusal === undefined) this.wasUnknown = this.#hasUnknownRequest = true;
+        observeError?.(error);
         await this.#waitBeforeRetry(error);
         if (error.details.retryToken) throw error;
       }
@@ -74,28 +71,9 @@ export class Call {
     return this.retryRequest((connection, timeoutMs) => connection.callUnary(timeoutMs, invoke));
   }
 
-  commitRequest(request: Sized<CommitRequest>): Promise<FinalOutcome> {
-    return this.retryRequest((connection, timeoutMs) => connection.commit(request, timeoutMs, this.deadline), true);
-  }
-
-  resolveOutcome(transactionId: string): Promise<FinalOutcome> {
-    return this.retryRequest(async (connection, timeoutMs) =>
-      convertFinalOutcome(
-        await connection.callUnary(timeoutMs, (service, options) => service.resolveOutcome({ transactionId }, options)),
-      ),
-    );
-  }
-
-  /** Returns the outcome of a write that error ended, or throws error if the write certainly had no effect. */
-  convertToOutcome(error: unknown): Outcome {
-    if (!(error instanceof PuckettError) || error instanceof MismatchError) throw error;
-    // A caller that repeats an unknown call must learn that no retry can succeed.
-    if (error instanceof IdExpiredError && !this.#hasUnknownRequest) throw error;
-    const retryAfterMs = error instanceof UnavailableError ? error.retryAfterMs : 0;
-    if (this.wasUnknown) return { status: "unknown", retryAfterMs, detail: error.message };
-    if (error instanceof UnavailableError)
-      return { status: "refused", refusal: error.refusal, retryAfterMs, detail: error.message };
-    throw error;
+  /** Is callUnary for a response that can take longer to arrive than the timeout of a request. */
+  callLargeUnary<Response>(invoke: UnaryInvocation<Response>): Promise<Response> {
+    return this.retryRequest((connection, timeoutMs) => connection.callLargeUnary(timeoutMs, this.deadline, invoke));
   }
 
   #getRemainingMs(): number {
@@ -113,5 +91,63 @@ export class Call {
     if (delayMs === 0) return;
     this.#backoffMs = Math.min(2 * this.#backoffMs, MAX_BACKOFF_MS);
     await sleep(delayMs);
+  }
+}
+
+/** A call that can give a transaction ID its outcome. */
+export class WriteCall extends Call {
+  /** A request of this call, and not only an earlier one, may have had an effect. */
+  #hasUnknownRequest = false;
+  #isIdChecked = false;
+
+  constructor(
+    pool: NodePool,
+    timeoutMs: number,
+    readonly transactionId: string,
+    private readonly unknownIds: UnknownIdSet,
+    /** The caller knows of an earlier request that may have had an effect. */
+    private readonly hasUnknownCall = false,
+  ) {
+    super(pool, timeoutMs);
+  }
+
+  /** A request with the transaction ID may have had an effect, or may still have one. */
+  get wasUnknown(): boolean {
+    return this.hasUnknownCall || this.#hasUnknownRequest || this.unknownIds.hasId(this.transactionId);
+  }
+
+  commitRequest(request: Sized<CommitRequest>): Promise<FinalOutcome> {
+    return this.retryRequest(
+      (connection, timeoutMs) => connection.commit(request, timeoutMs, this.deadline),
+      ({ details }) => {
+        this.#hasUnknownRequest ||= details.refusal === undefined;
+        this.#isIdChecked ||= details.isIdChecked === true;
+      },
+    );
+  }
+
+  resolveOutcome(): Promise<FinalOutcome> {
+    const request = { transactionId: this.transactionId };
+    return this.retryRequest(async (connection, timeoutMs) =>
+      convertFinalOutcome(await connection.callUnary(timeoutMs, (service, options) => service.resolveOutcome(request, options))),
+    );
+  }
+
+  /** Returns the outcome of a write that error ended, or throws error if the write certainly had no effect. */
+  convertToOutcome(error: unknown): Outcome {
+    if (!(error instanceof PuckettError) || error instanceof MismatchError) throw error;
+    // A caller that repeats an unknown call must learn that no retry can succeed.
+    if (error instanceof IdExpiredError && !this.#hasUnknownRequest) throw error;
+    if (this.wasUnknown) return this.reportUnknown(error);
+    if (!(error instanceof UnavailableError)) throw error;
+    const { refusal, retryAfterMs, message: detail } = error;
+    // This call had no effect, so its ID is not added. Otherwise refusals would keep the set full.
+    if (this.unknownIds.mayHaveId(this.transactionId)) return { status: "unknown", retryAfterMs, detail };
+    return { status: "refused", refusal, idChecked: this.#isIdChecked, retryAfterMs, detail };
+  }
+
+  reportUnknown(error: PuckettError): Extract<Outcome, { status: "unknown" }> {
+    this.unknownIds.addId(this.transactionId);
+    return { status: "unknown", retryAfterMs: error instanceof UnavailableError ? error.retryAfterMs : 0, detail: error.message };
   }
 }

@@ -1,5 +1,5 @@
 import { timestampDate } from "@bufbuild/protobuf/wkt";
-import { Call } from "./call.js";
+import { Call, WriteCall } from "./call.js";
 import { type CredentialOptions, CredentialSource } from "./credentials.js";
 import { AttemptError, UnavailableError } from "./errors.js";
 import { convertFeedBatch, convertFeedStatus, type FeedBatch, type FeedOptions, type FeedStatus } from "./feed.js";
@@ -16,6 +16,7 @@ import {
   type Rows,
 } from "./results.js";
 import { runTransaction, type TransactionFunction } from "./transaction.js";
+import { UnknownIdSet } from "./unknown-ids.js";
 import {
   checkInt64,
   checkKeys,
@@ -38,7 +39,7 @@ export interface CallOptions {
 export interface ClientOptions extends CallOptions, CredentialOptions {}
 
 export interface WriteOptions extends CallOptions {
-  /** An earlier call with the ID was `unknown`, or its result was lost. This call then never ends as `refused`. */
+  /** A call of another client with the ID was `unknown`, or its result was lost. This call then never ends as `refused`. */
   readonly wasUnknown?: boolean | undefined;
 }
 
@@ -82,6 +83,7 @@ export interface SubscribeOptions extends CallOptions {
 export class Client {
   readonly #pool: NodePool;
   readonly #timeoutMs: number;
+  readonly #unknownIds = new UnknownIdSet();
 
   private constructor(pool: NodePool, timeoutMs: number) {
     if (!(pool instanceof NodePool)) throw new TypeError("create a client with await Client.connect(url)");
@@ -113,7 +115,7 @@ export class Client {
   /** Applies operations atomically and in order, at most once for transactionId. Always check the status. */
   async commit(transactionId: string, operations: readonly Operation[], options: WriteOptions = {}): Promise<Outcome> {
     const request = buildCommit(checkTransactionId(transactionId), operations);
-    const call = this.#startCall(options, ["timeoutMs", "wasUnknown"]);
+    const call = this.#startWrite(transactionId, options, ["timeoutMs", "wasUnknown"]);
     try {
       return await call.commitRequest(request);
     } catch (error) {
@@ -124,8 +126,8 @@ export class Client {
   /**
    * Commits the operations that transactionFunction returns if the rows that it read are unchanged,
    * and otherwise runs it again. Its error is thrown only if those rows were current and
-   * transactionId has not committed. The `fingerprint` identifies the request, to detect the reuse of
-   * an ID; the default is the set of keys of the first read.
+   * transactionId has not committed. The `fingerprint` describes the request, such as its parameters.
+   * Without one, the outcome of an earlier call is a MismatchError unless its operations were equal.
    */
   async transact(
     transactionId: string,
@@ -133,16 +135,16 @@ export class Client {
     options: WriteOptions & { fingerprint?: string } = {},
   ): Promise<Outcome> {
     const fingerprint = checkString("fingerprint", options.fingerprint ?? "");
-    const call = this.#startCall(options, ["timeoutMs", "wasUnknown", "fingerprint"]);
-    return runTransaction(call, checkTransactionId(transactionId), fingerprint, transactionFunction);
+    const call = this.#startWrite(checkTransactionId(transactionId), options, ["timeoutMs", "wasUnknown", "fingerprint"]);
+    return runTransaction(call, fingerprint, transactionFunction);
   }
 
   /** Reads keys, strictly serializably. */
   async read<const Keys extends readonly string[]>(keys: Keys, options: ReadOptions = {}): Promise<Rows<Keys>> {
     const request = { keys: checkKeys(keys), snapshot: getOptionalSnapshotId(options) };
     if (keys.length === 0) return convertRows([]);
-    const { rows } = await this.#startCall(options, ["timeoutMs", "snapshot"]).retryRequest((connection, timeoutMs) =>
-      connection.callUnary(timeoutMs, (service, callOptions) => service.read(request, callOptions)),
+    const { rows } = await this.#startCall(options, ["timeoutMs", "snapshot"]).callLargeUnary((service, callOptions) =>
+      service.read(request, callOptions),
     );
     return convertRows(rows);
   }
@@ -172,8 +174,8 @@ export class Client {
       snapshot: getOptionalSnapshotId(options),
     };
     do {
-      const page = await this.#startCall(options, ["timeoutMs", "pageSize", "snapshot"]).retryRequest((connection, timeoutMs) =>
-        connection.callUnary(timeoutMs, (service, callOptions) => service.scan(request, callOptions)),
+      const page = await this.#startCall(options, ["timeoutMs", "pageSize", "snapshot"]).callLargeUnary((service, callOptions) =>
+        service.scan(request, callOptions),
       );
       for (const message of page.rows) yield new Row(message);
       request.pageToken = page.nextPageToken;
@@ -192,8 +194,8 @@ export class Client {
   async *scanHolds(snapshot: Snapshot, options: CallOptions = {}): AsyncGenerator<ActiveHold, void> {
     const request = { snapshot: getSnapshotId(snapshot), pageToken: "" };
     do {
-      const page = await this.#startCall(options).retryRequest((connection, timeoutMs) =>
-        connection.callUnary(timeoutMs, (service, callOptions) => service.scanHolds(request, callOptions)),
+      const page = await this.#startCall(options).callLargeUnary((service, callOptions) =>
+        service.scanHolds(request, callOptions),
       );
       for (const { transactionId, deadline, reversal } of page.holds) {
         const additions = new Map(reversal.map(({ key, delta = 0n }) => [key, delta]));
@@ -243,11 +245,11 @@ export class Client {
     transactionId: string,
     options: CallOptions = {},
   ): Promise<FinalOutcome | Extract<Outcome, { status: "unknown" }>> {
+    const call = this.#startWrite(checkTransactionId(transactionId), options, ["timeoutMs"]);
     try {
-      return await this.#startCall(options).resolveOutcome(checkTransactionId(transactionId));
+      return await call.resolveOutcome();
     } catch (error) {
-      if (error instanceof UnavailableError)
-        return { status: "unknown", retryAfterMs: error.retryAfterMs, detail: error.message };
+      if (error instanceof UnavailableError) return call.reportUnknown(error);
       throw error;
     }
   }
@@ -292,7 +294,7 @@ export class Client {
     };
     for (let isLast = false; !isLast;) {
       const call = this.#startCall(options, ["timeoutMs", "partition", "cursor", "snapshot", "stopAtPresent"]);
-      const batch = await call.callUnary((service, callOptions) => service.readFeed(request, callOptions));
+      const batch = await call.callLargeUnary((service, callOptions) => service.readFeed(request, callOptions));
       if (batch.cursor !== request.cursor) yield convertFeedBatch(batch);
       Object.assign(request, { cursor: batch.cursor, continuation: batch.continuation });
       isLast = options.stopAtPresent === true && batch.reachedPresent;
@@ -305,9 +307,18 @@ export class Client {
     await this.#startCall(options).callUnary((service, callOptions) => service.acknowledgeFeed(request, callOptions));
   }
 
-  #startCall(options: WriteOptions, optionNames = ["timeoutMs"]): Call {
-    const { timeoutMs, wasUnknown } = checkOptions(options, optionNames);
-    return new Call(this.#pool, timeoutMs === undefined ? this.#timeoutMs : checkPositive("timeoutMs", timeoutMs), wasUnknown);
+  #startCall(options: CallOptions, optionNames = ["timeoutMs"]): Call {
+    return new Call(this.#pool, this.#getTimeoutMs(options, optionNames));
+  }
+
+  #startWrite(transactionId: string, options: WriteOptions, optionNames: string[]): WriteCall {
+    const timeoutMs = this.#getTimeoutMs(options, optionNames);
+    return new WriteCall(this.#pool, timeoutMs, transactionId, this.#unknownIds, options.wasUnknown);
+  }
+
+  #getTimeoutMs(options: CallOptions, optionNames: string[]): number {
+    const { timeoutMs } = checkOptions(options, optionNames);
+    return timeoutMs === undefined ? this.#timeoutMs : checkPositive("timeoutMs", timeoutMs);
   }
 }
 

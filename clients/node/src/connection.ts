@@ -1,5 +1,5 @@
 import { DurationSchema } from "@bufbuild/protobuf/wkt";
-import { type Client, ConnectError, createClient } from "@connectrpc/connect";
+import { type Client, Code, ConnectError, createClient } from "@connectrpc/connect";
 import { codeToString } from "@connectrpc/connect/protocol-connect";
 import { createGrpcTransport, Http2SessionManager } from "@connectrpc/connect-node";
 import { BatchStream } from "./batch-stream.js";
@@ -13,20 +13,32 @@ type Service = Client<typeof api.StoreService>;
 
 export type UnaryInvocation<Response> = (
   service: Service,
-  options: { timeoutMs: number; headers: Record<string, string> },
+  options: { timeoutMs: number; headers: Record<string, string>; signal?: AbortSignal },
 ) => Promise<Response>;
+
+/** The header grpc-timeout has at most eight digits. */
+const MAX_GRPC_TIMEOUT_MS = 99_999_999;
+/** Limits the time until a response begins. The deadline of the request also covers its transfer. */
+const WORK_TIMEOUT_HEADER = "puckett-timeout-ms";
 
 /**
  * The library removes its error listener from a session that it leaves, even if a GOAWAY or a reset has destroyed that session
  * and the error event is still due. Without another listener, the event would end the process. Requests get their own errors.
  */
 class SessionManager extends Http2SessionManager {
+  /** The number of responses to callLargeUnary that have begun, and not ended. */
+  transferCount = 0;
   readonly #knownSessions = new WeakSet<object>();
 
   override async request(...parameters: Parameters<Http2SessionManager["request"]>): ReturnType<Http2SessionManager["request"]> {
     const stream = await super.request(...parameters);
     if (stream.session && !this.#knownSessions.has(stream.session))
       this.#knownSessions.add(stream.session.on("error", () => undefined));
+    if (WORK_TIMEOUT_HEADER in parameters[2])
+      stream.once("response", () => {
+        this.transferCount++;
+        stream.once("close", () => this.transferCount--);
+      });
     return stream;
   }
 }
@@ -39,7 +51,7 @@ export class Connection {
   /** A request got no response. */
   isLost = false;
 
-  readonly #session: Http2SessionManager;
+  readonly #session: SessionManager;
   readonly #service: Service;
   readonly #headers: Record<string, string>;
   #commitStream: BatchStream<api.CommitRequest, api.CommitResult> | undefined;
@@ -95,6 +107,24 @@ export class Connection {
         convertDelay(retryAfter),
         recorded && convertFinalOutcome(recorded),
       );
+    }
+  }
+
+  /** The server gets timeoutMs for the request. While responses are being transferred, the request waits until deadline. */
+  async callLargeUnary<Response>(timeoutMs: number, deadline: number, invoke: UnaryInvocation<Response>): Promise<Response> {
+    const controller = new AbortController();
+    const timer = setInterval(() => {
+      if (this.#session.transferCount === 0)
+        controller.abort(new ConnectError(`no response in ${timeoutMs} ms`, Code.DeadlineExceeded));
+    }, timeoutMs);
+    const remainingMs = Math.min(Math.max(Math.ceil(deadline - performance.now()), 1), MAX_GRPC_TIMEOUT_MS);
+    const headers = { ...this.#headers, [WORK_TIMEOUT_HEADER]: String(timeoutMs) };
+    try {
+      return await this.callUnary(remainingMs, (service, options) =>
+        invoke(service, { ...options, headers, signal: controller.signal }),
+      );
+    } finally {
+      clearInterval(timer);
     }
   }
 

@@ -66,7 +66,14 @@ export type FinalOutcome =
  */
 export type Outcome =
   | FinalOutcome
-  | { readonly status: "refused"; readonly refusal: Refusal; readonly retryAfterMs: number; readonly detail: string }
+  | {
+      readonly status: "refused";
+      readonly refusal: Refusal;
+      /** The ID's shard has confirmed, during the call, that the ID has no outcome. Otherwise an earlier call may have committed. */
+      readonly idChecked: boolean;
+      readonly retryAfterMs: number;
+      readonly detail: string;
+    }
   | { readonly status: "unknown"; readonly retryAfterMs: number; readonly detail: string };
 
 /** The result of `getOutcome`. An ID that is `not_found` or `pending` may still commit. */
@@ -150,9 +157,10 @@ export function convertRefusal(
   reason: api.RefusalReason,
   retryAfter: Duration | undefined,
   retryToken: Uint8Array | undefined,
+  isIdChecked = false,
 ): AttemptError {
   const refusal = api.RefusalReason[reason] as Refusal;
-  return new AttemptError(`refused: ${refusal}`, { refusal, retryAfterMs: convertDelay(retryAfter), retryToken });
+  return new AttemptError(`refused: ${refusal}`, { refusal, isIdChecked, retryAfterMs: convertDelay(retryAfter), retryToken });
 }
 
 /** @internal Throws an AttemptError unless the status is final. */
@@ -166,7 +174,7 @@ export function convertFinalOutcome(message: api.Outcome | undefined): FinalOutc
   }
   if (message?.status === api.Status.aborted) return { status: "aborted", ...convertRestorePoint(message) };
   if (message?.status === api.Status.refused && message.refusal)
-    throw convertRefusal(message.refusal, message.retryAfter, message.retryToken);
+    throw convertRefusal(message.refusal, message.retryAfter, message.retryToken, message.idChecked);
   throw new AttemptError("the node could not determine the outcome", { retryAfterMs: convertDelay(message?.retryAfter) });
 }
 

@@ -1,12 +1,11 @@
-import type { Call } from "./call.js";
+import type { WriteCall } from "./call.js";
 import { AttemptError, InvalidRequestError } from "./errors.js";
-import { Status } from "./generated/puckett/v1/store_pb.js";
 import { buildCommit, type Operation } from "./operations.js";
 import { convertFinalOutcome, convertRefusal, convertRows, type FinalOutcome, type Outcome, type Rows } from "./results.js";
 import { checkKeys } from "./validation.js";
 
-/** Replaces the default fingerprint if the keys of the first read are invalid. No transaction commits with such keys. */
-const INVALID_READ_FINGERPRINT = "\0invalid first read";
+/** Obtains a token for the Validate of a run without reads or a fingerprint. No transaction commits with it. */
+const FAILED_RUN_FINGERPRINT = "\0failed before a read";
 
 /** One run of a transaction function. */
 export interface Transaction {
@@ -27,17 +26,14 @@ class Attempt implements Transaction {
   #token: Uint8Array | undefined;
   /** The last Fetch. Each waits for the previous one, so that the token has all reads, and fails if that has failed. */
   #lastFetch: Promise<unknown> = Promise.resolve();
-  #hasCalledRead = false;
 
   constructor(
-    private readonly call: Call,
-    private readonly transactionId: string,
+    private readonly call: WriteCall,
     private readonly fingerprint: string,
     private readonly retryToken: Uint8Array | undefined,
   ) {}
 
   async read<const Keys extends readonly string[]>(keys: Keys): Promise<Rows<Keys>> {
-    this.#hasCalledRead ||= !Array.isArray(keys) || keys.length > 0;
     const checkedKeys = checkKeys(keys);
     const rows = this.#lastFetch.then(() => this.#fetchRows<Keys>(checkedKeys));
     this.#lastFetch = rows;
@@ -54,7 +50,7 @@ class Attempt implements Transaction {
     try {
       await this.#lastFetch; // The function may have caught its error.
       await this.#ensureToken(this.fingerprint);
-      const request = buildCommit(this.transactionId, operations, this.#token);
+      const request = buildCommit(this.call.transactionId, operations, this.#token);
       return await this.call.commitRequest(request);
     } catch (error) {
       // Inconsistent rows can lead to invalid operations, or to none.
@@ -79,8 +75,10 @@ class Attempt implements Transaction {
     fingerprint: string;
   }): Promise<Rows<Keys>> {
     return this.call.retryRequest(async (connection, timeoutMs) => {
-      const { rows, token, refusal, retryAfter } = await connection.callUnary(timeoutMs, (service, options) =>
-        service.fetch(request, options),
+      const { rows, token, refusal, retryAfter } = await connection.callLargeUnary(
+        timeoutMs,
+        this.call.deadline,
+        (service, options) => service.fetch(request, options),
       );
       if (refusal !== undefined) throw convertRefusal(refusal, retryAfter, token);
       this.#token = token;
@@ -92,12 +90,12 @@ class Attempt implements Transaction {
     await this.#lastFetch.catch((fetchError: unknown) => {
       if (!(fetchError instanceof InvalidRequestError)) throw fetchError;
     });
-    await this.#ensureToken(this.fingerprint || (this.#hasCalledRead ? INVALID_READ_FINGERPRINT : ""));
-    const recorded = await (this.#token ? this.#validateReads(this.#token) : this.#findOutcome());
+    await this.#ensureToken(this.fingerprint || FAILED_RUN_FINGERPRINT);
+    const recorded = await this.#validateReads();
     if (recorded) return recorded;
     if (this.call.wasUnknown) {
       // A delayed commit request could otherwise take effect after the caller has reported the error.
-      const resolved = await this.call.resolveOutcome(this.transactionId);
+      const resolved = await this.call.resolveOutcome();
       // ResolveOutcome compares no fingerprint, so its outcome may be that of another transaction.
       if (resolved.status !== "aborted") return this.#confirmError(error);
     }
@@ -105,28 +103,18 @@ class Attempt implements Transaction {
   }
 
   /** Returns the outcome of the ID, if it has one. Throws an AttemptError if the reads are stale. */
-  #validateReads(token: Uint8Array): Promise<FinalOutcome | undefined> {
-    const request = { transactionId: this.transactionId, token };
+  #validateReads(): Promise<FinalOutcome | undefined> {
+    const request = { transactionId: this.call.transactionId, token: this.#token };
     return this.call.retryRequest(async (connection, timeoutMs) => {
       const { valid, outcome } = await connection.callUnary(timeoutMs, (service, options) => service.validate(request, options));
       return valid ? undefined : convertFinalOutcome(outcome);
-    });
-  }
-
-  /** An earlier call may have committed the ID, although this run failed before its first read, without a fingerprint. */
-  #findOutcome(): Promise<FinalOutcome | undefined> {
-    const request = { transactionId: this.transactionId };
-    return this.call.retryRequest(async (connection, timeoutMs) => {
-      const outcome = await connection.callUnary(timeoutMs, (service, options) => service.getOutcome(request, options));
-      return outcome.status === Status.not_found ? undefined : convertFinalOutcome({ ...outcome, duplicate: true, rerun: true });
     });
   }
 }
 
 /** @internal */
 export async function runTransaction(
-  call: Call,
-  transactionId: string,
+  call: WriteCall,
   fingerprint: string,
   transactionFunction: TransactionFunction,
 ): Promise<Outcome> {
@@ -134,7 +122,7 @@ export async function runTransaction(
   let retryToken: Uint8Array | undefined;
   while (result === undefined) {
     try {
-      result = await new Attempt(call, transactionId, fingerprint, retryToken).runFunction(transactionFunction);
+      result = await new Attempt(call, fingerprint, retryToken).runFunction(transactionFunction);
     } catch (error) {
       if (error instanceof AttemptError) retryToken = error.details.retryToken;
       else result = call.convertToOutcome(error);

@@ -158,7 +158,8 @@ test("concurrent transactions sell each seat once", async () => {
     if (seats.getCounter() === 0n) throw new Error("sold out");
     return [putCounter(key, seats.getCounter() - 1n)];
   }
-  const buySeat = (id: string) => client.transact(id, takeSeat, { timeoutMs: 60_000 }).then(({ status }) => status, String);
+  const buySeat = (id: string) =>
+    client.transact(id, takeSeat, { timeoutMs: 60_000, fingerprint: "1 seat" }).then(({ status }) => status, String);
   const ids = generateKeys(key, 30);
   const statuses = await Promise.all(ids.map(buySeat));
   assert.deepEqual(statuses.toSorted(), [...Array<string>(10).fill("Error: sold out"), ...Array<string>(20).fill("committed")]);
@@ -173,7 +174,20 @@ test("an error before the first read is thrown only if the ID has no outcome", a
   const failBeforeRead = () => Promise.reject(new Error("the sale is closed"));
   await assert.rejects(client.transact(id, failBeforeRead), /the sale is closed/);
   assert.equal((await client.transact(id, () => [put(id, "")])).status, "committed");
-  assert.deepEqual(await client.transact(id, failBeforeRead), { status: "committed", duplicate: true, rerun: true });
+  await assert.rejects(client.transact(id, failBeforeRead), {
+    name: "MismatchError",
+    outcome: { status: "committed", duplicate: true, rerun: false },
+  });
+});
+
+test("without a fingerprint, only equal operations repeat a transaction", async () => {
+  const [id, key] = [randomUUID(), randomUUID()];
+  await commitAll(putCounter(key, 1000));
+  const debitWallet = (amount: number) =>
+    client.transact(id, async (transaction) => (await transaction.read([key])).map((row) => add(row.key, -amount)));
+  assert.deepEqual(await debitWallet(10), { status: "committed", duplicate: false, rerun: false });
+  assert.deepEqual(await debitWallet(10), { status: "committed", duplicate: true, rerun: true });
+  await assert.rejects(debitWallet(500), puckett.MismatchError);
 });
 
 test("a fingerprint applies without a read", async () => {

@@ -82,7 +82,13 @@ test("the retry delay is honored", async (context) => {
   const { node, client } = await startClient(context, OVERLOADED, COMMITTED, OVERLOADED);
   assert.equal((await client.commit("first", OPERATIONS)).status, "committed");
   assert(Math.max(...node.commitTimes) - Math.min(...node.commitTimes) >= 299);
-  const expected = { status: "refused", refusal: "overloaded", retryAfterMs: 300, detail: "refused: overloaded" };
+  const expected = {
+    status: "refused",
+    refusal: "overloaded",
+    idChecked: false,
+    retryAfterMs: 300,
+    detail: "refused: overloaded",
+  };
   assert.deepEqual(await client.commit("second", OPERATIONS, { timeoutMs: 300 }), expected);
   assert.equal(node.commits.length, 3);
 });

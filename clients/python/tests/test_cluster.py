@@ -146,7 +146,22 @@ def test_error_before_first_read_is_raised_only_without_outcome(client: Client, 
     with pytest.raises(SoldOutError):
         client.transact(prefix, fail_before_read)
     assert client.transact(prefix, lambda _: [put(prefix, "")]).status == "committed"
-    assert client.transact(prefix, fail_before_read) == puckett.Outcome("committed", duplicate=True, rerun=True)
+    with pytest.raises(puckett.MismatchError) as mismatch:
+        client.transact(prefix, fail_before_read)
+    assert mismatch.value.outcome.status == "committed"
+
+
+def test_only_equal_operations_repeat_a_transaction_without_a_fingerprint(client: Client, prefix: str) -> None:
+    def debit_wallet(amount: int) -> puckett.Outcome:
+        return client.transact(
+            f"{prefix}order", lambda transaction: [add(row.key, -amount) for row in transaction.read([prefix])]
+        )
+
+    commit_all(client, prefix, put_counter(prefix, 1000))
+    assert debit_wallet(10) == puckett.Outcome("committed")
+    assert debit_wallet(10) == puckett.Outcome("committed", duplicate=True, rerun=True)
+    with pytest.raises(puckett.MismatchError):
+        debit_wallet(500)
 
 
 def test_fingerprint_applies_without_a_read(client: Client, prefix: str) -> None:
@@ -184,7 +199,7 @@ def test_transactions_from_threads_sell_each_seat_once(client: Client, prefix: s
 
     def buy_seat(index: int) -> str:
         try:
-            return client.transact(f"{prefix}{index}", take_seat, timeout=60).status
+            return client.transact(f"{prefix}{index}", take_seat, fingerprint="1 seat", timeout=60).status
         except SoldOutError:
             return "sold out"
 

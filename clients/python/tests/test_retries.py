@@ -8,7 +8,7 @@ import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from queue import Queue
-from types import FrameType
+from types import FrameType, SimpleNamespace
 
 import pytest
 from fake_node import COMMITTED, CONFLICT, DENIED, INTERNAL, OVERLOADED, UNKNOWN, UNREACHABLE, FakeNode, Step
@@ -67,7 +67,7 @@ def record_timer_delays(monkeypatch: pytest.MonkeyPatch, ignored_threads: set[th
     monkeypatch.setattr(time, "sleep", record_sleep)
     # Event, Timer, Future and Queue wait on a Condition, but SimpleQueue does not.
     monkeypatch.setattr(threading.Condition, "wait", record_condition_timeout)
-    monkeypatch.setattr(_node_pool, "SimpleQueue", Queue)
+    monkeypatch.setattr(_node_pool, "queue", SimpleNamespace(SimpleQueue=Queue))
     monkeypatch.setattr(_BlockingWaiter, "wait_for_value", record_waiter_timeout)
     return delays
 

@@ -40,7 +40,7 @@ func fillOutcome(message *puckettv1.Outcome, outcome *kv.Outcome, retryToken []b
 			OperationIndex: uint32(outcome.Failure.OperationIndex),
 		}
 	case kv.StatusRefused:
-		message.Refusal = new(puckettv1.RefusalReason(outcome.Refusal))
+		message.Refusal, message.IdChecked = new(puckettv1.RefusalReason(outcome.Refusal)), new(outcome.IsIDChecked)
 	}
 	if !outcome.RestorePoint.IsZero() {
 		message.RestorePoint = timestamppb.New(outcome.RestorePoint)

@@ -50,6 +50,17 @@ func TestOutcomeQueryWithoutResponseIsNeverRefused(t *testing.T) {
 	}
 }
 
+func TestWorkTimeoutIsShorterThanTheDeadline(t *testing.T) {
+	e := newEndpoint(t, clustertest.Start(t, 1).GetConfig())
+	const request = `{"transaction_id":"id","operations":[{"delete":{"key":"key"}}]}`
+	for timeout, expected := range map[string]string{"0": `"id_checked":false`, "60000": `"status":"committed"`} {
+		_, body := e.sendRequest(http.MethodPost, servicePath+"Commit", request, "Connect-Timeout-Ms: 60000", "Puckett-Timeout-Ms: "+timeout)
+		if !strings.Contains(body, expected) {
+			t.Errorf("with a work timeout of %s ms the response is %s, expected %s", timeout, body, expected)
+		}
+	}
+}
+
 func TestTransactionIDWithSurroundingWhitespaceGetsNoOutcome(t *testing.T) {
 	const operation = `{"add":{"key":"charges","delta":1,"create":true}}`
 	e := newEndpoint(t, clustertest.Start(t, 2).GetConfig())

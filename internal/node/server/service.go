@@ -54,6 +54,9 @@ type storeService struct {
 	isClosed bool
 }
 
+// workTimeoutHeader limits the time until a call's response begins, in milliseconds. The deadline also covers its transfer.
+const workTimeoutHeader = "Puckett-Timeout-Ms"
+
 // computeCallTimeout returns the SDK's timeout for the deadline of ctx, or 0 if there is none.
 func computeCallTimeout(ctx context.Context) time.Duration {
 	deadline, hasDeadline := ctx.Deadline()
@@ -61,6 +64,11 @@ func computeCallTimeout(ctx context.Context) time.Duration {
 		return 0
 	}
 	remaining := time.Until(deadline)
+	if call, found := connect.CallInfoForHandlerContext(ctx); found && call.RequestHeader().Get(workTimeoutHeader) != "" {
+		if milliseconds, err := strconv.ParseUint(call.RequestHeader().Get(workTimeoutHeader), 10, 32); err == nil {
+			remaining = min(remaining, time.Duration(milliseconds)*time.Millisecond)
+		}
+	}
 	return cmp.Or(min(remaining-remaining/responseTimeDivisor, maxCallTimeout), -1)
 }
 
@@ -71,7 +79,7 @@ func (s *storeService) getClient() (*client.Client, error) {
 		return nil, client.ErrClosed
 	}
 	if s.client == nil {
-		config := client.Config{TokenFile: s.credentials.TokenPath, LoopCount: s.loopCount, MaxQueuedBytes: maxForwardedBytes}
+		config := client.Config{TokenFile: s.credentials.TokenPath, LoopCount: s.loopCount, MaxQueuedBytes: maxForwardedBytes, IsGateway: true}
 		if s.credentials.DialTLS != nil {
 			config.GetNodeCertificate = s.credentials.DialTLS.GetClientCertificate
 		}

@@ -4,16 +4,18 @@ import re
 from collections.abc import AsyncGenerator, Iterable, Sequence
 from typing import Self
 
-from ._call import Call
+from ._call import Call, WriteCall
 from ._credentials import CredentialSource, FilePath
 from ._errors import AttemptError, PuckettError, UnavailableError
 from ._feed import FeedBatch, FeedStatus, convert_feed_batch, convert_feed_status
+from ._green_threads import adapt_to_green_threads
 from ._node_pool import NodePool
 from ._operations import Operation, encode_commit
 from ._results import Bounds, Outcome, Row, convert_bounds, convert_recorded_outcome, convert_row
 from ._scheduler import AsyncioScheduler, Scheduler
 from ._snapshot import ActiveHold, Snapshot, convert_active_hold, get_optional_snapshot_id, get_snapshot_id
 from ._transaction import AsyncTransactionFunction, run_transaction
+from ._unknown_ids import UnknownIdSet
 from ._validation import check_int64, check_keys, check_request_size, check_string, check_timeout, raise_invalid
 from .v1 import store_pb2 as api
 
@@ -34,6 +36,7 @@ class AsyncClient:
             raise TypeError("create a client with await AsyncClient.connect(url)")
         self._pool = pool
         self._timeout = timeout
+        self._unknown_ids = UnknownIdSet()
 
     @classmethod
     async def connect(
@@ -72,11 +75,11 @@ class AsyncClient:
     ) -> Outcome:
         """Applies `operations` atomically and in order, at most once for `transaction_id`. Always check the status.
 
-        Set `was_unknown` if an earlier call with the ID was unknown, or its result was lost. This
-        call then never ends as refused.
+        Set `was_unknown` if a call of another client with the ID was unknown, or its result was lost.
+        This call then never ends as refused.
         """
         request = encode_commit(check_string("transaction_id", transaction_id), operations)
-        call = self._start_call(timeout, was_unknown)
+        call = self._start_write(transaction_id, timeout, was_unknown)
         try:
             return await call.commit_request(request)
         except PuckettError as error:
@@ -94,12 +97,12 @@ class AsyncClient:
         """Commits the operations that `function` returns if the rows that it read are unchanged, or else reruns it.
 
         Its exception is raised only if those rows were current and `transaction_id` has not committed.
-        `fingerprint` identifies the request, to detect the reuse of an ID; the default is the set of
-        keys of the first read.
+        `fingerprint` describes the request, such as its parameters. Without one, the outcome of an
+        earlier call is a MismatchError unless its operations were equal.
         """
         check_string("transaction_id", transaction_id)
         check_string("fingerprint", fingerprint)
-        return await run_transaction(self._start_call(timeout, was_unknown), transaction_id, fingerprint, function)
+        return await run_transaction(self._start_write(transaction_id, timeout, was_unknown), fingerprint, function)
 
     async def read(
         self, keys: Iterable[str], *, snapshot: Snapshot | None = None, timeout: float | None = None
@@ -195,10 +198,11 @@ class AsyncClient:
 
     async def resolve_outcome(self, transaction_id: str, *, timeout: float | None = None) -> Outcome:
         """Returns the final outcome of an ID, and aborts it if it has none. At the deadline it is unknown."""
+        call = self._start_write(check_string("transaction_id", transaction_id), timeout, was_unknown=False)
         try:
-            return await self._start_call(timeout).resolve_outcome(check_string("transaction_id", transaction_id))
+            return await call.resolve_outcome()
         except UnavailableError as error:
-            return Outcome("unknown", retry_after=error.retry_after, detail=str(error))
+            return call.report_unknown(error)
 
     async def create_feed(
         self,
@@ -271,8 +275,14 @@ class AsyncClient:
         request, call = api.AcknowledgeFeedRequest(cursor=check_string("cursor", cursor)), self._start_call(timeout)
         await call.call_unary("AcknowledgeFeed", request, api.AcknowledgeFeedResponse, lambda _: None)
 
-    def _start_call(self, timeout: float | None, was_unknown: bool = False) -> Call:
-        return Call(self._pool, self._timeout if timeout is None else check_timeout(timeout), was_unknown)
+    def _start_call(self, timeout: float | None) -> Call:
+        return Call(self._pool, self._get_timeout(timeout))
+
+    def _start_write(self, transaction_id: str, timeout: float | None, was_unknown: bool) -> WriteCall:
+        return WriteCall(self._pool, self._get_timeout(timeout), transaction_id, self._unknown_ids, was_unknown)
+
+    def _get_timeout(self, timeout: float | None) -> float:
+        return self._timeout if timeout is None else check_timeout(timeout)
 
 
 async def connect_pool(
@@ -286,9 +296,10 @@ async def connect_pool(
     urls = [_parse_seed(seed, ca_file is not None) for seed in ([seeds] if isinstance(seeds, str) else seeds)]
     if not urls:
         raise_invalid("seeds", seeds, "at least one URL")
+    adapt_to_green_threads()
     pool = NodePool(urls, CredentialSource(token, token_file, ca_file), scheduler)
     try:
-        await Call(pool, check_timeout(timeout), was_unknown=False).connect_pool()
+        await Call(pool, check_timeout(timeout)).connect_pool()
     except BaseException as error:
         pool.close()
         if isinstance(error, AttemptError):

@@ -2,10 +2,10 @@
 
 import itertools
 import math
+import queue
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
-from queue import SimpleQueue
 from typing import Generic, TypeVar
 
 import grpc
@@ -52,7 +52,7 @@ class BatchStream(Generic[Result]):
     ) -> None:
         self._batch_type = batch_type
         self._on_end = on_end
-        self._queue: SimpleQueue[_Entry[Result] | None] = SimpleQueue()
+        self._queue: queue.SimpleQueue[_Entry[Result] | None] = queue.SimpleQueue()
         self._unsent: dict[_Entry[Result], bool] = {}
         """The sender and a caller that gives up both pop the entry. The first decides whether it is sent."""
         self._sent: dict[int, _Entry[Result]] = {}

@@ -11,6 +11,7 @@ from ._connection import Connection, Response
 from ._errors import AttemptError, DeniedError, IdExpiredError, MismatchError, PuckettError, UnavailableError
 from ._node_pool import NodePool
 from ._results import Outcome, convert_final_outcome
+from ._unknown_ids import UnknownIdSet
 from .v1 import store_pb2 as api
 
 T = TypeVar("T")
@@ -23,22 +24,20 @@ _MIN_RETRY_TIMEOUT = 0.05
 _MIN_REQUEST_TIMEOUT = 1.0
 # A server answers within this time, whatever the timeout.
 _MAX_REQUEST_TIMEOUT = 60.0
+# Their responses can take longer to arrive than the timeout of a request.
+_LARGE_METHODS = frozenset({"Read", "Fetch", "Scan", "ScanHolds", "ReadFeed"})
 
 
 class Call:
     """The deadline and retry state of one call of a client method."""
 
-    __slots__ = ("_backoff", "_deadline", "_has_unknown_request", "_pool", "_request_timeout", "was_unknown")
+    __slots__ = ("_backoff", "_deadline", "_pool", "_request_timeout")
 
-    def __init__(self, pool: NodePool, timeout: float, was_unknown: bool) -> None:
+    def __init__(self, pool: NodePool, timeout: float) -> None:
         self._pool = pool
         self._deadline = time.monotonic() + timeout
         self._request_timeout = min(max(timeout / 3, _MIN_REQUEST_TIMEOUT), _MAX_REQUEST_TIMEOUT)
         self._backoff = _FIRST_BACKOFF
-        self._has_unknown_request = False
-        """A request of this call, and not only an earlier one, may have had an effect."""
-        self.was_unknown = was_unknown
-        """A request with the call's transaction ID may have had an effect, or may still have one."""
 
     async def connect_pool(self) -> None:
         """Retries only a handshake that is refused as overloaded, until the deadline.
@@ -53,7 +52,11 @@ class Call:
                     raise
                 await self._wait_before_retry(error)
 
-    async def retry_request(self, send: Callable[[Connection, float], Awaitable[T]], is_write: bool = False) -> T:
+    async def retry_request(
+        self,
+        send: Callable[[Connection, float], Awaitable[T]],
+        observe_error: Callable[[AttemptError], None] | None = None,
+    ) -> T:
         """Repeats `send` until it has a result. Raises UnavailableError at the deadline.
 
         An AttemptError escapes only if it has a `retry_token`, after its retry delay.
@@ -76,17 +79,11 @@ class Call:
                 finally:
                     pool.release_connection(connection, send)
             except AttemptError as error:
-                if is_write and error.refusal is None:
-                    self.was_unknown = self._has_unknown_request = True
+                if observe_error is not None:
+                    observe_error(error)
                 await self._wait_before_retry(error)
                 if error.retry_token:
                     raise
-
-    def commit_request(self, request: bytes) -> Awaitable[Outcome]:
-        deadline, scheduler = self._deadline, self._pool.scheduler
-        return self.retry_request(
-            lambda connection, timeout: connection.commit(request, timeout, deadline, scheduler), True
-        )
 
     def get_bounds(self, request: bytes) -> Awaitable[Iterable[api.Bounds]]:
         deadline, scheduler = self._deadline, self._pool.scheduler
@@ -100,25 +97,12 @@ class Call:
         """`convert` raises AttemptError for a response that calls for a retry."""
 
         async def send_request(connection: Connection, timeout: float) -> T:
-            return convert(await connection.call_unary(method, request, response_type, timeout, self._pool.scheduler))
+            deadline = self._deadline if method in _LARGE_METHODS else None
+            return convert(
+                await connection.call_unary(method, request, response_type, timeout, self._pool.scheduler, deadline)
+            )
 
         return self.retry_request(send_request)
-
-    def resolve_outcome(self, transaction_id: str) -> Awaitable[Outcome]:
-        request = api.OutcomeRequest(transaction_id=transaction_id)
-        return self.call_unary("ResolveOutcome", request, api.Outcome, convert_final_outcome)
-
-    def convert_to_outcome(self, error: PuckettError) -> Outcome:
-        """Returns the outcome of a write that `error` ended, or raises it if the write certainly had no effect."""
-        if isinstance(error, IdExpiredError) and not self._has_unknown_request:
-            # A caller that repeats an unknown call must learn that no retry can succeed.
-            raise error
-        retry_after = error.retry_after if isinstance(error, UnavailableError) else 0
-        if self.was_unknown and not isinstance(error, MismatchError):
-            return Outcome("unknown", retry_after=retry_after, detail=str(error))
-        if isinstance(error, UnavailableError):
-            return Outcome("refused", refusal=error.refusal, retry_after=retry_after, detail=str(error))
-        raise error
 
     def _get_remaining_time(self) -> float:
         remaining = self._deadline - time.monotonic()
@@ -135,3 +119,79 @@ class Call:
         if delay:
             self._backoff = min(2 * self._backoff, _MAX_BACKOFF)
             await self._pool.scheduler.sleep_for(delay)
+
+
+class WriteCall(Call):
+    """A call that can give a transaction ID its outcome.
+
+    With `has_unknown_call`, the caller knows of an earlier request that may have had an effect.
+    """
+
+    __slots__ = ("_has_unknown_call", "_has_unknown_request", "_is_id_checked", "_unknown_ids", "transaction_id")
+
+    def __init__(
+        self, pool: NodePool, timeout: float, transaction_id: str, unknown_ids: UnknownIdSet, has_unknown_call: bool
+    ) -> None:
+        super().__init__(pool, timeout)
+        self.transaction_id = transaction_id
+        self._unknown_ids = unknown_ids
+        self._has_unknown_call = has_unknown_call
+        self._has_unknown_request = False
+        """A request of this call, and not only an earlier one, may have had an effect."""
+        self._is_id_checked = False
+
+    @property
+    def was_unknown(self) -> bool:
+        """A request with the transaction ID may have had an effect, or may still have one."""
+        return self._has_unknown_call or self._has_unknown_request or self._unknown_ids.has_id(self.transaction_id)
+
+    async def commit_request(self, request: bytes) -> Outcome:
+        deadline, scheduler = self._deadline, self._pool.scheduler
+        try:
+            return await self.retry_request(
+                lambda connection, timeout: connection.commit(request, timeout, deadline, scheduler),
+                self._observe_commit_error,
+            )
+        except (AttemptError, PuckettError):
+            raise
+        except BaseException:
+            # The call was cancelled or interrupted, which leaves it unknown.
+            self.remember_id()
+            raise
+
+    def resolve_outcome(self) -> Awaitable[Outcome]:
+        request = api.OutcomeRequest(transaction_id=self.transaction_id)
+        return self.call_unary("ResolveOutcome", request, api.Outcome, convert_final_outcome)
+
+    def convert_to_outcome(self, error: PuckettError) -> Outcome:
+        """Returns the outcome of a write that `error` ended, or raises it if the write certainly had no effect."""
+        if isinstance(error, IdExpiredError) and not self._has_unknown_request:
+            # A caller that repeats an unknown call must learn that no retry can succeed.
+            raise error
+        if self.was_unknown and not isinstance(error, MismatchError):
+            return self.report_unknown(error)
+        if not isinstance(error, UnavailableError):
+            raise error
+        if self._unknown_ids.may_have_id(self.transaction_id):
+            # This call had no effect, so its ID is not added. Otherwise refusals would keep the set full.
+            return Outcome("unknown", retry_after=error.retry_after, detail=str(error))
+        return Outcome(
+            "refused",
+            refusal=error.refusal,
+            retry_after=error.retry_after,
+            detail=str(error),
+            id_checked=self._is_id_checked,
+        )
+
+    def remember_id(self) -> None:
+        """Notes that the call ends as unknown."""
+        self._unknown_ids.add_id(self.transaction_id)
+
+    def report_unknown(self, error: PuckettError) -> Outcome:
+        self.remember_id()
+        retry_after = error.retry_after if isinstance(error, UnavailableError) else 0
+        return Outcome("unknown", retry_after=retry_after, detail=str(error))
+
+    def _observe_commit_error(self, error: AttemptError) -> None:
+        self._has_unknown_request |= error.refusal is None
+        self._is_id_checked |= error.is_id_checked

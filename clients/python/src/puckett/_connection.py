@@ -1,5 +1,6 @@
 """One gRPC channel to a node or gateway."""
 
+import math
 import threading
 import time
 from collections.abc import Iterable, Iterator
@@ -21,6 +22,8 @@ from .v1 import store_pb2 as api
 Response = TypeVar("Response", bound=Message)
 
 _SERVICE_PATH = "/puckett.v1.StoreService/"
+# Limits the time until a response begins. The deadline of the request also covers its transfer.
+_WORK_TIMEOUT_HEADER = "puckett-timeout-ms"
 _CHANNEL_OPTIONS = [
     ("grpc.max_receive_message_length", -1),
     ("grpc.enable_http_proxy", 0),
@@ -85,15 +88,32 @@ class Connection:
         return result.bounds
 
     async def call_unary(
-        self, method: str, request: Message, response_type: type[Response], timeout: float, scheduler: Scheduler
+        self,
+        method: str,
+        request: Message,
+        response_type: type[Response],
+        timeout: float,
+        scheduler: Scheduler,
+        deadline: float | None = None,
     ) -> Response:
-        encoded = check_request_size(request.SerializeToString())
+        """The server gets `timeout` for the request. A response that has begun by then may take until `deadline`."""
+        encoded, path = check_request_size(request.SerializeToString()), _SERVICE_PATH + method
         waiter: Waiter[bool] = scheduler.create_waiter()
         with self._lock:
             self._check_open()
-            future = self._channel.unary_unary(_SERVICE_PATH + method).future(encoded, timeout, self._metadata)
+            if deadline is None:
+                future = self._channel.unary_unary(path).future(encoded, timeout, self._metadata)
+            else:
+                # With unary_unary, gRPC would report the headers only together with the whole response.
+                metadata = [*self._metadata, (_WORK_TIMEOUT_HEADER, str(math.ceil(1000 * timeout)))]
+                future = self._channel.stream_unary(path).future(iter([encoded]), deadline - time.monotonic(), metadata)
         future.add_done_callback(lambda _: waiter.set_value(True))
-        if not await waiter.wait_for_value(timeout):
+        if not await (
+            waiter.wait_for_value(timeout)
+            if deadline is None
+            else _wait_for_transfer(future, waiter, timeout, deadline)
+        ):
+            future.cancel()
             raise AttemptError(f"no response in {timeout:.3f} s", is_connection_lost=True)
         if future.code() != grpc.StatusCode.OK:
             raise _convert_status(future)
@@ -125,6 +145,19 @@ class Connection:
     def _check_open(self) -> None:
         if self._is_closed:
             raise AttemptError("the connection was closed", "unavailable")
+
+
+async def _wait_for_transfer(call: grpc.Call, waiter: Waiter[bool], timeout: float, deadline: float) -> bool | None:
+    """Waits until `deadline` if the headers of the response arrive within `timeout`."""
+    if await waiter.wait_for_value(timeout / 2):
+        return True
+    # gRPC has only a blocking way to ask for them.
+    header_receiver = threading.Thread(target=call.initial_metadata, name="puckett-headers", daemon=True)
+    header_receiver.start()
+    is_done = await waiter.wait_for_value(timeout / 2)
+    if is_done or header_receiver.is_alive():
+        return is_done
+    return await waiter.wait_for_value(max(deadline - time.monotonic(), 0))
 
 
 def _convert_status(call: grpc.Call) -> Exception:

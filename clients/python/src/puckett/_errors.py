@@ -74,12 +74,14 @@ class AttemptError(Exception):
         retry_after: float = 0,
         retry_token: bytes = b"",
         is_connection_lost: bool = False,
+        is_id_checked: bool = False,
     ) -> None:
         super().__init__(message)
         self.refusal = refusal
         self.retry_after = retry_after
         self.retry_token = retry_token
         self.is_connection_lost = is_connection_lost
+        self.is_id_checked = is_id_checked
 
 
 def is_cluster_mismatch(code: str, message: str) -> bool:

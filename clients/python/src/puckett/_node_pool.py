@@ -2,11 +2,11 @@
 
 import copy
 import os
+import queue
 import random
 import threading
 import time
 import weakref
-from queue import SimpleQueue
 
 from ._connection import Connection
 from ._credentials import CredentialSource
@@ -171,7 +171,7 @@ class NodePool:
                 previous = [self._current] if self._current else []
                 dialed = [Connection(url, credentials) for url in urls]
                 self._connections.update(dialed)
-            handshakes: SimpleQueue[_Handshake] = SimpleQueue()
+            handshakes: queue.SimpleQueue[_Handshake] = queue.SimpleQueue()
             for connection in dialed:
                 threading.Thread(target=_perform_handshake, args=(connection, handshakes), daemon=True).start()
             try:
@@ -275,7 +275,7 @@ def _list_nodes(connection: Connection) -> api.ListNodesResponse:
     return run_blocking(call)
 
 
-def _perform_handshake(connection: Connection, handshakes: SimpleQueue[_Handshake]) -> None:
+def _perform_handshake(connection: Connection, handshakes: queue.SimpleQueue[_Handshake]) -> None:
     try:
         handshakes.put((connection, _list_nodes(connection)))
     except Exception as error:

@@ -82,6 +82,8 @@ class Outcome:
     """The last failure of a call that ended as refused or unknown."""
     hold: HoldStatus | None = None
     """Set by `get_outcome` for a committed hold."""
+    id_checked: bool = False
+    """Set for refused if the ID's shard has confirmed, during the call, that the ID has no outcome."""
 
     def __bool__(self) -> NoReturn:
         raise TypeError("an Outcome has no truth value; compare its status")
@@ -166,10 +168,14 @@ def convert_delay(delay: Duration) -> float:
     return delay.ToNanoseconds() / 1e9
 
 
-def convert_refusal(message: api.Outcome | api.FetchResponse, retry_token: bytes) -> AttemptError:
+def convert_refusal(
+    message: api.Outcome | api.FetchResponse, retry_token: bytes, is_id_checked: bool = False
+) -> AttemptError:
     refusal = cast("Refusal", api.RefusalReason.Name(message.refusal))
     retry_after = convert_delay(message.retry_after)
-    return AttemptError(f"refused: {refusal}", refusal, retry_after=retry_after, retry_token=retry_token)
+    return AttemptError(
+        f"refused: {refusal}", refusal, retry_after=retry_after, retry_token=retry_token, is_id_checked=is_id_checked
+    )
 
 
 def convert_final_outcome(message: api.Outcome) -> Outcome:
@@ -184,7 +190,7 @@ def convert_final_outcome(message: api.Outcome) -> Outcome:
     if status == api.aborted:
         return Outcome("aborted", restore_point=_convert_restore_point(message))
     if status == api.refused:
-        raise convert_refusal(message, message.retry_token)
+        raise convert_refusal(message, message.retry_token, message.id_checked)
     raise AttemptError("the node could not determine the outcome", retry_after=convert_delay(message.retry_after))
 
 

@@ -3,23 +3,22 @@
 import threading
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 
-from ._call import Call
+from ._call import WriteCall
 from ._errors import AttemptError, InvalidRequestError, PuckettError
 from ._operations import Operation, encode_commit
 from ._results import Outcome, Row, convert_final_outcome, convert_refusal, convert_row
 from ._validation import check_keys
 from .v1 import store_pb2 as api
 
-# Replaces the default fingerprint if the keys of the first read are invalid. No transaction commits with such keys.
-_INVALID_READ_FINGERPRINT = "\0invalid first read"
+# Obtains a token for the Validate of a run without reads or a fingerprint. No transaction commits with it.
+_FAILED_RUN_FINGERPRINT = "\0failed before a read"
 
 
 class AsyncTransaction:
     """One run of a transaction function."""
 
-    def __init__(self, call: Call, transaction_id: str, fingerprint: str, retry_token: bytes) -> None:
+    def __init__(self, call: WriteCall, fingerprint: str, retry_token: bytes) -> None:
         self._call = call
-        self._transaction_id = transaction_id
         self._fingerprint = fingerprint
         self._retry_token = retry_token
         self._token = b""
@@ -27,15 +26,10 @@ class AsyncTransaction:
         self._fetch_error: AttemptError | PuckettError | None = None
         """It ends the run, even if the function catches it."""
         self._read_lock = threading.Lock()
-        self._has_invalid_keys = False
 
     async def read(self, keys: Iterable[str]) -> list[Row]:
         """Reads keys in parallel. The rows are provisional: the transaction commits only if they are still current."""
-        try:
-            checked_keys = check_keys(keys)
-        except InvalidRequestError:
-            self._has_invalid_keys = True
-            raise
+        checked_keys = check_keys(keys)
         if not checked_keys:
             return []
         # Each of two concurrent reads would get a token without the other's rows.
@@ -78,27 +72,21 @@ class AsyncTransaction:
         try:
             self._raise_fetch_error()
             await self._ensure_token(self._fingerprint)
-            return await self._call.commit_request(encode_commit(self._transaction_id, operations, self._token))
+            return await self._call.commit_request(encode_commit(self._call.transaction_id, operations, self._token))
         except InvalidRequestError as error:
             return await self._confirm_error(error)
 
     async def _confirm_error(self, error: Exception) -> Outcome | Exception:
         if not isinstance(self._fetch_error, InvalidRequestError):
             self._raise_fetch_error()
-        has_invalid_read = self._has_invalid_keys or self._fetch_error is not None
-        await self._ensure_token(self._fingerprint or (_INVALID_READ_FINGERPRINT if has_invalid_read else ""))
-        if self._token:
-            request = api.ValidateRequest(transaction_id=self._transaction_id, token=self._token)
-            recorded = await self._call.call_unary("Validate", request, api.ValidateResponse, _convert_validation)
-        else:
-            # An earlier call may have committed the ID, although this run failed before its first read.
-            lookup = api.OutcomeRequest(transaction_id=self._transaction_id)
-            recorded = await self._call.call_unary("GetOutcome", lookup, api.Outcome, _convert_lookup)
+        await self._ensure_token(self._fingerprint or _FAILED_RUN_FINGERPRINT)
+        request = api.ValidateRequest(transaction_id=self._call.transaction_id, token=self._token)
+        recorded = await self._call.call_unary("Validate", request, api.ValidateResponse, _convert_validation)
         if recorded is not None:
             return recorded
         if self._call.was_unknown:
             # A delayed commit request could otherwise take effect after the caller has reported the error.
-            resolved = await self._call.resolve_outcome(self._transaction_id)
+            resolved = await self._call.resolve_outcome()
             if resolved.status != "aborted":
                 # ResolveOutcome compares no fingerprint, so its outcome may be that of another transaction.
                 return await self._confirm_error(error)
@@ -112,23 +100,21 @@ def _convert_validation(response: api.ValidateResponse) -> Outcome | None:
     return None if response.valid else convert_final_outcome(response.outcome)
 
 
-def _convert_lookup(response: api.Outcome) -> Outcome | None:
-    response.duplicate = response.rerun = True
-    return None if response.status == api.not_found else convert_final_outcome(response)
-
-
-async def run_transaction(
-    call: Call, transaction_id: str, fingerprint: str, function: AsyncTransactionFunction
-) -> Outcome:
+async def run_transaction(call: WriteCall, fingerprint: str, function: AsyncTransactionFunction) -> Outcome:
     retry_token = b""
     while True:
         try:
-            result = await AsyncTransaction(call, transaction_id, fingerprint, retry_token)._run_function(function)
+            result = await AsyncTransaction(call, fingerprint, retry_token)._run_function(function)
         except AttemptError as error:
             retry_token = error.retry_token
             continue
         except PuckettError as error:
             return call.convert_to_outcome(error)
+        except BaseException:
+            # The call was cancelled or interrupted.
+            if call.was_unknown:
+                call.remember_id()
+            raise
         if isinstance(result, Exception):
             raise result
         return result

@@ -257,7 +257,7 @@ class Version(_message.Message):
     def __init__(self, timestamp: _Optional[int] = ..., delta_count: _Optional[int] = ..., cluster_id: _Optional[int] = ...) -> None: ...
 
 class Outcome(_message.Message):
-    __slots__ = ("status", "duplicate", "timestamp", "failure", "refusal", "attempt_count", "request_hash", "retry_token", "restore_point", "rerun", "retry_after", "hold_state", "hold")
+    __slots__ = ("status", "duplicate", "timestamp", "failure", "refusal", "attempt_count", "request_hash", "retry_token", "restore_point", "rerun", "retry_after", "hold_state", "hold", "id_checked")
     STATUS_FIELD_NUMBER: _ClassVar[int]
     DUPLICATE_FIELD_NUMBER: _ClassVar[int]
     TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
@@ -271,6 +271,7 @@ class Outcome(_message.Message):
     RETRY_AFTER_FIELD_NUMBER: _ClassVar[int]
     HOLD_STATE_FIELD_NUMBER: _ClassVar[int]
     HOLD_FIELD_NUMBER: _ClassVar[int]
+    ID_CHECKED_FIELD_NUMBER: _ClassVar[int]
     status: Status
     duplicate: bool
     timestamp: int
@@ -284,7 +285,8 @@ class Outcome(_message.Message):
     retry_after: _duration_pb2.Duration
     hold_state: Hold.State
     hold: HoldDetails
-    def __init__(self, status: _Optional[_Union[Status, str]] = ..., duplicate: bool = ..., timestamp: _Optional[int] = ..., failure: _Optional[_Union[Failure, _Mapping]] = ..., refusal: _Optional[_Union[RefusalReason, str]] = ..., attempt_count: _Optional[int] = ..., request_hash: _Optional[int] = ..., retry_token: _Optional[bytes] = ..., restore_point: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., rerun: bool = ..., retry_after: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., hold_state: _Optional[_Union[Hold.State, str]] = ..., hold: _Optional[_Union[HoldDetails, _Mapping]] = ...) -> None: ...
+    id_checked: bool
+    def __init__(self, status: _Optional[_Union[Status, str]] = ..., duplicate: bool = ..., timestamp: _Optional[int] = ..., failure: _Optional[_Union[Failure, _Mapping]] = ..., refusal: _Optional[_Union[RefusalReason, str]] = ..., attempt_count: _Optional[int] = ..., request_hash: _Optional[int] = ..., retry_token: _Optional[bytes] = ..., restore_point: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., rerun: bool = ..., retry_after: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., hold_state: _Optional[_Union[Hold.State, str]] = ..., hold: _Optional[_Union[HoldDetails, _Mapping]] = ..., id_checked: bool = ...) -> None: ...
 
 class Failure(_message.Message):
     __slots__ = ("key", "reason", "operation_index")
