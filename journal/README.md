@@ -56,6 +56,8 @@ The [manual](../docs/architecture.md) describes the present.
 | [leader-placement](leader-placement.md) | Leaders on a slow or overloaded machine |
 | [cpu-starvation](cpu-starvation.md) | Avoiding elections while CPU time is short |
 | [accepted-loss](accepted-loss.md) | Continuing after a loss of commits |
+| [consent-to-a-loss](consent-to-a-loss.md) | When two lost disks need an operator, and when the third replica provably has their commits |
+| [retirement](retirement.md) | Replacing a replica that may still be running |
 | [evidence-for-a-start](evidence-for-a-start.md) | Refusing a start on the wrong machine or directory |
 | [placement-identity](placement-identity.md) | Detecting an edited shard count |
 

@@ -14,8 +14,7 @@ The time orders two histories even if no running replica knows the first.
 |---|---|
 | The operator overrides a wait | `OverrideRejoin` |
 | A replica starts with a higher history in its cluster file | `replace-host --accept-data-loss` writes it, unless a peer is known to have every commit |
-| A replica that lost data completes a handshake with another such replica | `completeHandshakeIfProven`. A replica whose source of data is lost repeats its handshake first. |
-| A leader finds that it lacks a committed entry of its own history | `checkAcknowledgedTerm` |
+| A replica that lost data completes a handshake with another such replica | `completeHandshakeIfProven`, now [only with an operator's consent](consent-to-a-loss.md) |
 
 A replica that hears of a later history moves to its first term. Everything else follows from the term.
 
@@ -56,5 +55,5 @@ passed, and it runs 100 by default. The `TestAcceptedLoss` scenarios run it with
 `puckett simulate` runs it from seed 10^19 on, but only before the workload, because its checker rejects every lost commit; 3,000 of those seeds passed. All mutations in `loss_mutations.go` are detected.
 
 `TestSeedsPassWithAnAcceptedLossDuringTheWorkload` runs the random workload through the loss, and requires that its IDs resolve and its locks end. A second workload, on other keys, starts when the shard resumes, and must pass the checker.
-In 35 of 2,000 seeds, the absent replica discarded its files before the further lost disk had caught up. Two replicas then lack data, so another history begins, although the third has every commit.
-The checker [models that jump of the delta counts](bugs/barrier-read-returned-unused-version.md), so those runs must pass it too. `-custom-runs N` sets the number of seeds.
+In 35 of 2,000 seeds, the absent replica discarded its files before the further lost disk had caught up. That began another history, although the third replica had every commit, until a [loss bound](consent-to-a-loss.md) proved that.
+`-custom-runs N` sets the number of seeds.

@@ -1,0 +1,53 @@
+# No loss without consent
+
+## Problem
+
+Two replicas that had both lost data completed their handshakes and began a [recovery epoch](accepted-loss.md) by themselves. That was wrong in both directions.
+
+- Beside a lagging third replica, the shard served without confirmed commits, and only a log line said so.
+- Beside a third replica with every commit, it expired all feeds for nothing. A dead host and one inverted byte in a cold table of the leader sufficed: the state transfer to the new host read that byte.
+
+A leader that found a follower's committed entry missing from its own log also began an epoch, and the follower then discarded the only copy of that entry.
+
+## Design
+
+A commit is on two disks. So if A and B have lost data, only the entries that they committed together are at risk. They wait in `awaiting_operator`, unless C provably has those.
+
+| Proof | Why it holds |
+|---|---|
+| A and C have a [sufficient pair](exclusion.md) of exclusion states | B is excluded, so its disk has no commit that the pair lacks. |
+| C's log reaches the *loss bound* of A or of B | Each entry that both committed is then on C, or still on the disk of the one with the bound. |
+
+A loss bound is a position in the state record. A log that reaches it has every committed entry that the replica has lost. New evidence of a rollback clears it.
+
+| Source | Bound |
+|---|---|
+| A complete handshake | The highest reply. If a peer has rejoined and has a confirmed exclusion, that peer's reply. |
+| An empty or older store beside a log that the restart marker proves current | The last entry of that log |
+| A [retirement](retirement.md) | Zero: both survivors have everything. |
+| Files discarded because their commits were abandoned | The start of the term of the leader that found them. The replica has acknowledged nothing in that term. |
+
+*Consent* is also in the state record: `force-rejoin` sets it, and so does the first start of a replacement whose cluster file has a recovery epoch. It covers the peers that still wait, and ends at the next election.
+A handshake that completes on consent begins a further epoch, in case the consent is older than it looks.
+
+A leader that lacks a committed entry of its own epoch records `diverged` and leaves the group. So does the next such leader, and the shard stops with all three disks intact.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Always wait after two losses | Not built. Every replacement would turn one more lost disk into an outage that needs an operator, and that operator would have to expire the feeds. |
+| Only the sufficient pair | Not enough, by reading. The new host's first report ends the exclusion, long before its state transfer meets the corrupt table. |
+| A flag "this disk has lost nothing" | The first design for retirements. The bound contains it as zero, and also covers an empty disk that no controller knows of. |
+| Infer consent from a peer in an epoch without entries | The earlier rule. An absent replica looks like that as soon as it hears of the epoch, so it would have consented to any second loss. |
+| Delay the discarding of abandoned files until the other follower has caught up | Built, and wrong: both followers can have abandoned entries, and then neither catches up. 7 of 100 seeds failed. The fourth bound replaced it. |
+
+## What remains
+
+- A leader whose two followers are emptied at once has every commit unless it had been deposed, which nobody can know any more. The shard waits.
+- The bound of discarded files is lost if the process stops before its handshake completes, because an empty disk with that record could be an old copy. With another disk lost at that time, the shard waits although nothing is lost.
+- A moved replica's reinstalled machine looks like a replacement that accepts a loss. That matters only if no disk has seen an election in the epoch: see `TestKnownIssueReinstalledReplacementRepeatsConsent`. Closing it needs the generation beside the epoch in the cluster file.
+
+## Evidence
+
+The simulator fails any run that begins an epoch without an override or an accepting replacement since the last service. `data_loss_test.go` has a schedule for each proof and for its limit, and each rule has a mutation in `loss_mutations.go`.
