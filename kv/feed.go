@@ -69,8 +69,8 @@ type FeedState uint8
 // The feed states.
 const (
 	FeedActive FeedState = iota + 1
-	// FeedExpired has exceeded Feed.MaxBytes, or may have lost commits, on at least one shard. That shard records
-	// nothing more, and reads of its partition fail. The other shards continue, so delete the feed.
+	// FeedExpired has exceeded Feed.MaxBytes, or may have lost commits, on at least one shard. The shards of that
+	// partition discard their records, and its reads fail. Other partitions continue.
 	FeedExpired
 	// FeedIncomplete is on only some shards. Repeat its creation or deletion, and delete it first if a shard has lost commits.
 	FeedIncomplete

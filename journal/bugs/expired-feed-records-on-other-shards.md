@@ -1,13 +1,12 @@
-# An expired feed keeps recording on other shards (open)
+# An expired feed kept recording on other shards
 
-**Found by:** independent check of client histories.
+**Symptom.** A feed exceeded `max_bytes` on one shard. The others kept up to that many bytes each, with deleted values beyond `erasure_time`, although no consumer could read them.
 
-**Symptom.** After shard 0 exceeded `--max-bytes`, `feed list` said `expired`, but shard 1 recorded 50 further transactions and kept them until `feed delete`. Erasure does not reach such records.
+**Cause.** Each shard enforced the limit by itself, and a consumer needs every shard of its partition.
 
-**Cause.** Each shard decides the expiry of its own copy of the feed.
+**Fix.** A leader with an applied expiry notifies the other shards of its partition once a second, until each has acknowledged it after a batch. The notice is not logged, so each new leader repeats it.
+It names the feed's start, and applies by the rule of a deletion, so a delayed one leaves a later feed with the same name.
 
-**Effect on consumers.** Each read checks the expiry on its shard. On real processes, the partition of shard 0 failed with the expiry error, and that of shard 1 delivered exactly its 50 transactions in order.
+**Rejected.** The consumer could report the expiry, but a stopped consumer is the usual cause. An expiry of all partitions would discard transactions that the manual promises to deliver.
 
-**Not fixed.** No fix was attempted. It needs a new message between shards with retries across leader changes, and so a new protocol version. The records are limited by `--max-bytes`, and the warning tells the operator to delete the feed. The manual now describes expiry for each shard.
-
-**Test.** `TestKnownIssueExpiredFeedRecordsOnOtherShards`, an expected failure.
+**Test.** `TestExpiredFeedStopsRecordingOnlyInItsPartition` and `TestRuleDelayedExpiryKeepsALaterFeed`. The simulator requires it of every expired feed, and without the notices it failed within 36 runs.

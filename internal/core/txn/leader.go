@@ -118,6 +118,7 @@ func (l *leader) advanceTime() time.Duration {
 	l.barriers.AdvanceBarriers()
 	l.scanner.AdvancePages()
 	l.feeds.EnforceRetention()
+	l.feeds.SendExpiryNotices()
 	l.cuts.AdvanceCuts()
 	l.scheduleErasureBatch()
 	l.sweeper.AdvanceRetention()
@@ -149,7 +150,7 @@ func (l *leader) getNextDeadline() time.Duration {
 	case l.locks.HasContention() || l.cuts.HasOpenCuts():
 		next = l.Now + lock.DecayInterval
 	}
-	next = min(next, l.getErasureDeadline(), l.sweeper.GetNextDeadline())
+	next = min(next, l.getErasureDeadline(), l.sweeper.GetNextDeadline(), l.feeds.GetNextDeadline())
 	// A batch that is already due waits for the log, whose progress causes the next call.
 	if dueTime := l.log.GetDueTime(); dueTime > l.Now {
 		next = min(next, dueTime)

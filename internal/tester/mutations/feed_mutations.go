@@ -1,5 +1,7 @@
 package main
 
+var feedExpiryDetector = newTestDetector("feed expiry scenarios", scenarioPackage, "-test.run", "ExpiredFeed|DelayedExpiry")
+
 var feedMutations = []definition{
 	{name: "feed-resolves-past-intent", promise: 1, detectors: []*detector{simulatorDetector}},
 	{name: "feed-resolves-past-recovery", promise: 1, detectors: []*detector{simulatorDetector}},
@@ -8,6 +10,8 @@ var feedMutations = []definition{
 	{name: "feed-present-ignores-recovery", promise: 1, detectors: []*detector{simulatorDetector, oneRoundDetector}},
 	{name: "feed-trims-to-fastest-consumer", promise: 1, detectors: []*detector{simulatorDetector}},
 	{name: "expired-feed-has-gap", promise: 1, detectors: []*detector{simulatorDetector}},
+	{name: "feed-expiry-ignores-identity", promise: 1, detectors: []*detector{feedExpiryDetector}},
+	{name: "feed-expiry-reaches-other-partitions", promise: 1, detectors: []*detector{feedExpiryDetector}},
 	{name: "feed-page-resolves-later-pages", promise: 1, detectors: []*detector{simulatorDetector}},
 	{name: "feed-deletion-ignores-identity", promise: 1, detectors: []*detector{simulatorDetector}},
 	{name: "feed-deletion-keeps-clocks", promise: 1},

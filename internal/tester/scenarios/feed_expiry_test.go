@@ -1,12 +1,12 @@
 package scenarios
 
 import (
-	"fmt"
 	"testing"
+	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/txn"
-	"github.com/puckett-rail/puckett/internal/tester/knownbug"
+	"github.com/puckett-rail/puckett/internal/tester/simcluster"
 	"github.com/puckett-rail/puckett/internal/tester/simulator"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -15,29 +15,57 @@ func (f *fixture) getFeedStatus(shard keyspace.ShardID) txn.FeedStatus {
 	return simulator.GetEngineStatus(f.FindLeader(shard)).Feeds[0]
 }
 
-// createExpiredFeed returns a feed that has exceeded its MaxBytes only on shard 0.
-func (f *fixture) createExpiredFeed() *simulator.Feed {
-	const maxBytes = 4 << 10
-	feed := f.CreateFeed(kv.Feed{Name: "all", MaxBytes: maxBytes}, false, nil)
-	f.waitUntil("the feed is created", func() bool { return feed.Consumers != nil })
+const expiringFeedBytes = 4 << 10
+
+func (f *fixture) exceedFeedLimitOnShard0() {
 	for range 4 {
-		f.commitOperations(0, kv.Put(f.NewKey("order/", 0), make([]byte, maxBytes)))
+		f.commitOperations(0, kv.Put(f.NewKey("order/", 0), make([]byte, expiringFeedBytes)))
 	}
 	f.waitUntil("the feed has expired on shard 0", func() bool { return f.getFeedStatus(0).IsExpired })
-	return feed
 }
 
-func TestKnownIssueExpiredFeedRecordsOnOtherShards(t *testing.T) {
-	runScenario(t, newConfig(2), func(f *fixture) {
-		feed := f.createExpiredFeed()
-		feed.Drain()
-		f.requireTrue(feed.IsExpired, "the consumer reached the present, expected kv.ErrFeedExpired")
-		f.commitOperations(1, kv.Put(f.NewKey("order/", 1), []byte("value")))
-		f.RunFor(waitTimeout)
-		var violation error
-		if byteCount := f.getFeedStatus(1).UnacknowledgedBytes; byteCount > 0 {
-			violation = fmt.Errorf("shard 1 retains %d bytes that no consumer can read, expected 0", byteCount)
+// Shards 0 and 2 form the first partition. The first notices are lost, and both their leaders fail.
+func TestExpiredFeedStopsRecordingOnlyInItsPartition(t *testing.T) {
+	runScenario(t, newConfig(3), func(f *fixture) {
+		feed := f.CreateFeed(kv.Feed{Name: "all", PartitionCount: 2, MaxBytes: expiringFeedBytes}, false, nil)
+		f.waitUntil("the feed is created", func() bool { return feed.Consumers != nil })
+		commitOnOtherShards := func() {
+			f.commitOperations(1, kv.Put(f.NewKey("order/", 1), []byte("value")))
+			f.commitOperations(2, kv.Put(f.NewKey("order/", 2), []byte("value")))
 		}
-		knownbug.ExpectFailure(t, "An expired feed keeps recording on other shards", violation)
+		commitOnOtherShards()
+		notices := f.DropMessages(simcluster.MatchName("feed-expiry"))
+		f.exceedFeedLimitOnShard0()
+		f.FindLeader(0).Crash()
+		f.FindLeader(2).Crash()
+		notices.Remove()
+		f.RunFor(waitTimeout)
+		commitOnOtherShards()
+		status := simulator.GetEngineStatus(f.FindLeader(2))
+		f.requireTrue(status.Feeds[0].IsExpired && status.FeedChunkCount == 0, "shard 2 has %+v and %d chunks, expected an expired feed and none", status.Feeds, status.FeedChunkCount)
+
+		notices = f.ObserveMessages(simcluster.MatchName("feed-expiry"))
+		for consumer := feed.Consumers[1]; !consumer.HasReachedPresent(); {
+			f.AwaitStep(consumer.Poll)
+			f.requireTrue(consumer.Err == nil, "the second partition has error %v, expected none", consumer.Err)
+		}
+		f.RunFor(waitTimeout)
+		f.requireTrue(len(notices.Messages) == 0, "%d notices follow their acknowledgement, expected none", len(notices.Messages))
+	})
+}
+
+// Rule: a notice of an expiry applies only to the feed that has expired.
+func TestRuleDelayedExpiryKeepsALaterFeed(t *testing.T) {
+	runScenario(t, newConfig(2), func(f *fixture) {
+		f.awaitFeedCall(true, func(done func(error)) {
+			f.client.CreateFeed(kv.Feed{Name: "all", MaxBytes: expiringFeedBytes}, time.Second, done)
+		})
+		notices := f.DeferMessages(simcluster.MatchName("feed-expiry"))
+		f.exceedFeedLimitOnShard0()
+		f.waitForMessage(notices)
+		f.awaitFeedCall(true, func(done func(error)) { f.client.DeleteFeed("all", time.Second, done) })
+		f.createFeed()
+		notices.Release()
+		f.createCounter("counter/", 1, 5)
 	})
 }

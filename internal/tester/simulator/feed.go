@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/session"
+	"github.com/puckett-rail/puckett/internal/core/txn"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/tester/history"
 	"github.com/puckett-rail/puckett/kv"
@@ -222,6 +224,7 @@ func (s *Scenario) finishFeeds() {
 			f.recorded.LastTimestamp = min(f.recorded.LastTimestamp, c.Checkpoint.Timestamp)
 		}
 		if f.IsExpired {
+			f.awaitWholePartitionsExpire()
 			s.deleteFeed(f.definition.Name)
 		}
 		s.history.AddFeed(f.recorded)
@@ -230,6 +233,27 @@ func (s *Scenario) finishFeeds() {
 				s.Fail(fmt.Errorf("replay feed %s up to timestamp %d: %w", f.definition.Name, point.Timestamp, err))
 			}
 		}
+	}
+}
+
+// awaitWholePartitionsExpire requires that no shard keeps recording for a partition that can no longer be read.
+func (f *Feed) awaitWholePartitionsExpire() {
+	s, partitionCount := f.scenario, max(f.definition.PartitionCount, 1)
+	isExpiredOn := func(shard int) bool {
+		leader := s.FindLeader(keyspace.ShardID(shard))
+		return leader != nil && slices.ContainsFunc(GetEngineStatus(leader).Feeds, func(status txn.FeedStatus) bool {
+			return status.Name == f.definition.Name && status.IsExpired
+		})
+	}
+	if !s.RunUntil(recoveryTimeout, func() bool {
+		for shard := partitionCount; shard < s.shards.ShardCount; shard++ {
+			if isExpiredOn(shard) != isExpiredOn(shard-partitionCount) {
+				return false
+			}
+		}
+		return true
+	}) {
+		s.Fail(fmt.Errorf("liveness: feed %s has expired on only some shards of a partition", f.definition.Name))
 	}
 }
 

@@ -64,6 +64,8 @@ type Log struct {
 	trimBatch uint64
 	// deletionCount is the number of deletion requests in this term.
 	deletionCount uint64
+	// notices has an element for each started feed whose expiry is applied.
+	notices []expiryNotice
 	// isErasing is true while EraseEntries has a page in the store's queue.
 	isErasing bool
 	// readingCount is the number of pages in the store's queue.

@@ -12,7 +12,7 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-// The messages between shards. All but ping, pong and vote start with an AttemptID. Any of them may be
+// The messages between shards. All but ping, pong, vote and those of feeds start with an AttemptID. Any of them may be
 // lost, duplicated or delayed without harm to safety.
 const (
 	// KindPing has the sender's time.
@@ -46,6 +46,10 @@ const (
 	// KindAnnouncementRequest comes from a new leader. The receiver repeats its announcements, and then sends KindAnnouncementEnd.
 	KindAnnouncementRequest
 	KindAnnouncementEnd
+	// KindFeedExpiry has the name and the start of a feed that has durably expired on the sender's shard.
+	// KindFeedExpiryAcknowledge repeats both, once the receiver has durably stopped to record that feed.
+	KindFeedExpiry
+	KindFeedExpiryAcknowledge
 	// KindDeliveryEnd is never sent. In the inbox, it follows the decisions of one delivery.
 	KindDeliveryEnd
 )
@@ -198,6 +202,7 @@ var messageNames = map[wire.Kind]string{
 	KindPing: "shard-ping", KindPong: "shard-pong", KindPrepare: "prepare", KindVote: "vote", KindDecision: "decision",
 	KindAbort: "abort", KindAcknowledge: "acknowledge", KindQuery: "query", KindWound: "wound", KindInquiry: "inquiry", KindAnnouncement: "announcement",
 	KindOffer: "offer", KindEarlyCommit: "early-commit", KindAnnouncementRequest: "announcement-request", KindAnnouncementEnd: "announcement-end",
+	KindFeedExpiry: "feed-expiry", KindFeedExpiryAcknowledge: "feed-expiry-acknowledge",
 }
 
 // GetMessageName names a message between shards, for traces and scripted tests.
