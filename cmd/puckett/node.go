@@ -55,6 +55,8 @@ status 3 if it runs on a host of the cluster, and its replica is on another.`,
 	flags.StringVar(&config.Host, "host", os.Getenv("PUCKETT_HOST"), "this machine's `HOST` in the cluster file; needed if that is not one of its addresses (default $PUCKETT_HOST)")
 	flags.BoolVar(&config.InitializesDirectory, "initialize", os.Getenv("PUCKETT_INITIALIZE") == "true",
 		"treat an empty data directory as that of a new cluster, not as lost data; only for a cluster's first start (default $PUCKETT_INITIALIZE)")
+	flags.BoolVar(&config.FollowsRetirement, "follows-retirement", false,
+		"start empty in place of a replica that its peers have retired, which then counts as no loss; only an agent may pass this")
 	flags.BoolVar(&config.EnableFaultInjection, "enable-fault-injection", false,
 		"let an administrator inject network, disk and clock faults (test clusters only)")
 	flags.StringToStringVar(&config.TestOptions, "test-option", nil, "option that reproduces a failure, as name=value (test clusters only)")

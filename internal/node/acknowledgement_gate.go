@@ -29,14 +29,10 @@ type acknowledgementGate struct {
 	recordedSequence atomic.Uint64
 	// isYielding is true while the event loop is certain to call takeRecordedSequence without a wake-up.
 	isYielding atomic.Bool
-	// recordedEpoch is the highest recovery epoch that is durable outside the data directory.
-	recordedEpoch atomic.Uint64
 }
 
-func newAcknowledgementGate(recordedEpoch format.RecoveryEpoch) *acknowledgementGate {
-	gate := &acknowledgementGate{requests: make(chan gateRequest, 1)}
-	gate.recordedEpoch.Store(uint64(recordedEpoch))
-	return gate
+func newAcknowledgementGate() *acknowledgementGate {
+	return &acknowledgementGate{requests: make(chan gateRequest, 1)}
 }
 
 // submitRequest runs on the event loop. request includes all earlier ones.
@@ -76,14 +72,14 @@ func (g *acknowledgementGate) serveRequests(stopped <-chan struct{}, saveRequest
 
 // serveGate runs the goroutine of loop.gate. A full disk stalls it, and any other error stops loop.
 func (n *node) serveGate(loop *eventLoop, recorder *datadir.Recorder) {
-	hasJoined, shard := false, n.Self.GetShard()
+	hasJoined, recordedEpoch, shard := false, format.RecoveryEpoch(0), n.Self.GetShard()
 	saveRequest := func(request gateRequest) error {
-		if epoch := request.RecoveryEpoch; uint64(epoch) > loop.gate.recordedEpoch.Load() {
+		if epoch := request.RecoveryEpoch; epoch > recordedEpoch {
 			subject := fmt.Sprintf("recovery epoch %d of shard %d", epoch, shard)
 			if err := n.saveMachineRecord(recorder, subject, func() error { return n.Cluster.SaveRecoveryEpoch(shard, epoch) }); err != nil {
 				return err
 			}
-			loop.gate.recordedEpoch.Store(uint64(epoch))
+			recordedEpoch = epoch
 		}
 		if request.HasJoined && !hasJoined {
 			hasJoined = true

@@ -22,7 +22,7 @@ func expectRecordedSequence(t *testing.T, gate *acknowledgementGate, expected ui
 func TestGateWithholdsEachSyncUntilItsFrameIsRecorded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		recordResults, gateResult, wakeups := make(chan error), make(chan error, 1), make(chan struct{}, 10)
-		gate := newAcknowledgementGate(0)
+		gate := newAcknowledgementGate()
 		var joins []bool
 		saveRequest := func(request gateRequest) error {
 			joins = append(joins, request.HasJoined)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/base/fileutil"
 	"github.com/puckett-rail/puckett/internal/base/wallclock"
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/disk/diskfault"
@@ -38,6 +39,7 @@ func (n *node) GetStatus(ctx context.Context) (admin.Status, error) {
 	status.ClusterID, status.Address, status.Process = n.Cluster.ClusterID.String(), n.Self, n.describeProcess()
 	status.Settings = n.Cluster.GetInstanceSettings(n.Self)
 	status.ShardCount, status.ProtocolVersions = n.Cluster.ShardCount, transport.GetSupportedVersions()
+	status.ActiveFormat, status.SupportedFormat = n.formatGate.getVersion(), format.CurrentVersion
 	if reason := n.migrationReason.Load(); reason != nil {
 		status.IsMigrating, status.Reason = true, *reason
 	}
@@ -99,9 +101,7 @@ func (n *node) ForceRejoin(ctx context.Context) error {
 		return err
 	}
 	// A replacement of the disk must not undo an override that has succeeded.
-	return n.waitForReplica(ctx, func(*replica.Replica) {}, func(loop *eventLoop) bool {
-		return loop.gate.recordedEpoch.Load() >= uint64(loop.Replica.GetRecoveryEpoch())
-	})
+	return n.waitForReplica(ctx, func(*replica.Replica) {}, func(loop *eventLoop) bool { return loop.Replica.IsOverrideDurable() })
 }
 
 // SetFaults implements admin.Node. It does not wait for the event loop, which a fault may be blocking.

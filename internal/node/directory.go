@@ -14,7 +14,6 @@ import (
 	"github.com/puckett-rail/puckett/internal/disk/storage"
 	"github.com/puckett-rail/puckett/internal/disk/wal"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
-	"github.com/puckett-rail/puckett/internal/node/admin"
 	"github.com/puckett-rail/puckett/internal/node/format1"
 	"github.com/puckett-rail/puckett/internal/node/move"
 )
@@ -71,7 +70,8 @@ func RemoveUnusedMarker(cluster *clusterfile.Config, self wire.Address) error {
 	return newMachine(cluster).LocateMarker(cluster.Nodes[self].GetName()).RemoveIfUnused()
 }
 
-// prepareDirectory repeats the checks of the start on the locked directory, marks it as used, and migrates one of an earlier format.
+// prepareDirectory repeats the checks of the start on the locked directory, marks it as used, migrates one of an earlier
+// format, and activates the cluster's format.
 func (n *node) prepareDirectory(ctx context.Context, role datadir.Role) (*datadir.Inspection, error) {
 	defer n.migrationReason.Store(nil)
 	return datadir.RetryWithResult(n.fs, func() (*datadir.Inspection, error) {
@@ -90,10 +90,16 @@ func (n *node) prepareDirectory(ctx context.Context, role datadir.Role) (*datadi
 			FS: n.fs, LogDirectory: n.directory.GetPath(LogDirectoryName), StoreDirectory: n.directory.GetPath(StoreDirectoryName), LogOptions: n.tuning.Log,
 			SetReason: func(reason string) { n.migrationReason.Store(&reason) },
 		}
-		return inspection, migrate.PrepareDirectory(ctx, migrate.Config{
+		err = migrate.PrepareDirectory(ctx, migrate.Config{
 			Machine: n.machine, Instance: n.instance, Directory: n.directory, Inspection: inspection,
 			IsPartialCopy: role == datadir.RoleDestination, FS: n.fs, VerifyShardCount: verifier.VerifyShardCount,
 		})
+		if err != nil {
+			return nil, err
+		}
+		// runMaintenance reports a file that has become invalid since the start.
+		configured, _ := loadConfiguredFormat(n.Cluster)
+		return inspection, n.formatGate.activateFormat(configured)
 	})
 }
 
@@ -113,8 +119,13 @@ func (n *node) PrepareDestination(ctx context.Context) error {
 	return nil
 }
 
+// ActivateFormat implements move.Node.
+func (n *node) ActivateFormat(version format.Version) error {
+	return n.formatGate.activateFormat(version)
+}
+
 // RecordReceipt implements move.Node.
-func (n *node) RecordReceipt(*admin.Status) error {
+func (n *node) RecordReceipt() error {
 	recorder := n.recorder.Load()
 	return n.saveMachineRecord(recorder, "its data directory", recorder.RecordReceipt)
 }

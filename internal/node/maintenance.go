@@ -9,13 +9,13 @@ import (
 
 const maintenanceInterval = time.Second
 
-// runMaintenance adjusts the processor count, and keeps the locations of the nodes in step with the
-// cluster file, until ctx ends. Other changes of that file need a restart.
+// runMaintenance adjusts the processor count, and keeps the active format and the locations of the nodes in step
+// with the cluster directory, until ctx ends. Other changes of the cluster file need a restart.
 func (n *node) runMaintenance(ctx context.Context) {
 	go n.discoverPeersPeriodically(ctx)
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
-	cluster, hasReportedFailure := n.configured, false
+	cluster, hasReportedFailure, hasFormatError := n.configured, false, false
 	for {
 		select {
 		case <-ctx.Done():
@@ -29,6 +29,11 @@ func (n *node) runMaintenance(ctx context.Context) {
 			n.locations.MergeConfigured(cluster.GetLocations())
 			n.Logger.Info("reloaded the peer addresses", "file", n.Cluster.Path)
 		}
+		err = n.followConfiguredFormat()
+		if err != nil && !hasFormatError {
+			n.Logger.Error("cannot activate the cluster's format", "error", err)
+		}
+		hasFormatError = err != nil
 		if err := n.SaveMoves(cluster); err != nil && !errors.Is(err, syscall.EWOULDBLOCK) && !hasReportedFailure {
 			hasReportedFailure = true
 			n.Logger.Warn("cannot save the moves of replicas; copy the current cluster file to this host", "error", err)

@@ -23,6 +23,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/base/fileutil"
 	"github.com/puckett-rail/puckett/internal/base/hostmemory"
 	"github.com/puckett-rail/puckett/internal/base/vmclock"
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/disk/datadir"
 	"github.com/puckett-rail/puckett/internal/disk/diskfault"
@@ -45,6 +46,8 @@ type Config struct {
 	Host string
 	// InitializesDirectory makes a new data directory that of a new cluster, instead of one whose data is lost.
 	InitializesDirectory bool
+	// FollowsRetirement is that of replica.Recovered.
+	FollowsRetirement bool
 	// EnableFaultInjection lets an administrator inject network, disk and clock faults. It is for
 	// test clusters only, because one of those faults discards unsynced writes and stops the node.
 	EnableFaultInjection bool
@@ -75,11 +78,12 @@ type node struct {
 	vmClock   vmclock.Counter
 
 	// machine and instance describe Cluster and Self.
-	machine   *datadir.Machine
-	instance  *datadir.Instance
-	directory *datadir.Directory
-	marker    *datadir.Marker
-	fs        *datadir.RetryingFS
+	machine    *datadir.Machine
+	instance   *datadir.Instance
+	directory  *datadir.Directory
+	formatGate formatGate
+	marker     *datadir.Marker
+	fs         *datadir.RetryingFS
 	// recorder is that of the last loop, or of the destination of a move.
 	recorder atomic.Pointer[datadir.Recorder]
 	// injector is nil unless EnableFaultInjection is set.
@@ -87,6 +91,8 @@ type node struct {
 	continueSignalCount atomic.Uint64
 
 	*move.Mover
+	// discardReason is the error of the last quarantine, until the next loop has opened.
+	discardReason error
 	// closedLogFileNames is the result of ListClosedLogFiles.
 	closedLogFileNames []string
 
@@ -214,6 +220,9 @@ func newNode(config Config) (*node, error) {
 
 // checkStart precedes every change of the data directory. isIncoming is true for the destination of a move.
 func (n *node) checkStart(isIncoming bool) error {
+	if _, err := loadConfiguredFormat(n.Cluster); err != nil {
+		return err
+	}
 	role := n.getRole()
 	if isIncoming {
 		role = datadir.RoleDestination
@@ -225,13 +234,19 @@ func (n *node) checkStart(isIncoming bool) error {
 }
 
 // getRole returns the role of an instance that is not, or no longer, the destination of a move.
-func (n *node) getRole() datadir.Role { return datadir.RoleReplica }
+func (n *node) getRole() datadir.Role {
+	if n.FollowsRetirement {
+		return datadir.RoleSuccessor
+	}
+	return datadir.RoleReplica
+}
 
 // lockFiles takes the data directory and the marker, and continues any move.
 func (n *node) lockFiles() (err error) {
 	if n.directory, err = datadir.Lock(n.instance.Directory); err != nil {
 		return err
 	}
+	n.formatGate.directory, n.formatGate.maxVersion = n.directory, format.CurrentVersion
 	if !n.directory.IsPinned() {
 		n.Logger.Warn("/proc is not mounted; stop the node before a rename of its data directory or a mount over it", "directory", n.instance.Directory)
 	}
@@ -245,6 +260,8 @@ func (n *node) lockFiles() (err error) {
 	if err != nil {
 		return errors.Join(err, n.marker.Close(), n.directory.Close())
 	}
+	// A sealed source opens no loop, but its destination needs the format of its files.
+	n.formatGate.version.Store(uint32(n.machine.FindManifest(n.directory.GetPath()).FormatVersion))
 	n.startedEmpty.Store(n.directory.IsEmpty())
 	return nil
 }

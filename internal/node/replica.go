@@ -37,6 +37,7 @@ func (n *node) RunReplica(ctx context.Context) error {
 			n.Logger.Info("reopening the files with less memory", "memory_bytes", n.tuning.Storage.MemoryBytes)
 		case isCorruption(err):
 			n.lastCorruptionUnixSeconds.Store(uint64(time.Now().Unix()))
+			n.discardReason = err
 			if err = n.quarantineFiles(err); n.corruptions.Add(1) > 1 {
 				_ = retry.Sleep(ctx, corruptionBackoff) // The next runLoop returns if ctx has ended.
 			}
@@ -72,6 +73,7 @@ func (n *node) runLoop(ctx context.Context, guard *datadir.GuardedFS) error {
 	if err != nil {
 		return err
 	}
+	n.discardReason = nil
 	loop.abandonments.Store(&n.storeAbandonments)
 	go n.serveGate(loop, recorder)
 	go loop.stopOnReplacement(guard)

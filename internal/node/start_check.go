@@ -36,6 +36,9 @@ func checkStart(cluster *clusterfile.Config, nodes []wire.Address, role datadir.
 	if _, err := cluster.LoadNodeCredentials(nil); err != nil {
 		return err
 	}
+	if _, err := loadConfiguredFormat(cluster); err != nil {
+		return err
+	}
 	machine := newMachine(cluster)
 	var errs []error
 	for _, self := range nodes {

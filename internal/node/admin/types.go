@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/eventloop"
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
 	"github.com/puckett-rail/puckett/internal/core/txn"
@@ -45,6 +46,9 @@ type Status struct {
 	ShardCount int `json:"shard_count"`
 	// ProtocolVersions is zero for the format 1 release.
 	ProtocolVersions transport.VersionRange `json:"protocol_versions"`
+	// ActiveFormat is the highest format that the node may write. SupportedFormat is that of its build.
+	ActiveFormat    format.Version `json:"active_format"`
+	SupportedFormat format.Version `json:"supported_format"`
 	// IsMigrating is true while the node migrates a data directory of format 1, or waits to.
 	IsMigrating bool `json:"is_migrating"`
 	// HasOpenedFiles is true if the event loop answered. HasData is then false for a directory that

@@ -141,6 +141,9 @@ func (d *moveDestination) attemptMove(ctx context.Context) error {
 	if err != nil || source.Move.Destination != own || source.Move.Phase == admin.MoveRetired {
 		return d.attemptWithoutSource(ctx, err)
 	}
+	if err := d.Node.ActivateFormat(source.ActiveFormat); err != nil {
+		return err
+	}
 	if source.Move.Phase == admin.MoveReserved {
 		if err := d.copyRunningSource(ctx); err != nil {
 			return err
@@ -161,17 +164,29 @@ func (d *moveDestination) attemptMove(ctx context.Context) error {
 	if err := d.saveMove(confirmed); err != nil {
 		return err
 	}
+	// The source may have activated a later format during the copy.
+	if err := d.activateSourceFormat(ctx); err != nil {
+		return err
+	}
 	byteCount, err := d.copyFiles(ctx, files, 0, nil)
 	if err != nil {
 		return err
 	}
 	d.Logger.Info("received the replica", "source", d.getMove().Source.Host, "final_bytes", byteCount)
-	if err := d.Node.RecordReceipt(&source); err != nil {
+	if err := d.Node.RecordReceipt(); err != nil {
 		return err
 	}
 	d.replicaStartUptime.Store(int64(requestUptime - cmp.Or(source.Process.ReplicaUptime, source.Process.Uptime)))
 	d.takeoverDeadline.Store(int64(d.Node.GetUptime() + maxTakeoverDuration))
 	return d.completeMove()
+}
+
+func (d *moveDestination) activateSourceFormat(ctx context.Context) error {
+	source, err := d.observer.GetInstanceStatus(ctx, d.getSourceEntry())
+	if err != nil {
+		return err
+	}
+	return d.Node.ActivateFormat(source.ActiveFormat)
 }
 
 // copyRunningSource returns nil once the copy is recent and the shard can do without the source for a moment.

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/disk/datadir"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
@@ -35,8 +36,10 @@ type Node interface {
 	ListClosedLogFiles() []string
 	// PrepareDestination precedes the first use of a destination's directory.
 	PrepareDestination(ctx context.Context) error
-	// RecordReceipt follows the final copy of a destination. source is the status of its source.
-	RecordReceipt(source *admin.Status) error
+	// RecordReceipt follows the final copy of a destination.
+	RecordReceipt() error
+	// ActivateFormat precedes a copy of files that may have the given format.
+	ActivateFormat(version format.Version) error
 	GetUptime() time.Duration
 }
 

@@ -1,0 +1,64 @@
+package node
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/disk/datadir"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+)
+
+// formatGate has the highest format that the node may advertise, write or accept: the highest of the manifest, the
+// cluster's active-format file, and what a peer uses. It is safe for concurrent use.
+//
+// Invariant: the manifest durably has that format first. An earlier build then refuses the directory, and
+// does not take its files for corrupt.
+type formatGate struct {
+	directory *datadir.Directory
+	// maxVersion is format.CurrentVersion, except in tests.
+	maxVersion format.Version
+	// mutex serializes activateFormat.
+	mutex sync.Mutex
+	// version is below datadir.BaseFormat until the directory has been migrated.
+	version atomic.Uint32
+}
+
+func (g *formatGate) getVersion() format.Version { return format.Version(g.version.Load()) }
+
+// activateFormat raises the active format to at least version, and to that of the manifest. It waits for the disk.
+func (g *formatGate) activateFormat(version format.Version) error {
+	if version > g.maxVersion {
+		return fmt.Errorf("the cluster uses format %d, but this build supports at most format %d; install the later build", version, g.maxVersion)
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	err := g.directory.UpdateManifest(func(manifest *datadir.Manifest) {
+		version = max(version, manifest.FormatVersion, g.getVersion())
+		manifest.FormatVersion = version
+	})
+	if err != nil {
+		return fmt.Errorf("activate format %d: %w", version, err)
+	}
+	g.version.Store(uint32(version))
+	return nil
+}
+
+// loadConfiguredFormat returns the format of the cluster's active-format file, or an error if this build cannot run with it.
+func loadConfiguredFormat(cluster *clusterfile.Config) (format.Version, error) {
+	version, err := cluster.LoadActiveFormat()
+	if err == nil && version > format.CurrentVersion {
+		return 0, fmt.Errorf("%s has format %d, but this build supports at most format %d; install the later build", cluster.GetActiveFormatPath(), version, format.CurrentVersion)
+	}
+	return version, err
+}
+
+// followConfiguredFormat activates a format that the file has gained since the start.
+func (n *node) followConfiguredFormat() error {
+	version, err := loadConfiguredFormat(n.Cluster)
+	if active := n.formatGate.getVersion(); err != nil || active < datadir.BaseFormat || version <= active {
+		return err
+	}
+	return n.formatGate.activateFormat(version)
+}
