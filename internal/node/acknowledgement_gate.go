@@ -1,16 +1,15 @@
 package node
 
 import (
+	"errors"
 	"fmt"
-	"runtime"
-	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/core/replica/rejoin"
 	"github.com/puckett-rail/puckett/internal/disk/datadir"
-	"github.com/puckett-rail/puckett/internal/disk/wal"
 )
 
 // gateRequest is what the machine must record before the replica learns of the sync with sequence.
@@ -20,38 +19,106 @@ type gateRequest struct {
 	replica.MachineRecord
 }
 
-// acknowledgementGate withholds each completed sync of the log from the replica until a goroutine has recorded it outside
-// the data directory. So a copy that lacks an acknowledged write contradicts the record, and the event loop waits for no disk.
+// A write to the page cache takes microseconds, and a wake-up of another thread several times as much CPU time. So the
+// goroutine of the event loop makes that write itself. But the write can wait for the disk, as on ext4 with data=journal. After
+// maxSlowRecordCount consecutive writes of slowRecordDuration, or one of stalledRecordDuration, the gate's own goroutine
+// therefore writes for backgroundRecordDuration. See journal/acknowledgement-gate.md.
+const (
+	slowRecordDuration       = 2 * time.Millisecond
+	maxSlowRecordCount       = 3
+	stalledRecordDuration    = 50 * time.Millisecond
+	backgroundRecordDuration = 10 * time.Minute
+	// stallCheckInterval is the time between two calls of takeOverLoop. With stalledRecordDuration, it is below every election timeout.
+	stallCheckInterval = 100 * time.Millisecond
+)
+
+// acknowledgementGate withholds each completed sync of the log from the replica until it is recorded outside the data directory. So
+// a copy that lacks an acknowledged write contradicts the record. Each record that needs a sync is saved by the gate's goroutine.
 type acknowledgementGate struct {
-	// requests has the latest request that the goroutine has not taken.
+	// recordWrite is datadir.Recorder.RecordWrite.
+	recordWrite func(rejoin.LogWrite) error
+	createTime  time.Time
+	// requests has the latest request that the gate's goroutine has not taken.
 	requests chan gateRequest
-	// recordedSequence is the latest sequence that the goroutine has recorded and takeRecordedSequence has not returned, or 0.
+	// recordedSequence is the latest sequence that is recorded and that takeRecordedSequence has not returned, or 0.
 	recordedSequence atomic.Uint64
-	// isYielding is true while the event loop is certain to call takeRecordedSequence without a wake-up.
-	isYielding atomic.Bool
+	// writeStartTime is the result of getAge when the loop's goroutine began its write, or 0. Whoever resets it runs the loop.
+	writeStartTime atomic.Int64
+
+	// The remaining fields belong to the event loop.
+
+	latest gateRequest
+	// pendingSequence is that of the last queued request until takeRecordedSequence returns it, and then 0.
+	pendingSequence   uint64
+	slowRecordCount   int
+	backgroundEndTime time.Duration
 }
 
-func newAcknowledgementGate() *acknowledgementGate {
-	return &acknowledgementGate{requests: make(chan gateRequest, 1)}
+func newAcknowledgementGate(recordWrite func(rejoin.LogWrite) error) *acknowledgementGate {
+	return &acknowledgementGate{recordWrite: recordWrite, createTime: time.Now(), requests: make(chan gateRequest, 1)}
 }
 
-// submitRequest runs on the event loop. request includes all earlier ones.
-func (g *acknowledgementGate) submitRequest(request gateRequest) {
+// getAge is positive.
+func (g *acknowledgementGate) getAge() time.Duration { return time.Since(g.createTime) + 1 }
+
+// submitRequest runs on the event loop, between two iterations. request includes all earlier ones. After
+// errLoopTakenOver, the calling goroutine must not touch the loop again.
+func (g *acknowledgementGate) submitRequest(request gateRequest) error {
+	startTime, isChanged := g.getAge(), request.MachineRecord != g.latest.MachineRecord
+	if g.latest = request; isChanged || g.pendingSequence != 0 || startTime < g.backgroundEndTime {
+		g.queueLatest()
+		return nil
+	}
+	g.writeStartTime.Store(int64(startTime))
+	err := g.recordWrite(request.write)
+	if !g.writeStartTime.CompareAndSwap(int64(startTime), 0) {
+		return errLoopTakenOver
+	}
+	if g.getAge()-startTime < slowRecordDuration {
+		g.slowRecordCount = 0
+	} else if g.slowRecordCount++; g.slowRecordCount == maxSlowRecordCount {
+		g.slowRecordCount, g.backgroundEndTime = 0, g.getAge()+backgroundRecordDuration
+	}
+	if err != nil {
+		g.queueLatest() // The gate's goroutine repeats the write, and handles its error.
+	} else {
+		g.recordedSequence.Store(request.sequence)
+	}
+	return nil //nolint:nilerr // See above.
+}
+
+var errLoopTakenOver = errors.New("another goroutine runs the event loop")
+
+// takeOverLoop reports whether the loop's goroutine is stalled in submitRequest. If so, the caller must continue the loop.
+func (g *acknowledgementGate) takeOverLoop() bool {
+	startTime := g.writeStartTime.Load()
+	if startTime == 0 || g.getAge()-time.Duration(startTime) < stalledRecordDuration || !g.writeStartTime.CompareAndSwap(startTime, 0) {
+		return false
+	}
+	g.backgroundEndTime = g.getAge() + backgroundRecordDuration
+	g.queueLatest()
+	return true
+}
+
+func (g *acknowledgementGate) queueLatest() {
+	request := g.latest
 	select {
 	case replaced := <-g.requests:
 		request.HasJoined = request.HasJoined || replaced.HasJoined
 	default:
 	}
-	// The goroutine is next on this thread, so a write to the page cache costs no wake-up of another. If
-	// the write blocks, the runtime continues the event loop on another thread. See journal/evidence-for-a-start.md.
-	g.isYielding.Store(true)
+	g.pendingSequence = request.sequence
 	g.requests <- request
-	runtime.Gosched()
-	g.isYielding.Store(false)
 }
 
 // takeRecordedSequence returns, once, the latest sequence that is recorded, or else 0.
-func (g *acknowledgementGate) takeRecordedSequence() uint64 { return g.recordedSequence.Swap(0) }
+func (g *acknowledgementGate) takeRecordedSequence() uint64 {
+	sequence := g.recordedSequence.Swap(0)
+	if sequence == g.pendingSequence {
+		g.pendingSequence = 0
+	}
+	return sequence
+}
 
 // serveRequests passes each request to saveRequest, until stopped is closed or that fails.
 func (g *acknowledgementGate) serveRequests(stopped <-chan struct{}, saveRequest func(gateRequest) error, wake func()) error {
@@ -63,9 +130,8 @@ func (g *acknowledgementGate) serveRequests(stopped <-chan struct{}, saveRequest
 			if err := saveRequest(request); err != nil {
 				return err
 			}
-			if g.recordedSequence.Store(request.sequence); !g.isYielding.Load() {
-				wake()
-			}
+			g.recordedSequence.Store(request.sequence)
+			wake()
 		}
 	}
 }
@@ -90,42 +156,4 @@ func (n *node) serveGate(loop *eventLoop, recorder *datadir.Recorder) {
 	if err := loop.gate.serveRequests(loop.stopped, saveRequest, loop.transport.Wake); err != nil {
 		loop.requestStop(err)
 	}
-}
-
-// replicaLog adapts a log to eventloop.Log, whose reads cannot return an error, and passes its syncs through loop.gate.
-type replicaLog struct {
-	*wal.Log
-	loop     *eventLoop
-	instance *datadir.Instance
-	// pending has the sequence, term and incarnation number of each sync that Poll has not reported.
-	pending []gateRequest
-}
-
-func (l *replicaLog) Sync(sequence uint64) {
-	l.pending = append(l.pending, gateRequest{sequence: sequence, write: datadir.DescribeWrite(l.instance.Address, wal.FrameID{}, l.GetState())})
-	l.Log.Sync(sequence)
-}
-
-func (l *replicaLog) Poll() (sequence uint64, err error) {
-	if sequence, err = l.Log.Poll(); err != nil {
-		return 0, err
-	}
-	if sequence != 0 {
-		index := slices.IndexFunc(l.pending, func(request gateRequest) bool { return request.sequence == sequence })
-		request := l.pending[index]
-		l.pending = slices.Delete(l.pending, 0, index+1)
-		request.write.Frame, request.MachineRecord = rejoin.Frame(l.GetSyncedFrame()), l.loop.Replica.GetMachineRecord(sequence)
-		l.loop.gate.submitRequest(request)
-	}
-	return l.loop.gate.takeRecordedSequence(), nil
-}
-
-// Read reports a failure as the store does: it stops the loop, and unwinds it with a panic.
-func (l *replicaLog) Read(index uint64) []byte {
-	data, err := l.ReadData(index)
-	if err != nil {
-		l.loop.requestStop(err)
-		panic(err)
-	}
-	return data
 }

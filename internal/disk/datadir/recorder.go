@@ -140,7 +140,8 @@ func (r *Recorder) RecordWrite(write rejoin.LogWrite) error {
 	switch {
 	case r.isFinished:
 		return errRecorderFinished
-	case r.file == nil:
+	// A caller that was delayed may follow a later one.
+	case r.file == nil, write.Frame.Number < r.record.Writes.LastWrite.Frame.Number:
 		return nil
 	}
 	return r.overwriteWrites(r.file, WriteRecord{LastWrite: write})

@@ -59,7 +59,7 @@ func TestFinalFrameLastsFromAStopOrVerifiedStartUntilTheNextJoin(t *testing.T) {
 	recorder := f.startRecorder("data")
 	f.requireSuccess(recorder.RecordVerifiedStart(newTestWrite(1).Frame), recorder.RecordWrite(newTestWrite(2)))
 	f.expectWrites(0, 0)
-	f.requireSuccess(recorder.RecordJoin(newTestWrite(3)), recorder.RecordWrite(newTestWrite(4)))
+	f.requireSuccess(recorder.RecordJoin(newTestWrite(3)), recorder.RecordWrite(newTestWrite(4)), recorder.RecordWrite(newTestWrite(3)))
 	f.expectWrites(4, 0)
 	f.requireSuccess(recorder.Finish(), recorder.Sync())
 	f.expectWrites(4, 4)
