@@ -84,7 +84,7 @@ func (g *acknowledgementGate) submitRequest(request gateRequest) error {
 	} else {
 		g.recordedSequence.Store(request.sequence)
 	}
-	return nil //nolint:nilerr // See above.
+	return nil
 }
 
 var errLoopTakenOver = errors.New("another goroutine runs the event loop")

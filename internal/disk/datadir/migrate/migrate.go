@@ -52,6 +52,16 @@ var migrations = []migration{
 
 // PrepareDirectory marks the directory as used on the instance's host, and brings it to at least datadir.BaseFormat.
 func PrepareDirectory(ctx context.Context, c Config) error {
+	if err := c.applyMigrations(ctx, migrations); err != nil {
+		return err
+	}
+	return c.Directory.UpdateManifest(func(manifest *datadir.Manifest) {
+		manifest.FormatVersion = max(manifest.FormatVersion, datadir.BaseFormat)
+	})
+}
+
+// applyMigrations writes the manifest that Reader has converted, and then applies those of steps that the directory needs.
+func (c *Config) applyMigrations(ctx context.Context, steps []migration) error {
 	converted := c.Inspection.Manifest
 	converted.Host = c.Instance.Host
 	if err := c.Directory.UpdateManifest(func(manifest *datadir.Manifest) { *manifest = converted }); err != nil {
@@ -62,17 +72,15 @@ func PrepareDirectory(ctx context.Context, c Config) error {
 	if len(c.listEarlierFiles()) > 0 {
 		version = min(version, format.Version4)
 	}
-	for _, step := range migrations {
+	for _, step := range steps {
 		if version >= step.targetVersion || step.usesLog && c.IsPartialCopy {
 			continue
 		}
-		if err := step.apply(&c, ctx); err != nil {
+		if err := step.apply(c, ctx); err != nil {
 			return err
 		}
 	}
-	return c.Directory.UpdateManifest(func(manifest *datadir.Manifest) {
-		manifest.FormatVersion = max(manifest.FormatVersion, datadir.BaseFormat)
-	})
+	return nil
 }
 
 // saveMachineRecord writes what Reader has converted. In a read-only cluster directory, each start converts it again.
