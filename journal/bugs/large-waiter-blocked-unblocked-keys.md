@@ -8,8 +8,9 @@
 
 **Fix and cost.** After a waiter has ended, a queued transaction that needs no blocking key passes the others, under the limits for a new arrival. That takes a scan of the queue, with one map lookup for each entry.
 
-**Open.** A session has at most 8 MiB of unanswered large commits at a shard. If they all wait for a lock, its other large commits to that shard wait too. The session cannot know which of its commits will wait, and a larger window only moves the stall to a larger burst. A fix needs the leader to return the waiters with their blocking key, which is a new protocol version.
+**The same in the client.** A session has at most 8 MiB of unanswered large commits at a shard. If they all waited for a lock, its other large commits to that shard waited too.
+The leader now reports each large waiter with the hash of its blocking key. The session takes it out of that window, and retains further commits only for a key whose waiters have 8 MiB.
 
 **Attempt.** Without the window, the test's unrelated commit passed 50 and 100 waiters of 200 kB, but behind 400 it was refused as `overloaded`. One session could then also fill its connection's send queue of 32 MiB ahead of its small commits, and `TestSmallCommitsDoNotWaitBehindBulkCommits` failed. The window stays.
 
-**Tests.** `TestLargeWritersOfAnUnblockedKeyPassThoseOfABlockedKey`, and the expected failure `TestKnownIssueLargeWaitersFillTheirClientsWindow`.
+**Tests.** `TestLargeWritersOfAnUnblockedKeyPassThoseOfABlockedKey`, and `TestLargeWaitersDelayNoOtherLargeCommitOfTheirClient`.

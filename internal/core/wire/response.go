@@ -42,6 +42,7 @@ const (
 	// at the next multiple of GroupInterval on its wall clock. A read-only caller may take a barrier read instead.
 	CodeDefer Code = 9
 	// CodeLoading is not final. It tells the caller that its commit waits in a long queue for the disk, or for units.
+	// A bulk commit also gets it when it waits for a lock, with BlockingKeyHash.
 	CodeLoading Code = 10
 	// CodeCutClosed means that a reader's cut has been closed or has expired.
 	CodeCutClosed Code = 11
@@ -93,6 +94,9 @@ type Response struct {
 	HoldID string
 	// AdditionHash is the HashAddition of the addition that has to wait for units on Shard, or 0.
 	AdditionHash uint64
+
+	// BlockingKeyHash belongs to layoutWait. It is the xxhash of the key that a bulk commit waits for, or 0 if that is unknown.
+	BlockingKeyHash uint64
 }
 
 // responseLayout selects the fields of a Response that are encoded.
@@ -107,6 +111,7 @@ const (
 	layoutBarrier
 	layoutFeed
 	layoutStatus
+	layoutWait
 )
 
 func (p *Response) getLayout() responseLayout {
@@ -115,6 +120,8 @@ func (p *Response) getLayout() responseLayout {
 		return p.Method.GetDescriptor().result
 	case CodeRefused, CodeMismatch:
 		return layoutOutcome
+	case CodeLoading:
+		return layoutWait
 	default:
 		return layoutStatus
 	}
@@ -162,6 +169,8 @@ func (p *Response) codeFields(c *coder) {
 		p.Feed.codeFields(c)
 	case layoutStatus:
 		p.codeStatus(c)
+	case layoutWait:
+		c.codeUint(&p.BlockingKeyHash)
 	}
 }
 

@@ -24,7 +24,7 @@ func getSampleResponses() (responses []wire.Response) {
 	for _, method := range wire.ListMethods() {
 		responses = append(responses, wiretest.NewSampleResponse(method, wire.CodeOK))
 	}
-	for _, code := range []wire.Code{wire.CodeRefused, wire.CodeMismatch, wire.CodeNotLeader} {
+	for _, code := range []wire.Code{wire.CodeRefused, wire.CodeMismatch, wire.CodeNotLeader, wire.CodeLoading} {
 		responses = append(responses, wiretest.NewSampleResponse(wire.MethodCommit, code))
 	}
 	return append(responses, wire.Response{Method: wire.MethodFetch, Code: wire.CodeNotLeader, Leader: wire.NoLeader})

@@ -1,17 +1,16 @@
 package scenarios
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 	"github.com/puckett-rail/puckett/internal/tester/simcluster"
 	"github.com/puckett-rail/puckett/kv"
 )
 
-func TestKnownIssueLargeWaitersFillTheirClientsWindow(t *testing.T) {
-	const waiterCount, valueBytes = 50, 200_000
+func TestLargeWaitersDelayNoOtherLargeCommitOfTheirClient(t *testing.T) {
+	// The waiters exceed both the client's window and the leader's queue.
+	const waiterCount, valueBytes = 400, 200_000
 	runOnce(t, newDefaultConfig(2), func(f *fixture) {
 		lockedKey := f.NewKey("locked/", 0)
 		votes := f.DeferMessages(simcluster.MatchName("vote"))
@@ -24,12 +23,9 @@ func TestKnownIssueLargeWaitersFillTheirClientsWindow(t *testing.T) {
 		control := f.AddClient(0).Commit(f.NewTransactionID(0), kv.Put(f.NewKey("row/", 0), make([]byte, valueBytes)))
 		f.RunFor(200 * time.Millisecond)
 		f.requireTrue(control.IsDone && !calls[1].IsDone, "expected another client's commit to end while the waiters wait")
-		var violation error
-		if !unrelated.IsDone {
-			violation = fmt.Errorf("a commit of an unused row waits behind %d lock waiters of its client", waiterCount)
-		}
-		knownbug.ExpectFailure(t, "Large lock waiters can delay their client's other large commits", violation)
+		f.requireTrue(unrelated.Outcome.Status == kv.StatusCommitted, "a commit of an unused row is %v behind %d lock waiters of its client", unrelated.Outcome.Status, waiterCount)
 		votes.Release()
-		f.AwaitCalls(append(calls, unrelated)...)
+		committedCount := f.countStatus(calls, kv.StatusCommitted)
+		f.requireTrue(committedCount == len(calls), "%d of %d waiters have committed", committedCount, len(calls))
 	})
 }

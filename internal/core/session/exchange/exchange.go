@@ -19,6 +19,7 @@ const (
 	maxResponseMargin   = 100 * time.Millisecond
 	minBackoff          = 8 * time.Millisecond
 	maxBackoffDoublings = 5
+	maxBackoff          = minBackoff << maxBackoffDoublings
 	// Each exchange adds 1 to the retry budget, and each retry takes retryCost. Without budget a retry
 	// has the longest backoff, so quick retries add at most a tenth to the load.
 	retryCost, maxRetryBudget = 10, 10_000
@@ -82,6 +83,8 @@ type exchange struct {
 	timeout time.Duration
 	// sendTime is that of the latest copy.
 	sendTime time.Duration
+	// blockingKeyHash is that of the last key that this bulk commit has waited for, or 0.
+	blockingKeyHash uint64
 	// payload is the encoded request. It can be sent unchanged only in StartExchange.
 	payload   []byte
 	slotIndex int32
@@ -102,6 +105,8 @@ type exchange struct {
 	holdsWindow bool
 	// needsClockCheck is true while the exchange waits to repeat the check of its MinTimestamp.
 	needsClockCheck bool
+	// isBulkWaiter is true while the exchange is in route.bulkWaiters.
+	isBulkWaiter bool
 }
 
 // isUnknown reports whether the exchange writes and cannot be reported as refused.
@@ -145,6 +150,7 @@ func (r *Router) StartExchange(spec Spec, request *wire.Request) {
 		r.sendPayload(route, e, e.payload)
 	default:
 		r.enqueueNewExchange(route, e)
+		r.sendQueuedBulk(route)
 	}
 }
 
@@ -177,7 +183,7 @@ func (r *Router) detachExchange(e *exchange) {
 	case stateQueued:
 		route.dequeueExchange(r.config.Clock(), e, false)
 	case stateInFlight:
-		route.getInFlightList(e).removeExchange(e)
+		route.removeInFlight(e)
 	default:
 	}
 	r.releaseWindow(e)
@@ -262,7 +268,9 @@ func (r *Router) handleResponse(route *route, replica int, response *wire.Respon
 	}
 	isLatestCopy := e.state == stateInFlight && sendNumber == e.sendNumber
 	if response.Code == wire.CodeLoading {
-		if isLatestCopy {
+		if isLatestCopy && e.isBulk() {
+			route.beginBulkWait(e, response.BlockingKeyHash)
+		} else if isLatestCopy {
 			r.releaseWindow(e)
 		}
 		return
@@ -332,10 +340,14 @@ func (r *Router) delayExchange(e *exchange) {
 }
 
 func (r *Router) expireExchange(e *exchange) {
-	if r.routes[e.Shard].isServing {
-		r.failExchange(e, cmp.Or(e.lastRefusal, kv.RefusalTimeout))
-	} else {
+	switch {
+	case !r.routes[e.Shard].isServing:
 		r.failExchange(e, kv.RefusalUnavailable)
+	case e.state == stateInFlight && r.config.Clock()-e.sendTime > maxBackoff:
+		// The leader has accepted the retry, which has waited in a queue since. So lastRefusal is out of date.
+		r.failExchange(e, kv.RefusalTimeout)
+	default:
+		r.failExchange(e, cmp.Or(e.lastRefusal, kv.RefusalTimeout))
 	}
 }
 

@@ -46,7 +46,10 @@ type route struct {
 
 	sendQueue
 	inFlight, bulkInFlight exchangeList
-	lastUseTime            time.Duration
+	// bulkWaiters are in flight too, and wait for a lock. waitingBytes has their size for each blockingKeyHash.
+	bulkWaiters  exchangeList
+	waitingBytes map[uint64]int
+	lastUseTime  time.Duration
 
 	// dueTime is the time of the next probe round, or Never.
 	dueTime       time.Duration
@@ -65,7 +68,7 @@ type route struct {
 }
 
 func newRoute(shard keyspace.ShardID) route {
-	return route{shard: shard, leader: keyspace.GetPreferredLeader(shard), dueTime: Never}
+	return route{shard: shard, leader: keyspace.GetPreferredLeader(shard), dueTime: Never, waitingBytes: map[uint64]int{}}
 }
 
 func (r *Router) scheduleRound(route *route, dueTime time.Duration) {
@@ -173,7 +176,7 @@ func (r *Router) HandleDenial(shard keyspace.ShardID, reason string) {
 
 // requeueInFlight moves the in-flight exchanges to the send queue. The route must not be serving.
 func (r *Router) requeueInFlight(route *route) {
-	for _, list := range [...]*exchangeList{&route.inFlight, &route.bulkInFlight} {
+	for _, list := range [...]*exchangeList{&route.inFlight, &route.bulkInFlight, &route.bulkWaiters} {
 		for list.first != nil {
 			r.requeueExchange(list.first)
 		}
@@ -277,7 +280,7 @@ func (r *route) cannotElectLeader() bool {
 
 // isIdle reports whether probing can stop.
 func (r *route) isIdle(now time.Duration) bool {
-	if r.hasQueuedExchanges() || r.inFlight.first != nil || r.bulk.first != nil || r.bulkInFlight.first != nil {
+	if r.hasQueuedExchanges() || r.inFlight.first != nil || r.bulk.first != nil || r.bulkInFlight.first != nil || r.bulkWaiters.first != nil {
 		return false
 	}
 	return r.isServing && !r.isResponseDue || now-r.lastUseTime > idleTimeout

@@ -49,7 +49,7 @@ func (r *route) canSendNow(e *exchange) bool {
 	case !r.isServing || e.IsContinuation:
 		return r.isServing
 	case e.isBulk():
-		return r.bulk.first == nil && r.bulkInFlight.byteCount < maxInFlightBytes
+		return r.bulk.first == nil && r.bulkInFlight.byteCount < maxInFlightBytes && r.bulkWaiters.first == nil
 	case e.isNewCommit():
 		return !r.hasQueuedExchanges() && r.inFlight.byteCount < maxInFlightBytes && r.window.HasCapacity()
 	default:

@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
 // The keys of lock waiters are tracked only from 1/trackingDivisor of their limit, so that short queues cost no hashing.
@@ -64,7 +66,17 @@ func (a *Controller) beginBulkWait(ticket *Ticket, blockingKey string) {
 	if !ticket.isBulkWaiter {
 		ticket.isBulkWaiter, a.bulkWaitBytes = true, a.bulkWaitBytes+int(ticket.bulkBytes)
 		a.bulkWaits.addTicket(ticket, blockingKey)
+		var keyHash uint64
+		if blockingKey != "" {
+			keyHash = xxhash.Sum64String(blockingKey)
+		}
+		a.reportBulkWait(ticket.candidate, keyHash)
 	}
+}
+
+// reportBulkWait lets the client of t send bulk commits on other keys in its place.
+func (a *Controller) reportBulkWait(t Candidate, blockingKeyHash uint64) {
+	a.SendResponse(t.GetReplyAddress(), &wire.Response{Code: wire.CodeLoading, BlockingKeyHash: blockingKeyHash})
 }
 
 func (a *Controller) endLockWait(ticket *Ticket) {
@@ -83,6 +95,7 @@ func (a *Controller) getIgnoredBulkBytes() int { return min(a.bulkWaitBytes, max
 // passBulkWaiters starts t, for which there is capacity without the waiters. If it needs the key that blocks one of them, they count too.
 func (a *Controller) passBulkWaiters(t Candidate) {
 	if len(a.bulkWaits) > 0 && a.bulkWaits.markSharedKey(t) {
+		a.reportBulkWait(t, t.GetTicket().blockingHash)
 		a.startOrQueue(t, &a.contendedBulk, a.hasBulkCapacity(0))
 	} else {
 		a.StartTransaction(t)
