@@ -123,7 +123,7 @@ func (e *Entry) hasWriter() bool {
 func (e *Entry) getLastHolder() *claim { return e.holders[len(e.holders)-1] }
 
 func (e *Entry) addHolder(c *claim) {
-	if c.request.isAdvisory {
+	if c.request.isAdvisory() {
 		if e.addAdvisoryHolder(c); c.mode == ModeExclusive {
 			e.beginTurn()
 		}
@@ -138,7 +138,7 @@ func (e *Entry) addHolder(c *claim) {
 
 func (e *Entry) removeHolder(c *claim) {
 	switch {
-	case c.request.isAdvisory:
+	case c.request.isAdvisory():
 		e.removeAdvisoryHolder(c)
 	case c.mode == ModeExclusive:
 		e.holders = removeClaim(e.holders, c)

@@ -66,7 +66,7 @@ func (c *claim) isBehindUnitWaiter() bool {
 		if !waiter.request.isOlderThan(c.request) {
 			break
 		}
-		if waiter.needsUnits && waiter.isDecrease == c.isDecrease && !waiter.request.AwaitsVotes && !waiter.request.HasFailed() {
+		if waiter.needsUnits && waiter.isDecrease == c.isDecrease && !waiter.request.AwaitsVotes() && !waiter.request.HasFailed() {
 			return true
 		}
 	}

@@ -33,7 +33,7 @@ func (t *Table) evaluateRequest(r *Request) Verdict {
 		switch verdict = max(verdict, claimVerdict); {
 		case claimVerdict == Failed && r.OutcomeKey != "":
 			return Granted
-		case claimVerdict == Failed && r.ListsFailures && !mutation.IsActive("expiry-learns-one-failure-of-a-shard"):
+		case claimVerdict == Failed && r.Policy.OnFailure == FailureListsAll && !mutation.IsActive("expiry-learns-one-failure-of-a-shard"):
 			verdictOnFailure = Failed
 		case claimVerdict >= Conflict:
 			return claimVerdict
@@ -61,9 +61,9 @@ func (t *Table) evaluateClaim(c *claim) Verdict {
 		t.addContention(entry, conflictWeight)
 		return Conflict
 	}
-	if r := c.request; r.IsDryRun && r.isAdvisory && c.mode == ModeExclusive && entry.rejectsReaders() {
+	if r := c.request; r.Purpose == PurposeFetchForDryRun && c.mode == ModeExclusive && entry.rejectsReaders() {
 		t.changeMode(c, ModeShared)
-		r.AllowsHandoff = false
+		r.Policy.AllowsHandoff = false
 	}
 	joinsChain := c.canJoinChain()
 	if joinsChain {
@@ -93,7 +93,7 @@ func (t *Table) evaluateClaim(c *claim) Verdict {
 // which is all that a fetch or a failed request needs.
 func (c *claim) conflictsWithHolders() bool {
 	mode := c.entry.getHolderMode()
-	if mode == ModeShared && (c.request.isAdvisory || c.request.HasFailed()) {
+	if mode == ModeShared && (c.request.isAdvisory() || c.request.HasFailed()) {
 		return false
 	}
 	return mode != ModeNone && !mode.isCompatible(c.mode)
@@ -128,14 +128,15 @@ func (t *Table) evaluateGuards(c *claim, joinsChain bool) Verdict {
 	if failure.Reason == kv.FailureNone {
 		return Granted
 	}
+	t.attachControlRow(&failure, &row)
 	// Rows that were read are evaluated first, but the end of a hold must precede the failure of its reversal.
 	if !r.HasFailed() || failure.OperationIndex < r.Failure.OperationIndex {
 		r.Failure = failure
 	}
-	if r.ListsFailures {
+	if r.Policy.OnFailure == FailureListsAll {
 		r.Failures = append(r.Failures, kv.Failure{Reason: failure.Reason, OperationIndex: failure.OperationIndex})
 	}
-	if !r.HoldsOnFailure {
+	if !r.keepsLocksOnFailure() {
 		return Failed
 	}
 	if c.mode == ModeDelta {

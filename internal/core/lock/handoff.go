@@ -33,15 +33,15 @@ func (e *Entry) isHandoffToken(token ReadSetToken, term uint64) bool {
 // A claim with a read gets here only if it read the last holder's result.
 func (c *claim) canJoinChain() bool {
 	r, entry := c.request, c.entry
-	if !r.AllowsHandoff || entry.getHolderMode() != ModeExclusive {
+	if !r.Policy.AllowsHandoff || entry.getHolderMode() != ModeExclusive {
 		return false
 	}
 	// The follower must be younger, so that its wait for the decision obeys the order of all waits.
 	last := entry.getLastHolder().request
-	if !last.AllowsHandoff || last.HasFailed() || last.isInvalidated || !last.isOlderThan(r) {
+	if !last.Policy.AllowsHandoff || last.HasFailed() || last.isInvalidated || !last.isOlderThan(r) {
 		return false
 	}
-	if r.isAdvisory {
+	if r.isAdvisory() {
 		return len(entry.holders) < maxChainLength
 	}
 	return c.read != nil && !c.checksVersion
@@ -50,7 +50,7 @@ func (c *claim) canJoinChain() bool {
 // notifySuccessors schedules a verdict for the holders that follow c, which is being released.
 func (t *Table) notifySuccessors(c *claim, hasCommitted bool) {
 	holders := c.entry.holders
-	if c.mode != ModeExclusive || c.request.isAdvisory || len(holders) == 1 {
+	if c.mode != ModeExclusive || c.request.isAdvisory() || len(holders) == 1 {
 		return
 	}
 	for _, successor := range holders[slices.Index(holders, c)+1:] {

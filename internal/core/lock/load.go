@@ -1,12 +1,8 @@
 package lock
 
 import (
-	"bytes"
-	"strings"
-
 	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/base/pool"
-	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -67,6 +63,7 @@ func (t *Table) PeekFullRow(entry *Entry) (row kv.Row, isInMemory bool) {
 // BuildLoad derives the claims of a request that only keeps the rows of keys in the table.
 func (t *Table) BuildLoad(r *Request, keys []string) {
 	t.assignID(r)
+	r.Purpose = PurposeLoad
 	for _, key := range keys {
 		t.getClaim(r, key).mode = ModeNone
 	}
@@ -108,7 +105,7 @@ func (t *Table) LoadCachedRows(r *Request) (isComplete bool) {
 		if c := &r.claims[index]; !c.needsLoad() {
 			continue
 		} else if row, isCached := t.rows.GetCachedRow(c.entry.Key); isCached {
-			c.entry.setLoadedRow(row, r.chargeValue(row.Value))
+			t.setLoadedRow(c.entry, row, r.chargeValue(row.Value))
 		} else {
 			isComplete = false
 		}
@@ -155,7 +152,7 @@ func (t *Table) finishLoad(entry *Entry, row kv.Row) {
 		}
 	}
 	if !entry.hasFullRow() || mutation.IsActive("load-overwrites-later-write") {
-		entry.setLoadedRow(row, keepsLargeValue)
+		t.setLoadedRow(entry, row, keepsLargeValue)
 	}
 	delete(t.loads, entry)
 	t.UnpinEntry(entry)
@@ -169,13 +166,13 @@ func (t *Table) dispatchLoaded() {
 	}
 }
 
-func (e *Entry) setLoadedRow(row kv.Row, keepsLargeValue bool) {
-	switch e.row, e.isLoaded = row, true; {
-	case len(row.Value) <= maxEagerValueBytes || keepsLargeValue || e.needsValue || strings.HasPrefix(e.Key, keyspace.EndedHoldPrefix):
-		e.copyValue()
-	case strings.HasPrefix(e.Key, keyspace.ActiveHoldPrefix):
-		e.row.Value, e.omittedValueBytes = bytes.Clone(row.Value[:activeHoldPrefixBytes]), int32(len(row.Value))
-	default:
-		e.row.Value, e.omittedValueBytes = nil, int32(len(row.Value))
+func (t *Table) setLoadedRow(entry *Entry, row kv.Row, keepsLargeValue bool) {
+	entry.row, entry.isLoaded = row, true
+	if len(row.Value) > maxEagerValueBytes && !keepsLargeValue && !entry.needsValue {
+		if residentBytes := t.getTraits(entry.Key).ResidentBytes; residentBytes < len(row.Value) {
+			entry.row.Value, entry.omittedValueBytes = append([]byte(nil), row.Value[:residentBytes]...), int32(len(row.Value))
+			return
+		}
 	}
+	entry.copyValue()
 }

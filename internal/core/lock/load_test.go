@@ -8,7 +8,7 @@ import (
 
 func TestLoadDelaysOnlyItsRequestAndKeepsALaterWrite(t *testing.T) {
 	source := &counterSource{value: 5, maximum: 9, loads: map[string]func(){}}
-	f := &fixture{Table: NewTable(1, source)}
+	f := &fixture{Table: NewTable(1, source, getTestTraits)}
 	loading, released := newTestRequest(1, kv.Add("a", 1), kv.Add("b", 1)), newTestRequest(2, kv.Add("a", 1))
 	for _, r := range []*testRequest{loading, released} {
 		if f.BuildClaims(&r.Request); f.LoadCachedRows(&r.Request) {

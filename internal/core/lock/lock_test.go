@@ -8,7 +8,6 @@ import (
 
 	"pgregory.net/rapid"
 
-	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -38,8 +37,12 @@ func (s *counterSource) BeginLoad(key string, onDone func(kv.Row)) {
 	s.loads[key] = func() { onDone(s.GetRow(key)) }
 }
 
+const controlKey = "control"
+
+func getTestTraits(key string) RowTraits { return RowTraits{IsControlRow: key == controlKey} }
+
 func newFixture(value, maximum int64) *fixture {
-	return &fixture{Table: NewTable(1, &counterSource{value: value, maximum: maximum}), clock: 1}
+	return &fixture{Table: NewTable(1, &counterSource{value: value, maximum: maximum}, getTestTraits), clock: 1}
 }
 
 type testRequest struct {
@@ -59,7 +62,7 @@ func (r *testRequest) HandleLoaded() { r.loadedCount++ }
 
 func newTestRequest(priority int64, operations ...kv.Operation) *testRequest {
 	r := &testRequest{}
-	r.Handler, r.Owner, r.AllowsHandoff = r, Owner{Priority: priority}, true
+	r.Handler, r.Owner, r.Policy.AllowsHandoff = r, Owner{Priority: priority}, true
 	for index, operation := range operations {
 		r.Steps = append(r.Steps, Step{Operation: operation, Index: index})
 	}
@@ -78,6 +81,7 @@ func (f *fixture) prepareRequest(priority int64, operations ...kv.Operation) *te
 
 func (f *fixture) fetchRow(priority int64, scope Scope) *testRequest {
 	r := newTestRequest(priority)
+	r.Purpose = PurposeFetch
 	f.BuildFetch(&r.Request, []string{"a"}, ModeExclusive, scope)
 	r.verdict = f.AcquireLocks(&r.Request, 0)
 	return r
@@ -87,7 +91,7 @@ func (f *fixture) fetchRow(priority int64, scope Scope) *testRequest {
 func (f *fixture) decrementCounter(fetch *testRequest) *testRequest {
 	fetched, _ := f.FetchRow(&fetch.Request, "a")
 	r := newTestRequest(fetch.Owner.Priority, kv.PutCounter("a", fetched.Row.Counter-1, 0, math.MaxInt64))
-	r.Reads, r.HoldsOnFailure = []ReadStamp{{Key: "a", Token: fetched.Token}}, true
+	r.Reads, r.Policy.OnFailure = []ReadStamp{{Key: "a", Token: fetched.Token}}, FailureKeepsLocks
 	f.submitRequest(r)
 	f.abortRequest(fetch)
 	return r
@@ -178,13 +182,12 @@ func TestPendingPutPreventsARejectionAndWidensBounds(t *testing.T) {
 	expectVerdict(t, Granted, buyer)
 }
 
-func TestFailedRequestWithReadsKeepsItsHoldLocked(t *testing.T) {
+func TestFailedRequestWithReadsKeepsItsControlRowLocked(t *testing.T) {
 	f := newFixture(3, math.MaxInt64)
-	holdKey := keyspace.ActiveHoldPrefix + "id"
-	failed := newTestRequest(1, kv.Delete(holdKey), kv.Delete("b"), kv.Add("a", -4))
-	failed.HoldsOnFailure = true
+	failed := newTestRequest(1, kv.Delete(controlKey), kv.Delete("b"), kv.Add("a", -4))
+	failed.Policy.OnFailure = FailureKeepsLocks
 	expectVerdict(t, Granted, f.submitRequest(failed), f.prepareRequest(2, kv.Delete("b")))
-	expiry := f.prepareRequest(3, kv.Delete(holdKey))
+	expiry := f.prepareRequest(3, kv.Delete(controlKey))
 	expectVerdict(t, Waiting, expiry)
 	f.abortRequest(failed)
 	expectVerdict(t, Granted, expiry)

@@ -27,6 +27,7 @@ func (f *fixture) commitUnpinned(t *testing.T, operation kv.Operation) {
 
 func (f *fixture) fetchKey(priority int64, key string, mode Mode, scope Scope) *testRequest {
 	r := newTestRequest(priority)
+	r.Purpose = PurposeFetch
 	f.BuildFetch(&r.Request, []string{key}, mode, scope)
 	r.verdict = f.AcquireLocks(&r.Request, 0)
 	return r
@@ -57,7 +58,7 @@ func TestAbsentRowDetectsItsOwnDelete(t *testing.T) {
 	}
 }
 
-// evaluationCounter counts the evaluations of a waiter with AwaitsVotes. Each resets Failures to nil, and
+// evaluationCounter counts the evaluations of a waiter with a Deferral. Each resets Failures to nil, and
 // HandleFreeUnits follows each visit of the waiter in a queue.
 type evaluationCounter struct {
 	testRequest
@@ -80,7 +81,7 @@ func TestWideWaiterIsEvaluatedOncePerRelease(t *testing.T) {
 	}
 	first, second := f.prepareRequest(1, operations...), f.prepareRequest(2, operations...)
 	third := &evaluationCounter{testRequest: *newTestRequest(3, operations...)}
-	third.Handler, third.AwaitsVotes = third, true
+	third.Handler, third.Policy.Deferral = third, DeferScarceUnits
 	f.submitRequest(&third.testRequest)
 	f.commitRequest(first)
 	expectVerdict(t, Granted, second)

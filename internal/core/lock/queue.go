@@ -94,7 +94,7 @@ func (t *Table) enqueueRequest(r *Request) {
 			c.entry.queue = &waitQueue{entry: c.entry, tableIndex: len(t.queues)}
 			t.queues = append(t.queues, c.entry.queue)
 		}
-		if c.mode != ModeDelta && len(c.entry.holders) > 0 && !r.isAdvisory && c.entry.Key != r.OutcomeKey {
+		if c.mode != ModeDelta && len(c.entry.holders) > 0 && !r.isAdvisory() && c.entry.Key != r.OutcomeKey {
 			t.addContention(c.entry, waitWeight)
 		}
 		c.bypassesQueue = c.hasAdvisoryLock()
@@ -233,7 +233,7 @@ func (t *Table) dispatchWaiters(queue *waitQueue, mode Mode, maxSkippedCount int
 			verdict = t.evaluateWaiter(r)
 		}
 		if verdict == Waiting {
-			if handler, hasHandler := r.Handler.(UnitHandler); hasHandler && r.AwaitsVotes && !r.NeedsUnits() {
+			if handler, hasHandler := r.Handler.(UnitHandler); hasHandler && r.AwaitsVotes() && !r.NeedsUnits() {
 				handler.HandleFreeUnits()
 			}
 			if c.mode == mode && c.isBlockedByOrder && !queue.mayResolveOutOfOrder(mode) {
@@ -297,7 +297,7 @@ func (t *Table) WoundHolders(now time.Duration) {
 // getRevokeGrace is short for a rerun on several shards. It blocks the queues of its other keys while it
 // waits, and is in a deadlock if the younger holder asks for one of them next. See journal/hot-keys.md.
 func (r *Request) getRevokeGrace() time.Duration {
-	if r.IsRerun && r.IsMultiShard {
+	if r.Policy.Rerun == RerunOnSeveralShards {
 		return WoundGrace
 	}
 	return revokeGrace
@@ -309,7 +309,7 @@ func (t *Table) collectVictims(waiter *claim, holders []*claim, now time.Duratio
 	}
 	for _, holder := range holders {
 		r := holder.request
-		isOwnAdvisoryLock := r.isAdvisory && r.Owner == waiter.request.Owner
+		isOwnAdvisoryLock := r.isAdvisory() && r.Owner == waiter.request.Owner
 		isExpired := r.RevocationTime != 0 && now >= r.RevocationTime
 		if !r.isWounded && !isOwnAdvisoryLock && (isExpired || includesYounger && waiter.request.isOlderThan(r) || holder.prolongsStrictDrain()) {
 			r.isWounded = true

@@ -61,17 +61,15 @@ func TestDrainStopsDeltasOfAnyCoordinator(t *testing.T) {
 	f.SetCommitTime(commitTime)
 	f.prepareRequest(1, kv.Add("a", -1))
 	f.prepareRequest(2, kv.Add("a", -1))
-	tryRefund := func(now time.Duration, isPinned bool, expected Verdict) {
+	tryRefund := func(now time.Duration, expected Verdict) {
 		t.Helper()
 		f.WoundHolders(now)
 		refund := newTestRequest(3, kv.Add("a", 1))
-		refund.IsPinnedElsewhere = isPinned
 		expectVerdict(t, expected, f.submitRequest(refund))
 		f.abortRequest(refund)
 	}
-	tryRefund(commitTime/drainDelayDivisor-1, false, Granted)
-	tryRefund(commitTime, false, Waiting)
-	tryRefund(commitTime, true, Waiting)
+	tryRefund(commitTime/drainDelayDivisor-1, Granted)
+	tryRefund(commitTime, Waiting)
 }
 
 // Two refunds that are older than all buyers can each hold the row whose drain stops the other.

@@ -20,18 +20,17 @@ const (
 	ScopeAll
 )
 
-// BuildFetch derives the claims of an advisory request, in mode, on those keys that scope selects. It
-// copies their rows, which must have ResidencyFull, because the cache may evict them during a wait.
+// BuildFetch derives the claims of a request with PurposeFetch or PurposeFetchForDryRun, in mode, on those keys that
+// scope selects. It copies their rows, which must have ResidencyFull, because the cache may evict them during a wait.
 func (t *Table) BuildFetch(r *Request, keys []string, mode Mode, scope Scope) {
 	t.assignID(r)
-	r.isAdvisory = true
 	for _, key := range keys {
 		c := t.getClaim(r, key)
 		entry := c.entry
 		isContended := entry.hasWriter() || entry.queue != nil ||
 			len(entry.advisoryHolders) > 0 && !entry.advisoryHolders[0].mode.isCompatible(mode)
 		// Reruns make a key hot before their next conflict, which matters once a new leader has no scores.
-		if isContended || r.IsRerun {
+		if isContended || r.Policy.Rerun != RerunNone {
 			t.addContention(entry, waitWeight)
 		}
 		c.mode, entry.blockBackoff = ModeNone, t.blockBackoff
@@ -83,7 +82,7 @@ func (t *Table) FetchRow(r *Request, key string) (FetchedRow, *Entry) {
 	if entry.isHot {
 		fetched.ContentionScore = uint64(entry.contentionScore) + 1
 	}
-	if fetched.IsLocked && r.IsDryRun && entry.rejectsReaders() {
+	if fetched.IsLocked && r.Purpose == PurposeFetchForDryRun && entry.rejectsReaders() {
 		// Only this shard knows that the commit should begin with a dry run.
 		fetched.ContentionScore += maxContentionScore
 	}
@@ -199,7 +198,7 @@ func (w Write) GetDelta() (sum int64, count uint64) {
 func (t *Table) KeepFullRow(entry *Entry) (isInMemory bool) {
 	row, isInMemory := t.PeekFullRow(entry)
 	if isInMemory && !entry.hasFullRow() {
-		entry.setLoadedRow(row, true)
+		t.setLoadedRow(entry, row, true)
 	}
 	return isInMemory
 }

@@ -2,12 +2,10 @@ package lock
 
 import (
 	"cmp"
-	"encoding/binary"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/base/prefetch"
-	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -64,6 +62,14 @@ const (
 	stateHolding
 )
 
+// Keys are the rows that a transaction needs on one shard.
+type Keys struct {
+	// OutcomeKey, if not empty, is locked exclusively and must be absent.
+	OutcomeKey string
+	Steps      []Step
+	Reads      []ReadStamp
+}
+
 // Request is the set of locks that one transaction attempt or read needs on this shard. It gets
 // all of them at once or none. It must not be copied or changed between BuildClaims and ReleaseRequest.
 type Request struct {
@@ -72,65 +78,40 @@ type Request struct {
 	Owner    Owner
 	Tiebreak [2]uint64
 
-	// OutcomeKey, if not empty, is locked exclusively and must be absent.
-	OutcomeKey string
-	Steps      []Step
-	Reads      []ReadStamp
-	// HoldsOnFailure is set if the transaction has reads on any shard. Its rejection is then valid
-	// only together with those reads, so the key of a failed guard is locked too and the verdict is
-	// Granted. Otherwise a failed request keeps only OutcomeKey, and is Failed if it has none.
-	HoldsOnFailure bool
-	// AllowsHandoff lets the request read the result of an undecided exclusive holder, and pass on
-	// its own. Only requests that this leader decides may set it.
-	AllowsHandoff bool
+	Keys
+	// RevocationTime, if it is not 0, is when younger waiters too may revoke the advisory locks.
+	RevocationTime time.Duration
 	// ValueBudget is the bytes of large values that the request may still load. With a budget it also
 	// loads the rows that it overwrites blindly.
 	ValueBudget int32
-	// IsPinnedElsewhere is true if the transaction needs a hot key of another shard, which coordinates it.
-	IsPinnedElsewhere bool
-	// AwaitsVotes defers the request if it needs the units of a scarce counter. With MayFailElsewhere, which
-	// means that another shard has guards, it also defers a shared or exclusive lock on a contended key.
-	AwaitsVotes, MayFailElsewhere bool
-	// IsDryRun is true for an attempt that cannot commit, and so shares the locks of the keys that it has read. In an
-	// exclusive fetch, it says that a dry run may follow.
-	IsDryRun bool
-	// ListsFailures makes a verdict of Failed set Failures. It requires an empty OutcomeKey, and no HoldsOnFailure.
-	ListsFailures bool
-	// IsHoldLookup is true for an attempt that only reads the rows of a hold. Its owner keeps its advisory locks for the next attempt.
-	IsHoldLookup bool
-	// IsBlock is true if the request's only step reserves units that CommitBlock applies in part.
-	IsBlock bool
-	// IsRerun is true for the fetch of an aborted transaction, and IsMultiShard for one that also reads other shards.
-	IsRerun, IsMultiShard bool
-	// RevocationTime, if it is not 0, is when younger waiters too may revoke the advisory locks.
-	RevocationTime time.Duration
+	Policy      Policy
+	Purpose     Purpose
+
+	// The table sets the remaining fields.
+
+	Refusal kv.RefusalReason
+	state   requestState
+	// doubt is the refusal that this holder causes, or RefusalNone if it is not in doubt.
+	doubt kv.RefusalReason
+	// isWounded and hasWaiter are true once the Handler has been told so.
+	isWounded, hasWaiter bool
+	// isInvalidated is true if a predecessor in a hand-off chain did not commit.
+	isInvalidated bool
+	// pendingLoadCount is the number of rows that a loading request waits for.
+	pendingLoadCount int32
 
 	Failure kv.Failure
 	// Failures has the failed guard of each key on which one is certain, without its Key.
 	Failures []kv.Failure
-	Refusal  kv.RefusalReason
 
 	// id is unique within the table, and 0 after ReleaseRequest.
 	id           uint64
 	claims       []claim
-	state        requestState
 	waitingSince time.Duration
 	// evaluatedChangeNumber is Table.changeNumber at the last evaluation of the waiting request, or 0.
 	evaluatedChangeNumber uint64
 	// scheduledID equals id while the request is in Table.successors.
 	scheduledID uint64
-	// pendingLoadCount is the number of rows that a loading request waits for.
-	pendingLoadCount int32
-	// holdBytes is the charge in Table.holdBudget.
-	holdBytes   int32
-	hasHoldStep bool
-	isAdvisory  bool
-	isWounded   bool
-	hasWaiter   bool
-	// isInvalidated is true if a predecessor in a hand-off chain did not commit.
-	isInvalidated bool
-	// doubt is the refusal that this holder causes, or RefusalNone if it is not in doubt.
-	doubt kv.RefusalReason
 
 	// firstStep and firstClaim are the memory of Steps and claims until they need more.
 	firstStep  [1]Step
@@ -188,11 +169,11 @@ func (r *Request) PrefetchEntries() {
 // HasFailed reports whether a guard failed.
 func (r *Request) HasFailed() bool { return r.Failure.Reason != kv.FailureNone }
 
-// HasHoldStep reports whether a step of the built request creates, extends or ends a hold.
-func (r *Request) HasHoldStep() bool { return r.hasHoldStep }
-
 // IsHolding reports whether the request holds its locks.
 func (r *Request) IsHolding() bool { return r.state == stateHolding }
+
+// IsLoading reports whether the request waits for its rows.
+func (r *Request) IsLoading() bool { return r.state == stateLoading }
 
 // IsWaiting reports whether the request is queued.
 func (r *Request) IsWaiting() bool { return r.state == stateWaiting }
@@ -205,7 +186,7 @@ func (r *Request) GetDoubt() kv.RefusalReason { return r.doubt }
 
 // HasPredecessor reports whether the holder has read the result of a request that has not committed.
 func (r *Request) HasPredecessor() bool {
-	if !r.AllowsHandoff || len(r.Reads) == 0 {
+	if !r.Policy.AllowsHandoff || len(r.Reads) == 0 {
 		return false
 	}
 	for index := range r.claims {
@@ -267,8 +248,6 @@ func (c *claim) addStep(stepIndex int32) {
 	c.lastStep = stepIndex
 	c.hasWrite = c.hasWrite || step.Kind.IsWrite()
 	c.checksVersion = c.checksVersion || step.Kind == kv.OperationCheckVersion
-	c.request.hasHoldStep = c.request.hasHoldStep || step.Kind.IsHoldKind()
-	c.entry.needsValue = c.entry.needsValue || step.readsHoldValue()
 
 	isDecrease := step.Number < 0
 	isAddition := step.Kind.GetAccess() == kv.AccessDelta || mutation.IsActive("set-bounds-takes-delta-lock") && step.Kind == kv.OperationSetBounds
@@ -292,10 +271,6 @@ func (c *claim) applySteps(row *kv.Row, timestamp uint64) kv.Failure {
 	for index := c.firstStep; index != noStep; {
 		step := &c.request.Steps[index]
 		if reason := row.Apply(&step.Operation, timestamp); reason != kv.FailureNone {
-			if reason == kv.FailureRowExists && keyspace.GetKeyClass(step.Key) == keyspace.HoldKey {
-				// This is the hold lookup of a coordinator that needs the hold's timestamp and its reversal or state.
-				return kv.Failure{Reason: reason, OperationIndex: step.Index, Key: string(binary.AppendUvarint(nil, row.Version.Timestamp)) + string(row.Value)}
-			}
 			return kv.Failure{Reason: reason, OperationIndex: step.Index, Key: step.Key}
 		}
 		index = step.next

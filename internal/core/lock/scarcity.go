@@ -7,7 +7,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/base/mutation"
 )
 
-// A counter is scarce once a delta has had to wait for its units. A request with AwaitsVotes is then deferred: it
+// A counter is scarce once a delta has had to wait for its units. A request with a Deferral is then deferred: it
 // reserves none of them and delays no other delta, so a transaction that fails on another shard costs the
 // counter's other buyers nothing. So is a request with a shared or exclusive lock on a contended key. See journal/scarce-units.md.
 type scarcity struct {
@@ -18,7 +18,7 @@ type scarcity struct {
 	requestedUnits uint64
 }
 
-// UnitHandler is the Handler of a request that stays in a queue with AwaitsVotes.
+// UnitHandler is the Handler of a request that stays in a queue with a Deferral.
 type UnitHandler interface {
 	// HandleFreeUnits reports that the request no longer needs units. It must not call the table.
 	HandleFreeUnits()
@@ -57,12 +57,12 @@ func (e *Entry) getHeadroom(isDecrease bool) uint64 {
 
 // IsDeferred reports whether the request cannot be granted before ResumeRequest.
 func (r *Request) IsDeferred() bool {
-	return r.state == stateDeferred || r.AwaitsVotes && r.TakesScarceUnits() && !r.HasFailed()
+	return r.state == stateDeferred || r.AwaitsVotes() && r.TakesScarceUnits() && !r.HasFailed()
 }
 
 // defersContendedLocks is false for a transaction with reads, which has had its turn and must validate them at once.
 func (r *Request) defersContendedLocks() bool {
-	if !r.AwaitsVotes || !r.MayFailElsewhere || r.HoldsOnFailure || r.HasFailed() {
+	if r.Policy.Deferral != DeferContendedLocks || r.keepsLocksOnFailure() || r.HasFailed() {
 		return false
 	}
 	for index := range r.claims {
@@ -83,10 +83,10 @@ func (r *Request) TakesScarceUnits() bool {
 	return false
 }
 
-// ResumeRequest clears AwaitsVotes of a waiting request, and returns its verdict as AcquireLocks does. If
+// ResumeRequest ends the Deferral of a waiting request, and returns its verdict as AcquireLocks does. If
 // isRejected, its transaction has failed elsewhere and has no reads, so it needs only its outcome row.
 func (t *Table) ResumeRequest(r *Request, isRejected bool, now time.Duration) Verdict {
-	if r.AwaitsVotes = false; r.state != stateDeferred {
+	if r.EndDeferral(); r.state != stateDeferred {
 		if mutation.IsActive("resumed-request-skips-its-guards") {
 			t.dequeueRequest(r)
 			t.grantLocks(r)

@@ -9,7 +9,7 @@ import (
 
 func (f *fixture) prepareBeforeVotes(priority, delta int64) *testRequest {
 	r := newTestRequest(priority, kv.Add("a", delta))
-	r.AwaitsVotes = true
+	r.Policy.Deferral = DeferScarceUnits
 	return f.submitRequest(r)
 }
 
@@ -62,7 +62,7 @@ func TestDeferredLockOnContendedKeyDelaysNoDelta(t *testing.T) {
 		f.prepareRequest(1, kv.Add("a", -1))
 		f.abortRequest(f.prepareRequest(2, kv.CheckExists("a")))
 		deferred := newTestRequest(2, kv.CheckExists("a"))
-		deferred.AwaitsVotes, deferred.MayFailElsewhere = true, true
+		deferred.Policy.Deferral = DeferContendedLocks
 		expectVerdict(t, Waiting, f.submitRequest(deferred))
 		expectVerdict(t, Granted, f.prepareRequest(3, kv.Add("a", -1)))
 		deferred.verdict = f.ResumeRequest(&deferred.Request, isRejected, 0)

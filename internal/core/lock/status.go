@@ -78,7 +78,7 @@ func (e *Entry) checkInvariants() error {
 		if holder.mode != e.getHolderMode() {
 			return fmt.Errorf("holders have modes %d and %d", holder.mode, e.getHolderMode())
 		}
-		if holder.mode == ModeExclusive && index > 0 && !holder.request.AllowsHandoff {
+		if holder.mode == ModeExclusive && index > 0 && !holder.request.Policy.AllowsHandoff {
 			return fmt.Errorf("%d exclusive holders outside a hand-off chain", len(e.holders))
 		}
 		expected.reserveUnits(holder, 1)

@@ -18,8 +18,6 @@ import (
 	"github.com/puckett-rail/puckett/internal/base/hashtable"
 	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/base/pool"
-	"github.com/puckett-rail/puckett/internal/core/flow"
-	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -28,12 +26,13 @@ const deleteBucketCount = 4096
 
 // Table holds the entries of all keys in use.
 type Table struct {
-	term    uint64
-	rows    RowSource
-	entries hashtable.Table[Entry]
-	pool    pool.Pool[Entry]
-	lastID  uint64
-	gap     DeltaCountGap
+	term      uint64
+	rows      RowSource
+	getTraits RowClassifier
+	entries   hashtable.Table[Entry]
+	pool      pool.Pool[Entry]
+	lastID    uint64
+	gap       DeltaCountGap
 	// deleteCounts, indexed by key hash, makes a read of an absent row detect an insert that was
 	// followed by a delete, even if the key has no entry in between.
 	deleteCounts [deleteBucketCount]uint32
@@ -44,7 +43,6 @@ type Table struct {
 	loadedRequests []requestReference
 	writeBudget    int32
 	blockBackoff   int32
-	holdBudget     flow.HoldBudget
 
 	queues           []*waitQueue
 	changedQueues    []*waitQueue
@@ -73,8 +71,8 @@ func (f requestReference) isInState(state requestState) bool {
 }
 
 // NewTable returns an empty table for a leader of term.
-func NewTable(term uint64, rows RowSource) *Table {
-	return &Table{term: term, rows: rows, loads: map[*Entry][]requestReference{}}
+func NewTable(term uint64, rows RowSource, getTraits RowClassifier) *Table {
+	return &Table{term: term, rows: rows, getTraits: getTraits, loads: map[*Entry][]requestReference{}}
 }
 
 func hashKey(key string) uint64 {
@@ -122,7 +120,7 @@ func (t *Table) UnpinEntry(entry *Entry) {
 // GetRow returns the row of entry after all decided writes. It may lack a large value.
 func (t *Table) GetRow(entry *Entry) *kv.Row {
 	if !entry.isLoaded {
-		entry.setLoadedRow(t.rows.GetRow(entry.Key), false)
+		t.setLoadedRow(entry, t.rows.GetRow(entry.Key), false)
 	}
 	return &entry.row
 }
@@ -153,11 +151,14 @@ func (t *Table) BuildClaims(r *Request) {
 		c.read = &read.Token
 	}
 	for index := range r.Steps {
-		t.getClaim(r, r.Steps[index].Key).addStep(int32(index))
+		step := &r.Steps[index]
+		c := t.getClaim(r, step.Key)
+		c.addStep(int32(index))
+		c.entry.needsValue = c.entry.needsValue || t.needsValue(step)
 	}
 	for index := range r.claims {
 		c := &r.claims[index]
-		if r.IsDryRun && c.read != nil {
+		if r.Purpose == PurposeDryRun && c.read != nil {
 			c.mode = ModeShared
 			if mutation.IsActive("trial-validates-no-read") {
 				c.read = nil
@@ -224,12 +225,12 @@ func (t *Table) RestoreLocks(r *Request) {
 
 func (t *Table) grantLocks(r *Request) {
 	if r.HasFailed() {
-		r.lowerModes()
+		t.lowerModes(r)
 	}
 	r.state = stateHolding
 	for index := range r.claims {
 		c := &r.claims[index]
-		if mutation.IsActive("drop-read-locks-at-prepare") && c.mode == ModeShared && !r.isAdvisory {
+		if mutation.IsActive("drop-read-locks-at-prepare") && c.mode == ModeShared && !r.isAdvisory() {
 			c.mode = ModeNone
 		}
 		if c.mode != ModeNone {
@@ -239,13 +240,12 @@ func (t *Table) grantLocks(r *Request) {
 }
 
 // lowerModes reduces the locks of a failed request, which writes only its outcome row. Its reads and
-// its failed guard need only stay as they are until the decision. So do its holds, because the failure of a
-// reversal on another shard is true only while the hold is active.
-func (r *Request) lowerModes() {
+// its failed guard need only stay as they are until the decision. So do its control rows.
+func (t *Table) lowerModes(r *Request) {
 	for index := range r.claims {
 		switch c := &r.claims[index]; {
 		case index == 0 && r.OutcomeKey != "":
-		case !r.HoldsOnFailure || c.read == nil && c.entry.Key != r.Failure.Key && keyspace.GetKeyClass(c.entry.Key) != keyspace.HoldKey:
+		case !r.keepsLocksOnFailure() || c.read == nil && c.entry.Key != r.Failure.Key && !t.getTraits(c.entry.Key).IsControlRow:
 			c.mode = ModeNone
 		case c.entry.getHolderMode() != ModeExclusive:
 			c.mode = ModeShared
@@ -331,9 +331,6 @@ func (t *Table) releaseLocks(r *Request, hasCommitted bool) {
 	}
 	for index := range r.claims {
 		t.UnpinEntry(r.claims[index].entry)
-	}
-	if r.holdBytes != 0 {
-		t.holdBudget.SetCharge(&r.holdBytes, 0)
 	}
 	r.id, r.state, r.pendingLoadCount, r.claims = 0, stateIdle, 0, r.claims[:0]
 }

@@ -123,6 +123,7 @@ func TestFormat2IntentIsRecovered(t *testing.T) {
 		h.engines[0].leader.log.AddRecord(protocol.RecordIntent, append(format.AppendOutcome(id.AppendTo(nil), &kv.Outcome{Status: kv.StatusCommitted, Timestamp: 1}), 1))
 		expected := int64(5)
 		if isPrepared {
+			h.engines[1].leader.log.AdvanceClock(1)
 			h.engines[1].leader.log.AddRecord(protocol.RecordPrepare, header)
 			expected--
 		}

@@ -56,7 +56,7 @@ type leader struct {
 func newLeader(engine *Engine) *leader {
 	e, peers, rows, state := &engine.env, engine.peers, engine.rows, &engine.state
 	l := &leader{Environment: e, peers: peers, loader: batchlog.NewRowLoader(e, rows)}
-	l.locks = lock.NewTable(e.Term, l.loader)
+	l.locks = lock.NewTable(e.Term, l.loader, hold.GetRowTraits)
 	l.log = batchlog.NewLog(e, l.locks, &state.log)
 	ids, bulkPacer := retention.NewIDExpiry(l.log, &state.log), &flow.BulkPacer{}
 	l.stager = batchlog.NewStager(e, l.log, bulkPacer)

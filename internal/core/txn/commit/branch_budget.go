@@ -19,10 +19,13 @@ const maxReplacedBytes = MaxBranchBytes / 2
 // nothing waits for the budget, so it cannot cause a deadlock.
 type branchBudget struct{ small, bulk branchBytes }
 
-// branchBytes counts the branches of one size class. waiting is the part of total that waits for a lock, and
-// inDoubt the part that is prepared for a silent coordinator.
+// branchTotals sums branchPlan.budgetBytes. waiting is the part of total in branchWaiting, and inDoubt the part that is
+// prepared for a silent coordinator.
+type branchTotals struct{ total, waiting, inDoubt int }
+
+// branchBytes counts the branches of one size class.
 type branchBytes struct {
-	total, waiting, inDoubt int
+	branchTotals
 	// byCoordinator divides total by the coordinators' shards.
 	byCoordinator []int
 }
@@ -37,58 +40,32 @@ func (u *branchBudget) selectCounter(b *branch) *branchBytes {
 	return &u.small
 }
 
-func (u *branchBudget) addBranch(b *branch) {
-	// The request of a restored branch lacks its staged values.
-	valueBytes := 0
-	for index := range b.locks.Steps {
-		valueBytes += len(b.locks.Steps[index].Value)
+// countBranch adds b to the total with a sign of 1, and removes it with -1.
+func (u *branchBudget) countBranch(b *branch, sign int) {
+	counter, byteCount := u.selectCounter(b), sign*int(b.budgetBytes)
+	if counter.byCoordinator == nil {
+		counter.byCoordinator = make([]int, b.participant.Shards.ShardCount)
 	}
-	b.budgetBytes = int32(max(len(b.request), valueBytes))
-	u.selectCounter(b).addBytes(b, int(b.budgetBytes))
+	counter.total += byteCount
+	counter.byCoordinator[b.id.GetShard()] += byteCount
 }
 
-func (c *branchBytes) addBytes(b *branch, byteCount int) {
-	if c.byCoordinator == nil {
-		c.byCoordinator = make([]int, b.participant.Shards.ShardCount)
-	}
-	c.total += byteCount
-	c.byCoordinator[b.id.GetShard()] += byteCount
+func (u *branchBudget) countWaiter(b *branch, sign int) {
+	u.selectCounter(b).waiting += sign * int(b.budgetBytes)
 }
 
-func (u *branchBudget) removeBranch(b *branch) {
-	u.endWait(b)
-	u.setDoubt(b, false)
-	u.selectCounter(b).addBytes(b, -int(b.budgetBytes))
+func (u *branchBudget) countDoubt(b *branch, sign int) {
+	u.selectCounter(b).inDoubt += sign * int(b.budgetBytes)
 }
 
-func (u *branchBudget) setDoubt(b *branch, isInDoubt bool) {
-	counter := u.selectCounter(b)
-	if b.isCountedAsInDoubt {
-		counter.inDoubt -= int(b.budgetBytes)
-	}
-	if b.isCountedAsInDoubt = isInDoubt; isInDoubt {
-		counter.inDoubt += int(b.budgetBytes)
-	}
-}
-
-// beginWait reports whether b may wait for a lock. Waiters get only a part of MaxBranchBytes, so that those of one
+// allowsWait reports whether b may enter branchWaiting. Waiters get only a part of MaxBranchBytes, so that those of one
 // row cannot exclude the branches of other rows. A single waiter is never refused.
-func (u *branchBudget) beginWait(b *branch) bool {
-	u.endWait(b)
-	counter, limit := u.selectCounter(b), MaxBranchBytes/2
+func (u *branchBudget) allowsWait(b *branch) bool {
+	waitingBytes, limit := u.selectCounter(b).waiting, MaxBranchBytes/2
 	if b.budgetBytes <= minimalBranchBytes {
 		limit = MaxBranchBytes * 3 / 4
 	}
-	b.isCountedAsWaiting = true
-	counter.waiting += int(b.budgetBytes)
-	return counter.waiting <= max(limit, int(b.budgetBytes))
-}
-
-func (u *branchBudget) endWait(b *branch) {
-	if b.isCountedAsWaiting {
-		b.isCountedAsWaiting = false
-		u.selectCounter(b).waiting -= int(b.budgetBytes)
-	}
+	return waitingBytes == 0 || waitingBytes+int(b.budgetBytes) <= limit
 }
 
 // isExceededBy reports whether b, which has been added, must be refused.

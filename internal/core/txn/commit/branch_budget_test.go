@@ -12,24 +12,24 @@ import (
 func TestSuccessivePartitionsLeaveOneBranchForEachCoordinator(t *testing.T) {
 	e := &env.Environment{Shards: keyspace.Map{ShardCount: 48}}
 	p := &participant{services: services{Environment: e, peers: peer.NewTable(e)}}
-	request := make([]byte, 1<<20)
 	var branches []*branch
 	// leaveInDoubt prepares branches of coordinator up to the first refusal.
 	leaveInDoubt := func(coordinator keyspace.ShardID, expectedCount int) {
 		t.Helper()
+		firstIndex := len(branches)
 		for index := range expectedCount + 1 {
-			b := &branch{participant: p, id: protocol.NewAttemptID(coordinator, 1, 1), request: request}
-			if p.budget.addBranch(b); p.budget.isExceededBy(b) != (index == expectedCount) {
+			b := &branch{participant: p, branchPlan: branchPlan{id: protocol.NewAttemptID(coordinator, 1, 1), budgetBytes: 1 << 20}}
+			if p.budget.countBranch(b, 1); p.budget.isExceededBy(b) != (index == expectedCount) {
 				t.Fatalf("branch %d of coordinator %d has the wrong verdict, expected %d accepted branches", index, coordinator, expectedCount)
 			}
 			if index < expectedCount {
 				branches = append(branches, b)
 			} else {
-				p.budget.removeBranch(b)
+				p.budget.countBranch(b, -1)
 			}
 		}
-		for _, b := range branches {
-			p.budget.setDoubt(b, true)
+		for _, b := range branches[firstIndex:] {
+			p.budget.countDoubt(b, 1)
 		}
 	}
 	leaveInDoubt(1, 12)
@@ -38,7 +38,8 @@ func TestSuccessivePartitionsLeaveOneBranchForEachCoordinator(t *testing.T) {
 	leaveInDoubt(3, 0)
 	leaveInDoubt(4, 1)
 	for _, b := range branches {
-		p.budget.removeBranch(b)
+		p.budget.countDoubt(b, -1)
+		p.budget.countBranch(b, -1)
 	}
 	branches = nil
 	leaveInDoubt(1, 12)

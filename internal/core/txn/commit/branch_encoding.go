@@ -11,7 +11,7 @@ import (
 // appendBranchRequest appends what shard must lock: the owner, flags, and a list of elements that runs to
 // the end of the message. protocol.ReadBranchRequest decodes it.
 func (t *transaction) appendBranchRequest(buffer []byte, shard keyspace.ShardID, owner lock.Owner) []byte {
-	buffer = codec.AppendFlags(format.AppendOwner(buffer, owner), t.hasReads(), t.isPinned, t.allowsDeferral, t.isInternal(), t.locks.IsDryRun, t.locks.IsHoldLookup)
+	buffer = protocol.BranchHeader{Owner: owner, Purpose: t.purpose, OnFailure: t.onFailure, AllowsDeferral: t.deferral != deferralOff, IsPinned: t.isPinned}.AppendTo(buffer)
 	if shard == t.outcomeShard {
 		buffer = codec.AppendBytes(append(buffer, protocol.ElementOutcomeRow), t.outcomeKey)
 	}
@@ -31,13 +31,13 @@ func (t *transaction) appendBranchRequest(buffer []byte, shard keyspace.ShardID,
 
 // appendRequest appends the branch request for a prepare record, which refers to the staged values.
 func (b *branch) appendRequest(buffer []byte) []byte {
-	if buffer = format.AppendOwner(buffer, protocol.YoungestOwner); b.staged == nil {
+	if b.staged == nil {
 		r := codec.NewReader(b.request)
 		format.ReadOwner(&r)
-		return append(buffer, r.ReadRest()...)
+		return append(format.AppendOwner(buffer, protocol.YoungestOwner), r.ReadRest()...)
 	}
 	locks, values := &b.locks, b.staged.GetValues()
-	buffer = codec.AppendFlags(buffer, locks.HoldsOnFailure, locks.IsPinnedElsewhere, locks.AwaitsVotes, b.isInternal, locks.IsDryRun, locks.IsHoldLookup)
+	buffer = protocol.BranchHeader{Owner: protocol.YoungestOwner, Purpose: locks.Purpose, OnFailure: locks.Policy.OnFailure, IsPinned: b.isPinned}.AppendTo(buffer)
 	if locks.OutcomeKey != "" {
 		buffer = codec.AppendBytes(append(buffer, protocol.ElementOutcomeRow), locks.OutcomeKey)
 	}

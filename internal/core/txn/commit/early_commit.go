@@ -3,7 +3,6 @@ package commit
 import (
 	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/base/mutation"
-	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
@@ -17,7 +16,7 @@ import (
 
 // HandleWaiter asks for an early commit, unless the attempt can have no intent.
 func (b *branch) HandleWaiter() {
-	if !b.locks.IsBlock && !b.locks.IsPinnedElsewhere && !b.isInternal && !b.locks.HasFailed() && b.staged == nil {
+	if !b.isBlock() && !b.isPinned && !b.isInternal() && !b.locks.HasFailed() && b.staged == nil {
 		b.sendQuery()
 	}
 }
@@ -34,6 +33,13 @@ func (t *transaction) sendEarlyCommits(timestamp uint64) {
 	}
 }
 
+// answerQueryEarly answers a query about an attempt whose decision is in d, and not durable yet.
+func (c *coordinator) answerQueryEarly(from wire.Address, id protocol.AttemptID, d *delivery) {
+	if result, _ := d.findResult(id); result.IsImplicit || mutation.IsActive("early-commit-of-two-rounds") && result.IsCommitted {
+		c.sendEarlyCommit(from, id, result.Timestamp)
+	}
+}
+
 func (c *coordinator) sendEarlyCommit(to wire.Address, id protocol.AttemptID, timestamp uint64) {
 	c.SendMessage(to, codec.AppendUint(c.BeginMessage(protocol.KindEarlyCommit, id), timestamp))
 }
@@ -44,8 +50,8 @@ func (p *participant) handleEarlyCommit(id protocol.AttemptID, r *codec.Reader) 
 		return
 	}
 	p.Counters.EarlyCommits++
-	b.applyDecision(&result)
-	b.request = codec.AppendFlags(format.AppendOwner(b.request[:0], protocol.YoungestOwner))
+	b.releaseLocks(&result)
+	b.request = protocol.BranchHeader{Owner: protocol.YoungestOwner}.AppendTo(b.request[:0])
 	b.locks.Reset()
 	b.locks.Handler = b
 	p.locks.BuildClaims(&b.locks)

@@ -16,38 +16,28 @@ import (
 // reserveBlocks replaces the vote of shard with charges and returns true, if blocks have all that t needs of shard.
 // A recall wounds regardless of age, so only a first attempt uses blocks.
 func (t *transaction) reserveBlocks(shard keyspace.ShardID) bool {
-	if t.attemptCount > 1 || shard == t.outcomeShard || t.hasReadsOn(shard) && !mutation.IsActive("block-replaces-validation") {
+	if t.number > 1 || shard == t.outcomeShard || t.hasReadsOn(shard) && !mutation.IsActive("block-replaces-validation") {
 		return false
 	}
 	return t.coordinator.features.Escrow.ReserveUnits(&t.charges, shard, t.operations, t.keyShards)
 }
 
-// settleCharges ends the reservations of an attempt whose result is in the open batch, or that no leader can commit.
+// settleCharges ends the reservations of an attempt whose result is in the open batch, or, with a nil result, that no leader can commit.
 func (c *coordinator) settleCharges(charges *[]protocol.Charge, result *protocol.DecisionResult) {
-	if len(*charges) > 0 {
+	switch {
+	case len(*charges) == 0:
+		return
+	case result == nil:
+		c.features.Escrow.SettleCharges(*charges, false, 0)
+	default:
 		c.features.Escrow.SettleCharges(*charges, result.IsCommitted, result.Timestamp)
-		*charges = (*charges)[:0]
 	}
+	*charges = (*charges)[:0]
 }
 
 func (c *coordinator) handleOffer(shard keyspace.ShardID, id protocol.AttemptID) {
 	if t := c.findTransaction(id); t != nil {
 		c.features.Escrow.HandleOffer(shard, t.operations, t.keyShards)
-	}
-}
-
-// updateBlockDoubts gives each block the highest doubt of the recoveries that have a charge in it.
-func (table *recoveryTable) updateBlockDoubts() {
-	doubts := map[protocol.AttemptID]kv.RefusalReason{}
-	for _, attempt := range table.recoveries {
-		for _, charge := range attempt.charges {
-			doubts[charge.BlockID] = max(doubts[charge.BlockID], attempt.doubt)
-		}
-	}
-	for _, attempt := range table.recoveries {
-		for _, charge := range attempt.charges {
-			table.features.Escrow.SetDoubt(charge, doubts[charge.BlockID])
-		}
 	}
 }
 
@@ -104,7 +94,7 @@ func (b *branch) grantBlock() {
 // up for a lost message.
 func (b *branch) recallBlock() {
 	p := b.participant
-	if b.locks.IsBlock && !b.isRecalled {
+	if b.isBlock() && !b.isRecalled {
 		b.isRecalled = true
 		p.Counters.BlockRecalls++
 		p.locks.SuspendBlocks(&b.locks)

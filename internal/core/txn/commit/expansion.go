@@ -27,23 +27,21 @@ func (t *transaction) getHoldShard(operation *kv.Operation) keyspace.ShardID {
 	}
 }
 
-// acceptsHoldRows reports whether a loaded request may keep its hold rows. Committed extensions occupy the log until
-// they are applied, so its size counts too.
-func (s *services) acceptsHoldRows(request *lock.Request) bool {
-	byteCount, isAccepted := s.locks.ChargeHoldRows(request)
-	return isAccepted && (byteCount < flow.BulkBytes || s.log.CountSealedBytes() < flow.MaxHoldBytes)
+// chargeHoldRows sets charge to the size of the hold rows of a loaded request, until releaseHoldRows, and reports whether the request may keep
+// them. Committed extensions occupy the log until they are applied, so its size counts too.
+func (s *services) chargeHoldRows(request *lock.Request, charge *int32) (isAccepted bool) {
+	byteCount := s.locks.CountControlBytes(request)
+	return s.holdBudget.SetCharge(charge, byteCount) && (byteCount < flow.BulkBytes || s.log.CountSealedBytes() < flow.MaxHoldBytes)
+}
+
+func (s *services) releaseHoldRows(charge *int32) {
+	if *charge != 0 {
+		s.holdBudget.SetCharge(charge, 0)
+	}
 }
 
 // isInternal reports whether the transaction has no client and no outcome row.
 func (t *transaction) isInternal() bool { return t.replyTo.Method == env.MethodInternal }
-
-// needsTwoRounds reports whether the attempt is a hold lookup, which would withdraw an intent, has no outcome row, or needs a
-// protocol.DecisionResult.TimeoutStart, which a later leader could not derive from an intent.
-func (t *transaction) needsTwoRounds() bool {
-	return t.expansion != nil && (t.expansion.IsLookingUpHold() || t.isInternal() || t.expansion.HasTimeouts())
-}
-
-func (t *transaction) hasHoldTimeouts() bool { return t.expansion != nil && t.expansion.HasTimeouts() }
 
 // setHoldDeadlines starts the timeouts of a transaction that commits now, in the operations for feeds.
 func (t *transaction) setHoldDeadlines() (timeoutStart int64) {
@@ -52,10 +50,6 @@ func (t *transaction) setHoldDeadlines() (timeoutStart int64) {
 		format.SetHoldDeadline(&t.operations[index], timeoutStart, time.Time{})
 	}
 	return timeoutStart
-}
-
-func (t *transaction) mayRetryFailure() bool {
-	return t.expansion != nil && t.expansion.MayRetryFailure()
 }
 
 // expandHolds sets the operations and voters of the next attempt.
@@ -67,33 +61,34 @@ func (t *transaction) expandHolds() {
 	t.findVoters()
 }
 
-// reviewExpansion precedes the decision. It returns true if it has begun another attempt or ended the transaction instead.
-func (t *transaction) reviewExpansion() (isHandled bool) {
-	review := t.expansion.ReviewAttempt(t.operations, &t.failure, &t.failureTimestamp)
+// reviewAttempt precedes the decision.
+func (t *transaction) reviewAttempt() Review {
+	if t.expansion == nil {
+		return ReviewDecide
+	}
+	return t.expansion.ReviewAttempt(t.operations, &t.failure, &t.failureTimestamp)
+}
+
+// applyReview ends an attempt in phaseDeciding.
+func (t *transaction) applyReview(review Review) {
 	//exhaustive:enforce
 	switch review {
 	case ReviewDecide:
+		t.decideOutcome()
 	case ReviewAbandon:
-		t.abortAttempt(true)
+		t.abortAttempt(endAbort)
 		t.finishRequest()
 	case ReviewRefuse:
-		if t.intent != nil {
-			t.withdrawIntent((*transaction).sendExpansionRefusal)
-		} else {
-			t.sendExpansionRefusal()
-		}
+		t.answerWithoutDecision(t.expansion.GetRefusal())
 	case ReviewRetry:
-		t.abortAttempt(false)
-		if t.expansion.IsLookingUpHold() {
-			t.attemptCount--
+		t.abortAttempt(endRetry)
+		if t.expandHolds(); t.purpose == lock.PurposeLookup {
+			t.beginAttempt(t.number)
+		} else {
+			t.beginAttempt(t.number + 1)
 		}
-		t.expandHolds()
-		t.beginAttempt()
 	}
-	return review != ReviewDecide
 }
-
-func (t *transaction) sendExpansionRefusal() { t.answerWithoutDecision(t.expansion.GetRefusal()) }
 
 // StartInternalTransaction runs a transaction that has no client and no outcome row. It neither waits for the limits of admission nor counts
 // in them, so the caller must bound the number of such transactions.

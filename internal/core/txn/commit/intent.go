@@ -1,11 +1,13 @@
 package commit
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/txn/admission"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
 	"github.com/puckett-rail/puckett/internal/core/wire"
@@ -29,37 +31,54 @@ type intent struct {
 	ownVote, highestVote uint64
 	// batch adds the record.
 	batch uint64
-	// isSuspended is true while the attempt waits for a batch. It then ignores every event.
-	isSuspended bool
 }
 
-// suspension continues an attempt once a batch is applied.
+// suspension continues an attempt in phaseSyncingIntent or phaseWithdrawing once a batch is applied.
 type suspension struct {
 	transaction *transaction
 	batch       uint64
 	resume      func(*transaction)
-	// isWithdrawal is true if the batch removes the intent.
-	isWithdrawal bool
 }
 
-// canLogIntent reports whether an attempt that has sent its prepares needs nothing but their votes.
-func (t *transaction) canLogIntent() bool {
-	return t.holdsOutcomeRow && t.hasOwnVerdict && !t.locks.HasFailed() && !t.locks.HasPredecessor() && t.staged == nil && !t.needsTwoRounds() && !t.locks.IsDryRun &&
-		t.pendingVoteCount > 0 && !slices.ContainsFunc(t.voters, func(p voter) bool { return p.state == voterIdle }) &&
-		kv.ValidateUnusedTransactionID(t.getTransactionID()) == nil
+func (a *attempt) isSuspended() bool { return a.phase > phaseIntent }
+
+// canUseIntent reports whether a later leader could derive the commit of the planned attempt from an intent and the votes. A bulk
+// one would log its counters twice, and a wounded one is likely to withdraw, which keeps its locks for another round.
+func (t *transaction) canUseIntent(plan *attemptPlan) bool {
+	if plan.number > 1 || plan.purpose != lock.PurposeCommit || t.locks.OutcomeKey == "" || t.staged != nil || t.ticket.GetClass() == admission.ClassBulk {
+		return false
+	}
+	for index := range t.operations {
+		if !isIntentOperation(t.operations[index].Kind) {
+			return false
+		}
+	}
+	return kv.ValidateUnusedTransactionID(t.getTransactionID()) == nil
 }
 
-// prefersOneRound excludes the attempts that an intent would harm, although it would be safe. A recovery could
-// strand the lock of a hot key. A transaction that has waited for a lock or been wounded is likely to
-// withdraw, and then keeps its locks for another round. A bulk one would log its counters twice.
-func (t *transaction) prefersOneRound() bool {
-	isContended := t.isPinned || t.attemptCount > 1 || t.ticket.GetClass() == admission.ClassLockWait
-	return !isContended && t.ticket.GetClass() != admission.ClassBulk && t.coordinator.Options.CommitRounds == 1
+// isIntentOperation lists the operations whose result needs nothing of the decision but its timestamp. Any other takes two rounds.
+func isIntentOperation(kind kv.OperationKind) bool {
+	switch kind {
+	case kv.OperationPut, kv.OperationPutCounter, kv.OperationAdd, kv.OperationSetBounds, kv.OperationDelete,
+		kv.OperationCheckAbsent, kv.OperationCheckExists, kv.OperationCheckVersion, kv.OperationConfirmHold, kv.OperationReleaseHold:
+		return true
+	default:
+		return false
+	}
+}
+
+// logIntentIfUseful follows the prepares of an attempt with allowsIntent. It logs an intent if the attempt needs nothing but
+// their votes, and is not contended: a recovery could strand the lock of a hot key, and an attempt that has waited is likely to withdraw.
+func (t *transaction) logIntentIfUseful() {
+	needsOnlyVotes := t.phase == phasePreparing && t.pendingVoteCount > 0 && !t.locks.HasFailed() && !t.locks.HasPredecessor()
+	if isContended := t.isPinned || t.ticket.GetClass() == admission.ClassLockWait; needsOnlyVotes && !isContended {
+		t.logIntent()
+	}
 }
 
 // getCommitOutcome returns the outcome of a commit at timestamp.
 func (t *transaction) getCommitOutcome(timestamp uint64) kv.Outcome {
-	outcome := kv.Outcome{Status: kv.StatusCommitted, Timestamp: timestamp, AttemptCount: t.attemptCount}
+	outcome := kv.Outcome{Status: kv.StatusCommitted, Timestamp: timestamp, AttemptCount: int(t.number)}
 	t.describeRequest(&outcome)
 	return outcome
 }
@@ -73,8 +92,8 @@ func (t *transaction) getRejectionOutcome() kv.Outcome {
 func (t *transaction) logIntent() {
 	c := t.coordinator
 	ownVote := c.log.TakeTimestamp()
-	t.intent = &t.intentBuffer
-	*t.intent = intent{ownVote: ownVote, highestVote: ownVote, batch: c.log.GetOpenSequence()}
+	t.setPhase(phaseIntent)
+	t.intent = intent{ownVote: ownVote, highestVote: ownVote, batch: c.log.GetOpenSequence()}
 	c.Scratch = t.appendIntentRecord(c.Scratch[:0])
 	t.intent.recordIndex = c.log.AddRecord(protocol.RecordIntent, c.Scratch)
 	c.log.ScheduleBatch(0)
@@ -85,7 +104,7 @@ func (t *transaction) logIntent() {
 // counted after a withdrawal: its participant could still prepare a late copy of the request.
 func (t *transaction) acceptIntentVote(p *voter, v *protocol.Vote) bool {
 	switch {
-	case t.intent.isSuspended:
+	case t.isSuspended():
 		return false
 	case v.Kind == protocol.VotePrepared:
 		t.intent.highestVote = max(t.intent.highestVote, v.Timestamp)
@@ -110,7 +129,7 @@ func (t *transaction) acceptIntentVote(p *voter, v *protocol.Vote) bool {
 // withdrawIntent calls resume once the attempt is durably one of two rounds. It does nothing if the
 // attempt is already suspended, since that ends it too.
 func (t *transaction) withdrawIntent(resume func(*transaction)) {
-	if t.intent.isSuspended {
+	if t.isSuspended() {
 		return
 	}
 	c := t.coordinator
@@ -121,12 +140,12 @@ func (t *transaction) withdrawIntent(resume func(*transaction)) {
 	if mutation.IsActive("abort-before-withdrawal-is-durable") {
 		batch = t.intent.batch
 	}
-	c.suspendAttempt(suspension{transaction: t, batch: batch, resume: resume, isWithdrawal: true})
+	t.suspendAttempt(phaseWithdrawing, batch, resume)
 }
 
-func (c *coordinator) suspendAttempt(s suspension) {
-	s.transaction.intent.isSuspended = true
-	c.suspensions = append(c.suspensions, s)
+func (t *transaction) suspendAttempt(phase attemptPhase, batch uint64, resume func(*transaction)) {
+	t.setPhase(phase)
+	t.coordinator.suspensions = append(t.coordinator.suspensions, suspension{transaction: t, batch: batch, resume: resume})
 }
 
 // resumeAttempts continues the suspended attempts whose batch is applied. They may suspend others.
@@ -139,8 +158,13 @@ func (c *coordinator) resumeAttempts() {
 			keptCount++
 			continue
 		}
-		if s.isWithdrawal {
-			s.transaction.intent = nil
+		switch t := s.transaction; {
+		case t.phase == phaseSyncingIntent:
+			t.setPhase(phaseIntent)
+		case t.decisionTimestamp != 0:
+			t.setPhase(phaseDeciding)
+		default:
+			t.setPhase(phasePreparing)
 		}
 		s.resume(s.transaction)
 		c.locks.DispatchEvents()
@@ -148,18 +172,35 @@ func (c *coordinator) resumeAttempts() {
 	c.suspensions = slices.Delete(c.suspensions, keptCount, len(c.suspensions))
 }
 
+// decideIntent is decideAttempt for an attempt with an intent.
+func (t *transaction) decideIntent() {
+	switch {
+	case t.failure.Reason == kv.FailureNone:
+		t.commitIntent()
+	case t.hasReads():
+		// The participants keep the reads locked until they receive the rejection as a decision.
+		t.withdrawIntent((*transaction).decideAttempt)
+	case t.deferDecision(t.takeDecisionTimestamp()):
+	default:
+		if review := t.reviewAttempt(); review == ReviewDecide {
+			t.rejectIntent()
+		} else {
+			t.withdrawIntent(func(t *transaction) { t.applyReview(review) })
+		}
+	}
+}
+
 // commitIntent ends an attempt whose participants have all prepared.
 func (t *transaction) commitIntent() {
 	c := t.coordinator
 	if !c.log.IsApplied(t.intent.batch) && !mutation.IsActive("answer-before-intent-is-durable") {
-		c.suspendAttempt(suspension{transaction: t, batch: t.intent.batch, resume: (*transaction).commitIntent})
+		t.suspendAttempt(phaseSyncingIntent, t.intent.batch, (*transaction).commitIntent)
 		return
 	}
-	t.intent.isSuspended = false
 	timestamp, isImplicit := protocol.GetImplicitTimestamp(t.intent.ownVote, t.intent.highestVote)
 	if !isImplicit {
 		c.log.ForgetRecord(t.intent.recordIndex)
-		t.intent = nil
+		t.setPhase(phasePreparing)
 		t.decideAttempt()
 		return
 	}
@@ -175,7 +216,10 @@ func (t *transaction) commitIntent() {
 	c.SendResponse(t.replyTo, &response)
 	t.sendEarlyCommits(timestamp)
 	c.admission.ReturnTicket(&t.ticket, true)
-	t.logDecision(&response.Outcome, timestamp)
+	result := t.recordResult(&response.Outcome, timestamp)
+	result.HasCommitRecord = true
+	c.decisions.commitIntent(t.id, t.voters, t.intent.recordIndex, timestamp)
+	t.finishDecision(&result)
 }
 
 // rejectIntent logs a participant's failure as the outcome, in the batch that withdraws the intent. A
@@ -195,7 +239,7 @@ func (t *transaction) answerRejection() {
 	c := t.coordinator
 	response := wire.Response{IsCongested: t.ticket.IsCongested(), Outcome: t.getRejectionOutcome()}
 	c.SendResponse(t.replyTo, &response)
-	t.abortAttempt(true)
+	t.abortAttempt(endAbort)
 	c.admission.ReturnTicket(&t.ticket, true)
 	t.releaseMemory()
 }
@@ -222,4 +266,43 @@ func (t *transaction) appendIntentRecord(buffer []byte) []byte {
 		}
 	}
 	return record.AppendTo(buffer)
+}
+
+// commitIntent is addDecision for a commit whose intent record becomes the decision record.
+func (table *decisionTable) commitIntent(id protocol.AttemptID, voters []voter, index protocol.RecordIndex, timestamp uint64) {
+	group, result := table.getOpenGroup(), protocol.DecisionResult{Timestamp: timestamp, IsCommitted: true, IsImplicit: true}
+	table.Scratch = result.AppendTo(table.Scratch[:0])
+	for _, p := range voters {
+		if p.state == voterPrepared {
+			table.queueResult(group, p.shard, id, table.Scratch)
+		}
+	}
+	group.recordIndexes = append(group.recordIndexes, index)
+	table.log.CommitRecord(index, timestamp)
+}
+
+// checkIntent is the part of Manager.CheckInvariants for one round.
+func (t *transaction) checkIntent(owners recordOwners) error {
+	isQueued := slices.ContainsFunc(t.coordinator.suspensions, func(s suspension) bool { return s.transaction == t })
+	switch {
+	case isQueued != t.isSuspended():
+		return fmt.Errorf("its presence among the suspensions is %t", isQueued)
+	case !t.hasIntent() || t.phase == phaseWithdrawing:
+		return nil
+	case !t.allowsIntent || t.locks.HasFailed() || t.locks.HasPredecessor():
+		return fmt.Errorf("it has an intent with the plan %+v and the own failure %v, or before its predecessor's decision", t.attemptPlan, t.locks.Failure.Reason)
+	}
+	return owners.addOwner(t.intent.recordIndex, t.id)
+}
+
+// GetIntentVote returns the coordinator's vote on an attempt of this term, if that is undecided and has an intent.
+func (m *Manager) GetIntentVote(id protocol.AttemptID) (timestamp uint64, hasIntent bool) {
+	if t := m.coordinator.findTransaction(id); t != nil && t.hasIntent() {
+		return t.intent.ownVote, true
+	}
+	return 0, false
+}
+
+func (t *transaction) mayRetryFailure() bool {
+	return t.expansion != nil && t.expansion.MayRetryFailure()
 }

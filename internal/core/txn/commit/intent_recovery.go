@@ -2,6 +2,7 @@ package commit
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
@@ -71,7 +72,7 @@ func (table *recoveryTable) restoreIntent(index protocol.RecordIndex, body []byt
 	attempt.charges = logged.Charges
 	table.features.Escrow.RestoreCharges(attempt.charges)
 	if logged.BranchRequest != nil {
-		if own, err := table.participant.newBranch(attempt.id, logged.BranchRequest, nil); err != nil {
+		if own, err := table.participant.newBranch(branchPlan{id: attempt.id, isRestored: true}, logged.BranchRequest, nil); err != nil {
 			r.Fail()
 		} else {
 			table.participant.addRestoredBranch(own, index, attempt.outcome.Timestamp)
@@ -135,7 +136,7 @@ func (p *participant) handleInquiry(from wire.Address, id protocol.AttemptID, r 
 		p.log.AdvanceClock(fence)
 	}
 	answer := protocol.Vote{Kind: protocol.VoteAbsent}
-	if b := p.findBranch(id); b != nil && b.locks.IsHolding() && (!b.locks.HasFailed() || mutation.IsActive("inquiry-ignores-failed-guard")) {
+	if b := p.findBranch(id); b != nil && b.isPrepared() && (!b.locks.HasFailed() || mutation.IsActive("inquiry-ignores-failed-guard")) {
 		answer, b.reportedDoubt = protocol.Vote{Kind: protocol.VotePrepared, Timestamp: b.voteTimestamp}, doubt
 	}
 	p.Scratch = answer.AppendTo(p.Scratch[:0])
@@ -186,7 +187,7 @@ func (table *recoveryTable) commitAttempt(attempt *recovery, timestamp uint64) {
 	result := protocol.DecisionResult{Timestamp: timestamp, IsCommitted: true, Outcome: format.AppendOutcome(nil, &attempt.outcome)}
 	table.Counters.RecoveredAdditions += uint64(len(attempt.charges))
 	if mutation.IsActive("recovery-spends-no-block") {
-		table.coordinator.settleCharges(&attempt.charges, &protocol.DecisionResult{})
+		table.coordinator.settleCharges(&attempt.charges, nil)
 	}
 	table.coordinator.settleCharges(&attempt.charges, &result)
 	table.decisions.addDecision(attempt.id, attempt.voters, table.Shard, &result)
@@ -219,8 +220,36 @@ func (table *recoveryTable) abortAttempt(attempt *recovery) {
 func (table *recoveryTable) removeAborted(batch uint64) {
 	table.recoveries = slices.DeleteFunc(table.recoveries, func(attempt *recovery) bool {
 		if attempt.abortBatch == batch {
-			table.coordinator.settleCharges(&attempt.charges, &protocol.DecisionResult{})
+			table.coordinator.settleCharges(&attempt.charges, nil)
 		}
 		return attempt.abortBatch == batch
 	})
+}
+
+// updateBlockDoubts gives each block the highest doubt of the recoveries that have a charge in it.
+func (table *recoveryTable) updateBlockDoubts() {
+	doubts := map[protocol.AttemptID]kv.RefusalReason{}
+	for _, attempt := range table.recoveries {
+		for _, charge := range attempt.charges {
+			doubts[charge.BlockID] = max(doubts[charge.BlockID], attempt.doubt)
+		}
+	}
+	for _, attempt := range table.recoveries {
+		for _, charge := range attempt.charges {
+			table.features.Escrow.SetDoubt(charge, doubts[charge.BlockID])
+		}
+	}
+}
+
+// IsRecovering reports whether an intent of an earlier term is undecided. Its client may have been told of a commit
+// whose timestamp is above this leader's clock.
+func (m *Manager) IsRecovering() bool { return len(m.coordinator.recoveries.recoveries) > 0 }
+
+// GetLowestRecoveryVote returns a timestamp that is below the commit of every intent of an earlier term, or math.MaxUint64.
+func (m *Manager) GetLowestRecoveryVote() uint64 {
+	lowest := uint64(math.MaxUint64)
+	for _, attempt := range m.coordinator.recoveries.recoveries {
+		lowest = min(lowest, attempt.outcome.Timestamp)
+	}
+	return lowest
 }

@@ -3,6 +3,7 @@ package commit
 import (
 	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/txn/admission"
 	"github.com/puckett-rail/puckett/internal/core/txn/env"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
@@ -12,43 +13,47 @@ import (
 
 // decideIfReady takes the next step of the attempt, unless that needs another vote or verdict.
 func (t *transaction) decideIfReady() {
-	if t.hasDeferredVoter {
+	if t.deferral == deferralUsed {
 		t.resumeDeferredVoters()
 	}
-	hasOwnVerdict := t.hasOwnVerdict || mutation.IsActive("decide-before-own-units")
-	// An internal transaction waits for all votes, so that one attempt finds the failures of every shard.
-	switch {
-	case t.holdsOutcomeRow && (t.isRejectedWithoutLocks() && !t.isInternal() || hasOwnVerdict && t.pendingVoteCount == 0 && !t.locks.HasPredecessor()):
+	switch isReady := t.isReadyToDecide(); {
+	case isReady && t.hasIntent():
+		t.decideIntent()
+	case isReady:
 		t.decideAttempt()
 	case t.isWounded && t.awaitsOwnUnits():
 		t.HandleWound()
-	case !t.hasOwnVerdict && t.locks.AwaitsVotes:
+	case t.phase == phaseDeferred && t.locks.AwaitsVotes():
 		t.resumeOwnRequest()
 	}
 }
 
-// decideAttempt ends an attempt that has all the votes that it needs.
+func (t *transaction) isReadyToDecide() bool {
+	switch {
+	case !t.holdsOutcomeRow():
+		return false
+	// An internal transaction waits for all votes, so that one attempt finds the failures of every shard.
+	case t.isRejectedWithoutLocks() && !t.isInternal():
+		return true
+	default:
+		return t.pendingVoteCount == 0 && (t.hasOwnVerdict() || mutation.IsActive("decide-before-own-units")) && !t.locks.HasPredecessor()
+	}
+}
+
+// decideAttempt ends an attempt without an intent that has all the votes that it needs.
 func (t *transaction) decideAttempt() {
-	if t.intent != nil && t.failure.Reason == kv.FailureNone {
-		t.commitIntent()
-		return
-	}
-	if t.intent != nil && t.hasReads() {
-		// The participants keep the reads locked until they receive the rejection as a decision.
-		t.withdrawIntent((*transaction).decideAttempt)
-		return
-	}
 	switch err := kv.ValidateUnusedTransactionID(t.getTransactionID()); {
 	case err != nil && !t.isInternal():
 		t.answerWithoutDecision(env.NewInvalidResponse(err))
-	case t.locks.IsDryRun && t.failure.Reason == kv.FailureNone && !mutation.IsActive("trial-commits"):
+	case t.purpose == lock.PurposeDryRun && t.failure.Reason == kv.FailureNone && !mutation.IsActive("trial-commits"):
 		t.repeatAfterDryRun()
-	case t.deferDecision(t.takeDecisionTimestamp()):
-	case t.expansion != nil && t.reviewExpansion():
-	case t.intent != nil:
-		t.rejectIntent()
 	default:
-		t.decideOutcome()
+		if t.phase != phaseDeciding {
+			t.setPhase(phaseDeciding)
+		}
+		if !t.deferDecision(t.takeDecisionTimestamp()) {
+			t.applyReview(t.reviewAttempt())
+		}
 	}
 }
 
@@ -56,8 +61,8 @@ func (t *transaction) decideAttempt() {
 func (t *transaction) repeatAfterDryRun() {
 	t.coordinator.Counters.PassedDryRuns++
 	t.hasPassedDryRun = true
-	t.abortAttempt(false)
-	t.beginAttempt()
+	t.abortAttempt(endRetry)
+	t.beginAttempt(t.number + 1)
 }
 
 // takeDecisionTimestamp returns the same timestamp throughout an attempt that has all the votes that it needs.
@@ -84,7 +89,7 @@ func (t *transaction) deferDecision(timestamp uint64) (isDeferred bool) {
 func (t *transaction) decideOutcome() {
 	c := t.coordinator
 	timestamp := t.takeDecisionTimestamp()
-	response := wire.Response{IsCongested: t.ticket.IsCongested(), Outcome: kv.Outcome{Timestamp: timestamp, AttemptCount: t.attemptCount, Failure: t.failure}}
+	response := wire.Response{IsCongested: t.ticket.IsCongested(), Outcome: kv.Outcome{Timestamp: timestamp, AttemptCount: int(t.number), Failure: t.failure}}
 	outcome := &response.Outcome
 	switch {
 	case t.replyTo.Method == wire.MethodResolve:
@@ -108,7 +113,7 @@ func (t *transaction) decideOutcome() {
 		outcome.Timestamp = t.failureTimestamp
 		for index := range t.voters {
 			if p := &t.voters[index]; !t.needsVote(p) {
-				t.abortVoter(p, false)
+				t.abortVoter(p, endRetry)
 			}
 		}
 	}
@@ -122,7 +127,9 @@ func (t *transaction) decideOutcome() {
 		c.log.RespondAfterBatch(t.replyTo, &response)
 	}
 	c.admission.ReturnTicketAfterBatch(&t.ticket)
-	t.logDecision(outcome, timestamp)
+	result := t.recordResult(outcome, timestamp)
+	c.decisions.addDecision(t.id, t.voters, t.outcomeShard, &result)
+	t.finishDecision(&result)
 }
 
 // describeRequest sets the fields of outcome that tell a retry from another request with the same ID.
@@ -138,7 +145,7 @@ func (t *transaction) recordResult(outcome *kv.Outcome, timestamp uint64) protoc
 	if t.isInternal() {
 		result.Outcome = nil
 	}
-	if result.IsCommitted && t.hasHoldTimeouts() {
+	if result.IsCommitted && t.hasTimeouts {
 		result.TimeoutStart = t.setHoldDeadlines()
 		result.VotingDuration = max(c.GetTime()-t.ticket.GetPrepareTime(), 1)
 	}
@@ -151,22 +158,10 @@ func (t *transaction) recordResult(outcome *kv.Outcome, timestamp uint64) protoc
 	return result
 }
 
-// logDecision logs outcome together with the coordinator's own writes, and ends the transaction. With an
-// intent, outcome is a commit.
-func (t *transaction) logDecision(outcome *kv.Outcome, timestamp uint64) {
+// finishDecision adds the coordinator's own writes to the batch that has the decision, and ends the transaction.
+func (t *transaction) finishDecision(result *protocol.DecisionResult) {
 	c := t.coordinator
-	result := t.recordResult(outcome, timestamp)
-	c.settleCharges(&t.charges, &result)
-	if result.HasCommitRecord = t.intent != nil; result.HasCommitRecord {
-		c.decisions.commitIntent(t.id, t.voters, t.intent.recordIndex, timestamp)
-	} else {
-		c.decisions.addDecision(t.id, t.voters, t.outcomeShard, &result)
-	}
-	if t.locks.IsHoldLookup {
-		c.features.AdvisoryLocks.ReleaseAdvisoryLocks(t.owner)
-	}
-	c.writer.applyDecision(&t.locks, &result, true)
-	c.transactions.Remove(t.id.GetHash(), t)
+	t.finishAttempt(endDecision, result)
 	t.releaseMemory()
 	c.log.SealIfFull()
 }
@@ -174,7 +169,7 @@ func (t *transaction) logDecision(outcome *kv.Outcome, timestamp uint64) {
 // answerDuplicate answers with the outcome that an earlier request recorded.
 func (t *transaction) answerDuplicate(outcome kv.Outcome) {
 	t.coordinator.Counters.Duplicates++
-	outcome.IsDuplicate, outcome.AttemptCount = true, t.attemptCount
+	outcome.IsDuplicate, outcome.AttemptCount = true, int(t.number)
 	response := wire.Response{Outcome: outcome}
 	switch {
 	case t.replyTo.Method != wire.MethodCommit, outcome.Status == kv.StatusAborted, outcome.RequestHash == t.requestHash:
@@ -189,6 +184,6 @@ func (t *transaction) answerDuplicate(outcome kv.Outcome) {
 // answerWithoutDecision ends the request with a response that depends on the state of its outcome row.
 func (t *transaction) answerWithoutDecision(response *wire.Response) {
 	t.coordinator.log.RespondAfterBatch(t.replyTo, response)
-	t.abortAttempt(true)
+	t.abortAttempt(endAbort)
 	t.finishRequest()
 }

@@ -28,7 +28,7 @@ func (t *transaction) beginStaging() bool {
 	}
 	t.staged = c.stager.BeginStaging(values, func() {
 		t.ticket.SetStartTime(c.Now)
-		t.beginAttempt()
+		t.beginAttempt(1)
 	}, func() { c.SendNotLeader(t.replyTo) })
 	return t.staged != nil
 }

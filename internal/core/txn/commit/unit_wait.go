@@ -16,13 +16,24 @@ import (
 // An attempt that fails in step 1 has thus kept no unit from another. One without reads takes its shared and
 // exclusive locks on contended keys in the same way. See journal/scarce-units.md.
 
+// deferralStep says whether participants may answer with protocol.VoteDeferred.
+type deferralStep uint8
+
+const (
+	// deferralOff is steps 2 and 3, and all of an attempt with at most one guard.
+	deferralOff deferralStep = iota
+	// deferralAllowed is step 1 until a participant defers, and deferralUsed the rest of it.
+	deferralAllowed
+	deferralUsed
+)
+
 // waitForUnits prepares the other shards while the coordinator's own request stays in its queue, where it can
 // be rejected at any time.
 func (t *transaction) waitForUnits() {
 	if t.locks.NeedsUnits() {
 		t.beginLongWait(admission.ClassUnitWait)
 	}
-	if t.sendPrepares() {
+	if t.setPhase(phaseDeferred); t.sendPrepares() {
 		t.decideIfReady()
 	}
 }
@@ -30,7 +41,7 @@ func (t *transaction) waitForUnits() {
 // hasTakenUnitsEarly reports whether a first attempt holds units of its coordinator's shard that have become scarce
 // since. It must not keep them through a wait on another shard, and its next attempt takes them last.
 func (t *transaction) hasTakenUnitsEarly() bool {
-	return t.attemptCount == 1 && t.locks.IsHolding() && t.locks.TakesScarceUnits()
+	return t.number == 1 && t.locks.IsHolding() && t.locks.TakesScarceUnits()
 }
 
 // countOpenGuards returns the number of participants with guards whose result is unknown.
@@ -46,13 +57,13 @@ func (t *transaction) countOpenGuards() (count int) {
 // deferVoter handles a protocol.VoteDeferred. After step 1 it answers the first prepare, and a failure
 // may have ended that step before the participant received another.
 func (t *transaction) deferVoter(p *voter) {
-	if t.allowsDeferral {
+	if t.deferral != deferralOff {
 		t.coordinator.Counters.DeferredPrepares++
-		t.setState(p, voterDeferred)
+		t.setVoterState(p, voterDeferred)
 		if mutation.IsActive("deferred-vote-is-final") {
-			t.setState(p, voterFinished)
+			t.setVoterState(p, voterFinished)
 		}
-		if t.hasDeferredVoter = true; p.shard == t.outcomeShard {
+		if t.deferral = deferralUsed; p.shard == t.outcomeShard {
 			t.announceWait()
 		}
 		t.decideIfReady()
@@ -64,7 +75,7 @@ func (t *transaction) deferVoter(p *voter) {
 // awaitsOwnUnits reports whether only the coordinator's own counters delay step 2. Units that the attempt reserved on
 // other shards meanwhile would make their buyers wait too, and so chain the queues of all sold-out rows.
 func (t *transaction) awaitsOwnUnits() bool {
-	return t.hasDeferredVoter && t.failure.Reason == kv.FailureNone && t.countOpenGuards() == 0 && t.locks.IsWaiting() && t.locks.NeedsUnits()
+	return t.deferral == deferralUsed && t.failure.Reason == kv.FailureNone && t.countOpenGuards() == 0 && t.locks.IsWaiting() && t.locks.NeedsUnits()
 }
 
 // resumeDeferredVoters begins step 2 if it is due. After a failure it asks only for the votes that the rejection needs.
@@ -72,28 +83,28 @@ func (t *transaction) resumeDeferredVoters() {
 	if t.failure.Reason == kv.FailureNone && t.countOpenGuards() > 0 || t.awaitsOwnUnits() {
 		return
 	}
-	t.allowsDeferral, t.hasDeferredVoter = false, false
+	t.deferral = deferralOff
 	for index := range t.voters {
 		switch p := &t.voters[index]; {
 		case p.state != voterDeferred:
 		case t.needsVote(p) && mutation.IsActive("resumed-prepare-omits-steps"):
 			failure := t.failure
 			t.failure.Reason = kv.FailureRowExists
-			t.setState(p, voterAsked)
+			t.setVoterState(p, voterAsked)
 			t.sendPrepare(p)
 			t.failure = failure
 		case t.needsVote(p):
-			t.setState(p, voterAsked)
+			t.setVoterState(p, voterAsked)
 			t.sendPrepare(p)
 		default:
-			t.setState(p, voterFinished)
+			t.setVoterState(p, voterFinished)
 		}
 	}
 }
 
 // HandleFreeUnits implements lock.UnitHandler.
 func (t *transaction) HandleFreeUnits() {
-	if t.hasDeferredVoter {
+	if t.deferral == deferralUsed {
 		t.resumeDeferredVoters()
 	}
 }

@@ -25,7 +25,7 @@ func (w *rowWriter) applyDecision(request *lock.Request, result *protocol.Decisi
 		w.writeOutcome(request, result)
 	}
 	switch {
-	case request.IsBlock:
+	case request.Purpose == lock.PurposeBlock:
 		w.settleBlock(request, result)
 	case result.IsCommitted:
 		w.commitSteps(request, result, isOwnDecision)

@@ -1,7 +1,6 @@
 package commit
 
 import (
-	"math"
 	"slices"
 	"strings"
 
@@ -17,8 +16,8 @@ import (
 type WriterList []protocol.AttemptID
 
 func (p *participant) listWriters(isSelected func(*branch) bool) (writers WriterList) {
-	for _, b := range p.branches.Select(func(b *branch) bool { return b.locks.IsHolding() && isSelected(b) }) {
-		if mutation.IsActive("scan-ignores-blocks") && b.locks.IsBlock {
+	for _, b := range p.branches.Select(func(b *branch) bool { return b.isPrepared() && isSelected(b) }) {
+		if mutation.IsActive("scan-ignores-blocks") && b.isBlock() {
 			continue
 		}
 		writers = append(writers, b.id)
@@ -102,36 +101,15 @@ func (m *Manager) RemoveFinished(writers *WriterList) kv.RefusalReason {
 // AreAbortsDurable reports whether the abort of every prepared branch so far is applied.
 func (m *Manager) AreAbortsDurable() bool { return m.log.IsApplied(m.participant.lastAbortBatch) }
 
-// IsRecovering reports whether an intent of an earlier term is undecided. Its client may have been told of a commit
-// whose timestamp is above this leader's clock.
-func (m *Manager) IsRecovering() bool { return len(m.coordinator.recoveries.recoveries) > 0 }
-
-// GetLowestRecoveryVote returns a timestamp that is below the commit of every intent of an earlier term, or math.MaxUint64.
-func (m *Manager) GetLowestRecoveryVote() uint64 {
-	lowest := uint64(math.MaxUint64)
-	for _, attempt := range m.coordinator.recoveries.recoveries {
-		lowest = min(lowest, attempt.outcome.Timestamp)
-	}
-	return lowest
-}
-
-// GetIntentVote returns the coordinator's vote on an attempt of this term, if that is undecided and has an intent.
-func (m *Manager) GetIntentVote(id protocol.AttemptID) (timestamp uint64, hasIntent bool) {
-	if t := m.coordinator.findTransaction(id); t != nil && t.intent != nil {
-		return t.intent.ownVote, true
-	}
-	return 0, false
-}
-
 // ResumeDecision continues an attempt that the DecisionGate has deferred. It does nothing if that has been aborted.
 func (m *Manager) ResumeDecision(id protocol.AttemptID) {
-	if t := m.coordinator.findTransaction(id); t != nil && (t.intent == nil || !t.intent.isSuspended) {
+	if t := m.coordinator.findTransaction(id); t != nil && !t.isSuspended() {
 		t.decideIfReady()
 		m.locks.DispatchEvents()
 	}
 }
 
 func (t *transaction) mayCommitBy(timestamp uint64) bool {
-	return t.intent != nil && t.intent.ownVote <= timestamp ||
+	return t.hasIntent() && t.intent.ownVote <= timestamp ||
 		t.decisionTimestamp != 0 && t.decisionTimestamp <= timestamp && !mutation.IsActive("barrier-read-ignores-deferred-decision")
 }

@@ -6,9 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/base/mutation"
-	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/txn/batchlog"
@@ -141,8 +139,8 @@ func (table *Table) requestBlock(b *block, units uint64) {
 	if b.isDecrease {
 		addition.Number = -addition.Number
 	}
-	message = format.AppendOwner(message, protocol.YoungestOwner)
-	message = append(protocol.AppendStep(codec.AppendFlags(message), 0, &addition), protocol.ElementBlock)
+	message = protocol.BranchHeader{Owner: protocol.YoungestOwner}.AppendTo(message)
+	message = append(protocol.AppendStep(message, 0, &addition), protocol.ElementBlock)
 	table.SendMessage(table.peers.GetLeader(b.shard), message)
 }
 

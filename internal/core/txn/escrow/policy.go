@@ -51,7 +51,7 @@ func newBlockPolicy(options *env.Options, shardCount int) blockPolicy {
 func (table *Table) AllowsOffer(request *lock.Request) bool {
 	policy := &table.policy
 	headroomFactor := 2 * policy.initialAdditionCount * policy.headroomFactor
-	return request.AllowsBlocks(policy.minHolderCount, policy.minRate, headroomFactor) && !request.IsBlock && table.Options.AllowsEscrowBlocks
+	return request.AllowsBlocks(policy.minHolderCount, policy.minRate, headroomFactor) && request.Purpose != lock.PurposeBlock && table.Options.AllowsEscrowBlocks
 }
 
 // AllowsGrant implements commit.EscrowPolicy.

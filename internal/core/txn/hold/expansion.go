@@ -9,12 +9,12 @@ import (
 	"time"
 	"unsafe"
 
-	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/base/pool"
 	"github.com/puckett-rail/puckett/internal/core/flow"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/txn/commit"
 	"github.com/puckett-rail/puckett/internal/core/txn/env"
 	"github.com/puckett-rail/puckett/internal/core/txn/retention"
@@ -258,7 +258,7 @@ func (h *expansion) ReviewAttempt(operations []kv.Operation, failure *kv.Failure
 	isOnHoldRow := keyspace.GetKeyClass(operation.Key) == keyspace.HoldKey
 	switch failure.OperationIndex = h.requestedIndexes[failure.OperationIndex]; {
 	case failure.Reason == kv.FailureRowExists && strings.HasPrefix(operation.Key, keyspace.ActiveHoldPrefix):
-		if h.addFoundHold(failure.Key); h.recheck != nil && len(h.foundHolds) == h.recheck.holdCount {
+		if h.addFoundHold(failure); h.recheck != nil && len(h.foundHolds) == h.recheck.holdCount {
 			*failure, *failureTimestamp = h.recheck.failure, h.recheck.timestamp
 			return commit.ReviewDecide
 		}
@@ -273,7 +273,7 @@ func (h *expansion) ReviewAttempt(operations []kv.Operation, failure *kv.Failure
 		return h.refuseRequest(retention.NewExpiredHoldIDResponse(h.requested[failure.OperationIndex].Key))
 	case isOnHoldRow:
 		if failure.Reason == kv.FailureRowExists {
-			_, endRow := decodeFoundRow(failure.Key)
+			_, endRow := lock.DecodeControlRow(failure)
 			failure.Reason = kv.HoldState(endRow[0]).GetFailureReason()
 		}
 		failure.Key, failure.Reason = h.requested[failure.OperationIndex].Key, max(failure.Reason, kv.FailureHoldNotFound)
@@ -341,14 +341,8 @@ func (h *expansion) validateRelease(releaseIndex int) error {
 	return nil
 }
 
-// decodeFoundRow decodes the key of the failure of a check_absent on a hold's row.
-func decodeFoundRow(failureKey string) (timestamp uint64, value []byte) {
-	r := codec.NewReader([]byte(failureKey))
-	return r.ReadUint(), r.ReadRest()
-}
-
-func (h *expansion) addFoundHold(failureKey string) {
-	timestamp, value := decodeFoundRow(failureKey)
+func (h *expansion) addFoundHold(failure *kv.Failure) {
+	timestamp, value := lock.DecodeControlRow(failure)
 	hold := mustDecodeActiveHold(value)
 	hold.GuardReversal(timestamp)
 	h.foundHolds = append(h.foundHolds, hold)

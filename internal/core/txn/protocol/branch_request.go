@@ -25,17 +25,54 @@ const (
 // age of a holder decides only whether it is wounded, and a wound is always safe.
 var YoungestOwner = lock.Owner{Priority: math.MaxInt64}
 
+// BranchHeader is the start of a branch request. Its elements follow, up to the end of the message.
+type BranchHeader struct {
+	Owner lock.Owner
+	// Purpose is that of an attempt. ElementBlock marks lock.PurposeBlock.
+	Purpose   lock.Purpose
+	OnFailure lock.FailurePolicy
+	// AllowsDeferral lets the participant answer with VoteDeferred.
+	AllowsDeferral bool
+	// IsPinned is true if the transaction needs a hot key of its coordinator's shard, so that no participant redirects it.
+	IsPinned bool
+}
+
+// AppendTo appends the header.
+func (h BranchHeader) AppendTo(buffer []byte) []byte {
+	return codec.AppendFlags(format.AppendOwner(buffer, h.Owner), h.OnFailure == lock.FailureKeepsLocks, h.IsPinned, h.AllowsDeferral,
+		h.OnFailure == lock.FailureListsAll, h.Purpose == lock.PurposeDryRun, h.Purpose == lock.PurposeLookup)
+}
+
+// readBranchHeader sets the owner, purpose and policy of locks, and returns BranchHeader.IsPinned.
+func readBranchHeader(r *codec.Reader, locks *lock.Request) (isPinned bool) {
+	var keepsLocks, allowsDeferral, listsFailures, isDryRun, isLookup bool
+	locks.Owner, locks.Purpose, locks.Policy = format.ReadOwner(r), lock.PurposeCommit, lock.Policy{}
+	r.ReadFlags(&keepsLocks, &isPinned, &allowsDeferral, &listsFailures, &isDryRun, &isLookup)
+	if isLookup {
+		locks.Purpose = lock.PurposeLookup
+	} else if isDryRun {
+		locks.Purpose = lock.PurposeDryRun
+	}
+	if keepsLocks {
+		locks.Policy.OnFailure = lock.FailureKeepsLocks
+	} else if listsFailures {
+		locks.Policy.OnFailure = lock.FailureListsAll
+	}
+	if allowsDeferral {
+		locks.Policy.Deferral = lock.DeferContendedLocks
+	}
+	return isPinned
+}
+
 // AppendStep appends the element for the operation at index of its transaction.
 func AppendStep(buffer []byte, index int, operation *kv.Operation) []byte {
 	return format.AppendOperation(codec.AppendCount(append(buffer, elementStep), index), operation)
 }
 
 // ReadBranchRequest fills a reset lock request from a branch request, whose memory it retains. staged
-// is nil for a message, and receives the references of a prepare record. It reports whether the transaction has no client.
-func ReadBranchRequest(r *codec.Reader, locks *lock.Request, staged *[]StagedValue) (isInternal bool) {
-	locks.Owner = format.ReadOwner(r)
-	r.ReadFlags(&locks.HoldsOnFailure, &locks.IsPinnedElsewhere, &locks.AwaitsVotes, &isInternal, &locks.IsDryRun, &locks.IsHoldLookup)
-	locks.MayFailElsewhere, locks.ListsFailures = locks.AwaitsVotes, isInternal
+// is nil for a message, and receives the references of a prepare record. It returns BranchHeader.IsPinned.
+func ReadBranchRequest(r *codec.Reader, locks *lock.Request, staged *[]StagedValue) (isPinned bool) {
+	isPinned = readBranchHeader(r, locks)
 	for r.HasMore() {
 		switch r.ReadUint8() {
 		case elementStep:
@@ -52,14 +89,14 @@ func ReadBranchRequest(r *codec.Reader, locks *lock.Request, staged *[]StagedVal
 			}
 			*staged = append(*staged, StagedValue{Position: len(locks.Steps) - 1, RecordIndex: RecordIndex(r.ReadUint())})
 		case ElementBlock:
-			if locks.IsBlock = true; len(locks.Steps) != 1 || r.HasMore() {
+			if locks.Purpose = lock.PurposeBlock; len(locks.Steps) != 1 || r.HasMore() {
 				r.Fail()
 			}
 		default:
 			r.Fail()
 		}
 	}
-	return isInternal
+	return isPinned
 }
 
 // StagedValue is the value of a put that has a record of its own.

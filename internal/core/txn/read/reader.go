@@ -162,10 +162,7 @@ func (r *Reader) handleFetch(request *env.Request, body *wire.FetchRequest) {
 	}
 	f.mayRegroup = f.isExclusive && (body.MayDefer || body.IsGrouped) && !r.Options.DisableReadGroups
 	f.locks.Handler, f.locks.Owner = f, request.Owner
-	f.locks.IsRerun, f.locks.IsMultiShard = f.isExclusive && f.abortCount > 0, body.IsMultiShard
-	// A transaction that keeps aborting reads only decided rows, so no predecessor can abort it again.
-	f.locks.AllowsHandoff = f.isExclusive && !r.Options.DisableEarlyHandoff && body.AbortCount < noHandoffAbortCount
-	f.locks.IsDryRun = f.isExclusive && body.AbortCount < noDryRunAbortCount
+	f.setLockPolicy(body.IsMultiShard)
 	r.fetches = append(r.fetches, f)
 	r.ownerFetches[request.Owner] = append(r.ownerFetches[request.Owner], f)
 
@@ -190,6 +187,22 @@ func (r *Reader) handleFetch(request *env.Request, body *wire.FetchRequest) {
 		f.HandleVerdict(verdict)
 	} else if f.locks.IsWaiting() {
 		f.reserveWaitingBytes()
+	}
+}
+
+func (f *fetch) setLockPolicy(isMultiShard bool) {
+	if f.locks.Purpose = lock.PurposeFetch; !f.isExclusive {
+		return
+	}
+	if f.abortCount < noDryRunAbortCount {
+		f.locks.Purpose = lock.PurposeFetchForDryRun
+	}
+	// A transaction that keeps aborting reads only decided rows, so no predecessor can abort it again.
+	f.locks.Policy.AllowsHandoff = !f.reader.Options.DisableEarlyHandoff && f.abortCount < noHandoffAbortCount
+	if f.abortCount > 0 && isMultiShard {
+		f.locks.Policy.Rerun = lock.RerunOnSeveralShards
+	} else if f.abortCount > 0 {
+		f.locks.Policy.Rerun = lock.RerunOnOneShard
 	}
 }
 

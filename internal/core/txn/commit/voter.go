@@ -1,0 +1,231 @@
+package commit
+
+import (
+	"strings"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/txn/admission"
+	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
+	"github.com/puckett-rail/puckett/internal/core/txn/retention"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+type voterState uint8
+
+const (
+	voterIdle voterState = iota
+	voterAsked
+	voterBlocked
+	voterDeferred
+	voterPrepared
+	// voterFinished holds nothing for the attempt: it has declined, or escrow blocks replace its vote.
+	voterFinished
+)
+
+// voter is another shard that a transaction needs.
+type voter struct {
+	shard keyspace.ShardID
+	state voterState
+	// hasGuards is true if an operation on the shard can fail.
+	hasGuards bool
+	// hasQueried is true if the participant has asked for the result.
+	hasQueried bool
+	sendTime   time.Duration
+}
+
+func (p *voter) isPending() bool {
+	return p.state >= voterAsked && p.state <= voterDeferred
+}
+
+// setVoterState keeps count of the votes that the transaction and the leader wait for.
+func (t *transaction) setVoterState(p *voter, state voterState) {
+	peers, wasPending := t.coordinator.peers, p.isPending()
+	// Internal transactions do not wait for the vote limit, so they must not fill it.
+	isLimited := !t.isInternal()
+	if isLimited && p.state == voterAsked {
+		peers.GetVoteLimit(p.shard).EndWork()
+	}
+	if p.state = state; isLimited && state == voterAsked {
+		peers.GetVoteLimit(p.shard).BeginWork()
+	}
+	if p.isPending() && !wasPending {
+		t.pendingVoteCount++
+		peers.BeginWork(p.shard)
+	} else if wasPending && !p.isPending() {
+		t.pendingVoteCount--
+		peers.EndWork(p.shard)
+	}
+}
+
+func (t *transaction) addVoter(shard keyspace.ShardID, hasGuards bool) {
+	if p := t.getVoter(shard); p != nil {
+		p.hasGuards = p.hasGuards || hasGuards
+	} else if shard != t.coordinator.Shard {
+		t.voters = append(t.voters, voter{shard: shard, hasGuards: hasGuards})
+	}
+}
+
+func (t *transaction) getVoter(shard keyspace.ShardID) *voter {
+	for index := range t.voters {
+		if t.voters[index].shard == shard {
+			return &t.voters[index]
+		}
+	}
+	return nil
+}
+
+// holdsOutcomeRow reports whether the absent outcome row is locked, here or by a participant, which is then the first voter.
+func (t *transaction) holdsOutcomeRow() bool {
+	if len(t.voters) > 0 && t.voters[0].shard == t.outcomeShard {
+		return t.voters[0].state == voterPrepared
+	}
+	return t.hasOwnVerdict()
+}
+
+func (t *transaction) needsVote(p *voter) bool {
+	return !t.hasFinalFailure() || t.isNeededForRejection(p.shard)
+}
+
+func (t *transaction) isNeededForRejection(shard keyspace.ShardID) bool {
+	return shard == t.outcomeShard || t.hasReadsOn(shard)
+}
+
+// sendPrepares returns false if it refused the transaction instead.
+func (t *transaction) sendPrepares() bool {
+	c := t.coordinator
+	for index := range t.voters {
+		p := &t.voters[index]
+		if reason := c.peers.GetClientRefusal(p.shard); reason != kv.RefusalNone && t.needsVote(p) {
+			t.refuseRequest(reason)
+			return false
+		}
+	}
+	t.ticket.RecordPrepares(c.Now)
+	t.isPinned = t.isPinned || t.locks.NeedsHotKey()
+	if t.countOpenGuards() > 1 || t.locks.NeedsUnits() {
+		t.deferral = deferralAllowed
+	}
+	for index := range t.voters {
+		switch p := &t.voters[index]; {
+		case !t.needsVote(p):
+		case t.reserveBlocks(p.shard):
+			p.state = voterFinished
+		default:
+			t.setVoterState(p, voterAsked)
+			t.sendPrepare(p)
+		}
+	}
+	if t.allowsIntent {
+		t.logIntentIfUseful()
+	}
+	return true
+}
+
+func (t *transaction) sendPrepare(p *voter) {
+	c := t.coordinator
+	p.sendTime = c.Now
+	c.SendMessage(c.peers.GetLeader(p.shard), t.appendBranchRequest(c.beginPrepare(t.id, t.ticket.GetDeadline()), p.shard, t.owner))
+}
+
+// beginPrepare starts a prepare, up to its branch request.
+func (c *coordinator) beginPrepare(id protocol.AttemptID, deadline time.Duration) []byte {
+	return codec.AppendUint(codec.AppendUint(c.BeginMessage(protocol.KindPrepare, id), c.log.GetClock()), uint64(max(deadline-c.Now, 0)>>protocol.TimeoutShift))
+}
+
+func (t *transaction) countVote(p *voter, v *protocol.Vote) {
+	if t.hasIntent() && !t.acceptIntentVote(p, v) {
+		return
+	}
+	if v.Kind == protocol.VoteDeferred {
+		t.deferVoter(p)
+		return
+	}
+	if !v.Kind.IsFinal() {
+		if v.Kind == protocol.VoteLoading {
+			t.beginLongWait(admission.ClassDiskWait)
+		} else {
+			t.coordinator.admission.SuspendTransaction(&t.ticket, admission.ClassLockWait, v.BlockingKey)
+			t.coordinator.features.AdvisoryLocks.RecordBlockedVote()
+			t.isWounded = t.isWounded || t.hasTakenUnitsEarly()
+		}
+		if t.setVoterState(p, voterBlocked); t.isWounded {
+			t.HandleWound()
+		}
+		return
+	}
+	if p.state == voterAsked && t.ticket.GetClass() != admission.ClassBulk {
+		t.coordinator.peers.RecordVoteDelay(p.shard, t.coordinator.Now-p.sendTime, t.coordinator.admission.GetTarget())
+	}
+	t.setVoterState(p, voterFinished)
+	t.ticket.RecordVote(t.coordinator.Now)
+	switch v.Kind {
+	case protocol.VoteDuplicate:
+		t.coordinator.log.AdvanceClock(v.Timestamp)
+		t.answerDuplicate(v.Outcome)
+	case protocol.VoteExpiredID:
+		t.answerWithoutDecision(retention.NewExpiredIDResponse())
+	case protocol.VoteRefused:
+		t.refuseRequest(v.Refusal)
+	case protocol.VoteRedirect:
+		t.coordinator.Counters.Redirects++
+		t.abortAttempt(endRetry)
+		t.coordinator.SendResponse(t.replyTo, &wire.Response{Code: wire.CodeRedirect, Leader: wire.NoLeader, Shard: p.shard, AdditionHash: v.AdditionHash})
+		t.finishRequest()
+	default:
+		t.coordinator.log.AdvanceClock(v.Timestamp)
+		if v.Kind == protocol.VotePrepared {
+			p.state = voterPrepared
+		}
+		if v.Failure.Reason != kv.FailureNone && t.prefersFailure(&v.Failure) {
+			t.failure, t.failureTimestamp = v.Failure, v.Timestamp
+			t.failure.Key = strings.Clone(v.Failure.Key)
+		}
+		if t.isInternal() {
+			t.expansion.ObserveFailures(v.Failures, v.Timestamp)
+		}
+		t.decideIfReady()
+	}
+}
+
+func (t *transaction) abortVoters(end attemptEnd) {
+	for index := range t.voters {
+		t.abortVoter(&t.voters[index], end)
+	}
+}
+
+func (t *transaction) abortVoter(p *voter, end attemptEnd) {
+	c, event := t.coordinator, locksDenied
+	if p.state == voterPrepared {
+		event = locksReleased
+	}
+	// An abort that names the owner ends its advisory locks. A participant that has declined has done so itself.
+	if end == endAbort && p.state != voterFinished && event.endsAdvisoryLocks(t.purpose) && t.hasReadsOn(p.shard) {
+		c.SendMessage(c.peers.GetLeader(p.shard), format.AppendOwner(c.BeginMessage(protocol.KindAbort, t.id), t.owner))
+	} else if p.state != voterIdle && p.state != voterFinished && p.state != voterDeferred {
+		c.SendMessage(c.peers.GetLeader(p.shard), c.BeginMessage(protocol.KindAbort, t.id))
+	}
+	t.setVoterState(p, voterIdle)
+}
+
+// checkVoters repeats overdue prepares, and returns a reason to give up, if any.
+func (t *transaction) checkVoters() kv.RefusalReason {
+	c := t.coordinator
+	for index := range t.voters {
+		p := &t.voters[index]
+		if !p.isPending() {
+			continue
+		}
+		if reason := c.peers.GetClientRefusal(p.shard); reason != kv.RefusalNone {
+			return reason
+		}
+		if c.peers.IsResendDue(p.shard, p.sendTime) {
+			c.Counters.Resends++
+			t.sendPrepare(p)
+		}
+	}
+	return kv.RefusalNone
+}
