@@ -1,57 +1,43 @@
 package server
 
 import (
-	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"net/url"
 	"strings"
 
 	"connectrpc.com/connect"
 
-	"github.com/puckett-rail/puckett/api/puckett/v1/puckettv1connect"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/net/tokens"
 	"github.com/puckett-rail/puckett/internal/node/admin"
+	"github.com/puckett-rail/puckett/internal/node/admission"
+	"github.com/puckett-rail/puckett/internal/node/api"
 )
 
-// errorWriter answers in the protocol of the request: gRPC, or else JSON.
-var errorWriter = connect.NewErrorWriter()
-
-// pageStatuses has the errors that a browser's user can reach by opening a URL. They are plain text there.
-var pageStatuses = map[connect.Code]int{
-	connect.CodeUnauthenticated: http.StatusUnauthorized, connect.CodePermissionDenied: http.StatusForbidden, connect.CodeNotFound: http.StatusNotFound,
-}
-
-// signInText is what a browser shows once its user has dismissed the password prompt.
-const signInText = "Sign in to Puckett: reload this page, and enter a valid token as the password, with any user name."
-
-func writeError(writer http.ResponseWriter, request *http.Request, code connect.Code, err error) {
-	if status, found := pageStatuses[code]; found && request.Method == http.MethodGet && strings.Contains(request.Header.Get("Accept"), "text/html") {
-		text := fmt.Sprintf("%s: %v.", http.StatusText(status), err)
-		if code == connect.CodeUnauthenticated {
-			text = signInText
-		}
-		http.Error(writer, text, status)
-		return
+// ServeHTTP authenticates and admits every request before it is routed, so that even an error or a redirect has a reservation.
+func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	caller, route := s.authenticateRequest(request), s.procedures[request.URL.Path]
+	switch {
+	case caller == nil:
+		route.Class = admission.ClassAnonymous
+	case caller.Role < route.Role:
+		route.Class = admission.ClassRefusal
 	}
-	_ = errorWriter.Write(writer, request, connect.NewError(code, err)) // It fails only if the client has disconnected.
+	s.admission.Admit(route.Class, writer, api.AttachCaller(request, caller), s.mux)
 }
-
-var errTokenRevoked = errors.New("the token has been revoked; send the requests that have no result with another one")
 
 // requireRole passes to handler only the requests that have at least the role required, and that
 // no cross-origin page sent.
 func (s *Server) requireRole(required wire.Role, handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if err := s.checkOrigin(request); err != nil {
-			writeError(writer, request, connect.CodePermissionDenied, err)
+			api.WriteError(writer, request, connect.CodePermissionDenied, err)
 			return
 		}
-		caller := s.authenticateRequest(request)
+		caller := api.GetCaller(request.Context())
 		if caller != nil && required == wire.RoleAdmin {
 			s.logAdministrativeRequest(caller, request)
 		}
@@ -63,18 +49,12 @@ func (s *Server) requireRole(required wire.Role, handler http.Handler) http.Hand
 			if request.Header.Get("Sec-Fetch-Dest") != "empty" || getToken(request) == "" {
 				writer.Header().Set("WWW-Authenticate", `Basic realm="Puckett: enter a token as the password"`)
 			}
-			writeError(writer, request, connect.CodeUnauthenticated, errors.New("missing, revoked or invalid token: send the header 'Authorization: Bearer TOKEN'"))
+			api.WriteError(writer, request, connect.CodeUnauthenticated, errors.New("missing, revoked or invalid token: send the header 'Authorization: Bearer TOKEN'"))
 		case caller.Role < required:
 			s.config.Credentials.DenialCount.Add(1)
 			err := fmt.Errorf("%s requires the %s role, but the token has the %s role", request.URL.Path, tokens.RoleNames[required], tokens.RoleNames[caller.Role])
-			writeError(writer, request, connect.CodePermissionDenied, err)
+			api.WriteError(writer, request, connect.CodePermissionDenied, err)
 		default:
-			if request.URL.Path == puckettv1connect.StoreServiceDeletePrefixProcedure {
-				request = request.WithContext(context.WithValue(request.Context(), auditedCaller{}, auditedCaller{caller.Name, request.RemoteAddr}))
-			}
-			if caller.Validity.Done() != nil {
-				request.Body = &revocableBody{ReadCloser: request.Body, validity: caller.Validity}
-			}
 			handler.ServeHTTP(writer, request)
 		}
 	})
@@ -99,28 +79,6 @@ func (s *Server) logAdministrativeRequest(caller *tokens.Identity, request *http
 	}
 	action := request.Method + " " + request.URL.Path
 	s.config.Logger.Info(admin.AuditMessage, "token", caller.Name, "action", action[:min(len(action), maxAuditedActionBytes)], "allowed", isAllowed, "remote", request.RemoteAddr)
-}
-
-// revocableBody is the body of a request whose token can be revoked. It yields nothing that arrives later.
-type revocableBody struct {
-	io.ReadCloser
-	validity context.Context
-}
-
-func (b *revocableBody) Read(buffer []byte) (int, error) {
-	byteCount, err := b.ReadCloser.Read(buffer)
-	if byteCount > 0 && b.validity.Err() != nil {
-		return 0, errTokenRevoked
-	}
-	return byteCount, err
-}
-
-// getValidity returns a context that ends when the token of the request with body is revoked.
-func getValidity(body io.Reader) context.Context {
-	if revocable, isRevocable := body.(*revocableBody); isRevocable {
-		return revocable.validity
-	}
-	return context.Background()
 }
 
 // getToken returns the bearer token or, for a browser, the password of basic authentication.
@@ -152,18 +110,19 @@ func (s *Server) checkOrigin(request *http.Request) error {
 	return nil
 }
 
-// requireContentType returns an error message for a wrong Content-Type, for which Connect returns an
-// empty body. It also excludes the content types that an HTML form can send.
-func requireContentType(handler http.Handler) http.Handler {
+// clusterIDHeader is optional, and names the cluster for which a request is meant. A handshake cannot replace it,
+// because gRPC libraries and proxies reconnect by themselves, to whichever cluster has the address by then.
+const clusterIDHeader = "Puckett-Cluster-Id"
+
+// requireClusterID refuses a request for another cluster before its body is read. Clients match the start of the message.
+func (s *Server) requireClusterID(handler http.Handler) http.Handler {
+	ownID := s.config.Cluster.ClusterID.String()
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		contentType := request.Header.Get("Content-Type")
-		for _, prefix := range [...]string{"application/json", "application/grpc", "application/proto", "application/connect+"} {
-			if request.Method == http.MethodPost && strings.HasPrefix(contentType, prefix) {
-				handler.ServeHTTP(writer, request)
-				return
-			}
+		if expectedID := request.Header.Get(clusterIDHeader); expectedID != "" && expectedID != ownID {
+			api.WriteError(writer, request, connect.CodeFailedPrecondition,
+				fmt.Errorf("cluster ID mismatch: the header %s is %.32q, but this server belongs to cluster %s", clusterIDHeader, expectedID, ownID))
+			return
 		}
-		err := fmt.Errorf("the request is a %s with Content-Type %q, expected a POST with 'Content-Type: application/json', or gRPC", request.Method, contentType)
-		writeError(writer, request, connect.CodeInvalidArgument, err)
+		handler.ServeHTTP(writer, request)
 	})
 }

@@ -2,7 +2,6 @@ package server_test
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"io"
 	"log"
@@ -19,16 +18,13 @@ import (
 	"time"
 
 	"github.com/chromedp/chromedp"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/puckett-rail/puckett/client"
 	"github.com/puckett-rail/puckett/internal/base/retry"
-	"github.com/puckett-rail/puckett/internal/core/session"
 	"github.com/puckett-rail/puckett/internal/disk/diskfault"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/net/tokens"
 	"github.com/puckett-rail/puckett/internal/node/admin"
-	"github.com/puckett-rail/puckett/internal/node/server"
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
 	"github.com/puckett-rail/puckett/internal/tester/browsertest"
 	"github.com/puckett-rail/puckett/kv"
@@ -108,27 +104,6 @@ func TestMetricsCountEachTransactionOnceDuringAnOutage(t *testing.T) {
 	if quickCount := getValue(`transaction_duration_seconds_bucket.*le="0.512"`); failedCount != commitCount || quickCount != 0 {
 		t.Errorf("%d transactions failed and %d took less than their timeout, expected %d and 0", failedCount, quickCount, commitCount)
 	}
-}
-
-func TestCommitsThatTheAPIRefusesAreReported(t *testing.T) {
-	testCluster := clustertest.Start(t, 1)
-	batch, err := proto.Marshal(newInvalidBatch(2))
-	requireNoError(t, err)
-	closeService, err := server.RefuseCommits(t.Context(), testCluster.Monitor, batch)
-	defer closeService()
-	if !errors.Is(err, session.ErrOverloaded) {
-		t.Fatalf("error of the batch is %v, expected %v", err, session.ErrOverloaded)
-	}
-	waitUntil(t, "the nodes have counted 3 refusals", func() bool {
-		var refusedCount uint64
-		for _, node := range testCluster.GetConfig().GetAllNodes() {
-			status, _ := testCluster.GetStatus(t.Context(), node) // A failure leaves the count too low.
-			for _, calls := range status.Calls {
-				refusedCount += calls.RefusedCount
-			}
-		}
-		return refusedCount == 3
-	})
 }
 
 func TestSignInErrorsAreSentencesInBrowser(t *testing.T) {

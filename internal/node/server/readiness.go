@@ -10,6 +10,8 @@ import (
 
 	"github.com/puckett-rail/puckett/client"
 	"github.com/puckett-rail/puckett/internal/node/admin"
+	"github.com/puckett-rail/puckett/internal/node/api"
+	"github.com/puckett-rail/puckett/internal/node/httpserver"
 )
 
 const (
@@ -34,17 +36,31 @@ func (s *Server) newReadinessHandler(checkReadiness func(context.Context) error)
 			return nil, checkReadiness(context.Background())
 		})
 		switch {
-		case s.drain.isDraining.Load():
+		case s.http.IsDraining():
 			http.Error(writer, "shutting down", http.StatusServiceUnavailable)
 		case err == nil:
-			s.drain.lastProbe.recordEvent()
+			s.http.RecordProbe()
 			serveHealth(writer, request)
-		case s.authenticateRequest(request) == nil:
+		case api.GetCaller(request.Context()) == nil:
 			http.Error(writer, "not ready", http.StatusServiceUnavailable)
 		default:
 			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 		}
 	}
+}
+
+// drainingNode is a node that is not ready from the start of its drain, so that no command relies on a replica that is about to stop.
+type drainingNode struct {
+	admin.Node
+	server *httpserver.Server
+}
+
+func (n drainingNode) GetStatus(ctx context.Context) (admin.Status, error) {
+	status, err := n.Node.GetStatus(ctx)
+	if status.IsReady && n.server.IsDraining() {
+		status.IsReady, status.Reason = false, "the node is shutting down"
+	}
+	return status, err
 }
 
 func checkNodeReadiness(ctx context.Context, node admin.Node) error {
@@ -57,8 +73,8 @@ func checkNodeReadiness(ctx context.Context, node admin.Node) error {
 
 // checkClusterAnswers succeeds once the leader of any shard has answered. A failed shard thus takes
 // no gateway out of service, but a gateway that is cut off or has wrong credentials is not ready.
-func (s *storeService) checkClusterAnswers(ctx context.Context) error {
-	store, err := s.getClient()
+func (s *Server) checkClusterAnswers(ctx context.Context) error {
+	store, err := s.service.GetClient()
 	if err != nil {
 		return err
 	}

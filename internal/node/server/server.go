@@ -1,36 +1,27 @@
-// Package server is the HTTP listener of a node or a gateway: the public API as gRPC and HTTP/JSON,
-// the administrative interface, metrics and a node's dashboard, all behind one access check.
+// Package server assembles the HTTP port of a node or a gateway: the public API, the administrative interface,
+// metrics and a node's dashboard, all behind one access check and one admission policy.
 package server
 
 import (
 	"context"
-	"crypto/tls"
-	"errors"
 	"log/slog"
 	"net"
 	"net/http"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/puckett-rail/puckett/internal/base/logfile"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/net/pki"
 	"github.com/puckett-rail/puckett/internal/node/admin"
+	"github.com/puckett-rail/puckett/internal/node/admission"
+	"github.com/puckett-rail/puckett/internal/node/api"
+	"github.com/puckett-rail/puckett/internal/node/httpserver"
 	"github.com/puckett-rail/puckett/internal/node/monitor"
 )
 
-const (
-	readTimeout    = 30 * time.Second
-	idleTimeout    = 2 * time.Minute
-	maxHeaderBytes = 32 << 10
-	// maxCallsPerConnection limits the concurrent calls of one HTTP/2 connection.
-	maxCallsPerConnection = 1024
-	// maxLongStreamsPerConnection leaves capacity for the calls that a client starts before it reads the GOAWAY.
-	// Go's client does not wake a call that it has already queued, unless the connection has other traffic.
-	maxLongStreamsPerConnection = 768
-)
+// DefaultDrainTime covers three failed checks at an interval of 2 s, which are HAProxy's defaults.
+const DefaultDrainTime = 7 * time.Second
 
 // Config describes a server.
 type Config struct {
@@ -50,108 +41,46 @@ type Config struct {
 
 // Server serves the HTTP port of one node or gateway.
 type Server struct {
-	config     Config
-	service    *storeService
-	mux        *http.ServeMux
-	httpServer *http.Server
-	drain      drainState
+	config    Config
+	http      *httpserver.Server
+	admission *admission.Controller
+	monitor   *monitor.Monitor
+	service   *api.Service
+	mux       *http.ServeMux
+	// procedures has the routes of the API. Any other path has admission.ClassOther.
+	procedures map[string]api.Route
 	denials    logfile.Limiter
-	// decryptedServer serves the HTTP/2 connections that httpServer has accepted with TLS.
-	decryptedServer *http.Server
-	// listening ends after Drain has closed the listener.
-	listening     context.Context
-	stopListening context.CancelFunc
 }
 
 // New returns a server.
 func New(config Config) *Server {
-	draining, beginDraining := context.WithCancel(context.Background())
+	credentials := &config.Credentials.Credentials
 	s := &Server{
-		config: config, mux: http.NewServeMux(),
-		service: &storeService{
-			credentials: &config.Credentials.Credentials, loopCount: config.LoopCount, isGateway: config.Node == nil,
-			monitor: monitor.New(config.Cluster, &config.Credentials.Credentials), metrics: newCallMetrics(), draining: draining,
-		},
+		config: config, admission: admission.NewController(config.MaxConnectionCount, config.ReserveProcessors),
+		monitor: monitor.New(config.Cluster, credentials), mux: http.NewServeMux(), procedures: map[string]api.Route{},
 	}
-	s.service.monitor.ListKnownMoves = s.service.listAnnouncedMoves
-	s.listening, s.stopListening = context.WithCancel(context.Background())
-	// The cluster file may later be edited or replaced. After a failure, each call tries again and reports the error.
-	_, _ = s.service.getClient()
-	var protocols http.Protocols
-	protocols.SetHTTP1(true)
-	protocols.SetHTTP2(true)
-	protocols.SetUnencryptedHTTP2(!config.Cluster.IsSecure())
-	s.httpServer = s.newHTTPServer(protocols)
-	var decryptedProtocols http.Protocols
-	decryptedProtocols.SetUnencryptedHTTP2(true)
-	s.decryptedServer = s.newHTTPServer(decryptedProtocols)
+	s.service = api.NewService(api.Config{Monitor: s.monitor, Credentials: credentials, Logger: config.Logger, LoopCount: config.LoopCount, IsGateway: config.Node == nil})
+	httpConfig := httpserver.Config{Handler: s, Logger: config.Logger, MaxConnectionCount: config.MaxConnectionCount}
 	if config.Cluster.IsSecure() {
-		s.httpServer.TLSConfig = config.Credentials.ListenTLS.Clone()
-		s.httpServer.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){"h2": s.serveSecureHTTP2}
+		httpConfig.TLS = config.Credentials.ListenTLS
 	}
-	s.httpServer.RegisterOnShutdown(beginDraining)
-	s.httpServer.RegisterOnShutdown(s.service.monitor.CloseConnections)
-	if s.addAPIRoutes(); s.service.isGateway {
+	s.http = httpserver.New(httpConfig)
+	s.http.RegisterOnShutdown(s.service.EndStreams)
+	s.http.RegisterOnShutdown(s.monitor.CloseConnections)
+	if s.addAPIRoutes(); config.Node == nil {
 		s.addGatewayRoutes()
 	} else {
-		s.addNodeRoutes(drainingNode{config.Node, &s.drain})
+		s.addNodeRoutes(drainingNode{config.Node, s.http})
 	}
 	return s
 }
 
-func (s *Server) newHTTPServer(protocols http.Protocols) *http.Server {
-	return &http.Server{
-		Handler:   s,
-		Protocols: &protocols,
-		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams: maxCallsPerConnection, WriteByteTimeout: writeTimeout,
-			MaxReceiveBufferPerStream: streamReceiveBytes, MaxReceiveBufferPerConnection: 2 * streamReceiveBytes,
-		},
-		ReadTimeout:    readTimeout,
-		IdleTimeout:    idleTimeout,
-		MaxHeaderBytes: maxHeaderBytes,
-		ConnContext:    attachConnection,
-		ConnState:      s.recordConnectionState,
-		ErrorLog:       slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelWarn),
-	}
-}
+// Serve is httpserver.Server.Serve.
+func (s *Server) Serve(listener net.Listener) error { return s.http.Serve(listener) }
 
-// Serve accepts connections from a plain TCP listener until Drain or Shutdown, and then returns nil.
-func (s *Server) Serve(listener net.Listener) error {
-	listener = newLimitingListener(listener, s.config.MaxConnectionCount)
-	if s.drain.listener.Store(&listener); s.drain.isDraining.Load() {
-		return listener.Close() // Drain may have found no listener.
-	}
-	var err error
-	if s.config.Cluster.IsSecure() {
-		err = s.httpServer.ServeTLS(listener, "", "")
-	} else {
-		err = s.httpServer.Serve(goAwayListener{listener, s.trackHTTP2Connection})
-	}
-	if errors.Is(err, http.ErrServerClosed) || errors.Is(err, net.ErrClosed) && s.drain.isDraining.Load() {
-		return nil
-	}
-	return err
-}
+// Drain is httpserver.Server.Drain.
+func (s *Server) Drain(drainTime time.Duration) { s.http.Drain(drainTime) }
 
-// Shutdown closes the listener, waits for the requests in progress until ctx ends, and closes all
+// Shutdown waits for the requests in progress until ctx ends, ends the others as refused or unknown, and closes all
 // connections. A stream ends once it has sent the results of the requests that it has started. A node should keep running meanwhile.
-func (s *Server) Shutdown(ctx context.Context) error {
-	defer time.AfterFunc(quietPeriod, s.drain.closeUnusedConnections).Stop()
-	err := s.waitForRequests(ctx)
-	// This ends the remaining calls as refused or unknown, and their responses need a moment.
-	s.service.closeClient()
-	flushContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), finalResponseTimeout)
-	defer cancel()
-	_ = s.waitForRequests(flushContext) // err already reports calls that did not finish.
-	return errors.Join(err, s.httpServer.Close(), s.decryptedServer.Close())
-}
-
-// waitForRequests calls http.Server.Shutdown on both servers.
-func (s *Server) waitForRequests(ctx context.Context) error {
-	var group errgroup.Group
-	for _, httpServer := range []*http.Server{s.httpServer, s.decryptedServer} {
-		group.Go(func() error { return httpServer.Shutdown(ctx) })
-	}
-	return group.Wait()
-}
+func (s *Server) Shutdown(ctx context.Context) error { return s.http.Shutdown(ctx, s.service.Close) }

@@ -14,9 +14,9 @@ type targetGroup struct {
 	Labels  map[string]string `json:"labels"`
 }
 
-func (s *storeService) serveTargets(writer http.ResponseWriter, request *http.Request) {
+func (s *Server) serveTargets(writer http.ResponseWriter, request *http.Request) {
 	var groups []targetGroup
-	for _, node := range s.refreshConfig(request.Context()).Nodes {
+	for _, node := range s.service.RefreshConfig(request.Context()).Nodes {
 		groups = append(groups, targetGroup{[]string{node.HTTPAddress}, map[string]string{"host": node.Host, "shard": strconv.Itoa(int(node.Address.GetShard()))}})
 	}
 	writer.Header().Set("Content-Type", "application/json")

@@ -1,0 +1,50 @@
+package api
+
+import (
+	"encoding/base64"
+	"fmt"
+	"strings"
+
+	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// scanIdentity is what a page token must have in common with the request that uses it.
+type scanIdentity struct {
+	clusterID uint64
+	prefix    string
+	// snapshotID is empty for a scan of the current rows.
+	snapshotID string
+}
+
+// encodePageToken returns the token that continues the scan after lastKey, which begins with the
+// prefix. The token is empty if lastKey is.
+func (s scanIdentity) encodePageToken(lastKey string) string {
+	if lastKey == "" {
+		return ""
+	}
+	token := codec.AppendBytes(codec.AppendFixed(nil, s.clusterID), s.prefix)
+	token = codec.AppendBytes(token, s.snapshotID)
+	return base64.RawURLEncoding.EncodeToString(codec.AppendBytes(token, strings.TrimPrefix(lastKey, s.prefix)))
+}
+
+// decodePageToken is the inverse of encodePageToken.
+func (s scanIdentity) decodePageToken(token string) (lastKey string, err error) {
+	if token == "" {
+		return "", nil
+	}
+	data, err := base64.RawURLEncoding.DecodeString(token)
+	r := codec.NewReader(data)
+	clusterID, prefix, snapshotID, suffix := r.ReadFixed(), r.ReadString(), r.ReadString(), r.ReadString()
+	switch {
+	case err != nil || r.Finish() != nil:
+		return "", fmt.Errorf("%w: page_token is malformed, expected the next_page_token of the previous page", kv.ErrInvalid)
+	case clusterID != s.clusterID:
+		return "", fmt.Errorf("%w: page_token is from another cluster (%016x, expected %016x); start the scan again", kv.ErrInvalid, clusterID, s.clusterID)
+	case prefix != s.prefix:
+		return "", fmt.Errorf("%w: page_token belongs to a scan of the prefix %.40q, but prefix is %.40q", kv.ErrInvalid, prefix, s.prefix)
+	case snapshotID != s.snapshotID:
+		return "", fmt.Errorf("%w: page_token belongs to a scan with the snapshot %.40q, but snapshot is %.40q", kv.ErrInvalid, snapshotID, s.snapshotID)
+	}
+	return prefix + suffix, nil
+}

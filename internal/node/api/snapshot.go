@@ -1,0 +1,50 @@
+package api
+
+import (
+	"context"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	puckettv1 "github.com/puckett-rail/puckett/api/puckett/v1"
+	"github.com/puckett-rail/puckett/client"
+)
+
+func serveOpenSnapshot(ctx context.Context, store *client.Client, _ *puckettv1.OpenSnapshotRequest) (*puckettv1.OpenSnapshotResponse, error) {
+	snapshot, err := store.OpenSnapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return &puckettv1.OpenSnapshotResponse{Snapshot: snapshot.GetID(), Timestamp: snapshot.GetTimestamp()}, nil
+}
+
+func serveCloseSnapshot(ctx context.Context, store *client.Client, request *puckettv1.CloseSnapshotRequest) (*puckettv1.CloseSnapshotResponse, error) {
+	snapshot, err := store.AttachSnapshot(request.Snapshot)
+	if err == nil {
+		err = snapshot.CloseContext(ctx)
+	}
+	return &puckettv1.CloseSnapshotResponse{}, err
+}
+
+func serveScanHolds(ctx context.Context, store *client.Client, request *puckettv1.ScanHoldsRequest) (*puckettv1.ScanHoldsResponse, error) {
+	snapshot, err := store.AttachSnapshot(request.Snapshot)
+	if err != nil {
+		return nil, err
+	}
+	scan := scanIdentity{clusterID: store.GetClusterID(), snapshotID: request.Snapshot + "/holds"}
+	startAfter, err := scan.decodePageToken(request.PageToken)
+	if err != nil {
+		return nil, err
+	}
+	page, err := snapshot.ScanHolds(ctx, startAfter)
+	response := &puckettv1.ScanHoldsResponse{}
+	for _, hold := range page.Holds {
+		message := &puckettv1.ActiveHold{TransactionId: hold.TransactionID, Deadline: timestamppb.New(hold.Deadline)}
+		for _, addition := range hold.Reversal {
+			message.Reversal = append(message.Reversal, &puckettv1.Add{Key: addition.Key, Delta: &addition.Number})
+		}
+		response.Holds = append(response.Holds, message)
+	}
+	response.Holds, startAfter = truncatePage(response.Holds, page.NextStartAfter, (*puckettv1.ActiveHold).GetTransactionId)
+	response.NextPageToken = scan.encodePageToken(startAfter)
+	return response, err
+}

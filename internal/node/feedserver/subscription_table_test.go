@@ -1,0 +1,60 @@
+package feedserver
+
+import (
+	"errors"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/internal/core/session"
+)
+
+func TestReadFeedCallersAboveTheLimitWaitForASubscription(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const callCount = 5
+		var table subscriptionTable
+		var group sync.WaitGroup
+		for range maxSubscriptionCount + maxWaiterCount {
+			group.Go(func() {
+				for index := range callCount {
+					if err := table.reserveSubscription(t.Context()); err != nil {
+						t.Errorf("call %d has the error %v, expected a subscription", index, err)
+						return
+					}
+					time.Sleep(maxBatchWait)
+					table.releaseSubscription()
+				}
+			})
+		}
+		synctest.Wait()
+		if _, err := table.reserveOrEnqueue(); !errors.Is(err, session.ErrOverloaded) {
+			t.Errorf("the error behind %d waiters is %v, expected %v", maxWaiterCount, err, session.ErrOverloaded)
+		}
+		group.Wait()
+	})
+}
+
+func TestReservedSubscriptionPassesTheWaitersUntilItsTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table, subscription := subscriptionTable{activeCount: maxSubscriptionCount}, &client.Subscription{}
+		table.addWaiter()
+		table.addSuspended(&suspendedSubscription{continuation: "first", subscription: subscription}, reservationTimeout)
+		table.takeSuspended(client.FeedPosition{}, "unknown")
+		if actual := table.takeReserved(client.FeedPosition{}, "first"); actual != subscription {
+			t.Fatalf("the subscription is %p, expected %p", actual, subscription)
+		}
+		if time.Sleep(2 * reservationTimeout); !table.hasWaiters() {
+			t.Fatal("the waiter has a subscription, expected none while the resumed call runs")
+		}
+		table.addSuspended(&suspendedSubscription{continuation: "second", subscription: subscription}, reservationTimeout)
+		if time.Sleep(2 * reservationTimeout); table.hasWaiters() || table.takeReserved(client.FeedPosition{}, "second") != nil {
+			t.Errorf("the reservation remains, expected its end after %v", reservationTimeout)
+		}
+		time.Sleep(suspensionTimeout)
+		if synctest.Wait(); table.activeCount != maxSubscriptionCount {
+			t.Errorf("activeCount is %d, expected %d", table.activeCount, maxSubscriptionCount)
+		}
+	})
+}
