@@ -21,6 +21,16 @@ without a call, or after 1 s. HTTP/2 gets [two `GOAWAY` frames](bugs/calls-cross
 `deploy/haproxy_test.go` runs 16 callers through HAProxy 2.6 during a rolling restart of all nodes and both gateways, with HTTP/1.1 and with HTTP/2 to the gateways, and
 once directly to nodes. It requires that every call commits.
 
+### No library sends both frames
+
+| Library | Result |
+|---|---|
+| net/http of Go 1.26.8 | `serverConn.goAway` sends one frame, with the last stream received, and ignores later calls of itself. No option or hook changes that. |
+| `golang.org/x/net/http2` | net/http bundles this code. |
+| grpc-go | Not tried. Its own transport serves only gRPC, and this port also has HTTP/1, JSON and pages. |
+
+So `goaway.go` stays.
+
 ## Thousands of streams
 
 Of 5,000 streams on one gateway, 905 never finished. There were three causes of waiting:
