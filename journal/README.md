@@ -99,6 +99,7 @@ The [manual](../docs/architecture.md) describes the present.
 | [client-batching](client-batching.md) | Batching in the Go SDK |
 | [cluster-bound-versions](cluster-bound-versions.md) | Versions and tokens from another cluster |
 | [http-api](http-api.md) | The HTTP/JSON and gRPC path |
+| [server-admission](server-admission.md) | One memory and pacing policy for all HTTP requests |
 | [api-streams](api-streams.md) | Batches, streams and the gateway |
 | [language-clients](language-clients.md) | The clients for Node.js and Python |
 
