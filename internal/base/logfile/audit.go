@@ -13,8 +13,8 @@ const auditSuffix = ".audit"
 
 // auditEvent describes a record. Those that name a token are the audit log.
 type auditEvent struct {
-	tokenName            string
-	hasToken, isDeletion bool
+	tokenName, deletedPrefix string
+	hasToken, isDeletion     bool
 }
 
 func parseAuditEvent(record *slog.Record) (event auditEvent) {
@@ -23,7 +23,7 @@ func parseAuditEvent(record *slog.Record) (event auditEvent) {
 		case "token":
 			event.tokenName, event.hasToken = attribute.Value.String(), true
 		case "action":
-			event.isDeletion = strings.HasPrefix(attribute.Value.String(), "delete-prefix ")
+			event.deletedPrefix, event.isDeletion = strings.CutPrefix(attribute.Value.String(), "delete-prefix ")
 		}
 	}
 	return event

@@ -39,6 +39,8 @@ type Log struct {
 	droppedCount atomic.Uint64
 	// audit is nil unless the log is a regular file.
 	audit atomic.Pointer[auditFiles]
+	// summaries applies while audit is nil.
+	summaries deletionSummaries
 }
 
 // Open fails only if options.Path cannot be opened. If that takes longer than ioTimeout, as with a named pipe that
@@ -111,6 +113,7 @@ func (l *Log) writeEntry(entry []byte) {
 func (l *Log) Flush() {
 	ctx, cancel := context.WithTimeout(context.Background(), ioTimeout)
 	defer cancel()
+	l.summaries.writeAllSummaries()
 	if audit := l.audit.Load(); audit != nil {
 		audit.eventQueue.waitForTasks(ctx)
 		audit.deletionQueue.waitForTasks(ctx)
@@ -141,9 +144,13 @@ type routingHandler struct {
 }
 
 func (h routingHandler) Handle(ctx context.Context, record slog.Record) error {
+	event, log := parseAuditEvent(&record), h.router.log
+	if event.isDeletion && log.audit.Load() == nil && log.summaries.mergeDeletion(event, h) {
+		return nil
+	}
 	h.router.mutex.Lock()
 	defer h.router.mutex.Unlock()
-	h.router.event = parseAuditEvent(&record)
+	h.router.event = event
 	return h.Handler.Handle(ctx, record)
 }
 

@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
-	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 )
 
 // beginDeletion returns the request of the first page that deletes rows.
@@ -78,9 +77,7 @@ func TestRepeatedDeletionsWithoutRowsDoNotFloodTheLog(t *testing.T) {
 	}
 	log, err := os.ReadFile(logPaths[0])
 	requireNoError(t, err)
-	var violation error
-	if entryCount := strings.Count(string(log), "delete-prefix absent/"); entryCount >= requestCount {
-		violation = fmt.Errorf("%d identical requests wrote %d log entries, expected fewer entries than requests", requestCount, entryCount)
+	if entryCount := strings.Count(string(log), "delete-prefix absent/"); entryCount >= requestCount || !strings.Contains(string(log), `prefixes="[\"absent/\"]"`) {
+		t.Errorf("%d identical requests wrote %d log entries, expected fewer and a summary", requestCount, entryCount)
 	}
-	knownbug.ExpectFailure(t, "A write token can flood standard error", violation)
 }
