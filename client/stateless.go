@@ -71,7 +71,7 @@ func runFinalStep(ctx context.Context, c *Client, transactionID string, token []
 	if result.isUnknown {
 		result.value.Status = kv.StatusUnknown
 	}
-	return c.recordOutcome(transactionID, result.value), result.token, err
+	return c.recordOutcome(transactionID, revealExpiry(result.value, err, options.WasUnknown)), result.token, err
 }
 
 // NewToken returns a token for the first step of a transaction, with the effect of Txn.SetFingerprint.

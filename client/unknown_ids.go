@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"hash/maphash"
 	"sync"
 	"sync/atomic"
@@ -88,11 +89,22 @@ func (s *unknownIDSet) recordOutcome(idHash uint64, outcome kv.Outcome) kv.Outco
 	return outcome
 }
 
+// revealExpiry clears the status unknown of a retry that has ended with ErrIDExpired. A caller that repeats
+// unknown calls must learn that no retry can succeed.
+func revealExpiry(outcome kv.Outcome, err error, isRetry bool) kv.Outcome {
+	if isRetry && errors.Is(err, ErrIDExpired) {
+		return kv.Outcome{}
+	}
+	return outcome
+}
+
 // trackedCall passes the result of one call through unknownIDSet.recordOutcome. The pool keeps CommitAsync from allocating.
 type trackedCall struct {
 	ids    *unknownIDSet
 	idHash uint64
-	done   func(kv.Outcome, error)
+	// isRetry is CallOptions.WasUnknown.
+	isRetry bool
+	done    func(kv.Outcome, error)
 	// callback is the method value of finishCall.
 	callback func(kv.Outcome, error)
 }
@@ -100,7 +112,7 @@ type trackedCall struct {
 var trackedCalls sync.Pool
 
 func (t *trackedCall) finishCall(outcome kv.Outcome, err error) {
-	outcome, done := t.ids.recordOutcome(t.idHash, outcome), t.done
+	outcome, done := t.ids.recordOutcome(t.idHash, revealExpiry(outcome, err, t.isRetry)), t.done
 	t.ids, t.done = nil, nil
 	trackedCalls.Put(t)
 	done(outcome, err)
@@ -118,6 +130,7 @@ func (c *Client) trackCall(options CallOptions, transactionID string, done func(
 	}
 	t.ids, t.idHash, t.done = c.unknownIDs, c.unknownIDs.hashID(transactionID), done
 	options.WasUnknown = options.WasUnknown || t.ids.hasID(t.idHash)
+	t.isRetry = options.WasUnknown
 	return options, t.callback
 }
 

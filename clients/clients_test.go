@@ -1,5 +1,5 @@
-// Package clients_test runs the Node.js and Python clients against real clusters. It needs the
-// tools and packages that .ci/clients installs, and is skipped without them.
+// Package clients_test runs the Node.js and Python clients against real clusters. That needs the tools and packages
+// that .ci/clients installs, and is skipped without them. It also runs the shared retry scenarios with the Go client.
 package clients_test
 
 import (

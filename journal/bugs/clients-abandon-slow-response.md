@@ -12,3 +12,5 @@
 Python's gRPC reports headers early only for a streaming request, so these methods use `stream_unary`. A server that stops within a response now costs the call its whole timeout.
 
 **Test.** `TestSlowResponseIsReceived`.
+
+**Cost.** gRPC starts a thread for each streaming request. On a very busy machine, a lone Python `read` took 4.6 to 5.2 ms of CPU time instead of 2.2 to 3.2 ms.

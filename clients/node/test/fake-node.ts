@@ -20,16 +20,11 @@ interface Result {
 export type Step = Result | ConnectError | "silence";
 
 export const COMMITTED: Step = { outcome: { status: api.Status.committed } };
-export const UNKNOWN: Step = { outcome: { status: api.Status.unknown } };
 export const UNREACHABLE: Step = { outcome: { status: api.Status.refused, refusal: api.RefusalReason.unreachable } };
-export const CONFLICT: Step = {
-  outcome: { status: api.Status.refused, refusal: api.RefusalReason.conflict, retryToken: Buffer.from("retry") },
-};
 export const OVERLOADED: Step = {
   outcome: { status: api.Status.refused, refusal: api.RefusalReason.overloaded, retryAfter: { nanos: 300e6 } },
 };
-export const DENIED: Step = { error: { code: "unauthenticated", message: "the token has changed" } };
-export const INTERNAL: Step = { error: { code: "internal", message: "failure" } };
+export const STREAM_ERROR: Step = new ConnectError("the stream has ended", Code.InvalidArgument);
 
 /** Answers the n-th commit with script[n], and repeats the last step. */
 export class FakeNode {
@@ -48,6 +43,10 @@ export class FakeNode {
   readonly commitTimes: number[] = [];
   batchCount = 0;
   readonly fetchTokens: string[] = [];
+  /** The number of further Fetch calls that get no response. */
+  silentFetchCount = 0;
+  /** The header puckett-timeout-ms of each Fetch. */
+  readonly workTimeouts: (string | null)[] = [];
   readonly resolvedIds = new Set<string>();
 
   readonly #server = createServer(connectNodeAdapter({ routes: (router) => this.#addRoutes(router) }));
@@ -90,7 +89,9 @@ export class FakeNode {
         throw new ConnectError("the handshake is refused", Code.Unavailable, undefined, details);
       },
       commitStream: (batches, context) => this.#answerCommits(batches, context),
-      fetch: ({ keys, token }) => {
+      fetch: async ({ keys, token }, { requestHeader, signal }) => {
+        this.workTimeouts.push(requestHeader.get("puckett-timeout-ms"));
+        if (this.silentFetchCount-- > 0) await once(signal, "abort");
         this.fetchTokens.push(Buffer.from(token).toString());
         return { rows: keys.map((key) => ({ key })), token: Buffer.from(`fetch ${this.fetchTokens.length}`) };
       },

@@ -4,19 +4,16 @@ import assert from "node:assert/strict";
 import type { Http2Session } from "node:http2";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Code, ConnectError } from "@connectrpc/connect";
 import { Http2SessionManager } from "@connectrpc/connect-node";
 import { BatchStream } from "../src/batch-stream.js";
-import { OutcomeSchema, Status } from "../src/generated/puckett/v1/store_pb.js";
-import { add, Client, ClosedError, IdExpiredError, MismatchError, type Transaction } from "../src/index.js";
-import { COMMITTED, CONFLICT, DENIED, FakeNode, INTERNAL, OVERLOADED, type Step, UNKNOWN, UNREACHABLE } from "./fake-node.js";
+import { add, Client, ClosedError } from "../src/index.js";
+import { COMMITTED, FakeNode, OVERLOADED, type Step, STREAM_ERROR, UNREACHABLE } from "./fake-node.js";
 
 const OPERATIONS = [add("seats", -1)];
 // For a call that must succeed, however slow the machine is.
 const LONG_TIMEOUT_MS = 60_000;
 // Ticks measure how long a client waits. Unlike the clock, they stop while a busy machine does not run the process.
 const TICK_MS = 10;
-const STREAM_ERROR = new ConnectError("the stream has ended", Code.InvalidArgument);
 
 async function connectClient(context: TestContext, ...nodes: FakeNode[]): Promise<Client> {
   const client = await Client.connect(nodes.map((node) => node.url));
@@ -41,42 +38,6 @@ async function waitUntil(isDone: () => boolean): Promise<void> {
 async function waitForTicks(tickCount: number): Promise<void> {
   for (let tick = 0; tick < tickCount; tick++) await sleep(TICK_MS);
 }
-
-const STATUS_CASES: [string, Step[], string][] = [
-  ["transient failures", [UNREACHABLE, UNKNOWN, INTERNAL, STREAM_ERROR, COMMITTED], "committed"],
-  ["only refusals", [UNREACHABLE], "refused"],
-  ["unknown and refusals", [UNKNOWN, UNREACHABLE], "unknown"],
-  ["an error and refusals", [INTERNAL, UNREACHABLE], "unknown"],
-  ["a broken stream and refusals", [STREAM_ERROR, UNREACHABLE], "unknown"],
-  ["a timeout and refusals", ["silence", UNREACHABLE], "unknown"],
-  ["unknown and a permanent error", [UNKNOWN, DENIED], "unknown"],
-];
-for (const [name, script, expectedStatus] of STATUS_CASES) {
-  test(`a commit is ${expectedStatus} after ${name}`, async (context) => {
-    const { node, client } = await startClient(context, ...script);
-    const timeoutMs = expectedStatus === "committed" ? LONG_TIMEOUT_MS : 4000;
-    assert.equal((await client.commit("order", OPERATIONS, { timeoutMs })).status, expectedStatus);
-    assert(node.commits.length > 1);
-    for (const request of node.commits) assert.deepEqual(request, node.commits[0]);
-  });
-}
-
-test("wasUnknown prevents refused", async (context) => {
-  const { client } = await startClient(context, UNREACHABLE);
-  assert.equal((await client.commit("order", OPERATIONS, { timeoutMs: 200, wasUnknown: true })).status, "unknown");
-});
-
-test("an expired ID has its own error, unless a request of the call is unknown", async (context) => {
-  const expired: Step = { error: { code: "failed_precondition", message: "transaction ID expired" } };
-  const { node, client } = await startClient(context, UNKNOWN, expired);
-  assert.equal((await client.commit("order", OPERATIONS)).status, "unknown");
-  await assert.rejects(client.commit("order", OPERATIONS, { wasUnknown: true }), IdExpiredError);
-  await assert.rejects(
-    client.transact("order", () => OPERATIONS),
-    IdExpiredError,
-  );
-  assert.equal(node.commits.length, 4);
-});
 
 test("the retry delay is honored", async (context) => {
   const { node, client } = await startClient(context, OVERLOADED, COMMITTED, OVERLOADED);
@@ -162,6 +123,15 @@ test("connect skips a dead seed", async (context) => {
   assert.equal((await client.commit("order", OPERATIONS)).status, "committed");
 });
 
+test("a read fails over from a silent node", async (context) => {
+  const { node, client } = await startClient(context, COMMITTED);
+  node.silentFetchCount = 1;
+  const outcome = await client.transact("order", (transaction) => transaction.read(["seats"]).then(() => OPERATIONS), {
+    timeoutMs: 6000,
+  });
+  assert.deepEqual([outcome.status, node.workTimeouts], ["committed", ["2000", "2000"]]);
+});
+
 test("close leaves a sent commit unknown", async (context) => {
   const { node, client } = await startClient(context, "silence");
   const outcome = client.commit("order", OPERATIONS);
@@ -170,29 +140,6 @@ test("close leaves a sent commit unknown", async (context) => {
   assert.deepEqual(await outcome, { status: "unknown", retryAfterMs: 0, detail: "the client is closed" });
   await assert.rejects(client.commit("late", OPERATIONS), ClosedError);
 });
-
-for (const [resolvedStatus, expected] of [
-  [Status.aborted, "Error: sold out"],
-  [Status.committed, "committed"],
-  [Status.unknown, "unknown"],
-] as const) {
-  test(`a function's error after an unknown commit is resolved first, to ${Status[resolvedStatus]}`, async (context) => {
-    const { node, client } = await startClient(context, UNKNOWN, CONFLICT);
-    node.resolvedStatus = resolvedStatus;
-    const outcome = client.transact(
-      "order",
-      async (transaction) => {
-        await transaction.read(["seats"]);
-        if (node.commits.length > 0) throw new Error("sold out");
-        return OPERATIONS;
-      },
-      { timeoutMs: resolvedStatus === Status.unknown ? 3000 : LONG_TIMEOUT_MS },
-    );
-    assert.equal(await outcome.then(({ status }) => status, String), expected);
-    assert.deepEqual(node.fetchTokens, ["", "retry"]);
-    assert.deepEqual([...node.resolvedIds], ["order"]);
-  });
-}
 
 test("concurrent reads of a transaction extend one token", async (context) => {
   const { node, client } = await startClient(context, COMMITTED);
@@ -204,24 +151,6 @@ test("concurrent reads of a transaction extend one token", async (context) => {
     [...node.fetchTokens, ...node.commits.map(({ token }) => Buffer.from(token).toString())],
     ["", "fetch 1", "fetch 2"],
   );
-});
-
-test("a transaction sends no commit after its deadline", async (context) => {
-  const { node, client } = await startClient(context, COMMITTED);
-  const outcome = await client.transact("order", () => sleep(100, OPERATIONS), { timeoutMs: 50 });
-  assert.deepEqual([outcome.status === "refused" && outcome.refusal, node.commits], ["timeout", []]);
-});
-
-test("a resolved outcome of another transaction is a mismatch", async (context) => {
-  const { node, client } = await startClient(context, COMMITTED);
-  node.resolvedStatus = Status.committed;
-  const detail = { desc: OutcomeSchema, value: { status: Status.committed } };
-  node.validationError = new ConnectError("another fingerprint", Code.AlreadyExists, undefined, [detail]);
-  async function failAfterRead(transaction: Transaction): Promise<never> {
-    await transaction.read(["seats"]);
-    throw new Error("sold out");
-  }
-  await assert.rejects(client.transact("order", failAfterRead, { wasUnknown: true }), MismatchError);
 });
 
 test("close destroys no session in the continuation of a response", async (context) => {

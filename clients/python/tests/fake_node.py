@@ -13,14 +13,10 @@ from grpc_status import rpc_status
 from puckett.v1 import store_pb2 as api
 
 COMMITTED = api.CommitResult(outcome=api.Outcome(status=api.committed))
-UNKNOWN = api.CommitResult(outcome=api.Outcome(status=api.unknown))
 UNREACHABLE = api.CommitResult(outcome=api.Outcome(status=api.refused, refusal=api.unreachable))
-CONFLICT = api.CommitResult(outcome=api.Outcome(status=api.refused, refusal=api.conflict, retry_token=b"retry"))
 OVERLOADED = api.CommitResult(
     outcome=api.Outcome(status=api.refused, refusal=api.overloaded, retry_after={"nanos": 300_000_000})
 )
-DENIED = api.CommitResult(error=api.Error(code="unauthenticated", message="the token has changed"))
-INTERNAL = api.CommitResult(error=api.Error(code="internal", message="failure"))
 
 # None sends no response, and a str ends the stream with that status code.
 Step = api.CommitResult | str | None
@@ -44,6 +40,10 @@ class FakeNode:
         self.commit_times: list[float] = []
         self.batch_count = 0
         self.fetch_tokens: list[bytes] = []
+        self.silent_fetch_count = 0
+        """The number of further Fetch calls that get no response."""
+        self.work_timeouts: list[str] = []
+        """The header puckett-timeout-ms of each Fetch."""
         self.resolved_ids: list[str] = []
         unary_handlers: dict[str, Callable[[bytes, grpc.ServicerContext], bytes]] = {
             "ListNodes": self._handle_list_nodes,
@@ -105,7 +105,11 @@ class FakeNode:
             if response.results:
                 yield response.SerializeToString()
 
-    def _handle_fetch(self, encoded: bytes, _: grpc.ServicerContext) -> bytes:
+    def _handle_fetch(self, encoded: bytes, context: grpc.ServicerContext) -> bytes:
+        self.work_timeouts.append(dict(context.invocation_metadata())["puckett-timeout-ms"])
+        self.silent_fetch_count -= 1
+        if self.silent_fetch_count >= 0:
+            self._stop_event.wait()
         request = api.FetchRequest.FromString(encoded)
         self.fetch_tokens.append(request.token)
         rows = [api.Row(key=key) for key in request.keys]

@@ -1,7 +1,6 @@
 """Retries and failover, against scripted servers."""
 
 import asyncio
-import contextlib
 import sys
 import threading
 import time
@@ -11,10 +10,10 @@ from queue import Queue
 from types import FrameType, SimpleNamespace
 
 import pytest
-from fake_node import COMMITTED, CONFLICT, DENIED, INTERNAL, OVERLOADED, UNKNOWN, UNREACHABLE, FakeNode, Step
+from fake_node import COMMITTED, OVERLOADED, UNREACHABLE, FakeNode, Step
 
 import puckett
-from puckett import AsyncClient, Client, Operation, Transaction, _node_pool, add
+from puckett import AsyncClient, Client, _node_pool, add
 from puckett._batch_stream import BatchStream
 from puckett._connection import Connection
 from puckett._credentials import Credentials
@@ -114,48 +113,6 @@ def wait_for_dialer(client: Client) -> None:
 def is_connected_to(client: Client, node: FakeNode) -> bool:
     connection = client._client._pool._current
     return connection is not None and connection.url == node.url and not connection.is_lost
-
-
-@pytest.mark.parametrize(
-    ("script", "expected_status"),
-    [
-        ([UNREACHABLE, UNKNOWN, INTERNAL, "CANCELLED", COMMITTED], "committed"),
-        ([UNREACHABLE], "refused"),
-        ([UNKNOWN, UNREACHABLE], "unknown"),
-        ([INTERNAL, UNREACHABLE], "unknown"),
-        (["INVALID_ARGUMENT", UNREACHABLE], "unknown"),
-        ([None, UNREACHABLE], "unknown"),
-        ([UNKNOWN, DENIED], "unknown"),
-    ],
-)
-def test_status_after_retries(start_node: StartNode, script: list[Step], expected_status: str) -> None:
-    node = start_node()
-    node.script = script
-    with Client.connect(node.url) as client:
-        timeout = LONG_TIMEOUT if expected_status == "committed" else 3
-        assert client.commit("order", OPERATIONS, timeout=timeout).status == expected_status
-    assert len(node.commits) > 1
-    assert all(request == node.commits[0] for request in node.commits)
-
-
-def test_was_unknown_prevents_refused(start_node: StartNode) -> None:
-    node = start_node()
-    node.script = [UNREACHABLE]
-    with Client.connect(node.url) as client:
-        assert client.commit("order", OPERATIONS, timeout=0.2, was_unknown=True).status == "unknown"
-
-
-def test_expired_id_has_its_own_error_unless_a_request_of_the_call_is_unknown(start_node: StartNode) -> None:
-    node = start_node()
-    expired = api.CommitResult(error=api.Error(code="failed_precondition", message="transaction ID expired"))
-    node.script = [UNKNOWN, expired]
-    with Client.connect(node.url) as client:
-        assert client.commit("order", OPERATIONS).status == "unknown"
-        with pytest.raises(puckett.IdExpiredError):
-            client.commit("order", OPERATIONS, was_unknown=True)
-        with pytest.raises(puckett.IdExpiredError):
-            client.transact("order", lambda _: OPERATIONS)
-    assert len(node.commits) == 4
 
 
 def test_retry_delay_is_honored(start_node: StartNode) -> None:
@@ -289,49 +246,12 @@ def test_close_leaves_sent_commit_unknown(start_node: StartNode) -> None:
         client.commit("late", OPERATIONS)
 
 
-@pytest.mark.parametrize("resolved_status", [api.aborted, api.committed, api.unknown])
-def test_exception_after_unknown_commit_is_resolved_first(start_node: StartNode, resolved_status: api.Status) -> None:
+def test_read_fails_over_from_silent_node(start_node: StartNode) -> None:
     node = start_node()
-    node.script = [UNKNOWN, CONFLICT]
-    node.resolved_status = resolved_status
-
-    def buy_last_seat(transaction: Transaction) -> list[Operation]:
-        transaction.read(["seats"])
-        if node.commits:
-            raise LookupError("sold out")
-        return OPERATIONS
-
-    status = "raised"
-    with Client.connect(node.url) as client, contextlib.suppress(LookupError):
-        timeout = 3 if resolved_status == api.unknown else LONG_TIMEOUT
-        status = client.transact("order", buy_last_seat, timeout=timeout).status
-    assert status == ("raised" if resolved_status == api.aborted else api.Status.Name(resolved_status))
-    assert node.fetch_tokens == [b"", b"retry"]
-    assert set(node.resolved_ids) == {"order"}
-
-
-def test_transaction_sends_no_commit_after_deadline(start_node: StartNode) -> None:
-    node = start_node()
-
-    def run_slowly(_: Transaction) -> list[Operation]:
-        time.sleep(0.1)
-        return OPERATIONS
-
+    node.silent_fetch_count = 1
     with Client.connect(node.url) as client:
-        outcome = client.transact("order", run_slowly, timeout=0.05)
-    assert (outcome.status, outcome.refusal, node.commits) == ("refused", "timeout", [])
-
-
-def test_resolved_outcome_of_another_transaction_is_a_mismatch(start_node: StartNode) -> None:
-    node = start_node()
-    node.resolved_status, node.is_resolved_id_reused = api.committed, True
-
-    def fail_after_read(transaction: Transaction) -> list[Operation]:
-        transaction.read(["seats"])
-        raise LookupError("sold out")
-
-    with Client.connect(node.url) as client, pytest.raises(puckett.MismatchError):
-        client.transact("order", fail_after_read, was_unknown=True)
+        outcome = client.transact("order", lambda transaction: OPERATIONS * len(transaction.read(["seats"])), timeout=6)
+    assert (outcome.status, node.work_timeouts) == ("committed", ["2000", "2000"])
 
 
 def test_request_has_a_timeout_of_about_60_seconds_at_most(start_node: StartNode) -> None:
