@@ -25,6 +25,7 @@ The [manual](../docs/architecture.md) describes the present.
 | [sold-out-rows](sold-out-rows.md) | The latency of buyers on rows that are sold out and receive returns |
 | [trials](trials.md) | Rejecting transactions that read a hot key without a turn for each |
 | [early-commit](early-commit.md) | Why a failed vote needs no sync, and a participant may hear of a commit before its record |
+| [mixed-deltas](mixed-deltas.md) | Cart changes and "sold out" from a function on a hot row |
 | [scarce-units](scarce-units.md) | Keeping transactions that will fail from starving those that can commit |
 | [escrow-blocks](escrow-blocks.md) | A counter that outgrows one leader |
 
