@@ -32,7 +32,7 @@ func checkOwner(path string) error {
 		return nil //nolint:nilerr // An absent directory has no owner, and the start reports any other error.
 	}
 	ownerID := getOwnerID(info)
-	if ownerID == 0 || ownerID == os.Geteuid() || findOwnerOfNewFile(path) == ownerID {
+	if ownerID == 0 || ownerID == os.Geteuid() || !createsFileOfAnotherOwner(path, ownerID) {
 		return nil
 	}
 	return fmt.Errorf("%s belongs to the user with ID %d, who could not open the files of a node with user ID %d; "+
@@ -41,17 +41,15 @@ func checkOwner(path string) error {
 
 func getOwnerID(info fs.FileInfo) int { return int(info.Sys().(*syscall.Stat_t).Uid) }
 
-// findOwnerOfNewFile differs from the process's user on a file system that maps users, such as NFS with root_squash.
-func findOwnerOfNewFile(directory string) int {
+// createsFileOfAnotherOwner is false in a read-only directory, and on a file system that maps users, such as NFS with root_squash.
+func createsFileOfAnotherOwner(directory string, ownerID int) bool {
 	file, err := os.CreateTemp(directory, "owner-probe-")
 	if err != nil {
-		return os.Geteuid()
+		return false
 	}
 	info, err := file.Stat()
-	if errors.Join(err, file.Close(), os.Remove(file.Name())) != nil {
-		return os.Geteuid()
-	}
-	return getOwnerID(info)
+	_, _ = file.Close(), os.Remove(file.Name()) // An empty file that remains is harmless.
+	return err == nil && getOwnerID(info) != ownerID
 }
 
 // checkWritable fails unless this user can write to the directory at path, or can create it.

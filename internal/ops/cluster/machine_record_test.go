@@ -258,6 +258,20 @@ func TestCopyOfAKilledNodeNeedsItsOriginalForOneStart(t *testing.T) {
 	i.expectStartRefusal(0, "may be an outdated copy")
 }
 
+// The original may gain frames in starts that fail before their join, so only an incarnation supersedes it for good.
+func TestRelocatedDirectoryNeedsAHandshakeDespiteItsMarker(t *testing.T) {
+	t.Parallel()
+	i := newInstallation(t, 1, 1)
+	i.runAndKill()
+	originalIncarnationNumber := i.readRecord(1).Writes.LastWrite.IncarnationNumber
+	i.copyData()
+	i.editFile("cluster.yaml", "data_directory: data", "data_directory: disk2")
+	i.startAndAwaitJoins()
+	if actual := i.readRecord(1).SwitchWrite.IncarnationNumber; actual <= originalIncarnationNumber {
+		t.Errorf("the first join on the copy has incarnation %d, expected one above %d", actual, originalIncarnationNumber)
+	}
+}
+
 func TestNodeExitsIfItCannotRecordItsJoin(t *testing.T) {
 	t.Parallel()
 	i := newInstallation(t, 1, 1)
