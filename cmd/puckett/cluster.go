@@ -14,6 +14,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/ops/agent"
 	"github.com/puckett-rail/puckett/internal/ops/cluster"
 )
 
@@ -32,18 +33,22 @@ func newCommandGroup(name, summary string, subcommands ...*cobra.Command) *cobra
 func newClusterCommand() *cobra.Command {
 	return newCommandGroup("cluster", "Create, start, stop and inspect a cluster",
 		newClusterInitCommand(),
-		newClusterUpCommand(),
+		addManagedAction(newClusterUpCommand(), refuseManagedStart),
 		newClusterDownCommand(),
 		newClusterStatusCommand(),
 		newClusterRestartCommand(),
 		newClusterAddHostsCommand(),
 		newClusterRemoveHostsCommand(),
-		newClusterCancelMovesCommand(),
+		addManagedAction(newClusterCancelMovesCommand(), cancelDrains),
 		newClusterReplaceHostCommand(),
 		newClusterForceRejoinCommand(),
 		newClusterEraseUnusedCommand(),
 		newClusterTokenCommand(),
 		newClusterCertificateCommand(),
+		newClusterAdoptCommand(),
+		newClusterInviteCommand(),
+		newClusterSetCommand(),
+		newClusterRecoverCatalogCommand(),
 	)
 }
 
@@ -198,7 +203,7 @@ func startInstances(ctx context.Context, output io.Writer, supervisor *cluster.S
 }
 
 func newClusterDownCommand() *cobra.Command {
-	return newHostCommand("down", "Stop this host's nodes; their data stays", &cluster.Options{Credentials: cluster.NoCredentials},
+	command := newHostCommand("down", "Stop this host's nodes; their data stays", &cluster.Options{Credentials: cluster.NoCredentials},
 		func(command *cobra.Command, supervisor *cluster.Supervisor, nodes cluster.LocalNodes) error {
 			destinationCount, destinationErr := supervisor.StopDestinations(command.Context(), nodes.Destinations)
 			instanceCount, err := supervisor.StopHostNodes(command.Context(), nodes.Instances)
@@ -211,6 +216,14 @@ func newClusterDownCommand() *cobra.Command {
 			}
 			return err
 		})
+	stopUnmanagedHost := command.RunE
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if agent.IsManaged(arguments[0]) {
+			return stopManagedHost(command, arguments[0])
+		}
+		return stopUnmanagedHost(command, arguments)
+	}
+	return command
 }
 
 func newClusterRestartCommand() *cobra.Command {
@@ -226,7 +239,9 @@ func newClusterRestartCommand() *cobra.Command {
 	addSupervisorFlags(command, &options)
 	command.Flags().IntVar(&restartOptions.BatchSize, "batch-size", 8, "nodes that are down at once, all of one zone")
 	command.Flags().DurationVar(&restartOptions.Timeout, "timeout", 2*time.Minute, "longest wait for the replicas of one batch")
-	return command
+	return addManagedAction(command, func(command *cobra.Command, managed *agent.Cluster, _ []string) error {
+		return restartAllHosts(command, managed, restartOptions.Timeout)
+	})
 }
 
 func newClusterReplaceHostCommand() *cobra.Command {
@@ -246,11 +261,8 @@ func newClusterReplaceHostCommand() *cobra.Command {
 				return err
 			}
 			_, err = supervisor.ReplaceHost(command.Context(), cluster.Replacement{OldHost: oldHost, NewHost: newHost, AcceptsDataLoss: acceptsDataLoss})
-			if errors.Is(err, cluster.ErrPeerLacksData) {
-				return fmt.Errorf("%w; start that peer and wait until it is ready or, if that is impossible, pass --accept-data-loss; "+
-					"if the cluster has never served, repeat its 'restore' or 'cluster init' with the new host instead", err)
-			} else if err != nil {
-				return err
+			if err != nil {
+				return addDataLossAdvice(err)
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Replaced %s by %s in %s.\n", oldHost, newHost, config.Path)
 			fmt.Fprintln(command.OutOrStdout(), "Running nodes and clients learn of the new machine when it starts.")
@@ -259,5 +271,19 @@ func newClusterReplaceHostCommand() *cobra.Command {
 		},
 	}
 	command.Flags().BoolVar(&acceptsDataLoss, "accept-data-loss", false, "replace the host even if a peer of its nodes is down, has not caught up or has rebooted; every feed then expires")
-	return command
+	return addManagedAction(command, func(command *cobra.Command, managed *agent.Cluster, arguments []string) error {
+		err := managed.ReplaceHost(command.Context(), cluster.Replacement{OldHost: arguments[1], NewHost: arguments[2], AcceptsDataLoss: acceptsDataLoss})
+		if err == nil {
+			fmt.Fprintf(command.OutOrStdout(), "Replaced %s by %s, whose agent starts the nodes. Keep the old machine off until they are ready.\n", arguments[1], arguments[2])
+		}
+		return addDataLossAdvice(err)
+	})
+}
+
+func addDataLossAdvice(err error) error {
+	if errors.Is(err, cluster.ErrPeerLacksData) {
+		return fmt.Errorf("%w; start that peer and wait until it is ready or, if that is impossible, pass --accept-data-loss; "+
+			"if the cluster has never served, repeat its 'restore' or 'cluster init' with the new host instead", err)
+	}
+	return err
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/base/fileutil"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/net/pki"
+	"github.com/puckett-rail/puckett/internal/ops/agent"
 )
 
 const day = 24 * time.Hour
@@ -51,7 +52,17 @@ func newCertificateRenewCommand() *cobra.Command {
 			return nil
 		})
 	addExpiryFlag(command, &expiry)
-	return command
+	return addManagedAction(command, func(command *cobra.Command, managed *agent.Cluster, _ []string) error {
+		isCAExtended, err := managed.RenewCertificates(command.Context(), expiry)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(command.OutOrStdout(), "Renewed node.pem until %s. The agents install it.\n", expiry.Format(time.DateOnly))
+		if isCAExtended {
+			fmt.Fprintln(command.OutOrStdout(), "Extended ca.pem to the same date. Copy it to HTTPS and gRPC clients before their copy expires.")
+		}
+		return nil
+	})
 }
 
 func newCertificateIssueCommand() *cobra.Command {

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/ops/agent"
 	"github.com/puckett-rail/puckett/internal/ops/cluster"
 )
 
@@ -19,7 +20,9 @@ The command writes a plan to DIR/cluster.yaml, and waits until the nodes run on 
 starts those on loopback addresses itself. For any other host, copy the cluster file there and run
 'puckett cluster up'. It then moves one replica of a shard at a time, while the cluster serves.
 
-After an interruption, run the same command again, or 'puckett cluster cancel-moves'.`
+After an interruption, run the same command again, or 'puckett cluster cancel-moves'.
+
+In a cluster with agents, add-hosts prints an invitation for each host, and the agents do the rest.`
 
 func newClusterAddHostsCommand() *cobra.Command {
 	var resize clusterfile.Resize
@@ -77,8 +80,13 @@ func newResizeCommand(name, summary string, resize *clusterfile.Resize) *cobra.C
 	flags.IntVar(&options.BasePort, "base-port", 0, "first port to use on each host (default: the lowest in the cluster file)")
 	flags.IntVar(&options.MovesPerHost, "moves-per-host", 2, "copies in which one host takes part at once")
 	flags.Int64Var(&options.Copy.BytesPerSecond, "bytes-per-second", 24<<20, "rate of each copy; 0 is unlimited")
-	flags.DurationVar(&options.Timeout, "timeout", time.Hour, "longest time in which no move ends")
-	return command
+	flags.DurationVar(&options.Timeout, "timeout", time.Hour, "longest time in which no move ends; with agents, for the whole removal")
+	return addManagedAction(command, func(command *cobra.Command, managed *agent.Cluster, _ []string) error {
+		if len(resize.AddedHosts) > 0 {
+			return inviteHosts(command, managed, resize.AddedHosts, options.BasePort)
+		}
+		return drainHosts(command, managed, resize.RemovedHosts, options.Timeout)
+	})
 }
 
 func printHosts(output io.Writer, config *clusterfile.Config) {

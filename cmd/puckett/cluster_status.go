@@ -13,6 +13,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/node/monitor"
+	"github.com/puckett-rail/puckett/internal/ops/agent"
 )
 
 func openMonitor(directory string) (*monitor.Monitor, error) {
@@ -34,17 +35,27 @@ func newClusterStatusCommand() *cobra.Command {
 		Short: "Show replicas, traffic, feeds, moves, hot keys and in-doubt transactions; exit with 1 unless every shard serves",
 		Args:  requireArguments,
 		RunE: func(command *cobra.Command, arguments []string) error {
+			managed, err := getManagedOverview(command.Context(), arguments[0])
+			if err != nil {
+				return err
+			}
 			clusterMonitor, err := openMonitor(arguments[0])
 			if err != nil {
 				return err
 			}
 			overview := monitor.NewSampler(clusterMonitor).GetOverview()
 			if printsJSON {
-				err = json.NewEncoder(command.OutOrStdout()).Encode(overview)
+				err = json.NewEncoder(command.OutOrStdout()).Encode(struct {
+					*monitor.Overview
+					Managed *agent.Overview `json:"managed,omitempty"`
+				}{overview, managed})
 			} else {
 				err = printOverview(command.OutOrStdout(), overview)
-				if config := clusterMonitor.GetConfig(); len(config.Incoming) > 0 {
+				if config := clusterMonitor.GetConfig(); len(config.Incoming) > 0 && managed == nil {
 					fmt.Fprintf(command.OutOrStdout(), "\n%d moves of '%v' are pending.\n", len(config.Incoming), config.GetResize())
+				}
+				if managed != nil {
+					err = cmp.Or(err, printManagedOverview(command.OutOrStdout(), managed))
 				}
 				for _, warning := range overview.Warnings {
 					fmt.Fprintf(command.OutOrStdout(), "\nWarning: %s.\n", warning)

@@ -12,7 +12,9 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/base/retry"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/net/tokens"
 	"github.com/puckett-rail/puckett/internal/node/monitor"
+	"github.com/puckett-rail/puckett/internal/ops/agent"
 )
 
 // credentialsAction is the body of a command that works on the credentials of a cluster. arguments follow DIR.
@@ -64,7 +66,13 @@ func newTokenAddCommand() *cobra.Command {
 			return err
 		})
 	command.Flags().StringVar(&roleName, "role", "", "read, write or admin")
-	return command
+	return addManagedAction(command, func(command *cobra.Command, managed *agent.Cluster, arguments []string) error {
+		secret, err := managed.AddToken(command.Context(), arguments[1], roleName)
+		if err == nil {
+			_, err = fmt.Fprintln(command.OutOrStdout(), secret)
+		}
+		return err
+	})
 }
 
 func newTokenListCommand() *cobra.Command {
@@ -74,7 +82,7 @@ func newTokenListCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			entries, err := config.GetTokenDirectory().ListEntries()
+			entries, err := listTokens(command.Context(), config)
 			if err != nil {
 				return err
 			}
@@ -92,12 +100,23 @@ func newTokenListCommand() *cobra.Command {
 		})
 }
 
+func listTokens(ctx context.Context, config *clusterfile.Config) ([]tokens.Entry, error) {
+	overview, err := getManagedOverview(ctx, config.Path)
+	if err != nil {
+		return nil, err
+	} else if overview != nil {
+		return overview.Document.Tokens, nil
+	}
+	return config.GetTokenDirectory().ListEntries()
+}
+
 func formatAcceptingHosts(nodes []monitor.NodeCredentials, name string) string {
 	return monitor.FormatHosts(nodes, func(node monitor.NodeCredentials) bool { return node.AcceptsToken(name) })
 }
 
 func newTokenRevokeCommand() *cobra.Command {
 	var timeout time.Duration
+	var isLocal bool
 	command := newCredentialsCommand("revoke DIR NAME", "Revoke a token; exit with 1 until every node has confirmed that it refuses it",
 		func(command *cobra.Command, config *clusterfile.Config, arguments []string) error {
 			clusterMonitor, err := openNodeMonitor(command.Context(), config)
@@ -115,7 +134,34 @@ func newTokenRevokeCommand() *cobra.Command {
 			return nil
 		})
 	command.Flags().DurationVar(&timeout, "timeout", 5*time.Second, "longest wait for the nodes to refuse the token")
-	return command
+	command.Flags().BoolVar(&isLocal, "local", false, "with agents, change only this host's file, as is possible while the catalog is down")
+	revokeInFiles := command.RunE
+	return addManagedAction(command, func(command *cobra.Command, managed *agent.Cluster, arguments []string) error {
+		if isLocal {
+			return revokeInFiles(command, arguments)
+		}
+		return revokeInCatalog(command, managed, arguments, timeout)
+	})
+}
+
+func revokeInCatalog(command *cobra.Command, managed *agent.Cluster, arguments []string, timeout time.Duration) error {
+	name := arguments[1]
+	if err := managed.RevokeToken(command.Context(), name); err != nil {
+		return err
+	}
+	config, err := clusterfile.Load(arguments[0])
+	if err != nil {
+		return err
+	}
+	clusterMonitor, err := openNodeMonitor(command.Context(), config)
+	if err == nil {
+		err = waitUntilTokenRefused(command.Context(), clusterMonitor, name, timeout)
+	}
+	if err != nil {
+		return fmt.Errorf("%w; each agent applies the revocation once it reaches the catalog or another agent", err)
+	}
+	fmt.Fprintf(command.OutOrStdout(), "Revoked token %q. %d nodes refuse it. A gateway refuses it once it has a host's %s.\n", name, len(config.Nodes), tokens.ListFileName)
+	return nil
 }
 
 // waitUntilTokenRefused returns the result of checkTokenRefused once that is nil, or after timeout.

@@ -33,6 +33,7 @@ func newRootCommand() *cobra.Command {
 	})
 	root.AddCommand(
 		newClusterCommand(),
+		newAgentCommand(),
 		newNodeCommand(),
 		newGatewayCommand(),
 		newGetCommand(),

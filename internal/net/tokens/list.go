@@ -255,18 +255,13 @@ func (d Directory) AddToken(name, roleName string) (secret string, _ error) {
 	return secret, err
 }
 
-// RevokeToken is RevokeEntry for the list of the directory. It also deletes the token's role file, if it has one.
+// RevokeToken is RevokeEntry for the list of the directory.
 func (d Directory) RevokeToken(name string) error {
-	fileRole := Entry{Role: name}.getRole()
-	err := d.editList(func(stored *list) error { return RevokeEntry(&stored.Tokens, name) })
-	if err != nil || fileRole == wire.RoleNone {
-		return err
-	}
-	// Client commands would otherwise keep selecting the file.
-	return os.RemoveAll(d.GetRolePath(fileRole))
+	return d.editList(func(stored *list) error { return RevokeEntry(&stored.Tokens, name) })
 }
 
-// editList locks the directory, so that concurrent commands lose no change.
+// editList locks the directory, so that concurrent commands lose no change. It deletes the role file of a revoked
+// token, which client commands would otherwise keep selecting.
 func (d Directory) editList(edit func(*list) error) error {
 	unlock, err := fileutil.LockFile(d.Path, os.O_RDONLY, syscall.LOCK_EX)
 	if err != nil {
@@ -287,5 +282,14 @@ func (d Directory) editList(edit func(*list) error) error {
 	if err != nil {
 		return fmt.Errorf("encode token list: %w", err)
 	}
-	return fileutil.WriteFile(d.GetListPath(), append(content, '\n'), listFileMode)
+	content = append(content, '\n')
+	if current, _ := os.ReadFile(d.GetListPath()); !bytes.Equal(current, content) {
+		err = fileutil.WriteFile(d.GetListPath(), content, listFileMode)
+	}
+	for _, entry := range stored.Tokens {
+		if role := (Entry{Role: entry.Name}).getRole(); err == nil && entry.IsRevoked && role != wire.RoleNone {
+			err = os.RemoveAll(d.GetRolePath(role))
+		}
+	}
+	return err
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log"
 	"os"
 	"os/exec"
 	"slices"
@@ -19,43 +18,20 @@ import (
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
 )
 
-// roleVariable makes a copy of the test binary run as watchdogRole or victimRole.
-const roleVariable, watchdogRole, victimRole = "PUCKETT_TEST_ROLE", "watchdog", "victim"
+// roleVariable makes a copy of the test binary run as victimRole.
+const roleVariable, victimRole = "PUCKETT_TEST_ROLE", "victim"
 
-// watchdogInput receives the directory of each installation, as a line.
-var watchdogInput io.Writer
-
-// TestMain starts a watchdog process. The nodes of 'cluster up' are detached, so they would outlive a test
-// binary that is killed, times out or panics.
 func TestMain(m *testing.M) {
-	if os.Getenv(roleVariable) == watchdogRole {
-		runWatchdog()
-		return
-	}
-	watchdog := exec.Command(os.Args[0])
-	watchdog.Env, watchdog.SysProcAttr = append(os.Environ(), roleVariable+"="+watchdogRole), &syscall.SysProcAttr{Setsid: true}
-	input, err := watchdog.StdinPipe()
-	if err = errors.Join(err, watchdog.Start()); err != nil {
-		log.Fatal("start the watchdog: ", err)
-	}
-	watchdogInput = input
-	m.Run()
-}
-
-// runWatchdog waits for the end of its input, which is the end of the test binary, and removes the installations that are left.
-func runWatchdog() {
-	input, _ := io.ReadAll(os.Stdin) // After an error, the directories so far are still removed.
-	for directory := range strings.Lines(string(input)) {
-		if config, err := clusterfile.Load(strings.TrimSuffix(directory, "\n")); err == nil && killAllInstances(config) == nil {
+	clustertest.RunWithWatchdog(m, func(directory string) {
+		if config, err := clusterfile.Load(directory); err == nil && killAllInstances(config) == nil {
 			_ = os.RemoveAll(config.GetDirectory()) // No process is left to receive an error.
 		}
-	}
+	})
 }
 
 // registerCleanup ends the nodes of config with the test, or with the test binary.
 func registerCleanup(t *testing.T, config *clusterfile.Config) {
-	_, err := fmt.Fprintln(watchdogInput, config.GetDirectory())
-	requireNoError(t, err)
+	clustertest.WatchDirectory(t, config.GetDirectory())
 	t.Cleanup(func() {
 		clustertest.PrintLogsAfterFailure(t, config)
 		requireNoError(t, killAllInstances(config))

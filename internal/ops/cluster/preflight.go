@@ -42,7 +42,7 @@ func (s *Supervisor) checkCanStart(nodes []wire.Address) error {
 		return err
 	}
 	return forEachNode(nodes, func(address wire.Address) error {
-		logFile, err := s.openLogFile(address)
+		logFile, err := openLogFile(s.GetLogPath(address))
 		if err != nil {
 			return err
 		}
@@ -54,7 +54,7 @@ func (s *Supervisor) checkCanStart(nodes []wire.Address) error {
 func (s *Supervisor) checkPorts(node wire.Address) error {
 	var boundAddresses []string
 	if s.IsRunning(node) {
-		content, err := os.ReadFile(s.getListenAddressesPath(node))
+		content, err := os.ReadFile(s.getRunPath(s.config.Nodes[node].GetName() + addressesExtension))
 		if err != nil {
 			return fmt.Errorf("read the listen addresses of the running process: %w", err)
 		}

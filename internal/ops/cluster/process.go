@@ -10,11 +10,11 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
-	"strings"
 	"syscall"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/node"
 )
 
@@ -42,27 +42,31 @@ func (c *child) hasExited() bool {
 // hasMoved reports whether the process has exited because its replica is on another host.
 func (c *child) hasMoved() bool { return c.hasExited() && c.state.ExitCode() == node.MovedExitCode }
 
+// The extensions of an instance's files in RunDirectoryName.
+const (
+	pidExtension = ".pid"
+	// addressesExtension is that of the addresses that the last process bound. The cluster file may have changed since.
+	addressesExtension = ".addresses"
+)
+
 func (s *Supervisor) getRunPath(name string) string {
-	return filepath.Join(s.config.GetDirectory(), "run", name)
+	return filepath.Join(s.config.GetDirectory(), RunDirectoryName, name)
 }
 
 func (s *Supervisor) getPIDPath(node wire.Address) string {
-	return s.getRunPath(s.config.Nodes[node].GetName() + ".pid")
-}
-
-// getListenAddressesPath returns the file with the addresses that the last process of node bound.
-// The cluster file may have changed since.
-func (s *Supervisor) getListenAddressesPath(node wire.Address) string {
-	return s.getRunPath(s.config.Nodes[node].GetName() + ".addresses")
+	return s.getRunPath(s.config.Nodes[node].GetName() + pidExtension)
 }
 
 // GetLogPath returns the file that receives the output of node.
 func (s *Supervisor) GetLogPath(node wire.Address) string {
-	return filepath.Join(s.config.GetDirectory(), "logs", s.config.Nodes[node].GetName()+".log")
+	return getLogPath(s.config, &s.config.Nodes[node])
 }
 
-func (s *Supervisor) openLogFile(node wire.Address) (*os.File, error) {
-	path := s.GetLogPath(node)
+func getLogPath(config *clusterfile.Config, instance *clusterfile.Node) string {
+	return filepath.Join(config.GetDirectory(), "logs", instance.GetName()+".log")
+}
+
+func openLogFile(path string) (*os.File, error) {
 	if err := os.MkdirAll(filepath.Dir(path), DirectoryMode); err != nil {
 		return nil, fmt.Errorf("create log directory: %w", err)
 	}
@@ -74,46 +78,55 @@ func (s *Supervisor) openLogFile(node wire.Address) (*os.File, error) {
 }
 
 func (s *Supervisor) startProcess(node wire.Address) error {
-	pidPath := s.getPIDPath(node)
+	process, err := s.options.startProcess(s.config, &s.config.Nodes[node], nil)
+	if process != nil {
+		s.replaceChild(node, process)
+	}
+	return err
+}
+
+// startProcess also returns a process that it has killed after an error.
+func (o *Options) startProcess(config *clusterfile.Config, instance *clusterfile.Node, flags []string) (*child, error) {
+	pidPath := getInstancePath(config.GetDirectory(), instance.GetName(), pidExtension)
 	if err := os.MkdirAll(filepath.Dir(pidPath), DirectoryMode); err != nil {
-		return err
+		return nil, err
 	}
 	pidFile, err := lockPIDFile(pidPath)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer pidFile.Close()
-	if err := os.WriteFile(s.getListenAddressesPath(node), []byte(strings.Join(s.getListenAddresses(node), "\n")+"\n"), 0o600); err != nil {
-		return fmt.Errorf("record listen addresses: %w", err)
+	if err := os.WriteFile(getInstancePath(config.GetDirectory(), instance.GetName(), addressesExtension), []byte(instance.HTTPListenAddress+"\n"+instance.BinaryListenAddress+"\n"), 0o600); err != nil {
+		return nil, fmt.Errorf("record listen addresses: %w", err)
 	}
-	logFile, err := s.openLogFile(node)
+	logFile, err := openLogFile(getLogPath(config, instance))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer logFile.Close()
 
-	command := exec.Command(s.options.Executable, "node", "--cluster", s.config.Path, "--id", node.String(), "--host", s.config.Nodes[node].Host,
+	command := exec.Command(o.Executable, "node", "--cluster", config.Path, "--id", instance.Address.String(), "--host", instance.Host,
 		"--log-file", logFile.Name())
-	if s.options.EnableFaultInjection {
+	command.Args = append(command.Args, flags...)
+	if o.EnableFaultInjection {
 		command.Args = append(command.Args, "--enable-fault-injection")
 	}
-	for name, value := range s.options.TestOptions {
+	for name, value := range o.TestOptions {
 		command.Args = append(command.Args, "--test-option", name+"="+value)
 	}
 	command.Env = append(append([]string(nil), nodeEnvironment...), os.Environ()...)
 	command.Env = append(command.Env, pidFileVariable+"="+pidPath)
-	command.Dir = s.config.GetDirectory()
+	command.Dir = config.GetDirectory()
 	command.Stderr, command.ExtraFiles = logFile, []*os.File{pidFile}
-	command.SysProcAttr = newProcessAttributes(s.options.IsDetached)
+	command.SysProcAttr = newProcessAttributes(o.IsDetached)
 	process, err := startChild(command)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	s.replaceChild(node, process)
 	if err := writePID(pidFile, command.Process.Pid); err != nil {
-		return errors.Join(err, command.Process.Kill())
+		return process, errors.Join(err, command.Process.Kill())
 	}
-	return nil
+	return process, nil
 }
 
 // startChild starts command, and reaps its process in the background.

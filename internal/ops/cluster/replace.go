@@ -15,6 +15,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/node/admin"
+	"github.com/puckett-rail/puckett/internal/node/monitor"
 )
 
 // probeTimeout is how long ReplaceHost waits for the old host to accept a connection.
@@ -45,42 +46,67 @@ func (s *Supervisor) ReplaceHost(ctx context.Context, replacement Replacement) (
 	}
 	defer unlockClusterFile()
 	s.RefreshPlacement(ctx)
-	config := s.GetConfig()
-	if _, err := config.ReplaceHost(replacement.OldHost, replacement.NewHost); err != nil {
+	if _, err := s.GetConfig().ReplaceHost(replacement.OldHost, replacement.NewHost); err != nil {
 		return nil, err
 	}
-	nodes, err := config.GetHostNodes(replacement.OldHost)
+	checked, err := CheckReplacement(ctx, s.Monitor, replacement)
 	if err != nil {
 		return nil, err
 	}
-	if err := forEachNode(nodes, func(node wire.Address) error { return checkNodeIsDown(ctx, &config.Nodes[node]) }); err != nil {
-		return nil, fmt.Errorf("host %s still answers; stop its nodes or turn it off first: %w", replacement.OldHost, err)
-	}
-	reports := make([]peerReport, len(config.Nodes))
-	err = forEachNode(nodes, func(node wire.Address) error {
-		reports[node] = s.inspectPeers(ctx, node)
-		return reports[node].problem
-	})
-	if err != nil && !replacement.AcceptsDataLoss {
-		return nil, fmt.Errorf("%w: %w", ErrPeerLacksData, err)
-	}
-	// A cancelled probe proves nothing about the old host.
-	if err := ctx.Err(); err != nil {
-		return nil, err
-	}
 	return s.updateClusterFile(ctx, func(current *clusterfile.Config) (*clusterfile.Config, error) {
-		if currentNodes, err := current.GetHostNodes(replacement.OldHost); err == nil && !slices.Equal(currentNodes, nodes) {
-			return nil, fmt.Errorf("%s now gives host %s the nodes %v, but the command has checked %v; repeat it", current.Path, replacement.OldHost, currentNodes, nodes)
+		if currentNodes, err := current.GetHostNodes(replacement.OldHost); err == nil && !slices.Equal(currentNodes, checked.Nodes) {
+			return nil, fmt.Errorf("%s now gives host %s the nodes %v, but the command has checked %v; repeat it", current.Path, replacement.OldHost, currentNodes, checked.Nodes)
 		}
 		replaced, err := current.ReplaceHost(replacement.OldHost, replacement.NewHost)
-		for index := 0; err == nil && index < len(nodes); index++ {
-			replaced, err = beginRecoveryEpoch(replaced, nodes[index].GetShard(), reports[nodes[index]])
+		for shard, recoveryEpoch := range checked.RecoveryEpochs {
+			if err == nil {
+				replaced, err = replaced.RaiseRecoveryEpoch(shard, recoveryEpoch)
+			}
 		}
 		if err == nil && replaced.IsSecure() {
 			err = replaced.IssueNodeCertificate()
 		}
 		return replaced, err
 	})
+}
+
+// CheckedReplacement is the result of CheckReplacement.
+type CheckedReplacement struct {
+	// Nodes are those of the old host.
+	Nodes []wire.Address
+	// RecoveryEpochs has the new one of each shard that may lose a commit.
+	RecoveryEpochs map[keyspace.ShardID]format.RecoveryEpoch
+}
+
+// CheckReplacement makes the checks of ReplaceHost on the cluster of observer.
+func CheckReplacement(ctx context.Context, observer *monitor.Monitor, replacement Replacement) (checked CheckedReplacement, err error) {
+	config := observer.GetConfig()
+	if checked.Nodes, err = config.GetHostNodes(replacement.OldHost); err != nil {
+		return checked, err
+	}
+	if err := forEachNode(checked.Nodes, func(node wire.Address) error { return checkNodeIsDown(ctx, &config.Nodes[node]) }); err != nil {
+		return checked, fmt.Errorf("host %s still answers; stop its nodes or turn it off first: %w", replacement.OldHost, err)
+	}
+	reports := make([]peerReport, len(config.Nodes))
+	err = forEachNode(checked.Nodes, func(node wire.Address) error {
+		reports[node] = inspectPeers(ctx, observer, node)
+		return reports[node].problem
+	})
+	if err != nil && !replacement.AcceptsDataLoss {
+		return checked, fmt.Errorf("%w: %w", ErrPeerLacksData, err)
+	}
+	checked.RecoveryEpochs = map[keyspace.ShardID]format.RecoveryEpoch{}
+	for _, node := range checked.Nodes {
+		if report := reports[node]; report.problem != nil && !report.hasEveryCommit {
+			recorded, err := config.LoadRecoveryEpoch(node.GetShard())
+			if err != nil {
+				return checked, err
+			}
+			checked.RecoveryEpochs[node.GetShard()] = max(recorded, report.recoveryEpoch).GetNext(time.Now())
+		}
+	}
+	// A cancelled probe proves nothing about the old host.
+	return checked, ctx.Err()
 }
 
 // checkNodeIsDown connects instead of asking for the status, because a paused or stalled process
@@ -105,19 +131,19 @@ type peerReport struct {
 	recoveryEpoch format.RecoveryEpoch
 }
 
-func (s *Supervisor) inspectPeers(ctx context.Context, node wire.Address) (report peerReport) {
+func inspectPeers(ctx context.Context, observer *monitor.Monitor, node wire.Address) (report peerReport) {
 	var statuses []admin.Status
 	for _, peer := range node.ListPeers() {
-		status, err := s.GetStatus(ctx, peer)
+		status, err := observer.GetStatus(ctx, peer)
 		if err != nil {
-			report.problem = cmp.Or(report.problem, fmt.Errorf("its peer %v on %s does not answer: %w", peer, s.GetConfig().Nodes[peer].Host, err))
+			report.problem = cmp.Or(report.problem, fmt.Errorf("its peer %v on %s does not answer: %w", peer, observer.GetConfig().Nodes[peer].Host, err))
 			continue
 		}
 		statuses, report.recoveryEpoch = append(statuses, status), max(report.recoveryEpoch, format.GetRecoveryEpoch(status.Term))
 		report.hasEveryCommit = report.hasEveryCommit || status.HasRejoined && (status.IsExclusionConfirmed || status.IsServing)
 	}
 	for _, status := range statuses {
-		switch host := s.GetConfig().Nodes[status.Address].Host; {
+		switch host := observer.GetConfig().Nodes[status.Address].Host; {
 		case status.HasRejoined || report.problem != nil:
 		case status.IsMissingData || !status.HasOpenedFiles || status.Role != replica.RoleJoining:
 			report.problem = fmt.Errorf("its peer %v on %s has not caught up (%s)", status.Address, host, status.Reason)
@@ -126,16 +152,4 @@ func (s *Supervisor) inspectPeers(ctx context.Context, node wire.Address) (repor
 		}
 	}
 	return report
-}
-
-// beginRecoveryEpoch records that the new instance of a replica of shard must begin a new recovery epoch, unless report shows that no commit is lost.
-func beginRecoveryEpoch(config *clusterfile.Config, shard keyspace.ShardID, report peerReport) (*clusterfile.Config, error) {
-	if report.problem == nil || report.hasEveryCommit {
-		return config, nil
-	}
-	recorded, err := config.LoadRecoveryEpoch(shard)
-	if err != nil {
-		return nil, err
-	}
-	return config.RaiseRecoveryEpoch(shard, max(recorded, report.recoveryEpoch).GetNext(time.Now()))
 }

@@ -17,7 +17,7 @@ import (
 // cluster file and are not in the current one, such as the destination of a cancelled move. It returns their names.
 func (s *Supervisor) StopUnlistedProcesses(nodes LocalNodes) (stoppedNames []string, err error) {
 	for _, name := range s.findUnlistedProcesses(nodes) {
-		if stopErr := stopLiveProcess(s.getRunPath(name + ".pid")); stopErr != nil {
+		if stopErr := StopInstance(s.config.GetDirectory(), name); stopErr != nil {
 			err = errors.Join(err, fmt.Errorf("node %s: %w", name, stopErr))
 		} else {
 			stoppedNames = append(stoppedNames, name)
@@ -36,22 +36,14 @@ func (s *Supervisor) findUnlistedProcesses(nodes LocalNodes) (names []string) {
 		isSelectedHost[parseHost(destination.HTTPListenAddress)] = true
 	}
 	listedNodes := slices.Concat(s.config.Nodes, s.config.Incoming)
-	entries, _ := os.ReadDir(s.getRunPath("")) // The directory does not exist before the first start.
-	for _, entry := range entries {
-		name, isAddressFile := strings.CutSuffix(entry.Name(), ".addresses")
-		if !isAddressFile {
-			continue
-		}
-		content, err := os.ReadFile(s.getRunPath(entry.Name()))
+	for _, name := range ListRunningInstances(s.config.GetDirectory()) {
+		content, err := os.ReadFile(s.getRunPath(name + addressesExtension))
 		httpAddress, _, isComplete := strings.Cut(string(content), "\n")
 		host := parseHost(httpAddress)
 		isListed := slices.ContainsFunc(listedNodes, func(listed clusterfile.Node) bool {
 			return listed.GetName() == name && parseHost(listed.HTTPListenAddress) == host
 		})
-		if err != nil || !isComplete || !isSelectedHost[host] || isListed {
-			continue
-		}
-		if pid, err := readLivePID(s.getRunPath(name + ".pid")); pid != 0 || err != nil {
+		if err == nil && isComplete && isSelectedHost[host] && !isListed {
 			names = append(names, name)
 		}
 	}

@@ -1,12 +1,26 @@
 package main
 
+import "context"
+
 var (
 	catalogDetector    = newTestDetector("catalog", "./internal/ops/catalog", "-test.run=MemoryStore")
 	controllerDetector = newTestDetector("controller", "./internal/ops/controller")
+	agentDetector      = &detector{"agent", getAgentCommand, summarizeTests}
 )
+
+// getAgentCommand runs a test whose agents have the mutation.
+func getAgentCommand(ctx context.Context, b *builder, s *settings) ([]string, error) {
+	binaryPath, err := b.buildBinary(ctx, "./cmd/puckett", "build")
+	if err != nil {
+		return nil, err
+	}
+	testCommand, err := newTestDetector("", "./internal/ops/agent", "-test.run=FormerDirectory").getCommand(ctx, b, s)
+	return append([]string{"env", "PUCKETT_TEST_EXECUTABLE=" + binaryPath}, testCommand...), err
+}
 
 var catalogMutations = []definition{
 	{name: "catalog-skips-version-check", promise: 1, detectors: []*detector{catalogDetector}},
 	{name: "replace-without-retirement", promise: 1, detectors: []*detector{controllerDetector}},
+	{name: "agent-deletes-before-rejoin", promise: 1, detectors: []*detector{agentDetector}},
 	{name: "cancel-beside-a-successor", promise: 1, detectors: []*detector{controllerDetector}},
 }

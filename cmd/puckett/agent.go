@@ -1,0 +1,45 @@
+package main
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/puckett-rail/puckett/internal/base/logfile"
+	"github.com/puckett-rail/puckett/internal/ops/agent"
+)
+
+func newAgentCommand() *cobra.Command {
+	var config agent.Config
+	var logOptions logfile.Options
+	command := &cobra.Command{
+		Use:   "agent DIR",
+		Short: "Keep this host's nodes running, and let the cluster repair itself",
+		Long: `Run the agent of one host in the foreground, and log to standard error.
+
+It starts, restarts and deletes this host's nodes as the cluster's catalog says. The nodes keep
+running when it exits. Before 'cluster adopt' it only reports its files.`,
+		Example: "  puckett agent /var/lib/puckett",
+		Args:    requireArguments,
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return runWithLog(logOptions, func(logger *slog.Logger) (err error) {
+				config.Directory, config.Logger = arguments[0], logger
+				if config.NodeOptions.Executable, err = os.Executable(); err != nil {
+					return fmt.Errorf("locate the puckett binary: %w", err)
+				}
+				return agent.Run(command.Context(), config)
+			})
+		},
+	}
+	addSupervisorFlags(command, &config.NodeOptions)
+	flags := command.Flags()
+	flags.StringVar(&config.Host, "host", os.Getenv("PUCKETT_HOST"), "this machine's `HOST` in the cluster; needed unless exactly one is its own address (default $PUCKETT_HOST)")
+	flags.StringVar(&config.Invitation, "join", os.Getenv("PUCKETT_JOIN"), "the `INVITATION` of 'cluster invite', for an empty DIR; ignored once it has joined (default $PUCKETT_JOIN)")
+	// The help must not print the secret.
+	flags.Lookup("join").DefValue = ""
+	flags.StringVar(&logOptions.Path, "log-file", "", "append standard error to `FILE` and the audit log to FILE.audit*, and rotate them")
+	flags.BoolVar(&logOptions.IsJSON, "log-json", false, logJSONUsage)
+	return command
+}

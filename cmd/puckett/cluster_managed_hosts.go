@@ -1,0 +1,111 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/puckett-rail/puckett/internal/ops/agent"
+	"github.com/puckett-rail/puckett/internal/ops/catalog"
+)
+
+// This file has what the commands of a cluster without agents do in a managed one.
+
+func refuseMoveFlags(command *cobra.Command) error {
+	return refuseFlags(command, "the agents start the nodes, and 'cluster set' changes copies_per_host and bytes_per_second", "plan-only", "moves-per-host", "bytes-per-second")
+}
+
+func inviteHosts(command *cobra.Command, managed *agent.Cluster, addresses []string, basePort int) error {
+	err := refuseMoveFlags(command)
+	for index := 0; err == nil && index < len(addresses); index++ {
+		err = printInvitation(command, managed, catalog.Host{Address: addresses[index], BasePort: basePort}, true)
+	}
+	return err
+}
+
+// drainHosts returns once the hosts can be turned off. A repeated call waits again.
+func drainHosts(command *cobra.Command, managed *agent.Cluster, addresses []string, timeout time.Duration) error {
+	if len(addresses) == 0 {
+		return errors.New("no hosts are given")
+	}
+	if err := refuseMoveFlags(command); err != nil {
+		return err
+	}
+	drained, err := managed.Update(command.Context(), func(document *catalog.Document) error { return document.DrainHosts(addresses) })
+	if err != nil {
+		return err
+	}
+	return waitWithProgress(command, managed, timeout, func(overview *agent.Overview) error {
+		for _, host := range overview.Hosts {
+			// A host that is up deletes its data first.
+			if slices.Contains(addresses, host.Address) && (host.State != catalog.HostRemoved || host.Status != nil) || drained.Version.IsAfter(overview.Document.Version) {
+				return fmt.Errorf("host %s is %s, with %d nodes", host.Address, host.State, host.NodeCount)
+			}
+		}
+		fmt.Fprintf(command.OutOrStdout(), "The cluster has %d hosts. The removed ones can be turned off.\n", len(overview.Document.ListAddresses()))
+		return nil
+	})
+}
+
+func cancelDrains(command *cobra.Command, managed *agent.Cluster, _ []string) error {
+	var hostCount int
+	_, err := managed.Update(command.Context(), func(document *catalog.Document) error {
+		hostCount = 0
+		for index := range document.Hosts {
+			if host := &document.Hosts[index]; host.State == catalog.HostDraining {
+				host.State, hostCount = catalog.HostActive, hostCount+1
+			}
+		}
+		return nil
+	})
+	if err == nil {
+		fmt.Fprintf(command.OutOrStdout(), "Cancelled the removal of %d hosts. The agents balance the hosts again, unless you set is_paused=true.\n", hostCount)
+	}
+	return err
+}
+
+// restartAllHosts waits for at most batchTimeout for each node, which is more than the batches can need.
+func restartAllHosts(command *cobra.Command, managed *agent.Cluster, batchTimeout time.Duration) error {
+	if err := refuseFlags(command, "the agents restart all hosts, one at a time", "host", "batch-size", "enable-fault-injection"); err != nil {
+		return err
+	}
+	requested, err := managed.Update(command.Context(), func(document *catalog.Document) error {
+		document.RequestRestart()
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return waitWithProgress(command, managed, batchTimeout*time.Duration(len(requested.Hosts)+len(requested.Data.Replicas)/8), func(overview *agent.Overview) error {
+		for _, host := range overview.Hosts {
+			switch {
+			case host.State == catalog.HostRemoved || host.Status == nil && host.NodeCount == 0:
+			case host.Status == nil:
+				return fmt.Errorf("the agent of %s does not answer", host.Address)
+			case requested.Version.IsAfter(host.Status.Version) || len(host.Status.OutdatedInstances) > 0:
+				return fmt.Errorf("%d nodes of %s have not restarted", len(host.Status.OutdatedInstances), host.Address)
+			}
+		}
+		if err := managed.CheckNodesAreReady(command.Context()); err != nil {
+			return err
+		}
+		fmt.Fprintf(command.OutOrStdout(), "Restarted %d nodes.\n", len(requested.Data.Replicas))
+		return nil
+	})
+}
+
+func refuseManagedStart(_ *cobra.Command, _ *agent.Cluster, arguments []string) error {
+	return fmt.Errorf("agents run this cluster; start its nodes with 'puckett agent %s'", arguments[0])
+}
+
+// stopManagedHost needs no credentials, as the command without agents does not.
+func stopManagedHost(command *cobra.Command, directory string) error {
+	stoppedCount, err := agent.StopHostNodes(directory)
+	if err == nil {
+		fmt.Fprintf(command.OutOrStdout(), "Stopped %d nodes.\n", stoppedCount)
+	}
+	return err
+}

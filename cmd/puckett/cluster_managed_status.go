@@ -1,0 +1,60 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"strconv"
+	"text/tabwriter"
+
+	"github.com/puckett-rail/puckett/internal/ops/agent"
+	"github.com/puckett-rail/puckett/internal/ops/catalog"
+)
+
+// getManagedOverview returns nil for a cluster without agents. It also updates the cluster file of an operator's directory.
+func getManagedOverview(ctx context.Context, directory string) (*agent.Overview, error) {
+	if !agent.IsManaged(directory) {
+		return nil, nil
+	}
+	managed, err := agent.OpenCluster(directory)
+	if err != nil {
+		return nil, err
+	}
+	return managed.GetOverview(ctx)
+}
+
+func printManagedOverview(output io.Writer, overview *agent.Overview) error {
+	var hostRows, operationRows, warnings []string
+	for _, host := range overview.Hosts {
+		zone, agentState := strconv.Itoa(host.Zone), "down"
+		if host.Zone == catalog.NoZone {
+			zone = "none"
+		}
+		if host.Status != nil {
+			agentState = "up"
+			for _, problem := range host.Status.Problems {
+				warnings = append(warnings, fmt.Sprintf("the agent of %s %s", host.Address, problem))
+			}
+		}
+		hostRows = append(hostRows, fmt.Sprintf("%s\t%s\t%s\t%s\t%d", host.Address, zone, host.State, agentState, host.NodeCount))
+	}
+	if overview.Report == nil {
+		warnings = append(warnings, "no controller is running, so nothing is replaced or moved; it needs the catalog's leader and the agent of that host")
+	} else {
+		warnings = append(warnings, overview.Report.Alerts...)
+		for _, progress := range overview.Report.Progress {
+			operationRows = append(operationRows, fmt.Sprintf("%v\t%s\t%s", progress.Replica, cmp.Or(progress.Phase, "waiting"), progress.Reason))
+		}
+	}
+	if overview.Document.Settings.IsPaused {
+		warnings = append(warnings, "is_paused is set, so nothing is replaced, moved or restarted")
+	}
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	printSection(table, "HOST\tZONE\tSTATE\tAGENT\tNODES", hostRows)
+	printSection(table, "REPLICA\tOPERATION\tREASON", operationRows)
+	for _, warning := range warnings {
+		fmt.Fprintf(table, "\nWarning: %s.\n", warning)
+	}
+	return table.Flush()
+}

@@ -1,0 +1,155 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/net/tokens"
+	"github.com/puckett-rail/puckett/internal/node/monitor"
+	"github.com/puckett-rail/puckett/internal/ops/catalog"
+)
+
+// adoptionGenerationStep puts next_generation above any cancelled move, which added 1, and any unused replacement, which added 2.
+const adoptionGenerationStep = 3
+
+// Adopt hands the running cluster of the directory at path to the agents of its hosts. It neither moves nor rewrites a data
+// file, and restarts no node. After an interruption, a second call continues with the same document.
+func Adopt(ctx context.Context, path string) (*catalog.Document, error) {
+	c, err := openDirectory(path)
+	if err != nil {
+		return nil, err
+	}
+	nodes := monitor.New(c.config, c.client.credentials)
+	defer nodes.CloseConnections()
+	nodes.RefreshPlacement(ctx)
+	document := catalog.NewDocument(nodes.GetConfig())
+	statuses, descriptions := make([]*Status, len(document.Hosts)), make([]*catalog.Document, len(document.Hosts))
+	err = forEachHost(ctx, document.Hosts, func(ctx context.Context, index int) (err error) {
+		host := &document.Hosts[index]
+		if statuses[index], err = c.client.queryStatus(ctx, host); err != nil {
+			return fmt.Errorf("start 'puckett agent' there: %w", err)
+		} else if status := statuses[index]; status.ClusterID != c.config.ClusterID.String() || status.Address != host.Address {
+			return fmt.Errorf("its agent is host %s of cluster %s, expected cluster %v", status.Address, status.ClusterID, c.config.ClusterID)
+		}
+		descriptions[index], err = c.client.GetCachedDocument(ctx, host)
+		return err
+	})
+	if adopted := findLatest(descriptions); adopted != nil && adopted.IsManaged() {
+		return adopted, c.publishCatalog(ctx, adopted)
+	} else if err != nil {
+		return nil, err
+	}
+	if err := mergeDescriptions(document, statuses, descriptions); err != nil {
+		return nil, err
+	}
+	if err := recordRunningNodes(ctx, document, nodes); err != nil {
+		return nil, err
+	}
+	document.Version = catalog.Version{Epoch: 1, Revision: 1}
+	if err := c.prepareCatalog(ctx, document, func(*catalog.Host) bool { return true }); err != nil {
+		return nil, err
+	}
+	return document, c.publishCatalog(ctx, document)
+}
+
+// findLatest returns the document with the highest version among those that are not nil.
+func findLatest(documents []*catalog.Document) (latest *catalog.Document) {
+	for _, document := range documents {
+		if document != nil && (latest == nil || document.Version.IsAfter(latest.Version)) {
+			latest = document
+		}
+	}
+	return latest
+}
+
+// mergeDescriptions gives each host of document what its own files say, which the operator's copy may lack.
+func mergeDescriptions(document *catalog.Document, statuses []*Status, descriptions []*catalog.Document) (err error) {
+	document.Settings.Tuning = descriptions[0].Settings.Tuning
+	for index, description := range descriptions {
+		host := &document.Hosts[index]
+		own := description.FindHost(host.ID)
+		switch {
+		case own == nil || len(description.Data.Replicas) != len(document.Data.Replicas):
+			return fmt.Errorf("the cluster file of host %s lacks that host, or has another shard_count", host.Address)
+		case !maps.Equal(description.Settings.Tuning, document.Settings.Tuning):
+			return fmt.Errorf("host %s has the tuning %v, and host %s has %v; make them equal", host.Address, description.Settings.Tuning, document.Hosts[0].Address, document.Settings.Tuning)
+		}
+		if document.Tokens, err = tokens.MergeEntries(document.Tokens, description.Tokens); err != nil {
+			return fmt.Errorf("host %s: %w", host.Address, err)
+		}
+		for shard, recoveryEpoch := range description.Data.RecoveryEpochs {
+			document.Data.RaiseRecoveryEpoch(shard, recoveryEpoch)
+		}
+		for address := range document.Data.Replicas {
+			entry, described := &document.Data.Replicas[address], description.Data.Replicas[address].Instance
+			if entry.Instance.HostID != host.ID {
+				continue
+			}
+			if expected := document.GetLocation(entry.Instance); description.GetLocation(described) != expected {
+				return fmt.Errorf("the cluster file of host %s has %+v for node %v, expected %+v", host.Address, description.GetLocation(described), wire.Address(address), expected)
+			}
+			entry.Instance, entry.NextGeneration = described, described.Generation+adoptionGenerationStep
+			entry.Instance.HostID = statuses[index].HostID
+		}
+		*host = *own
+		host.ID = statuses[index].HostID
+	}
+	return nil
+}
+
+// recordRunningNodes fails unless every node is ready and has no move. Its process shows its real directory, whatever its file says now.
+func recordRunningNodes(ctx context.Context, document *catalog.Document, nodes *monitor.Monitor) error {
+	for _, id := range document.ListReplicas() {
+		entry := document.GetReplica(id)
+		status, err := nodes.GetStatus(ctx, id.Address)
+		switch {
+		case err != nil:
+			return fmt.Errorf("node %v does not answer; start it with 'cluster up': %w", id, err)
+		case entry.Operation.Phase != "" || status.Move.Phase != "":
+			return fmt.Errorf("node %v is part of a move; finish that, or run 'cluster cancel-moves'", id)
+		case !status.HasRejoined:
+			return fmt.Errorf("node %v is not ready: %s", id, status.Reason)
+		}
+		if status.Settings.DataPath != document.GetDataPath(id, entry.Instance) {
+			entry.Instance.DataDirectory = status.Settings.DataPath
+		}
+		document.FindHost(entry.Instance.HostID).ListenAddress = status.Settings.ListenAddress
+	}
+	return nil
+}
+
+// prepareCatalog gives document a new catalog on hosts that isEligible accepts, and initializes its directories.
+func (c *Cluster) prepareCatalog(ctx context.Context, document *catalog.Document, isEligible func(*catalog.Host) bool) error {
+	if err := document.AssignCatalog(clusterfile.NewID(), isEligible); err != nil {
+		return err
+	}
+	if err := document.Validate(); err != nil {
+		return err
+	}
+	hosts := slices.DeleteFunc(slices.Clone(document.Hosts), func(host catalog.Host) bool {
+		return !slices.ContainsFunc(document.Catalog.Replicas, func(entry catalog.Replica) bool { return entry.Instance.HostID == host.ID })
+	})
+	return forEachHost(ctx, hosts, func(ctx context.Context, index int) error {
+		return c.client.sendDocument(ctx, &hosts[index], http.MethodPost, preparePath, document)
+	})
+}
+
+// publishCatalog sends document to the agents, and waits until its catalog serves. An agent that has no document
+// yet asks no other, so each must answer during an adoption.
+func (c *Cluster) publishCatalog(ctx context.Context, document *catalog.Document) error {
+	err := forEachHost(ctx, document.Hosts, func(ctx context.Context, index int) error {
+		return c.client.sendDocument(ctx, &document.Hosts[index], http.MethodPut, cachePath, document)
+	})
+	if err != nil && document.Version == (catalog.Version{Epoch: 1, Revision: 1}) {
+		return errors.Join(err, errors.New("repeat the command"))
+	}
+	c.known = document
+	_, err = c.Load(ctx)
+	return err
+}

@@ -1,0 +1,226 @@
+package agent
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/net/tokens"
+	"github.com/puckett-rail/puckett/internal/node/admin"
+	"github.com/puckett-rail/puckett/internal/ops/catalog"
+	"github.com/puckett-rail/puckett/internal/ops/cluster"
+	"github.com/puckett-rail/puckett/internal/ops/controller"
+)
+
+// The paths of an agent. A document is in the form of catalog.Document.Encode.
+const (
+	statusPath = "/agent/status"
+	// cachePath is the agent's own document. Before the adoption it describes the host's files.
+	cachePath = "/agent/cache"
+	// catalogPath is the catalog.Store.
+	catalogPath = "/agent/catalog"
+	preparePath = "/agent/prepare-catalog"
+	restartPath = "/agent/restart"
+	joinPath    = "/agent/join"
+)
+
+const (
+	// readTimeout limits a request, so that a caller without credentials cannot keep a connection.
+	readTimeout = 10 * time.Second
+	// storeTimeout limits a call of the catalog on behalf of a command.
+	storeTimeout = 5 * time.Second
+	// maxSmallRequestBytes limits every request but those with a document.
+	maxSmallRequestBytes = 4 << 10
+)
+
+// Status describes an agent.
+type Status struct {
+	ClusterID string         `json:"cluster_id"`
+	HostID    catalog.HostID `json:"host_id"`
+	Address   string         `json:"address"`
+	// Version is that of the cached document, and zero before the adoption.
+	Version catalog.Version `json:"version"`
+	controller.HostStatus
+	// Report is set by the agent that runs the controller.
+	Report   *controller.Report `json:"report,omitempty"`
+	Problems []string           `json:"problems,omitempty"`
+}
+
+// route is one operation of the API. Its handler gets the request's body, and returns that of the response.
+type route struct {
+	pattern         string
+	role            wire.Role
+	maxRequestBytes int64
+	handle          func(ctx context.Context, body []byte) ([]byte, error)
+}
+
+func (a *agent) listRoutes() []route {
+	return []route{
+		{"GET " + statusPath, wire.RoleRead, 0, func(context.Context, []byte) ([]byte, error) { return json.Marshal(a.getStatus()) }},
+		{"GET " + targetsPath, wire.RoleRead, 0, a.listTargets},
+		{"GET " + cachePath, wire.RoleAdmin, 0, encodeResult(a.getCachedDocument)},
+		{"PUT " + cachePath, wire.RoleAdmin, catalog.MaxEncodedBytes, decodeArgument(func(_ context.Context, document *catalog.Document) error { return a.applyDocument(document) })},
+		{"GET " + catalogPath, wire.RoleAdmin, 0, encodeResult(a.Load)},
+		{"PUT " + catalogPath, wire.RoleAdmin, catalog.MaxEncodedBytes, decodeArgument(a.CompareAndSwap)},
+		{"POST " + preparePath, wire.RoleAdmin, catalog.MaxEncodedBytes, decodeArgument(a.prepareCatalog)},
+		{"POST " + joinPath, wire.RoleNone, maxSmallRequestBytes, a.admitHost},
+		{"POST " + restartPath, wire.RoleAdmin, maxSmallRequestBytes, func(ctx context.Context, body []byte) ([]byte, error) {
+			var id catalog.InstanceID
+			if err := json.Unmarshal(body, &id); err != nil {
+				return nil, err
+			}
+			return nil, a.restartNode(ctx, id)
+		}},
+	}
+}
+
+func encodeResult(query func(context.Context) (*catalog.Document, error)) func(context.Context, []byte) ([]byte, error) {
+	return func(ctx context.Context, _ []byte) ([]byte, error) {
+		ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+		defer cancel()
+		document, err := query(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return document.Encode()
+	}
+}
+
+func decodeArgument(command func(context.Context, *catalog.Document) error) func(context.Context, []byte) ([]byte, error) {
+	return func(ctx context.Context, body []byte) ([]byte, error) {
+		ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+		defer cancel()
+		document, err := catalog.Decode(body)
+		if err != nil {
+			return nil, err
+		}
+		return nil, command(ctx, document)
+	}
+}
+
+// serveAPI returns when ctx ends.
+func (a *agent) serveAPI(ctx context.Context, listener net.Listener) error {
+	mux := http.NewServeMux()
+	for _, route := range a.listRoutes() {
+		mux.Handle(route.pattern, a.requireRole(route.role, &route))
+	}
+	mux.Handle("GET "+metricsPath, a.requireRole(wire.RoleRead, a.newMetricsHandler()))
+	server := &http.Server{
+		Handler: http.NewCrossOriginProtection().Handler(mux), ReadHeaderTimeout: readTimeout, IdleTimeout: time.Minute,
+		ErrorLog: slog.NewLogLogger(a.Logger.Handler(), slog.LevelDebug),
+	}
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })() // The process ends anyway.
+	if a.credentials.ListenTLS != nil {
+		listener = tls.NewListener(listener, a.credentials.ListenTLS)
+	}
+	if err := server.Serve(listener); ctx.Err() == nil {
+		return fmt.Errorf("serve the agent's port: %w", err)
+	}
+	return nil
+}
+
+// requireRole also writes the audit log.
+func (a *agent) requireRole(role wire.Role, handler http.Handler) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		caller := a.authenticateCaller(request)
+		if role != wire.RoleNone && (caller == nil || caller.Role < role) {
+			http.Error(writer, fmt.Sprintf("%s needs a token with the role %s", request.Pattern, tokens.RoleNames[role]), http.StatusForbidden)
+			return
+		}
+		if caller != nil && request.Method != http.MethodGet {
+			a.Logger.Info(admin.AuditMessage, "token", caller.Name, "action", request.Pattern, "remote", request.RemoteAddr)
+		}
+		handler.ServeHTTP(writer, request)
+	}
+}
+
+func (r *route) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	// Unlike the server's ReadTimeout, this deadline does not end the context of a long call.
+	responseController := http.NewResponseController(writer)
+	err := responseController.SetReadDeadline(time.Now().Add(readTimeout))
+	body, readErr := io.ReadAll(http.MaxBytesReader(writer, request.Body, r.maxRequestBytes))
+	if err = errors.Join(err, readErr); err != nil {
+		http.Error(writer, "read the request: "+err.Error(), http.StatusBadRequest)
+		return
+	}
+	_ = responseController.SetReadDeadline(time.Time{}) // The first call has succeeded.
+	switch response, err := r.handle(request.Context(), body); {
+	case errors.Is(err, catalog.ErrConflict):
+		http.Error(writer, err.Error(), http.StatusConflict)
+	case errors.Is(err, catalog.ErrInvalidInvitation):
+		http.Error(writer, err.Error(), http.StatusForbidden)
+	case err != nil:
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+	default:
+		writer.Header().Set("Content-Type", "application/json")
+		_, _ = writer.Write(response) // Fails only if the caller has disconnected.
+	}
+}
+
+// authenticateCaller returns nil for an unknown caller. Without TLS that is a web page whose own name resolves to loopback.
+func (a *agent) authenticateCaller(request *http.Request) *tokens.Identity {
+	if request.TLS == nil {
+		if host, _, err := net.SplitHostPort(request.Host); err != nil || !clusterfile.IsLoopback(host) {
+			return nil
+		}
+	} else if len(request.TLS.PeerCertificates) > 0 {
+		return tokens.NodeIdentity
+	}
+	return a.credentials.AuthenticateToken(strings.TrimPrefix(request.Header.Get("Authorization"), "Bearer "))
+}
+
+func (a *agent) getStatus() Status {
+	status := Status{ClusterID: a.files.ClusterID, HostID: a.hostID, Address: a.address, Report: a.report.Load(), Problems: a.problems.listMessages()}
+	current := a.current.Load()
+	if current == nil {
+		return status
+	}
+	status.Version, status.OutdatedInstances = current.Version, current.listOutdatedInstances()
+	if deleted := a.deletedInstances.Load(); deleted != nil {
+		status.DeletedInstances = *deleted
+	}
+	// The data directory of a new host does not exist yet.
+	config := current.configs[catalog.DataGroup]
+	for path := config.ResolvePath(config.GetDataPath()); ; path = filepath.Dir(path) {
+		if usage, err := vfs.Default.GetDiskUsage(path); err == nil || path == filepath.Dir(path) {
+			status.FreeBytes = usage.AvailBytes
+			return status
+		}
+	}
+}
+
+func (a *agent) getCachedDocument(context.Context) (*catalog.Document, error) {
+	if current := a.current.Load(); current != nil {
+		return current.Document, nil
+	}
+	return a.describeFiles()
+}
+
+// prepareCatalog initializes this host's directories of the catalog of document. It fails once the host knows that
+// catalog, because an absent directory is then a lost disk. So it precedes the first PUT of document to any agent.
+func (a *agent) prepareCatalog(_ context.Context, document *catalog.Document) error {
+	a.applyMutex.Lock()
+	defer a.applyMutex.Unlock()
+	host := document.FindHost(a.hostID)
+	if current := a.current.Load(); host == nil || !document.IsManaged() || current != nil && document.Version.Epoch <= current.Version.Epoch {
+		return fmt.Errorf("the document of epoch %d has no new catalog for host %s", document.Version.Epoch, a.address)
+	}
+	config, err := document.BuildConfig(catalog.CatalogGroup, host, string(a.directory))
+	if err != nil {
+		return err
+	}
+	return cluster.InitializeHostDirectories(config, host.Address)
+}

@@ -1,0 +1,269 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/base/retry"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/node/admin"
+	"github.com/puckett-rail/puckett/internal/node/monitor"
+	"github.com/puckett-rail/puckett/internal/ops/catalog"
+	"github.com/puckett-rail/puckett/internal/ops/cluster"
+	"github.com/puckett-rail/puckett/internal/ops/controller"
+)
+
+const (
+	// queryTimeout limits a call that an agent answers from memory.
+	queryTimeout = 3 * time.Second
+	// loadTimeout is how long a command waits for the catalog to have a leader.
+	loadTimeout      = 15 * time.Second
+	waitPollInterval = 250 * time.Millisecond
+)
+
+// Cluster is a managed cluster as a command sees it, from any of its cluster directories. It is the catalog.Store, which it
+// reaches through the agents. It is not safe for concurrent use.
+type Cluster struct {
+	directory directory
+	config    *clusterfile.Config
+	client    *Client
+	// known is the latest document that the command has seen, and source the host that has answered with it.
+	known  *catalog.Document
+	source catalog.Host
+}
+
+// IsManaged reports whether the cluster directory at path belongs to a cluster that agents run.
+func IsManaged(path string) bool {
+	d, err := newDirectory(path)
+	return err == nil && d.hasFile(documentFileName)
+}
+
+// OpenCluster returns the cluster of the directory at path. It authenticates with the node key if the directory has that, and otherwise with a token.
+func OpenCluster(path string) (*Cluster, error) {
+	c, err := openDirectory(path)
+	if err != nil {
+		return nil, err
+	}
+	if !c.directory.hasFile(documentFileName) {
+		return nil, fmt.Errorf("%s has no %s; start an agent on each host, and run 'puckett cluster adopt'", c.directory, documentFileName)
+	}
+	c.known, err = c.directory.loadDocument()
+	return c, err
+}
+
+func openDirectory(path string) (_ *Cluster, err error) {
+	c := &Cluster{}
+	if c.config, err = clusterfile.Load(path); err != nil {
+		return nil, err
+	}
+	c.directory = directory(c.config.GetDirectory())
+	if own, err := c.config.LoadNodeCredentials(nil); err == nil {
+		c.client = NewClient(&own.Credentials)
+		return c, nil
+	}
+	credentials, err := c.config.LoadClientCredentials()
+	if err != nil {
+		return nil, err
+	}
+	c.client = NewClient(credentials)
+	return c, nil
+}
+
+// Load implements catalog.Store. It takes the first answer, so that a dead host causes no delay.
+func (c *Cluster) Load(ctx context.Context) (*catalog.Document, error) {
+	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
+	defer cancel()
+	var document *catalog.Document
+	err := retry.RunUntilSuccess(ctx, waitPollInterval, func() (err error) {
+		if document, err = c.raceAgents(ctx); errors.Is(err, admin.ErrDenied) {
+			return retry.MarkPermanent(err)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("no agent can read the catalog: %w", err)
+	}
+	return document.Clone(), c.rememberDocument(document)
+}
+
+func (c *Cluster) raceAgents(ctx context.Context) (*catalog.Document, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		host     catalog.Host
+		document *catalog.Document
+		err      error
+	}
+	answers := make(chan answer, len(c.known.Hosts))
+	for _, host := range c.known.Hosts {
+		go func() {
+			document, err := c.client.queryDocument(ctx, &host, catalogPath)
+			answers <- answer{host, document, err}
+		}()
+	}
+	var err error
+	for range c.known.Hosts {
+		switch result := <-answers; {
+		case result.err != nil:
+			err = errors.Join(err, result.err)
+		case result.document.Data.ClusterID != c.config.ClusterID || result.document.Version.Epoch < c.known.Version.Epoch:
+			err = errors.Join(err, fmt.Errorf("agent %s has another cluster or an earlier catalog", result.host.GetAgentAddress()))
+		default:
+			c.source = result.host
+			return result.document, nil
+		}
+	}
+	return nil, err
+}
+
+// rememberDocument also keeps the files of an operator's directory current. Those of a host belong to its agent.
+func (c *Cluster) rememberDocument(document *catalog.Document) error {
+	if c.known = document; c.directory.hasFile(hostFileName) {
+		return nil
+	}
+	content := c.config.CloneContent()
+	config, err := document.BuildConfig(catalog.DataGroup, &catalog.Host{DataDirectory: content.DataDirectory, CredentialsDirectory: content.CredentialsDirectory}, string(c.directory))
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(c.directory.saveDocument(document), saveClusterFile(config)); err != nil && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EROFS) {
+		return err
+	}
+	return nil
+}
+
+// CompareAndSwap implements catalog.Store. It follows a Load.
+func (c *Cluster) CompareAndSwap(ctx context.Context, next *catalog.Document) error {
+	if err := catalog.ValidateChange(c.known, next); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*storeTimeout)
+	defer cancel()
+	if err := c.client.sendDocument(ctx, &c.source, http.MethodPut, catalogPath, next); err != nil {
+		return fmt.Errorf("the change may not have taken effect: %w", err)
+	}
+	next.Version.Revision++
+	return c.rememberDocument(next.Clone())
+}
+
+// Update is catalog.Update.
+func (c *Cluster) Update(ctx context.Context, change func(*catalog.Document) error) (*catalog.Document, error) {
+	return catalog.Update(ctx, c, change)
+}
+
+// newMonitor returns a monitor of group as document places it. The caller closes its connections.
+func (c *Cluster) newMonitor(document *catalog.Document, group catalog.GroupID) (*monitor.Monitor, error) {
+	// No file is at this path, so the monitor never reloads an outdated one.
+	config, err := document.BuildConfig(group, &document.Hosts[0], c.directory.getPath(cluster.RunDirectoryName))
+	if err != nil {
+		return nil, err
+	}
+	return monitor.New(config, c.client.credentials), nil
+}
+
+// CheckNodesAreReady fails unless every node of the latest known document is ready.
+func (c *Cluster) CheckNodesAreReady(ctx context.Context) error {
+	for _, group := range c.known.ListGroups() {
+		nodes, err := c.newMonitor(c.known, group)
+		if err != nil {
+			return err
+		}
+		defer nodes.CloseConnections()
+		for _, address := range nodes.GetConfig().GetAllNodes() {
+			if err := nodes.CheckServing(ctx, address); err != nil {
+				return fmt.Errorf("node %v is not ready: %w", catalog.ReplicaID{Group: group, Address: address}, err)
+			}
+		}
+	}
+	return nil
+}
+
+// queryStatuses returns the status of each host of document, or nil for one whose agent does not answer.
+func (c *Cluster) queryStatuses(ctx context.Context, document *catalog.Document) []*Status {
+	statuses := make([]*Status, len(document.Hosts))
+	_ = forEachHost(ctx, document.Hosts, func(ctx context.Context, index int) (err error) {
+		statuses[index], err = c.client.GetStatus(ctx, &document.Hosts[index])
+		return err
+	})
+	return statuses
+}
+
+// forEachHost calls action concurrently for the index of each of hosts, with queryTimeout, and returns all errors.
+func forEachHost(ctx context.Context, hosts []catalog.Host, action func(ctx context.Context, index int) error) error {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	hostErrors := make([]error, len(hosts))
+	var calls sync.WaitGroup
+	for index, host := range hosts {
+		calls.Go(func() {
+			if err := action(ctx, index); err != nil {
+				hostErrors[index] = fmt.Errorf("host %s: %w", host.Address, err)
+			}
+		})
+	}
+	calls.Wait()
+	return errors.Join(hostErrors...)
+}
+
+// Overview is the state of a managed cluster, apart from that of its data nodes.
+type Overview struct {
+	// Document is the latest that an agent has.
+	Document *catalog.Document `json:"-"`
+	Hosts    []HostOverview    `json:"hosts"`
+	// Report is nil if no controller is running.
+	Report *controller.Report `json:"report"`
+}
+
+// HostOverview describes one host. Status is nil if its agent does not answer.
+type HostOverview struct {
+	catalog.Host
+	NodeCount int     `json:"node_count"`
+	Status    *Status `json:"agent"`
+}
+
+// GetOverview asks all agents. It does not need the catalog.
+func (c *Cluster) GetOverview(ctx context.Context) (*Overview, error) {
+	statuses := c.queryStatuses(ctx, c.known)
+	if latest := slices.IndexFunc(statuses, func(status *Status) bool { return status != nil && status.Version.IsAfter(c.known.Version) }); latest >= 0 {
+		queryContext, cancel := context.WithTimeout(ctx, queryTimeout)
+		defer cancel()
+		// A reader's token does not get the document, and the earlier one still names most hosts.
+		if document, err := c.client.GetCachedDocument(queryContext, &c.known.Hosts[latest]); err == nil {
+			if err := c.rememberDocument(document); err != nil {
+				return nil, err
+			}
+			statuses = c.queryStatuses(ctx, c.known)
+		}
+	}
+	overview := &Overview{Document: c.known}
+	for index, host := range c.known.Hosts {
+		row := HostOverview{Host: host, Status: statuses[index]}
+		for _, entry := range c.known.Data.Replicas {
+			if entry.Instance.HostID == host.ID {
+				row.NodeCount++
+			}
+		}
+		if overview.Hosts = append(overview.Hosts, row); row.Status != nil && row.Status.Report != nil {
+			overview.Report = row.Status.Report
+		}
+	}
+	return overview, ctx.Err()
+}
+
+// WaitUntil polls the overview until check returns nil, and otherwise returns its last error when ctx ends.
+func (c *Cluster) WaitUntil(ctx context.Context, check func(*Overview) error) error {
+	return retry.RunUntilSuccess(ctx, waitPollInterval, func() error {
+		overview, err := c.GetOverview(ctx)
+		if err != nil {
+			return err
+		}
+		return check(overview)
+	})
+}

@@ -1,0 +1,159 @@
+package agent
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/puckett-rail/puckett/internal/base/fileutil"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/ops/catalog"
+	"github.com/puckett-rail/puckett/internal/ops/cluster"
+)
+
+// The files of an agent in a cluster directory.
+const (
+	hostFileName     = "host.json"
+	documentFileName = "catalog.json"
+	lockFileName     = "agent.lock"
+	fileMode         = 0o640
+)
+
+// directory is the absolute path of a cluster directory.
+type directory string
+
+func newDirectory(path string) (directory, error) {
+	path, err := filepath.Abs(path)
+	if filepath.Base(path) == clusterfile.FileName {
+		path = filepath.Dir(path)
+	}
+	return directory(path), err
+}
+
+func (d directory) getPath(names ...string) string {
+	return filepath.Join(string(d), filepath.Join(names...))
+}
+
+func (d directory) hasFile(name string) bool {
+	_, err := os.Stat(d.getPath(name))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// lock excludes other agents. Unless mayJoin, the directory must belong to a cluster.
+func (d directory) lock(mayJoin bool) (unlock func(), _ error) {
+	if !mayJoin && !d.hasFile(clusterfile.FileName) && !d.hasFile(documentFileName) {
+		return nil, fmt.Errorf("%s has no %s; copy a cluster directory there, or pass --join", d, clusterfile.FileName)
+	}
+	if err := fileutil.MakeDirectory(string(d), cluster.DirectoryMode); err != nil {
+		return nil, err
+	}
+	unlock, err := fileutil.LockFile(d.getPath(lockFileName), os.O_RDWR|os.O_CREATE, syscall.LOCK_EX|syscall.LOCK_NB)
+	if errors.Is(err, syscall.EWOULDBLOCK) {
+		return nil, fmt.Errorf("an agent is running in %s", d)
+	}
+	return unlock, err
+}
+
+// hostRecord is the content of hostFileName.
+type hostRecord struct {
+	HostID catalog.HostID `json:"host_id"`
+}
+
+// loadHostID returns the ID of the directory, which it makes durable before any other process learns of it.
+func (d directory) loadHostID() (catalog.HostID, error) {
+	path := d.getPath(hostFileName)
+	content, err := os.ReadFile(path)
+	// A new ID beside a document would make the agent believe that its host was removed.
+	if errors.Is(err, fs.ErrNotExist) && !d.hasFile(documentFileName) {
+		if content, err = json.Marshal(hostRecord{HostID: catalog.HostID(rand.Text())}); err == nil {
+			err = fileutil.WriteFile(path, content, fileMode)
+		}
+	}
+	var record hostRecord
+	if err == nil {
+		err = json.Unmarshal(content, &record)
+	}
+	if err == nil && record.HostID == "" {
+		err = errors.New("host_id is empty")
+	}
+	if err != nil {
+		return "", fmt.Errorf("load %s: %w", path, err)
+	}
+	return record.HostID, nil
+}
+
+func (d directory) loadDocument() (*catalog.Document, error) {
+	content, err := os.ReadFile(d.getPath(documentFileName))
+	if err != nil {
+		return nil, err
+	}
+	document, err := catalog.Decode(content)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w; copy that file from another host", d.getPath(documentFileName), err)
+	}
+	return document, nil
+}
+
+func (d directory) saveDocument(document *catalog.Document) error {
+	content, err := document.Encode()
+	if err != nil {
+		return err
+	}
+	return writeIfChanged(d.getPath(documentFileName), content)
+}
+
+func saveClusterFile(config *clusterfile.Config) error {
+	content, err := config.Encode()
+	if err != nil {
+		return err
+	}
+	return writeIfChanged(config.Path, content)
+}
+
+// writeIfChanged needs no free space for a file that has content already, so a full disk does not keep an agent from starting.
+func writeIfChanged(path string, content []byte) error {
+	mode := fs.FileMode(fileMode)
+	if info, err := os.Stat(path); err == nil {
+		mode = info.Mode().Perm()
+	}
+	if current, err := os.ReadFile(path); err == nil && bytes.Equal(current, content) {
+		return nil
+	}
+	if err := fileutil.MakeDirectory(filepath.Dir(path), cluster.DirectoryMode); err != nil {
+		return err
+	}
+	return fileutil.WriteFile(path, content, mode)
+}
+
+// listCatalogDirectories returns the cluster directory of each catalog that the host has known.
+func (d directory) listCatalogDirectories() (paths []string) {
+	entries, _ := os.ReadDir(d.getPath(catalog.DirectoryName)) // It is absent before the adoption.
+	for _, entry := range entries {
+		paths = append(paths, d.getPath(catalog.DirectoryName, entry.Name()))
+	}
+	return paths
+}
+
+// StopHostNodes stops all nodes in the cluster directory at path, those of the catalog included. It fails while an agent would restart them.
+func StopHostNodes(path string) (stoppedCount int, _ error) {
+	d, err := newDirectory(path)
+	if err != nil {
+		return 0, err
+	}
+	unlock, err := d.lock(false)
+	if err != nil {
+		return 0, fmt.Errorf("%w; stop it first, or it restarts the nodes", err)
+	}
+	defer unlock()
+	for _, clusterDirectory := range append(d.listCatalogDirectories(), string(d)) {
+		count, stopErr := cluster.StopAllInstances(clusterDirectory)
+		stoppedCount, err = stoppedCount+count, errors.Join(err, stopErr)
+	}
+	return stoppedCount, err
+}

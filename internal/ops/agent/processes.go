@@ -1,0 +1,199 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/base/retry"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/ops/catalog"
+	"github.com/puckett-rail/puckett/internal/ops/cluster"
+)
+
+const (
+	minStartBackoff = time.Second
+	// maxStartBackoff is also the uptime after which a node that exits starts again at once.
+	maxStartBackoff = 30 * time.Second
+)
+
+// processKey identifies the PID file of an instance.
+type processKey struct{ clusterDirectory, name string }
+
+// processTable has what the agent remembers of the processes. Whether one runs follows from the lock on its PID file alone.
+type processTable struct {
+	mutex    sync.Mutex
+	starts   map[processKey]startRecord
+	stopping map[processKey]bool
+}
+
+type startRecord struct {
+	time    time.Time
+	backoff time.Duration
+}
+
+// reserveStart reports whether the process may start at now, and if so, lengthens its backoff.
+func (t *processTable) reserveStart(key processKey, now time.Time) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	last := t.starts[key]
+	elapsed := now.Sub(last.time)
+	if t.stopping[key] || elapsed < last.backoff {
+		return false
+	}
+	if elapsed > last.backoff+maxStartBackoff {
+		last.backoff = 0
+	}
+	t.starts[key] = startRecord{time: now, backoff: min(max(2*last.backoff, minStartBackoff), maxStartBackoff)}
+	return true
+}
+
+// stopProcess returns once the process has ended, or at once if another call is stopping it.
+func (t *processTable) stopProcess(key processKey) error {
+	t.mutex.Lock()
+	isStopping := t.stopping[key]
+	t.stopping[key] = true
+	t.mutex.Unlock()
+	if isStopping {
+		return nil
+	}
+	err := cluster.StopInstance(key.clusterDirectory, key.name)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	delete(t.stopping, key)
+	delete(t.starts, key)
+	return err
+}
+
+// localInstance is an instance that the document assigns to this host.
+type localInstance struct {
+	catalog.InstanceID
+	key processKey
+}
+
+func (v *view) newLocalInstance(id catalog.InstanceID) localInstance {
+	return localInstance{id, processKey{v.configs[id.Group].GetDirectory(), clusterfile.FormatInstanceName(id.Address, id.Generation)}}
+}
+
+// listActiveInstances returns the instances and destinations that must run on this host.
+func (v *view) listActiveInstances() (instances []localInstance) {
+	for _, id := range v.ListReplicas() {
+		entry := v.GetReplica(id)
+		if entry.Instance.HostID == v.host.ID && !entry.Operation.StopsInstance {
+			instances = append(instances, v.newLocalInstance(v.GetInstanceID(id)))
+		}
+		if destination := entry.Operation.Destination; entry.Operation.Phase.IsMove() && destination.HostID == v.host.ID {
+			instances = append(instances, v.newLocalInstance(catalog.InstanceID{ReplicaID: id, Generation: destination.Generation}))
+		}
+	}
+	return instances
+}
+
+// listRunningInstances returns the processes in the cluster directories of the document, whoever has started them.
+func (v *view) listRunningInstances() (instances []localInstance) {
+	for group, config := range v.configs {
+		for _, name := range cluster.ListRunningInstances(config.GetDirectory()) {
+			if address, generation, err := config.ParseInstanceName(name); err == nil {
+				instances = append(instances, v.newLocalInstance(catalog.InstanceID{ReplicaID: catalog.ReplicaID{Group: group, Address: address}, Generation: generation}))
+			}
+		}
+	}
+	return instances
+}
+
+// reconcileProcesses starts the nodes of the document, and stops those that it has superseded.
+func (a *agent) reconcileProcesses() {
+	a.applyMutex.Lock()
+	defer a.applyMutex.Unlock()
+	current := a.current.Load()
+	if current == nil {
+		return
+	}
+	active, running := current.listActiveInstances(), current.listRunningInstances()
+	var unknownErr error
+	for _, process := range running {
+		switch {
+		case slices.Contains(active, process):
+		case process.Generation >= current.GetReplica(process.ReplicaID).NextGeneration:
+			unknownErr = errors.Join(unknownErr, fmt.Errorf("it lacks the running node %s", process.key.name))
+		default:
+			go func() { a.problems.recordResult("stop node "+process.key.name, a.processes.stopProcess(process.key)) }()
+		}
+	}
+	a.problems.recordResult("match the processes to the catalog", unknownErr)
+	for _, instance := range active {
+		// Another process of the replica may have the same directory or ports.
+		isRunning := slices.ContainsFunc(running, func(process localInstance) bool { return process.ReplicaID == instance.ReplicaID })
+		if !isRunning && a.processes.reserveStart(instance.key, time.Now()) {
+			a.problems.recordResult(fmt.Sprint("start node ", instance.ReplicaID), a.startNode(current, instance))
+		}
+	}
+}
+
+func (k processKey) getRevisionPath() string {
+	return filepath.Join(k.clusterDirectory, cluster.RunDirectoryName, k.name+".revision")
+}
+
+// readStartRevision returns the revision of the document with which the process started, or 0 if no agent started it.
+func (k processKey) readStartRevision() uint64 {
+	content, _ := os.ReadFile(k.getRevisionPath())
+	revision, _ := strconv.ParseUint(strings.TrimSpace(string(content)), 10, 64)
+	return revision
+}
+
+func (a *agent) startNode(current *view, instance localInstance) error {
+	config, entry := current.configs[instance.Group], current.GetReplica(instance.ReplicaID)
+	target := &config.Nodes[instance.Address]
+	if target.Generation != instance.Generation {
+		target = config.FindIncoming(instance.Address)
+	}
+	var flags []string
+	if entry.Operation.Phase == catalog.PhaseCopying {
+		flags = append(flags, "--follows-retirement")
+	}
+	if err := cluster.StartInstance(a.NodeOptions, config, target, flags...); err != nil {
+		return err
+	}
+	a.Logger.Info("started a node", "node", instance.String(), "generation", instance.Generation)
+	// Without the file, the node only gets one restart more than it needs.
+	return os.WriteFile(instance.key.getRevisionPath(), fmt.Appendln(nil, current.Version.Revision), fileMode)
+}
+
+func (v *view) listOutdatedInstances() (outdated []catalog.InstanceID) {
+	for _, process := range v.listRunningInstances() {
+		if process.key.readStartRevision() < v.RestartRevision {
+			outdated = append(outdated, process.InstanceID)
+		}
+	}
+	return outdated
+}
+
+// restartNode checks the peers itself, because the call may come late.
+func (a *agent) restartNode(ctx context.Context, id catalog.InstanceID) error {
+	current := a.current.Load()
+	if current == nil || !slices.Contains(current.listOutdatedInstances(), id) {
+		return nil
+	}
+	for _, peer := range id.ListPeers() {
+		if err := current.monitors[id.Group].CheckServing(ctx, peer.Address); err != nil {
+			return fmt.Errorf("its peer %v does not serve: %w", peer, err)
+		}
+	}
+	instance := current.newLocalInstance(id)
+	if err := a.processes.stopProcess(instance.key); err != nil {
+		return err
+	}
+	return retry.RunUntilSuccess(ctx, processInterval, func() error {
+		if instance.key.readStartRevision() < current.RestartRevision {
+			return errors.New("the node has not started again")
+		}
+		return nil
+	})
+}

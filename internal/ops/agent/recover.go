@@ -1,0 +1,103 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/puckett-rail/puckett/internal/net/placement"
+	"github.com/puckett-rail/puckett/internal/net/tokens"
+	"github.com/puckett-rail/puckett/internal/ops/catalog"
+)
+
+// recoveryGenerationStep puts next_generation above any that the lost catalog assigned after the latest cached document.
+const recoveryGenerationStep = 1024
+
+// RecoverCatalog replaces a lost catalog by a new one, from the latest document that an agent has. It changes no row of the data.
+func (c *Cluster) RecoverCatalog(ctx context.Context) (*catalog.Document, error) {
+	overview, err := c.GetOverview(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := c.raceAgents(ctx); err == nil && (overview.Report == nil || !overview.Report.HasStopped) {
+		return nil, errors.New("the catalog serves, and its controller has not stopped, so there is nothing to recover")
+	}
+	hosts := overview.Document.Hosts
+	cached := make([]*catalog.Document, len(hosts))
+	err = forEachHost(ctx, hosts, func(ctx context.Context, index int) (err error) {
+		if _, err = c.client.GetStatus(ctx, &hosts[index]); err == nil {
+			cached[index], err = c.client.GetCachedDocument(ctx, &hosts[index])
+		}
+		return err
+	})
+	if findLatest(cached) == nil {
+		return nil, fmt.Errorf("no agent answers: %w", err)
+	}
+	document := findLatest([]*catalog.Document{findLatest(cached), c.known}).Clone()
+	for _, other := range cached {
+		if other != nil {
+			revoked := slices.DeleteFunc(slices.Clone(other.Tokens), func(token tokens.Entry) bool { return !token.IsRevoked })
+			document.Tokens, _ = tokens.MergeEntries(document.Tokens, revoked) // Only active tokens can conflict.
+		}
+	}
+	nodes, err := c.newMonitor(document, catalog.DataGroup)
+	if err != nil {
+		return nil, err
+	}
+	defer nodes.CloseConnections()
+	nodes.RefreshPlacement(ctx)
+	if err := advanceGenerations(document, nodes.GetConfig().GetLocations()); err != nil {
+		return nil, err
+	}
+	document.Version = catalog.Version{Epoch: document.Version.Epoch + 1, Revision: document.Version.Revision + 1}
+	err = c.prepareCatalog(ctx, document, func(host *catalog.Host) bool {
+		index := slices.IndexFunc(hosts, func(other catalog.Host) bool { return other.ID == host.ID })
+		return index >= 0 && cached[index] != nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return document, c.publishCatalog(ctx, document)
+}
+
+// advanceGenerations adds what the nodes know to document, which may be outdated, and skips each generation that may have been
+// assigned since. The controller itself replaces an instance that a peer has retired.
+func advanceGenerations(document *catalog.Document, locations []placement.Location) error {
+	for _, id := range document.ListReplicas() {
+		if id.Group == catalog.CatalogGroup {
+			continue
+		}
+		entry, known := document.GetReplica(id), locations[id.Address]
+		if known.Generation > entry.Instance.Generation {
+			host, err := document.GetHostByAddress(known.Host)
+			if err != nil {
+				return fmt.Errorf("node %v runs on a host that no cached document has; start the agent there, and run the command in its directory: %w", id, err)
+			}
+			host.Zone = id.Address.GetReplica()
+			if destination := entry.Operation.Destination; entry.Operation.Phase.IsMove() && destination.Generation != known.Generation {
+				entry.DropMove()
+			}
+			adoptLocation(document, id, host, known)
+		}
+		entry.NextGeneration, entry.MayHaveSuccessor = max(entry.NextGeneration, known.Generation+1)+recoveryGenerationStep, true
+		if operation := &entry.Operation; operation.Phase == catalog.PhaseRetiring {
+			// The lost catalog may have started that destination.
+			entry.FormerInstances = append(entry.FormerInstances, operation.Destination)
+			operation.Destination = document.AllocateInstance(id, document.FindHost(operation.Destination.HostID))
+		}
+	}
+	return nil
+}
+
+// adoptLocation makes known the location of the instance of id. On the same host and ports, that is a cancelled retirement.
+func adoptLocation(document *catalog.Document, id catalog.ReplicaID, host *catalog.Host, known placement.Location) {
+	entry := document.GetReplica(id)
+	next := catalog.Instance{HostID: host.ID, Generation: known.Generation, HTTPPort: known.HTTPPort, BinaryPort: known.BinaryPort}
+	if entry.Instance.HostID != host.ID || entry.Instance.HTTPPort != known.HTTPPort {
+		entry.ReplaceInstance(next)
+		return
+	}
+	next.DataDirectory = document.GetDataPath(id, entry.Instance)
+	entry.Instance, entry.Operation = next, catalog.Operation{}
+}

@@ -1,0 +1,186 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/net/placement"
+	"github.com/puckett-rail/puckett/internal/node/admin"
+	"github.com/puckett-rail/puckett/internal/node/monitor"
+	"github.com/puckett-rail/puckett/internal/ops/catalog"
+)
+
+const (
+	// refreshTimeout limits one read of the catalog, and one of the other agents.
+	refreshTimeout = time.Second
+	// catalogClientBytes limits the unfinished requests to the catalog.
+	catalogClientBytes = 8 << 20
+)
+
+var errNotAdopted = errors.New("the agent has no catalog; run 'puckett cluster adopt'")
+
+// view is a document whose files are durable, with what derives from it. It is immutable.
+type view struct {
+	*catalog.Document
+	host     *catalog.Host
+	configs  map[catalog.GroupID]*clusterfile.Config
+	monitors map[catalog.GroupID]*monitor.Monitor
+	store    catalog.ClusterStore
+}
+
+// close releases the connections that next, which may be nil, does not share.
+func (v *view) close(next *view) {
+	for _, groupMonitor := range v.monitors {
+		groupMonitor.CloseConnections()
+	}
+	if next == nil || next.store != v.store {
+		v.store.Client.Close()
+	}
+}
+
+func (v *view) getNodeStatus(ctx context.Context, id catalog.ReplicaID) (admin.Status, error) {
+	return v.monitors[id.Group].GetInstanceStatus(ctx, placement.Entry{Node: id.Address, Location: v.GetLocation(v.GetReplica(id).Instance)})
+}
+
+// applyDocument makes document the current one, unless that is at least as recent. The cache is synced first, so the
+// derived files are never ahead of the document from which the agent would write them again.
+func (a *agent) applyDocument(document *catalog.Document) error {
+	a.applyMutex.Lock()
+	defer a.applyMutex.Unlock()
+	previous := a.current.Load()
+	next := &view{Document: document, host: document.FindHost(a.hostID), configs: map[catalog.GroupID]*clusterfile.Config{}, monitors: map[catalog.GroupID]*monitor.Monitor{}}
+	switch {
+	case document.Data.ClusterID.String() != a.files.ClusterID || !document.IsManaged():
+		return fmt.Errorf("the document is of cluster %v or has no catalog, expected one of cluster %s", document.Data.ClusterID, a.files.ClusterID)
+	case previous != nil && document.Version.Epoch == previous.Version.Epoch && document.Catalog.ClusterID != previous.Catalog.ClusterID:
+		return fmt.Errorf("two commands have created catalogs of epoch %d; run 'cluster recover-catalog'", document.Version.Epoch)
+	case previous != nil && !document.Version.IsAfter(previous.Version):
+		return nil
+	case next.host == nil && previous == nil:
+		return fmt.Errorf("the document lacks the host ID %s", a.hostID)
+	}
+	if err := a.directory.saveDocument(document); err != nil {
+		return err
+	}
+	if next.host == nil {
+		a.stop(errRemoved)
+		return nil
+	}
+	a.installCredentials(document)
+	for _, group := range document.ListGroups() {
+		config, err := document.BuildConfig(group, next.host, string(a.directory))
+		if err == nil {
+			err = saveClusterFile(config)
+		}
+		if err != nil {
+			return err
+		}
+		next.configs[group], next.monitors[group] = config, monitor.New(config, &a.credentials.Credentials)
+	}
+	if err := a.openStore(next, previous); err != nil {
+		return err
+	}
+	if a.current.Store(next); previous != nil {
+		previous.close(next)
+	}
+	return nil
+}
+
+// installCredentials reports a failure as a problem, because nodes keep working with their earlier credentials.
+func (a *agent) installCredentials(document *catalog.Document) {
+	if !a.files.IsSecure() {
+		return
+	}
+	err := a.files.GetTokenDirectory().ReplaceEntries(document.Tokens)
+	if document.Certificates.Node != "" {
+		err = errors.Join(err, a.files.InstallCertificates(document.Certificates))
+	}
+	a.problems.recordResult(installTask, err)
+	a.hasInstalledCredentials.Store(err == nil)
+}
+
+const installTask = "install the tokens and certificates"
+
+// openStore keeps the client of previous unless the catalog's replicas have changed. An agent that was down may know none of their hosts.
+func (a *agent) openStore(next, previous *view) (err error) {
+	config := next.configs[catalog.CatalogGroup]
+	if previous != nil && previous.Catalog.ClusterID == config.ClusterID && slices.Equal(previous.configs[catalog.CatalogGroup].GetLocations(), config.GetLocations()) {
+		next.store = previous.store
+		return nil
+	}
+	options := client.Config{MaxQueuedBytes: catalogClientBytes}
+	if a.files.IsSecure() {
+		options.GetNodeCertificate = a.credentials.DialTLS.GetClientCertificate
+	}
+	next.store.Client, err = client.Open(config.Path, options)
+	return err
+}
+
+// Load implements catalog.Store with the current client of the catalog.
+func (a *agent) Load(ctx context.Context) (*catalog.Document, error) {
+	current := a.current.Load()
+	if current == nil {
+		return nil, errNotAdopted
+	}
+	document, err := current.store.Load(ctx)
+	// Only an adoption or a recovery creates a catalog that serves without a row, and the document is then its first.
+	if errors.Is(err, catalog.ErrNotFound) {
+		if err = current.store.Create(ctx, current.Document); err == nil || errors.Is(err, catalog.ErrConflict) {
+			return current.store.Load(ctx)
+		}
+	}
+	return document, err
+}
+
+// CompareAndSwap implements catalog.Store.
+func (a *agent) CompareAndSwap(ctx context.Context, next *catalog.Document) error {
+	current := a.current.Load()
+	if current == nil {
+		return errNotAdopted
+	}
+	return current.store.CompareAndSwap(ctx, next)
+}
+
+// refreshDocument reads the catalog, and compares versions with one other agent, which may know of a recovered catalog. It
+// asks all agents at a boot, and while the catalog does not answer.
+func (a *agent) refreshDocument(ctx context.Context, isBooting bool) {
+	current := a.current.Load()
+	if current == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	peers := slices.DeleteFunc(slices.Clone(current.Hosts), func(host catalog.Host) bool { return host.ID == a.hostID })
+	if a.nextPeer++; !isBooting && !a.isCatalogDown && len(peers) > 0 {
+		peers = peers[a.nextPeer%len(peers):][:1]
+	}
+	var requests sync.WaitGroup
+	for _, peer := range peers {
+		requests.Go(func() {
+			if status, err := a.peers.GetStatus(ctx, &peer); err == nil && status.Version.IsAfter(a.current.Load().Version) {
+				if document, err := a.peers.GetCachedDocument(ctx, &peer); err == nil {
+					a.problems.recordResult(applyTask, a.applyDocument(document))
+				}
+			}
+		})
+	}
+	document, err := a.Load(ctx)
+	if a.isCatalogDown = err != nil; err == nil {
+		a.problems.recordResult(applyTask, a.applyDocument(document))
+	}
+	a.problems.recordResult("read the catalog", err)
+	requests.Wait()
+	if !a.hasInstalledCredentials.Load() {
+		a.applyMutex.Lock()
+		defer a.applyMutex.Unlock()
+		a.installCredentials(a.current.Load().Document)
+	}
+}
+
+const applyTask = "write the files of the catalog's document"
