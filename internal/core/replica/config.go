@@ -99,6 +99,8 @@ type Config struct {
 	Generation Generation
 	// MinRecoveryEpoch is the highest of the cluster file and of the saved MachineRecord.
 	MinRecoveryEpoch format.RecoveryEpoch
+	// ActiveFormat is durable in the data directory. It is raised to format.MinPeerVersion.
+	ActiveFormat format.Version
 	// GetWallClock numbers a new recovery epoch.
 	GetWallClock func() time.Time
 	Options      Options

@@ -26,6 +26,7 @@ type environment struct {
 	now      time.Duration
 	delay    schedulingDelay
 	host     hostTracker
+	formats  formatGate
 	counters Counters
 }
 

@@ -46,8 +46,8 @@ type header struct {
 	// incarnationNumbers and progress are the highest that the sender knows of each replica.
 	incarnationNumbers [keyspace.ReplicaCount]uint64
 	progress           [keyspace.ReplicaCount]progress
-	// supportedFormat is the highest version that the sender can apply.
-	supportedFormat format.Version
+	// activeFormat is the highest version that the sender may store.
+	activeFormat format.Version
 	// hasContactWithThird is true if the sender has a recent message of the remaining replica.
 	hasContactWithThird bool
 	// hasContactWithReceiver is the same for the receiver.
@@ -76,7 +76,7 @@ func (h *header) appendTo(buffer []byte) []byte {
 	for replica, number := range h.incarnationNumbers {
 		buffer = h.progress[replica].appendTo(codec.AppendUint(buffer, number))
 	}
-	buffer = codec.AppendUint(codec.AppendUint(buffer, uint64(h.supportedFormat)), h.retainIndex)
+	buffer = codec.AppendUint(codec.AppendUint(buffer, uint64(h.activeFormat)), h.retainIndex)
 	buffer = codec.AppendInt(codec.AppendInt(buffer, h.syncLatency.Milliseconds()), h.timeoutExtension.Milliseconds())
 	buffer = codec.AppendCount(codec.AppendInt(buffer, h.schedulingDelay.Milliseconds()), h.writeRate)
 	return codec.AppendFlags(h.host.appendTo(buffer), h.canLead, h.prefersToLead, h.hasContactWithThird, h.hasApplyBacklog, h.isWarm, h.isOutOfSpace, h.hasContactWithReceiver)
@@ -87,7 +87,7 @@ func readHeader(reader *codec.Reader) header {
 	for replica := range h.incarnationNumbers {
 		h.incarnationNumbers[replica], h.progress[replica] = reader.ReadUint(), readProgress(reader)
 	}
-	h.supportedFormat, h.retainIndex = format.Version(reader.ReadUint()), reader.ReadUint()
+	h.activeFormat, h.retainIndex = format.Version(reader.ReadUint()), reader.ReadUint()
 	h.syncLatency, h.timeoutExtension, h.schedulingDelay = readMilliseconds(reader), readMilliseconds(reader), readMilliseconds(reader)
 	h.writeRate = reader.ReadBounded(math.MaxInt / 2)
 	h.host = readHostReport(reader)

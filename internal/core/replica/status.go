@@ -151,6 +151,8 @@ func (r *Replica) explainWait() string {
 		return fmt.Sprintf("a log sync has not completed after %v", r.writer.getPendingAge().Round(time.Second))
 	case r.node == nil:
 		return r.rejoin.explainHandshake()
+	case r.formats.requested > r.formats.active:
+		return r.formats.explainWait()
 	case r.exclusion.isExcluded():
 		return "its peers excluded it while it was silent, and the readmission needs both of them"
 	case r.leader == wire.NoLeader && r.state.exclusion.isActive():

@@ -1,5 +1,7 @@
 package main
 
+var upgradeDetector = newTestDetector("upgrade scenarios", scenarioPackage, "-test.run", "ActivatesTheFormat")
+
 var replicationMutations = []definition{
 	{name: "acknowledge-before-sync", promise: 1},
 	{name: "vote-with-empty-disk", promise: 1},
@@ -11,5 +13,7 @@ var replicationMutations = []definition{
 	{name: "stalled-state-transfer-continues", promise: 1, detectors: []*detector{simulatorDetector, rejoinDetector}},
 	{name: "late-installation-keeps-stall-timeout", promise: 1, detectors: []*detector{simulatorDetector, rejoinDetector}},
 	{name: "ready-behind-leader", promise: 1, detectors: []*detector{simulatorDetector, rejoinDetector}},
+	{name: "replica-accepts-inactive-format", promise: 1, detectors: []*detector{simulatorDetector, upgradeDetector}},
+	{name: "format-is-raised-by-followers-alone", promise: 1, detectors: []*detector{upgradeDetector}},
 	{name: "serve-before-catching-up", promise: 1},
 }

@@ -55,6 +55,8 @@ type Config struct {
 	CheckpointWriteCount int
 	// KeepsWriteRecords lets a machine's record of its last write survive a power loss or a change of disk, and so reveal most rollbacks.
 	KeepsWriteRecords bool
+	// StartsOnPreviousBuild makes RunWithFaults upgrade nodes, roll them back, and finalize the upgrade.
+	StartsOnPreviousBuild bool
 	// NameMessage names the messages whose kind is at least wire.FirstShardKind.
 	NameMessage func(payload []byte) string
 	// Trace, if set, receives a line for each message, fault and log record of a replica.
@@ -82,6 +84,7 @@ type Cluster struct {
 	// arrivalTimes has the arrival time of the last ordered message of each link.
 	arrivalTimes       map[link]time.Duration
 	hasWrongClock      bool
+	isFinalized        bool
 	lastDelayedArrival time.Duration
 	// wipeCount is the LogID of the latest log.
 	wipeCount   uint64

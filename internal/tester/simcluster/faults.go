@@ -28,11 +28,11 @@ var faultKinds = []faultKind{
 type faultInjector struct {
 	*Cluster
 	// random is separate from the cluster's, so that the schedule does not depend on the traffic.
-	random     *rand.Rand
-	endTime    time.Duration
-	kinds      []faultKind
-	diskCopies map[wire.Address][]Disk
-	faultCount int
+	random            *rand.Rand
+	duration, endTime time.Duration
+	kinds             []faultKind
+	diskCopies        map[wire.Address][]Disk
+	faultCount        int
 	// pendingUndos has the actions of scheduleUndo. Those that have run are nil.
 	pendingUndos []func()
 }
@@ -57,7 +57,7 @@ func (c *Cluster) RunWithRetirements(duration, meanInterval time.Duration) (faul
 // runWithFaults draws a subset of faultKinds if kinds is empty.
 func (c *Cluster) runWithFaults(duration, meanInterval time.Duration, firstKind faultKind, kinds ...faultKind) (faultCount int) {
 	injector := &faultInjector{
-		Cluster: c, random: rand.New(rand.NewPCG(c.random.Uint64(), 0)), endTime: c.now + duration,
+		Cluster: c, random: rand.New(rand.NewPCG(c.random.Uint64(), 0)), duration: duration, endTime: c.now + duration,
 		diskCopies: map[wire.Address][]Disk{},
 	}
 	for _, index := range injector.random.Perm(len(faultKinds))[:1+injector.random.IntN(len(faultKinds))] {
@@ -65,6 +65,9 @@ func (c *Cluster) runWithFaults(duration, meanInterval time.Duration, firstKind 
 	}
 	if len(kinds) > 0 {
 		injector.kinds = kinds
+	}
+	for index := 0; c.config.StartsOnPreviousBuild && index <= len(injector.kinds)/12; index++ {
+		injector.kinds = append(injector.kinds, upgradeFaultKinds...)
 	}
 	if firstKind != nil {
 		injector.faultCount++

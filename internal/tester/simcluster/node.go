@@ -57,6 +57,7 @@ type Node struct {
 	// isRetiredByPeers is set on a former instance by ReplaceRetiredInstance.
 	isRetiredByPeers bool
 
+	formatState
 	record machineRecord
 	// discardReason is replica.Recovered.DiscardReason for the next start.
 	discardReason error
@@ -79,10 +80,12 @@ type Disk struct {
 	log           logContent
 	store         *storage.MemoryStore
 	isInitialized bool
+	activeFormat  format.Version
 }
 
 func newNode(cluster *Cluster, address wire.Address) *Node {
 	node := &Node{process: process{Address: address, cluster: cluster}, isInitialized: true, WarmupDuration: cluster.config.WarmupDuration}
+	node.formatState = newFormatState(&cluster.config)
 	node.Store, node.log.node = storage.NewMemoryStore(cluster.config.CheckpointWriteCount), node
 	return node
 }
@@ -94,15 +97,18 @@ func (n *Node) Start() {
 	}
 	cluster := n.cluster
 	cluster.Logf("%v starts", n.Address)
+	if n.activeFormat > n.maxFormat {
+		cluster.Fail(fmt.Errorf("node %v cannot start: format %d is active, and its build supports %d", n.Address, n.activeFormat, n.maxFormat))
+	}
 	n.startCount++
 	n.clockOrigin = cluster.now - time.Millisecond
 	handler := &nodeHandler{node: n}
 	config := eventloop.Config{
 		Engine: txn.Config{
-			Self: n.Address, Keyspace: keyspace.Map{ShardCount: cluster.config.ShardCount}, Options: cluster.config.Transaction,
+			Self: n.Address, Keyspace: keyspace.Map{ShardCount: cluster.config.ShardCount}, Options: cluster.config.Transaction, MaxFormat: n.maxFormat,
 			GetWallClock: func() time.Time { return time.Unix(0, 0).Add(WallClockOrigin + cluster.now + n.wallClockOffset) },
 		},
-		Replica: cluster.config.Options, WakeInterval: cluster.config.WakeInterval,
+		Replica: cluster.config.Options, WakeInterval: cluster.config.WakeInterval, ActiveFormat: n.activeFormat,
 		Generation: n.generation, MinRecoveryEpoch: n.record.recoveryEpoch, Seed: cluster.random.Uint64(), Recovered: n.log.getRecovered(), Marker: &n.marker,
 		Transport: &handler.transport, Log: &n.log, Store: &handler.store, GetTime: n.GetClock, WrapEngine: n.wrapEngine,
 		IsDiskFull: func() bool { return n.isDiskFull },
@@ -178,7 +184,7 @@ func (n *Node) stopProcess(isConnectionRefused bool, keptOperationCount int) {
 
 // CopyDisk returns a crash-consistent copy of the data directory.
 func (n *Node) CopyDisk() Disk {
-	return Disk{log: n.log.current.clone(), store: n.Store.CloneDurable(), isInitialized: n.isInitialized}
+	return Disk{log: n.log.current.clone(), store: n.Store.CloneDurable(), isInitialized: n.isInitialized, activeFormat: n.activeFormat}
 }
 
 // RestoreDisk kills the process and replaces its data directory. The restart marker stays.
@@ -190,7 +196,7 @@ func (n *Node) RestoreDisk(disk Disk) {
 	for offset, entry := range disk.log.entries {
 		n.getMonitor().recordSync(n.Address.GetReplica(), disk.log.firstIndex+uint64(offset), entry.data)
 	}
-	n.log.durable, n.isInitialized = disk.log.clone(), disk.isInitialized
+	n.log.durable, n.isInitialized, n.activeFormat = disk.log.clone(), disk.isInitialized, max(disk.activeFormat, format.MinPeerVersion)
 	if !n.cluster.config.KeepsWriteRecords {
 		n.record.discardWrites()
 	}
@@ -200,7 +206,7 @@ func (n *Node) RestoreDisk(disk Disk) {
 func (n *Node) RestoreStore(disk Disk) {
 	n.Crash()
 	n.cluster.Logf("%v has its store replaced", n.Address)
-	n.Store, n.hasLostData = disk.store.CloneDurable(), true
+	n.Store, n.hasLostData, n.activeFormat = disk.store.CloneDurable(), true, max(n.activeFormat, disk.activeFormat)
 }
 
 // WipeStore kills the process and empties its store, as after a corrupt table. The log stays.

@@ -9,6 +9,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/puckett-rail/puckett/internal/core/eventloop"
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/disk/storage"
@@ -24,6 +25,8 @@ type nodeHandler struct {
 	wakeTime time.Duration
 	// hasRecordedJoin is true once the machine record has a join of this process.
 	hasRecordedJoin bool
+	// activatingFormat is the highest whose activation this process has begun.
+	activatingFormat format.Version
 }
 
 func (h *nodeHandler) HandleMessage(from wire.Address, payload []byte) {
@@ -48,6 +51,7 @@ func (h *nodeHandler) Advance() (next time.Duration) {
 	node.trackRecoveryEpoch()
 	node.trackRejoin()
 	node.trackTakeover()
+	node.trackFormat()
 	h.store.scheduleCheckpoint()
 	h.wakeTime = h.transport.getWakeTime(deadline)
 	return h.wakeTime

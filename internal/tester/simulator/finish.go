@@ -52,6 +52,7 @@ func (s *Scenario) recoverFromFaults() {
 	s.history.AddFault(history.Fault{Kind: "simulated faults", End: s.takeHistoryTime()})
 	s.resolveTransactions()
 	s.AwaitReadiness()
+	s.FinishUpgrade(recoveryTimeout)
 }
 
 // resolveTransactions requires every ID to have a final outcome within recoveryTimeout.

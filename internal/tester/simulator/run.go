@@ -145,6 +145,7 @@ func drawConfig(seed uint64, random *rand.Rand) Config {
 	config.Cluster.ShardCount = simcluster.DrawOne(random, 1, 2, 2, 3, 3, 4)
 	config.Transaction.FeedPageBytes = simcluster.DrawOne(random, 0, 1, 40, 300)
 	config.Transaction.ErasureTime = simcluster.DrawOne(random, 0, 0, time.Minute)
+	config.Cluster.StartsOnPreviousBuild = seed%4 == 3
 	return config
 }
 
