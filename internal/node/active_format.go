@@ -60,5 +60,31 @@ func (n *node) followConfiguredFormat() error {
 	if active := n.formatGate.getVersion(); err != nil || active < datadir.BaseFormat || version <= active {
 		return err
 	}
-	return n.formatGate.activateFormat(version)
+	if err := n.formatGate.activateFormat(version); err != nil {
+		return err
+	}
+	n.Logger.Info("activated the format of the cluster directory", "format", version)
+	return nil
+}
+
+// exchangeFormats runs on the event loop before each iteration. It gives the replica the durable active
+// format, and begins to activate any higher one that a peer uses.
+func (n *node) exchangeFormats(loop *eventLoop) {
+	loop.Replica.ActivateFormat(n.formatGate.getVersion())
+	if requested := loop.Replica.GetRequestedFormat(); requested > max(loop.requestedFormat, n.formatGate.getVersion()) {
+		loop.requestedFormat = requested
+		go n.followPeerFormat(loop, requested)
+	}
+}
+
+func (n *node) followPeerFormat(loop *eventLoop, version format.Version) {
+	switch err := n.fs.RetryOperation(func() error { return n.formatGate.activateFormat(version) }); {
+	case err == nil:
+		n.Logger.Info("activated the format of a peer", "format", version)
+		loop.transport.Wake()
+	case version > n.formatGate.maxVersion:
+		n.Logger.Error("cannot follow a peer", "error", err)
+	default:
+		loop.requestStop(err)
+	}
 }

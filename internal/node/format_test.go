@@ -8,10 +8,13 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"strings"
 	"testing"
 
 	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/node"
 	"github.com/puckett-rail/puckett/internal/node/admin"
 	"github.com/puckett-rail/puckett/internal/ops/cluster"
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
@@ -175,4 +178,24 @@ func writeStoredCluster(t *testing.T) {
 	dataDirectory := filepath.Dir(stored.Nodes[0].DataDirectory)
 	f.requireSuccess(os.CopyFS(dataDirectory, os.DirFS(filepath.Dir(f.getDataDirectory(0)))))
 	f.requireSuccess(stored.Save())
+}
+
+func TestNodeRefusesAnActiveFormatThatItsBuildLacks(t *testing.T) {
+	t.Parallel()
+	f := createStoppedFixture(t, clusterfile.Layout{ShardCount: 1})
+	f.startAllNodes()
+	f.requireSuccess(f.GetConfig().SaveActiveFormat(format.CurrentVersion + 1))
+	const expectedText = "install the later build"
+	if err := node.CheckStart(f.GetConfig(), nil); err == nil || !strings.Contains(err.Error(), expectedText) {
+		t.Errorf("CheckStart returned %v, expected %q", err, expectedText)
+	}
+	f.requireSuccess(errors.Join(f.Kill(0), f.Start(0)))
+	f.waitUntil("node 0.0 exits", func() bool { return !f.IsRunning(0) })
+	if exit := f.DescribeExit(0); !strings.Contains(exit.Error(), expectedText) {
+		t.Errorf("expected %q in: %v", expectedText, exit)
+	}
+	// A running node keeps its format.
+	if status := f.waitUntilReady(1); status.ActiveFormat != format.CurrentVersion {
+		t.Errorf("node 0.1 has the active format %d, expected %d", status.ActiveFormat, format.CurrentVersion)
+	}
 }
