@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/txn/cut"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
 	"github.com/puckett-rail/puckett/internal/core/wire"
@@ -79,6 +80,26 @@ func TestCutHasExactlyTheCommitsUpToItsTimestamp(t *testing.T) {
 	h.expectIdle()
 	if count := h.engines[1].views.CountViews(); count != 0 {
 		t.Errorf("%d views after the cut's timeout, expected 0", count)
+	}
+}
+
+// Without the gap, the cut would repeat a version that the abandoned recovery epoch may have given to another value.
+func TestLateAdditionToACutSkipsTheDeltaCountGap(t *testing.T) {
+	const firstCount = 1 << 32
+	h := newStockedHarness(t, 5)
+	leader := h.engines[1].leader
+	leader.locks.SetDeltaCountGap(lock.DeltaCountGap{EndTimestamp: leader.log.TakeTimestamp(), EndCount: firstCount})
+	h.expectCutStep(wire.MethodCutArm, wire.CodeOK)
+	deliverDecisions := h.dropDecisions()
+	h.expectStatus(h.sendPurchase("before"), kv.StatusCommitted)
+	h.expectCutStep(wire.MethodBarrierAdvance, wire.CodeOK)
+	h.expectCutStep(wire.MethodBarrierRelease, wire.CodeOK)
+	captureID := h.sendCutStep(wire.MethodCutCapture)
+	h.expectStatus(h.sendCommit(getKey("after", 1), kv.Add(stockKey, -2)), kv.StatusCommitted)
+	deliverDecisions()
+	h.waitForResponse(captureID)
+	if row := h.readCutRows()[stockKey]; row.Counter != 4 || row.Version.DeltaCount != firstCount+1 {
+		t.Errorf("the cut has %+v, expected the counter 4 with delta count %d", row, firstCount+1)
 	}
 }
 
