@@ -8,6 +8,8 @@ The [manual](../docs/architecture.md) describes the present.
 | Entry | Subject |
 |---|---|
 | [commit-protocol](commit-protocol.md) | Why a leader executes ahead of a log of whole rows |
+| [typed-requests](typed-requests.md) | A body for each method, and tables of methods, records and operations |
+| [version-gate](version-gate.md) | Protocol versions, the active format, and golden files |
 | [default-commit-path](default-commit-path.md) | Why two rounds and no escrow blocks are the defaults |
 | [one-round-commit](one-round-commit.md) | Answering after one durable round instead of two |
 | [forwarded-votes](forwarded-votes.md) | Letting a follower send its leader's votes, which lost |
