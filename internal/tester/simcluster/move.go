@@ -31,7 +31,7 @@ func (n *Node) CloneMachine(isForClone Filter) (clone *Node) {
 	}
 	clone = newNode(n.cluster, n.Address)
 	clone.RestoreDisk(n.CopyDisk())
-	clone.generation, clone.marker = n.generation, bytes.Clone(n.marker)
+	clone.generation, clone.marker, clone.maxFormat = n.generation, bytes.Clone(n.marker), n.maxFormat
 	n.former, n.isForFormer, n.hasTakenOver = clone, isForClone, false
 	return clone
 }
