@@ -67,12 +67,20 @@ func (c *coder) codeFlags(flags ...*bool) {
 	c.buffer = codec.AppendFlags(c.buffer, values...)
 }
 
-// codeTimeout codes a duration of 0 to MaxTimeout, in milliseconds.
+// appendTimeout appends a duration of 0 to MaxTimeout, in milliseconds.
+func appendTimeout(buffer []byte, timeout time.Duration) []byte {
+	return codec.AppendUint(buffer, uint64(min(max(timeout, 0), MaxTimeout).Milliseconds()))
+}
+
+func readTimeout(r *codec.Reader) time.Duration {
+	return time.Duration(r.ReadBounded(int(MaxTimeout.Milliseconds()))) * time.Millisecond
+}
+
 func (c *coder) codeTimeout(timeout *time.Duration) {
 	if c.isDecoding {
-		*timeout = time.Duration(c.reader.ReadBounded(int(MaxTimeout.Milliseconds()))) * time.Millisecond
+		*timeout = readTimeout(&c.reader)
 	} else {
-		c.buffer = codec.AppendUint(c.buffer, uint64(min(max(*timeout, 0), MaxTimeout).Milliseconds()))
+		c.buffer = appendTimeout(c.buffer, *timeout)
 	}
 }
 
@@ -148,24 +156,6 @@ func (c *coder) codeRow(row *kv.Row) {
 	} else {
 		c.buffer = format.AppendRow(c.buffer, row)
 	}
-}
-
-// codeRecordedOutcome codes the fields of an outcome row.
-func (c *coder) codeRecordedOutcome(outcome *kv.Outcome) {
-	if c.isDecoding {
-		format.ReadOutcome(&c.reader, outcome)
-	} else {
-		c.buffer = format.AppendOutcome(c.buffer, outcome)
-	}
-}
-
-func (c *coder) codeHoldStatus(status **kv.HoldStatus) {
-	if c.isDecoding {
-		*status = format.ReadHoldStatus(&c.reader)
-	} else {
-		c.buffer = format.AppendHoldStatus(c.buffer, *status)
-	}
-	c.codeUint(&(*status).EndTimestamp)
 }
 
 func (c *coder) codeFeed(feed *format.Feed) {

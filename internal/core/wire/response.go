@@ -6,6 +6,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/base/pool"
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
@@ -174,17 +175,39 @@ func (p *Response) codeFields(c *coder) {
 	}
 }
 
+// codeOutcome is on the path of every commit, so it has no call for each field.
 func (p *Response) codeOutcome(c *coder) {
-	outcome, hasHold := &p.Outcome, p.Outcome.Hold != nil
-	codeBounded(c, &outcome.Refusal, math.MaxUint8)
-	if c.codeFlags(&outcome.IsDuplicate, &outcome.IsRerun, &p.IsCongested, &hasHold); hasHold {
-		c.codeHoldStatus(&outcome.Hold)
+	if c.isDecoding {
+		p.readOutcome(&c.reader)
+	} else {
+		c.buffer = p.appendOutcome(c.buffer)
+	}
+}
+
+func (p *Response) appendOutcome(buffer []byte) []byte {
+	outcome := &p.Outcome
+	buffer = codec.AppendFlags(append(buffer, byte(outcome.Refusal)), outcome.IsDuplicate, outcome.IsRerun, p.IsCongested, outcome.Hold != nil)
+	if outcome.Hold != nil {
+		buffer = codec.AppendUint(format.AppendHoldStatus(buffer, outcome.Hold), outcome.Hold.EndTimestamp)
 	}
 	if p.Code == CodeRefused {
-		c.codeTimeout(&outcome.RetryAfter)
+		buffer = appendTimeout(buffer, outcome.RetryAfter)
 	}
-	codeBounded(c, &outcome.AttemptCount, math.MaxInt32)
-	c.codeRecordedOutcome(outcome)
+	return format.AppendOutcome(codec.AppendCount(buffer, outcome.AttemptCount), outcome)
+}
+
+func (p *Response) readOutcome(r *codec.Reader) {
+	outcome, hasHold := &p.Outcome, false
+	outcome.Refusal = kv.RefusalReason(r.ReadUint8())
+	if r.ReadFlags(&outcome.IsDuplicate, &outcome.IsRerun, &p.IsCongested, &hasHold); hasHold {
+		outcome.Hold = format.ReadHoldStatus(r)
+		outcome.Hold.EndTimestamp = r.ReadUint()
+	}
+	if p.Code == CodeRefused {
+		outcome.RetryAfter = readTimeout(r)
+	}
+	outcome.AttemptCount = r.ReadBounded(math.MaxInt32)
+	format.ReadOutcome(r, outcome)
 }
 
 func (p *Response) codeRows(c *coder) {
