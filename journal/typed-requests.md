@@ -23,7 +23,17 @@ Flags became a varint. The first seven encode as before, so no stored byte chang
 
 ## Cost
 
-BENCHMARKS
+Nanoseconds as minimum / median / maximum of 10 or 12 alternating runs, on a machine that other work overloaded. No benchmark gained an allocation.
+
+| Benchmark | Before | With the three tables |
+|---|---|---|
+| `txn` Purchase, all leaders | 13,885 / 17,663 / 22,338 | 14,850 / 17,951 / 23,155 |
+| The same, an earlier series | 19,149 / 24,081 / 28,850 | 18,367 / 24,092 / 32,820 |
+| `session` Commit | 354 / 539 / 786 | 474 / 680 / 839 |
+| `session` GetBounds | 178 / 281 / 370 | 191 / 295 / 403 |
+
+By the medians, a purchase costs 0.15 to 0.45 us more, of the 54 us that it takes in all processes. The noise exceeds that, and `crush` was not compared.
+A handwritten outcome in the response, in place of the coder's calls, made no measurable difference: 680 against 668 ns.
 
 The API's feed now builds its messages from the binary encoder of `apiwire`, so that an operation's protobuf form is written once.
 Converting and marshalling a purchase rose from 3.6 to 4.5 us to 6.9 to 7.1 us (three runs each). The Go client and `feed read` do not use that path.
