@@ -62,6 +62,7 @@ The [manual](../docs/architecture.md) describes the present.
 | [consent-to-a-loss](consent-to-a-loss.md) | When two lost disks need an operator, and when the third replica provably has their commits |
 | [retirement](retirement.md) | Replacing a replica that may still be running |
 | [evidence-for-a-start](evidence-for-a-start.md) | Refusing a start on the wrong machine or directory |
+| [acknowledgement-gate](acknowledgement-gate.md) | Recording each write without a stall of the event loop |
 | [placement-identity](placement-identity.md) | Detecting an edited shard count |
 
 ## Storage
