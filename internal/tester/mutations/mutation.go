@@ -9,8 +9,6 @@ type definition struct {
 	promise int
 	// detectors run in order until one fails. The default is defaultDetectors.
 	detectors []*detector
-	// Without a call of mutation.IsActive, the defect is a replacement of text that occurs exactly once in path.
-	path, original, replacement string
 }
 
 var defaultDetectors = []*detector{simulatorDetector, scenarioDetector}
