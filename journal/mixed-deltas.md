@@ -29,7 +29,7 @@ A `Transact` that reads 0 seats and returns an error validates its read, and com
 
 ## 10,000 transactions on ten keys
 
-A report had about 2,000 refusals as `unavailable` in half of its runs. That reason did not appear again, with 4 or 11 shards, a paused client, or in the simulator.
+A report had about 2,000 refusals as `unavailable` in half of its runs, and did not say what the transactions read. On real processes, with 4 or 11 shards, only `timeout` appeared.
 
 | Each transaction | Result |
 |---|---|
@@ -37,4 +37,7 @@ A report had about 2,000 refusals as `unavailable` in half of its runs. That rea
 | Reads two of the keys | About 1,000 a second commit, so from none to a third or more end as `timeout`, with the machine's load. The simulator commits 650 a second, with no expired lease. |
 
 A turn on several shards lasts a whole commit, because only a coordinator hands off, and ten keys allow few turns at once. Unpaced clients and a longer resend delay changed nothing beyond the noise.
-The likely source of the reason `unavailable` was fixed: a fetch that its leader had once returned kept that reason, even if its retry then waited in the queue until the deadline.
+
+The simulator did show `unavailable`, once the transactions arrived sorted by their first key. A holder then waited for its other shard until its lease expired. After 200 ms of such leases the leader took the live client for
+[frozen](client-isolation.md), and returned all its queued fetches. Those backed off while their locks on other shards expired, which repeated the mistake: the rate fell from 420 to 130 a second.
+A client now counts as frozen only if it has also sent nothing for 150 ms. And a fetch that was once returned no longer keeps the reason `unavailable` while its retry waits in the queue.

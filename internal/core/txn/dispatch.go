@@ -31,6 +31,7 @@ func (l *leader) handleRequest(request *env.Request) {
 }
 
 func (l *leader) dispatchRequest(request *env.Request) {
+	l.reader.RecordRequest(request.ReplyTo.Client)
 	switch body := request.Body.(type) {
 	case *wire.ProbeRequest:
 		l.SendResponse(request.ReplyTo, &wire.Response{Leader: l.LeaderReplica, Term: l.Term})

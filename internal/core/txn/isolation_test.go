@@ -88,6 +88,25 @@ func TestQueuedFetchesOfAFrozenClientAreCanceled(t *testing.T) {
 	h.expectIdle()
 }
 
+// The leases of a live client expire too, while its transactions wait in the lock queues of other shards.
+func TestQueuedFetchesOfAClientThatProbesAreKept(t *testing.T) {
+	const probeInterval = 100 * time.Millisecond
+	h := newLockingHarness(t, time.Millisecond)
+	var lastID uint64
+	for range 1000 {
+		lastID = h.sendLockingFetch(0)
+	}
+	for range 4 * read.BaseLease / probeInterval {
+		h.sendRequest(1, wire.Request{Body: &wire.ProbeRequest{}})
+		h.runFor(probeInterval)
+	}
+	if response, isAnswered := h.responses[lastID]; isAnswered {
+		t.Errorf("last response %+v, expected that the fetch still waits", response)
+	}
+	h.runFor(2 * read.BaseLease)
+	h.expectIdle()
+}
+
 func TestLargeReadsArePacedBehindPurchases(t *testing.T) {
 	const readCount, rowCount = 100, 8
 	h := newStockedHarness(t, 1000)

@@ -23,6 +23,8 @@ const (
 	// the strictPeriod that follows the expiry of such a lock.
 	lenientLeaseFactor = 8
 	strictPeriod       = 10 * time.Second
+	// minSilence exceeds the interval at which a client probes a leader that has not answered it.
+	minSilence = 150 * time.Millisecond
 	// lockTimeWeight is the inverse weight of a sample in the moving averages.
 	lockTimeWeight = 16
 	// minLockTimeSampleCount samples are required to shorten a lease.
@@ -73,6 +75,8 @@ type leaseTracker struct {
 	singleShard, multiShard lockTimeEstimate
 	// expiredTimes sums the leases that each client has let expire since it last released a lock.
 	expiredTimes map[wire.Address]time.Duration
+	// requestTimes has the time of each client's last request, for at least minSilence.
+	requestTimes map[wire.Address]time.Duration
 	// suspects have reached BaseLease since the last takeSilentClients.
 	suspects []wire.Address
 	// overdueAttempts have let a lease expire while another request waited. The value is when the attempt is forgotten.
@@ -115,9 +119,14 @@ func (t *leaseTracker) recordExpiry(client wire.Address, lockTime time.Duration)
 	}
 }
 
-// takeSilentClients returns the clients whose expired leases add up to BaseLease, and restarts their sums.
-func (t *leaseTracker) takeSilentClients() []wire.Address {
-	clients := slices.DeleteFunc(t.suspects, func(client wire.Address) bool { return t.expiredTimes[client] < BaseLease })
+// takeSilentClients returns the clients whose expired leases add up to BaseLease and that have sent nothing for minSilence,
+// and restarts their sums. The leases of a live client expire too, while its transactions wait at other shards.
+func (t *leaseTracker) takeSilentClients(now time.Duration) []wire.Address {
+	maps.DeleteFunc(t.requestTimes, func(_ wire.Address, requestTime time.Duration) bool { return now-requestTime >= minSilence })
+	clients := slices.DeleteFunc(t.suspects, func(client wire.Address) bool {
+		_, isLive := t.requestTimes[client]
+		return isLive || t.expiredTimes[client] < BaseLease
+	})
 	for _, client := range clients {
 		delete(t.expiredTimes, client)
 	}

@@ -87,7 +87,9 @@ func NewReader(e *env.Environment, d Dependencies) *Reader {
 		Environment: e, peers: d.Peers, locks: d.Locks, log: d.Log, loader: d.Loader, ids: d.IDs, manager: d.Manager, barrierReader: d.BarrierReader, holdLookups: d.HoldLookups,
 		ownerFetches: map[lock.Owner][]*fetch{},
 		largeReads:   newReadPacer(e, d.Log, d.BulkPacer),
-		leases:       leaseTracker{expiredTimes: map[wire.Address]time.Duration{}, overdueAttempts: map[attemptKey]time.Duration{}},
+		leases: leaseTracker{
+			expiredTimes: map[wire.Address]time.Duration{}, requestTimes: map[wire.Address]time.Duration{}, overdueAttempts: map[attemptKey]time.Duration{},
+		},
 	}
 }
 
@@ -360,7 +362,7 @@ func (r *Reader) SweepFetches() {
 	})
 	r.leases.forgetIdleAttempts(r.Now)
 	// Each queued fetch of a frozen client would cost another lease. A live client asks again.
-	if silentClients := r.leases.takeSilentClients(); len(silentClients) > 0 {
+	if silentClients := r.leases.takeSilentClients(r.Now); len(silentClients) > 0 {
 		visitFetchesInReverse(r.fetches, func(f *fetch) {
 			if f.locks.IsWaiting() && slices.Contains(silentClients, f.replyTo.Client) {
 				f.returnToClient()
@@ -392,6 +394,13 @@ func (f *fetch) endAttemptLeases() {
 		if other.abortCount == attempt.abortCount && other.locks.IsHolding() {
 			other.locks.RevocationTime = min(other.locks.RevocationTime, r.Now)
 		}
+	}
+}
+
+// RecordRequest notes that client is not frozen.
+func (r *Reader) RecordRequest(client wire.Address) {
+	if r.HasWork() {
+		r.leases.requestTimes[client] = r.Now
 	}
 }
 
