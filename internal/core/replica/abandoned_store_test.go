@@ -247,3 +247,44 @@ func TestCrashAfterInstallingAnEarlierRecoveryEpochLeavesTheDiskTrusted(t *testi
 	}
 	g.expectEqualStores()
 }
+
+// The synced log ends with an uncommitted entry of one recovery epoch, which entries of an earlier one are replacing.
+func TestCrashAfterApplyingAnEarlierRecoveryEpochLeavesTheDiskTrusted(t *testing.T) {
+	g := startGroup(t, simcluster.Config{Options: replica.Options{MessageBytes: 500}})
+	partner, victim := g.nodes[1], g.nodes[2]
+	earlyDisk, sharedIndex := partner.CopyDisk(), victim.GetStatus().LastIndex
+	victim.LosePower()
+	g.commitKeys(20)
+	lateDisk := partner.CopyDisk()
+	g.nodes[0].LosePower()
+	partner.RestoreDisk(earlyDisk)
+	acknowledgements := g.DropMessages(simcluster.MatchName("MsgAppResp"))
+	for _, node := range g.nodes[1:] {
+		node.Start()
+		g.overrideRejoin(node)
+	}
+	g.waitUntil("0.2 has a later entry", 5*time.Second, func() bool { return victim.GetStatus().LastIndex > sharedIndex })
+	g.RunFor(100 * time.Millisecond)
+	victim.Crash()
+	acknowledgements.Remove()
+	partner.RestoreDisk(lateDisk)
+	for _, node := range g.nodes[:2] {
+		node.Start()
+		g.overrideRejoin(node)
+	}
+	g.acceptLoss()
+	g.commitKeys(1)
+	victim.SetSyncDelay(200 * time.Millisecond)
+	victim.Start()
+	g.waitUntil("0.2 has applied a replacement", 10*time.Second, func() bool { return victim.Replica.GetAppliedIndex() > sharedIndex })
+	g.DropMessages(matchTo(victim))
+	victim.SetSyncDelay(0)
+	victim.Replica.RequestCheckpoint()
+	victim.Wake()
+	g.RunFor(100 * time.Millisecond)
+	victim.LosePower()
+	if victim.Start(); victim.GetStatus().Data != replica.DataComplete {
+		t.Fatalf("Data is %v on an intact disk, expected complete", victim.GetStatus().Data)
+	}
+	g.expectEqualStores()
+}

@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
 )
@@ -36,7 +37,7 @@ func (c *checkpointer) advanceCheckpoint(applied position, term, syncedIndex uin
 	checkpointIndex := c.store.GetCheckpoint().Index
 	// The synced log may still have replaced entries of a later recovery epoch, beside which the checkpoint would look abandoned.
 	isAheadOfLog := applied.index > max(syncedIndex, checkpointIndex) && format.GetRecoveryEpoch(applied.term) < format.GetRecoveryEpoch(term)
-	if c.store.IsCheckpointing() || isAheadOfLog {
+	if c.store.IsCheckpointing() || isAheadOfLog && !mutation.IsActive("checkpoint-precedes-replaced-log") {
 		return never
 	}
 	if applied.index == checkpointIndex {

@@ -197,6 +197,32 @@ func TestConsentEndsWithTheNextElection(t *testing.T) {
 	g.expectOverrideResumes(emptied)
 }
 
+// loseTwoDisksAfterAnOverride leaves no disk that shows an election in the accepted recovery epoch, and a reinstalled
+// machine that resembles a replacement with consent. It returns the last term of the lost disks.
+func (g *group) loseTwoDisksAfterAnOverride() (abandonedTerm uint64) {
+	g.t.Helper()
+	forced, moved, absent := g.nodes[0], g.nodes[1], g.nodes[2]
+	moved.MoveReplica(matchNothing)
+	g.expectConvergence()
+	absent.Crash()
+	forced.LosePower()
+	forced.Start()
+	g.expectWait(forced, "missing from 0.2")
+	g.overrideRejoin(forced)
+	abandonedTerm = g.commitWithoutNode(absent, 1)
+	g.AllowForks(0)
+	forced.WipeDisk()
+	moved.ReinstallMachine()
+	moved.CopyClusterFile()
+	g.HealFaults()
+	return abandonedTerm
+}
+
+func TestOutdatedConsentBeginsAnotherRecoveryEpoch(t *testing.T) {
+	g := startGroup(t, simcluster.Config{})
+	g.expectTermAbove(g.loseTwoDisksAfterAnOverride())
+}
+
 func TestLeaderThatLacksCommittedEntriesOfItsRecoveryEpochAwaitsAnOperator(t *testing.T) {
 	g := startGroup(t, simcluster.Config{})
 	images := []simcluster.MachineImage{g.nodes[0].CopyMachine(), g.nodes[1].CopyMachine()}

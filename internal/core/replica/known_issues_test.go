@@ -153,27 +153,11 @@ func TestKnownIssueRollbackOfTheRecordOfALoss(t *testing.T) {
 	g.expectLeaderWithoutCommits(forced, partner)
 }
 
-// The third replica has been absent since the accepted loss, so no disk shows that the recovery epoch has had an election.
 func TestKnownIssueReinstalledReplacementRepeatsConsent(t *testing.T) {
 	g := startGroup(t, simcluster.Config{})
-	forced, moved, absent := g.nodes[0], g.nodes[1], g.nodes[2]
-	moved.MoveReplica(matchNothing)
-	g.expectConvergence()
-	absent.Crash()
-	forced.LosePower()
-	forced.Start()
-	g.expectWait(forced, "missing from 0.2")
-	g.overrideRejoin(forced)
-	g.commitKeys(1)
-	abandonedTerm := g.commitWithoutNode(absent, 1)
-	g.AllowForks(0)
-	forced.WipeDisk()
-	moved.ReinstallMachine()
-	moved.CopyClusterFile()
-	g.HealFaults()
+	g.loseTwoDisksAfterAnOverride()
 	var violation error
 	if g.checkLeaderIsElected() == nil {
-		g.expectTermAbove(abandonedTerm)
 		violation = g.checkAcknowledgedKeys(g.FindLeader(0))
 	}
 	knownbug.ExpectFailure(t, "An accepted loss can cover a second one", violation)

@@ -21,6 +21,7 @@ var lossMutations = []definition{
 	{name: "abandoned-disk-counts-as-loss", promise: 1, detectors: []*detector{rejoinDetector}},
 	{name: "diverged-leader-continues", promise: 1, detectors: []*detector{rejoinDetector}},
 	{name: "trust-any-store-beside-empty-log", promise: 1, detectors: []*detector{rejoinDetector}},
+	{name: "checkpoint-precedes-replaced-log", promise: 1, detectors: []*detector{rejoinDetector}},
 	{name: "install-before-its-record", promise: 1, detectors: []*detector{rejoinDetector}},
 	{name: "installed-checkpoint-is-not-recognized", promise: 1, detectors: []*detector{rejoinDetector}},
 	{name: "history-keeps-clock", promise: 1, detectors: []*detector{lossScenarioDetector}},
