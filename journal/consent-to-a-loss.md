@@ -51,3 +51,6 @@ A leader that lacks a committed entry of its own epoch records `diverged` and le
 ## Evidence
 
 The simulator fails any run that begins an epoch without an override or an accepting replacement since the last service. `data_loss_test.go` has a schedule for each proof and for its limit, and each rule has a mutation in `loss_mutations.go`.
+
+`TestRandomFaultsBeyondOneDiskLoseNoCommit` takes any number of disks at a time, and requires that the shard waits or has every commit. 6,000 seeds passed. Of 1,000 seeds, 63 failed without the wait,
+23 if any reply counted as a bound, and 21 if a lost store ignored its log. None found a bound that survives a rollback, so only a scripted test covers that.

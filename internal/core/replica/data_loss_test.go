@@ -2,6 +2,8 @@ package replica_test
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -263,4 +265,59 @@ func TestDiscardOfAnAbandonedDiskBesideALostOneLosesNoCommit(t *testing.T) {
 	absent.Start()
 	g.RunFor(5 * time.Second)
 	g.expectEqualStores()
+}
+
+// injectEvidentFault may take any number of disks at a time, but leaves evidence of each loss.
+func (g *group) injectEvidentFault(random *rand.Rand, copies *[3][]simcluster.Disk) {
+	index, duration := random.IntN(3), time.Duration(random.Int64N(int64(4*time.Second)>>random.IntN(6)))
+	node := g.nodes[index]
+	switch random.IntN(14) {
+	case 0:
+		node.WipeDisk()
+	case 1:
+		node.ReinstallMachine()
+	case 2:
+		node.WipeStore()
+	case 3:
+		// A power loss must not undo the write record, before or after.
+		if len(copies[index]) > 0 && node.GetStatus().HasRejoined {
+			node.RestoreOutdatedDisk(simcluster.DrawOne(random, copies[index]...))
+			node.Start()
+			g.RunFor(100 * time.Millisecond)
+		}
+	case 4, 5:
+		copies[index] = append(copies[index], node.CopyDisk())
+	case 6:
+		node.LosePowerWhileWriting()
+	case 7:
+		node.Crash()
+	case 8:
+		g.ScheduleAction(duration, g.IsolateNodes(node.Address).Remove)
+	default:
+		g.ScheduleAction(duration, g.DropMessages(matchTo(node), simcluster.MatchName("MsgApp", "state-transfer-chunk")).Remove)
+	}
+	g.ScheduleAction(duration/4, node.Start)
+}
+
+// The monitor fails a run in which an applied entry is replaced, or a recovery epoch begins.
+func TestRandomFaultsBeyondOneDiskLoseNoCommit(t *testing.T) {
+	for seed := range *seedCount {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			t.Parallel()
+			config, random := simcluster.DrawConfig(seed), rand.New(rand.NewPCG(seed, 2))
+			config.KeepsWriteRecords, config.Options.ExclusionTimeout = true, 500*time.Millisecond
+			g := startGroup(t, config)
+			g.startLoad(20 * time.Millisecond)
+			var copies [3][]simcluster.Disk
+			awaitsOperator := func(node *simcluster.Node) bool { return node.GetStatus().RejoinPhase == rejoin.PhaseAwaitingOperator }
+			for range 5 + random.IntN(25) {
+				g.RunFor(time.Duration(random.Int64N(int64(2*time.Second) >> random.IntN(6))))
+				g.injectEvidentFault(random, &copies)
+			}
+			g.HealFaults()
+			if g.RunFor(10 * time.Second); !slices.ContainsFunc(g.nodes, awaitsOperator) {
+				g.expectConvergence()
+			}
+		})
+	}
 }
