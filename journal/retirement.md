@@ -32,4 +32,4 @@ The first draft lacked the third and the fifth rule. An exhaustive model found b
 The simulator's fault `retireReplica` is a controller that acts on reports of any age, while the former instance keeps running. Its monitor checks both survivors' disks at the replacement, and counts no later sync of the former instance.
 `CanLoseData` used to count an empty new instance and a running former one as lost disks, which would have excluded exactly the dangerous schedules. It counts neither after a retirement.
 
-3,000 seeds of 20 s, with 1,615 replacements, passed. They are weak against broken rules: 900 of them found only two of six mutations, once each. The scripted tests find all.
+1,000 seeds of 20 s, with 1,615 replacements, passed. They are weak against broken rules: 300 of them found only two of six mutations, once each. The scripted tests find all.

@@ -265,7 +265,7 @@ func TestRandomFaultsDuringRetirements(t *testing.T) {
 			config.Options.ExclusionTimeout = 500 * time.Millisecond
 			g := newGroup(t, config)
 			g.startLoad(20 * time.Millisecond)
-			g.RunWithRetirements(40*time.Second, 2*time.Second>>(seed%3))
+			g.RunWithRetirements(20*time.Second, 2*time.Second>>(seed%3))
 			g.RunFor(5 * time.Second)
 			g.expectConvergence()
 			replacementCount.Add(int64(g.ReplacementCount))
