@@ -20,7 +20,7 @@ func getAgentCommand(ctx context.Context, b *builder, s *settings) ([]string, er
 
 var catalogMutations = []definition{
 	{name: "catalog-skips-version-check", promise: 1, detectors: []*detector{catalogDetector}},
-	{name: "replace-without-retirement", promise: 1, detectors: []*detector{controllerDetector}},
+	{name: "replace-without-retirement", promise: 1, detectors: []*detector{controllerDetector, simulatorDetector}},
 	{name: "agent-deletes-before-rejoin", promise: 1, detectors: []*detector{agentDetector}},
 	{name: "cancel-beside-a-successor", promise: 1, detectors: []*detector{controllerDetector}},
 }
