@@ -275,11 +275,16 @@ func TestRelocatedDirectoryNeedsAHandshakeDespiteItsMarker(t *testing.T) {
 func TestNodeExitsIfItCannotRecordItsJoin(t *testing.T) {
 	t.Parallel()
 	i := newInstallation(t, 1, 1)
-	requireNoError(t, i.processes.Start(0, 2))
-	requireNoError(t, i.processes.WaitUntilListening(newContext(t), 0, 2))
-	// The records are absent, and cannot be created.
-	requireNoError(t, os.Symlink("absent/directories", filepath.Join(i.directory, "directories")))
-	i.expectNodeExit(1, "node 0.1 cannot continue without recording its data directory", "--id", "0.1")
+	requireNoError(t, i.processes.Start(1))
+	i.waitForNode(1, func(status admin.Status) bool { return status.HasOpenedFiles })
+	// A file cannot replace a directory.
+	requireNoError(t, errors.Join(os.MkdirAll(i.getRecordPath(1), 0o700), i.processes.Start(0, 2)))
+	i.waitUntil("node 0.1 has exited", func() bool { return !i.processes.IsRunning(1) })
+	for _, expected := range []string{"exit status 1", "node 0.1 cannot continue without recording its data directory"} {
+		if exit := i.processes.DescribeExit(1); !strings.Contains(exit.Error(), expected) {
+			t.Errorf("expected %q in: %v", expected, exit)
+		}
+	}
 }
 
 func TestNodeExitsIfItCannotRecordARecoveryEpoch(t *testing.T) {
