@@ -1,0 +1,44 @@
+# The catalog, the agents and the controller
+
+**Problem.** A dead machine left its shards with two replicas until an operator ran `replace-host` and copied files. Every token, setting
+and certificate was a file to copy, and a host that was down kept accepting a revoked token.
+
+## Membership
+
+| Option | Result |
+|---|---|
+| Raft configuration changes | They do not detect a rolled-back disk, so the handshake stays and gets harder. They touch every use of the replica count. |
+| `replace-host` on a timer | Loses a commit: the old replica returns after the check, commits with one survivor, and that one loses its disk. As the mutation `replace-without-retirement`, it fails 77 of the 100 seeds of `TestRandomFaultsDuringRetirements`. |
+| Three fixed voters, generations, and a retirement that both survivors sync before the new instance starts | Chosen |
+
+## Where the document lives
+
+Rows in shard 0 would share its overload, barriers, feeds and backups. The catalog is a second cluster with one shard and one row of compressed JSON, so it needs no
+new consensus code and is replaced like any shard. The document of 4,096 shards on 192 hosts fits in that row, which a test checks.
+
+Nodes are not its clients. An agent syncs the document, and then derives `cluster.yaml` and `tokens.json`, which nodes already reload. Commands reach it through the agents,
+so an operator's machine needs no route to the catalog's nodes, and no file that names them.
+
+The catalog has the credentials of its cluster, whose ID is in the certificate and in the token list. Its cluster file names that ID in `credentials_cluster_id`.
+Each catalog has a directory named by its own ID, so a recovery can prepare the next one beside it.
+
+## The controller is a pure function
+
+`Plan` sees a document, observations and a time. Three things run it: the agent, `add-hosts` on a cluster file, and the simulator. The earlier scheduler of moves is gone.
+`ValidateChange` runs inside every store, so no controller, however stale, can reuse a generation, drop a retirement or undo a revocation.
+
+| Question | Decision and reason |
+|---|---|
+| When is a retirement cancelled? | When the instance answers *and* the survivors no longer both exclude it. An answer alone would restart a node that is cut off from its peers once in each `replace_after`, for ever. |
+| When may the old directory get the new generation? | Only if no later generation can have run. A source could durably refuse a cancelled move; instead the document records `may_have_successor` for any dropped move that had begun. That needs no change of the node, and only makes one more retirement uncancellable. |
+| What if such an instance returns? | Its agent stops it while both survivors have their data, so that they exclude it again. It starts again if one of them may need it. |
+| Are moves planned one at a time? | No: all of a zone at once, with the phase `planned`. A host then lowers its memory budgets once, and a cluster file without agents has the same shape. |
+| Does a missed poll restart the timer? | No. Only a survivor that reports no exclusion does, or a busy one could postpone a replacement for ever. |
+| Which key does an invitation pin? | The node key. A server does not send the CA's certificate, and a renewal keeps that key. |
+
+## What the tests found
+
+- A seeded model with two pausing controllers and late agents found that a retirement which changed its destination ignored `copies_per_host`: one host had 4 copies.
+- With a dead peer beside an excluded replica, `Plan` reported nothing, since no rule applied. It now raises an alert for a silent instance that cannot be excluded.
+- The simulator's fault first had a controller of its own. With `Plan` it makes 153 replacements in 100 seeds instead of 163, and fails 4 seeds instead of 1 without the rule that a retired instance is not readmitted.
+- A wrong guess: that the simulator's undo actions always see time advance. After a failure they do not, and the controller's loop never ended.
