@@ -1,5 +1,5 @@
-# Prometheus rules for the jobs of prometheus.yml. The severity "page" means that buyers are affected or that
-# a backup or feed has stopped. A "ticket" can wait for working hours.
+# Prometheus rules for the jobs of prometheus.yml. The severity "page" means that buyers are affected, that
+# a backup or feed has stopped, or that agents cannot restore a replica. A "ticket" can wait for working hours.
 groups:
   - name: puckett-pages
     rules:
@@ -104,8 +104,33 @@ groups:
           summary: "{{ $value }} holds are past their timeout, and keep their seats"
           action: Expiries yield to buyers and need the shards of their counters. Look for overload, or a failing shard.
 
+      - alert: PuckettCannotRestoreReplicas
+        # The controller can move to another agent during the wait.
+        expr: max(puckett_controller_alerts) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: The agents cannot replace or move some replicas
+          action: Follow the warning of 'puckett cluster status'. A zone may need another host.
+
+      - alert: PuckettNoController
+        expr: count(up{job="puckett-agent"}) unless on () max(puckett_controller_running) == 1
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: No agent runs the controller, so no failed replica is replaced
+          action: Start the agents. If the catalog is lost, run 'puckett cluster recover-catalog'.
+
   - name: puckett-tickets
     rules:
+      - alert: PuckettAgentFails
+        expr: count by (host) (up{job="puckett-agent"} == 0 or puckett_agent_problems > 0)
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The agent of {{ $labels.host }} is down or has a problem"
+          action: Run 'puckett cluster status'. Remove a dead host with 'puckett cluster remove-hosts'.
+
       - alert: PuckettNodesDown
         expr: count by (host) (up{job="puckett"} == 0)
         for: 1m

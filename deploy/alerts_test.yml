@@ -59,3 +59,22 @@ tests:
       - expr: *fired
         eval_time: 199m
         exp_samples: []
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="puckett-agent", host="a"}', values: 1x30}
+      - {series: 'up{job="puckett-agent", host="b"}', values: 1x19 0x10}
+      - {series: 'puckett_controller_running{host="a"}', values: 1x19 0x10}
+      - {series: 'puckett_controller_alerts{host="a"}', values: 0x9 1x9 0x10}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 8m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="PuckettCannotRestoreReplicas"}', value: 1}
+      - expr: *firing
+        eval_time: 28m
+        exp_samples:
+          - {labels: '{alertname="PuckettNoController"}', value: 1}
+          - {labels: '{alertname="PuckettAgentFails", host="b"}', value: 1}

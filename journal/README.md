@@ -55,6 +55,7 @@ The [manual](../docs/architecture.md) describes the present.
 | [rejoin](rejoin.md) | A replica with an old or empty disk |
 | [exclusion](exclusion.md) | A reboot while one replica is down |
 | [catch-up](catch-up.md) | The return of a zone under load |
+| [catalog](catalog.md) | The replicated catalog, the agents, and a controller that is a pure function |
 | [moving-replicas](moving-replicas.md) | Moving replicas, and generations |
 | [leader-placement](leader-placement.md) | Leaders on a slow or overloaded machine |
 | [cpu-starvation](cpu-starvation.md) | Avoiding elections while CPU time is short |

@@ -90,19 +90,23 @@ func newClusterInviteCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&host.Address, "address", "", "host name or IP address at which the other hosts and the clients reach the machine")
 	flags.StringVar(&host.ListenAddress, "listen-address", "", "IP address to bind, if it differs from --address")
-	flags.IntVar(&host.Zone, "zone", 0, "zone of the machine, 0 to 2 (default: the one with the fewest hosts)")
+	flags.IntVar(&host.Zone, "zone", 0, "zone of the machine, 0 to 2 (default: the one with the fewest running hosts)")
 	flags.BoolVar(&isSpare, "spare", false, "keep the machine empty until it replaces a host of any zone")
-	flags.IntVar(&host.BasePort, "base-port", 0, "first port of its nodes; the 7 ports below are used too (default: that of the first host)")
+	flags.IntVar(&host.BasePort, "base-port", 0, "first port of its nodes; the 8 ports below are used too (default: that of the first host)")
 	flags.IntVar(&host.MaxNodeCount, "max-nodes", 0, "most nodes that it receives; 0 is unlimited")
 	return command
 }
 
 func printInvitation(command *cobra.Command, managed *agent.Cluster, host catalog.Host, selectsZone bool) error {
-	invitation, err := managed.Invite(command.Context(), host, selectsZone)
+	invitation, err := managed.Invite(command.Context(), &host, selectsZone)
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(command.ErrOrStderr(), "Run this on %s within a day. It admits one machine, and gives it the node key.\n", host.Address)
+	role := fmt.Sprint("to zone ", host.Zone)
+	if host.Zone == catalog.NoZone {
+		role = "as a spare"
+	}
+	fmt.Fprintf(command.ErrOrStderr(), "Run this on %s within a day. It admits one machine %s, and gives it the node key.\n", host.Address, role)
 	_, err = fmt.Fprintf(command.OutOrStdout(), "puckett agent /var/lib/puckett --join %s\n", invitation)
 	return err
 }

@@ -113,7 +113,7 @@ func TestDeadHostIsReplacedAndErasedWhenItReturns(t *testing.T) {
 	verifyKeys(false)
 }
 
-func TestZoneWithoutCapacityAlertsUntilASpareJoins(t *testing.T) {
+func TestZoneWithoutCapacityAlertsUntilAHostJoins(t *testing.T) {
 	c := startManagedCluster(t, 2, 3)
 	verifyKeys := c.startWriter()
 	c.requireCommand("set", "replace_after=1s")
@@ -129,7 +129,7 @@ func TestZoneWithoutCapacityAlertsUntilASpareJoins(t *testing.T) {
 		}
 		return nil
 	})
-	c.joinMachine("--spare")
+	c.joinMachine()
 	c.waitForLayout(2, 2, 0, 2)
 	verifyKeys(false)
 }

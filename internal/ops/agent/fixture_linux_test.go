@@ -289,7 +289,10 @@ func (c *testCluster) joinMachine(flags ...string) (invitation string) {
 	words := strings.Fields(c.requireCommand("invite", append(flags, "--address", m.address)...))
 	m.startAgent("--join", words[len(words)-1])
 	c.machines = append(c.machines, m)
-	c.waitForCommand(m.address, "status")
+	c.waitUntil(func() error {
+		_, err := c.loadDocument().GetHostByAddress(m.address)
+		return err
+	})
 	return words[len(words)-1]
 }
 

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/base64"
@@ -54,9 +55,9 @@ type joinResponse struct {
 	NodeKey  string          `json:"node_key,omitempty"`
 }
 
-// Invite returns the text with which one machine can join as host, within a day. If host has no BasePort, it gets that of
-// the first host. With selectsZone it gets the zone with the fewest hosts. A cluster with TLS needs the CA key.
-func (c *Cluster) Invite(ctx context.Context, host catalog.Host, selectsZone bool) (text string, err error) {
+// Invite returns the text with which one machine can join as host, within a day. If host has no BasePort, it gets that of the
+// first host. With selectsZone it gets the zone with the fewest running agents. A cluster with TLS needs the CA key.
+func (c *Cluster) Invite(ctx context.Context, host *catalog.Host, selectsZone bool) (text string, err error) {
 	result := invitation{Address: host.Address}
 	host.DataDirectory = clusterfile.DefaultDataDirectory
 	if c.config.IsSecure() {
@@ -65,15 +66,22 @@ func (c *Cluster) Invite(ctx context.Context, host catalog.Host, selectsZone boo
 			return "", err
 		}
 	}
-	document, err := c.Update(ctx, func(document *catalog.Document) (err error) {
+	_, err = c.Update(ctx, func(document *catalog.Document) (err error) {
+		var upHosts []catalog.Host
+		result.Agents = nil
+		for index, status := range c.queryStatuses(ctx, document) {
+			if status != nil {
+				upHosts, result.Agents = append(upHosts, document.Hosts[index]), append(result.Agents, document.Hosts[index].GetAgentAddress())
+			}
+		}
+		if len(upHosts) == 0 {
+			return errors.New("no agent answers")
+		}
 		now := time.Now()
-		if host.BasePort == 0 {
-			host.BasePort = document.Hosts[0].BasePort
+		if host.BasePort = cmp.Or(host.BasePort, document.Hosts[0].BasePort); selectsZone {
+			host.Zone = document.FindInvitedZone(upHosts, host.Address, now)
 		}
-		if selectsZone {
-			host.Zone = document.FindInvitedZone(host.Address, now)
-		}
-		if result.Secret, err = document.AddInvitation(host, now, now.Add(invitationLifetime)); err != nil || !c.config.IsSecure() {
+		if result.Secret, err = document.AddInvitation(*host, now, now.Add(invitationLifetime)); err != nil || !c.config.IsSecure() {
 			return err
 		}
 		return c.issueCertificates(document, (*pki.Files).IssueNodeCertificate)
@@ -81,14 +89,7 @@ func (c *Cluster) Invite(ctx context.Context, host catalog.Host, selectsZone boo
 	if err != nil {
 		return "", err
 	}
-	for index, status := range c.queryStatuses(ctx, document) {
-		if agentHost := &document.Hosts[index]; status != nil && agentHost.State == catalog.HostActive && len(result.Agents) < maxInvitationAgentCount {
-			result.Agents = append(result.Agents, agentHost.GetAgentAddress())
-		}
-	}
-	if len(result.Agents) == 0 {
-		return "", errors.New("no agent of an active host answers")
-	}
+	result.Agents = result.Agents[:min(len(result.Agents), maxInvitationAgentCount)]
 	content, err := json.Marshal(result)
 	return base64.RawURLEncoding.EncodeToString(content), err
 }

@@ -93,6 +93,8 @@ func advanceGenerations(document *catalog.Document, locations []placement.Locati
 // adoptLocation makes known the location of the instance of id. On the same host and ports, that is a cancelled retirement.
 func adoptLocation(document *catalog.Document, id catalog.ReplicaID, host *catalog.Host, known placement.Location) {
 	entry := document.GetReplica(id)
+	// An outdated controller can have completed a move that the document has dropped.
+	entry.FormerInstances = slices.DeleteFunc(entry.FormerInstances, func(former catalog.Instance) bool { return former.Generation == known.Generation })
 	next := catalog.Instance{HostID: host.ID, Generation: known.Generation, HTTPPort: known.HTTPPort, BinaryPort: known.BinaryPort}
 	if entry.Instance.HostID != host.ID || entry.Instance.HTTPPort != known.HTTPPort {
 		entry.ReplaceInstance(next)

@@ -156,7 +156,7 @@ func TestInvitationAdmitsOneHostUntilItExpires(t *testing.T) {
 	host.Address = "127.0.0.4"
 	superseded := requireValue(document.AddInvitation(host, now, now.Add(time.Hour)))
 	secret := requireValue(document.AddInvitation(host, now, now.Add(time.Hour)))
-	if zone := document.FindInvitedZone("127.0.0.5", now); zone != 1 {
+	if zone := document.FindInvitedZone(document.Hosts, "127.0.0.5", now); zone != 1 {
 		t.Errorf("the next zone is %d, expected 1", zone)
 	}
 	for index, c := range []struct {

@@ -34,7 +34,10 @@ const (
 const NoZone = -1
 
 // ReservedPortCount is the number of ports below Host.BasePort: those of the catalog's nodes, and then that of the agent.
-const ReservedPortCount = keyspace.ReplicaCount*clusterfile.PortsPerNode + 1
+const ReservedPortCount = keyspace.ReplicaCount*clusterfile.PortsPerNode + agentPortOffset
+
+// agentPortOffset skips the port just below Host.BasePort, which is the default of a gateway.
+const agentPortOffset = 2
 
 // Host is one machine.
 type Host struct {
@@ -55,13 +58,13 @@ type Host struct {
 
 // GetAgentAddress returns the HOST:PORT of the host's agent.
 func (h *Host) GetAgentAddress() string {
-	return net.JoinHostPort(h.Address, strconv.Itoa(h.BasePort-1))
+	return net.JoinHostPort(h.Address, strconv.Itoa(h.BasePort-agentPortOffset))
 }
 
 // GetAgentListenAddress returns the HOST:PORT that the host's agent binds.
 func (h *Host) GetAgentListenAddress() string {
 	entry := clusterfile.HostEntry{Address: h.Address, ListenAddress: h.ListenAddress}
-	return net.JoinHostPort(entry.GetListenHost(), strconv.Itoa(h.BasePort-1))
+	return net.JoinHostPort(entry.GetListenHost(), strconv.Itoa(h.BasePort-agentPortOffset))
 }
 
 // FindHost returns the host with id, or nil.
@@ -187,15 +190,21 @@ func (d *Document) findFreePorts(host *Host) int {
 	return port
 }
 
-// AssignCatalog makes a new catalog cluster with clusterID, on the first host of each zone that isEligible accepts.
+// AssignCatalog makes a new catalog cluster with clusterID, on the first host of each zone that isEligible accepts, or else on a spare.
 func (d *Document) AssignCatalog(clusterID clusterfile.ID, isEligible func(*Host) bool) error {
 	d.Catalog = Group{ClusterID: clusterID, Replicas: make([]Replica, keyspace.ReplicaCount)}
 	for zone := range d.Catalog.Replicas {
-		index := slices.IndexFunc(d.Hosts, func(host Host) bool {
-			return (host.Zone == zone || d.CheckHasZones() != nil) && host.State != HostRemoved && isEligible(&host)
-		})
+		findHost := func(hostZone int) int {
+			return slices.IndexFunc(d.Hosts, func(host Host) bool { return host.Zone == hostZone && host.State != HostRemoved && isEligible(&host) })
+		}
+		index := findHost(zone)
 		if index < 0 {
-			return fmt.Errorf("zone %d has no host with a running agent, but the catalog needs one in each zone", zone)
+			// The only host of a cluster has no zone either, and gets none.
+			if index = findHost(NoZone); index < 0 {
+				return fmt.Errorf("zone %d has no host with a running agent, but the catalog needs one in each zone", zone)
+			} else if d.CheckHasZones() == nil {
+				d.Hosts[index].Zone = zone
+			}
 		}
 		port := getCatalogPort(&d.Hosts[index], zone)
 		d.Catalog.Replicas[zone] = Replica{Instance: Instance{HostID: d.Hosts[index].ID, HTTPPort: port, BinaryPort: port + 1}, NextGeneration: 1}

@@ -66,9 +66,9 @@ func (d *Document) RedeemInvitation(secret string, hostID HostID, now time.Time)
 	return nil
 }
 
-// FindInvitedZone is FindSmallestZone that also counts the hosts with an unused invitation, except the one for address.
-func (d *Document) FindInvitedZone(address string, now time.Time) int {
-	expected := Document{Hosts: slices.Clone(d.Hosts)}
+// FindInvitedZone is FindSmallestZone for upHosts and the hosts with an unused invitation, except the one for address.
+func (d *Document) FindInvitedZone(upHosts []Host, address string, now time.Time) int {
+	expected := Document{Hosts: slices.Clone(upHosts)}
 	for _, invitation := range d.Invitations {
 		if host := invitation.Host; host.ID == "" && host.Address != address && !now.After(invitation.Expiry) {
 			host.State = HostActive
