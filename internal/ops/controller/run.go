@@ -20,8 +20,11 @@ import (
 )
 
 const (
-	// pollTimeout is the delay that an unreachable host adds to a round.
-	pollTimeout = 2 * time.Second
+	// A node or an agent that has not answered the previous poll gets only silentPollTimeout, so that a dead host does not delay
+	// each step of its own replacement. It gets pollTimeout again after fullPollInterval, because it may just be slow.
+	pollTimeout       = 2 * time.Second
+	silentPollTimeout = 250 * time.Millisecond
+	fullPollInterval  = 8 * time.Second
 	// callTimeout covers the stop of a node that has to be killed.
 	callTimeout = 40 * time.Second
 	// maxCallConcurrency limits the calls of one round that run at once.
@@ -45,6 +48,8 @@ type Controller struct {
 	monitors     map[catalog.GroupID]*monitor.Monitor
 	startTime    time.Time
 	observations Observations
+	// fullPollTime is the start of the last poll in which every request had pollTimeout.
+	fullPollTime time.Time
 }
 
 // New returns a controller whose timers start now. agents is nil in a cluster without agents.
@@ -145,17 +150,34 @@ func (c *Controller) pollCluster(ctx context.Context, document *catalog.Document
 	p := &poll{Controller: c, document: document, placementSources: map[placementSource]bool{}, snapshot: Snapshot{
 		Nodes: map[catalog.InstanceID]*admin.Status{}, Agents: map[catalog.HostID]*HostStatus{}, KnownGenerations: map[catalog.ReplicaID]replica.Generation{},
 	}}
+	silentContext := ctx
+	if time.Since(c.fullPollTime) < fullPollInterval {
+		silentContext, cancel = context.WithTimeout(ctx, silentPollTimeout)
+		defer cancel()
+	} else {
+		c.fullPollTime = time.Now()
+	}
+	selectContext := func(wasSilent bool) context.Context {
+		if wasSilent {
+			return silentContext
+		}
+		return ctx
+	}
 	var requests sync.WaitGroup
+	pollInstance := func(id catalog.ReplicaID, instance catalog.Instance) {
+		_, wasSilent := c.observations.silenceTimes[catalog.InstanceID{ReplicaID: id, Generation: instance.Generation}]
+		requests.Go(func() { p.pollNode(selectContext(wasSilent), id, instance) })
+	}
 	for _, id := range document.ListReplicas() {
 		entry := document.GetReplica(id)
-		requests.Go(func() { p.pollNode(ctx, id, entry.Instance) })
+		pollInstance(id, entry.Instance)
 		if entry.Operation.Phase.IsMove() {
-			requests.Go(func() { p.pollNode(ctx, id, entry.Operation.Destination) })
+			pollInstance(id, entry.Operation.Destination)
 		}
 	}
-	for index := range document.Hosts {
+	for _, host := range document.Hosts {
 		if document.IsManaged() {
-			requests.Go(func() { p.pollAgent(ctx, &document.Hosts[index]) })
+			requests.Go(func() { p.pollAgent(selectContext(c.observations.Agents[host.ID] == nil), &host) })
 		}
 	}
 	requests.Wait()

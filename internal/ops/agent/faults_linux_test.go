@@ -1,0 +1,134 @@
+package agent_test
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/ops/cluster"
+)
+
+const purchaseWorkload = `
+name: replacement
+dataset: {trains: 20, rows_per_train: 20, routes: 5, wallets: 2000, hot_trains: 4, hot_rows_per_train: 2}
+clients: {timeout: 30s}
+streams:
+  - {name: buyers, kind: purchase, duration: 25s, rate: 300, hot_fraction: 0.5}
+`
+
+// startPurchases runs the tester. The returned function checks its history, and that no purchase failed. The
+// only violation that it accepts is node_survival, because the tester has not ended those nodes itself.
+func (c *testCluster) startPurchases() (verifyHistory func()) {
+	directory := c.t.TempDir()
+	workloadPath, reportPath := filepath.Join(directory, "workload.yaml"), filepath.Join(directory, "report.json")
+	requireNoError(c.t, errors.Join(os.CopyFS(directory, os.DirFS(c.directory)), os.WriteFile(workloadPath, []byte(purchaseWorkload), 0o600)))
+	result := make(chan error, 1)
+	go func() {
+		_, err := runPuckett(c.t, "run", workloadPath, "--cluster", directory, "--report", reportPath)
+		result <- err
+	}()
+	c.waitUntil(func() error {
+		output, err := runPuckett(c.t, "scan", "--cluster", directory, "--limit", "1", "order")
+		if err == nil && strings.TrimSpace(output) == "" {
+			err = errors.New("no purchase has committed")
+		}
+		return err
+	})
+	return func() {
+		runErr := <-result
+		var report struct {
+			Streams           map[string]struct{ Offered, Refused, Unknown int }
+			CheckedOperations int `json:"checked_operations"`
+			Violations        []struct{ Property string }
+		}
+		content, err := os.ReadFile(reportPath)
+		err = errors.Join(err, json.Unmarshal(content, &report))
+		buyers := report.Streams["buyers"]
+		isAccepted := runErr == nil || len(report.Violations) == 1 && report.Violations[0].Property == "node_survival"
+		if err != nil || !isAccepted || buyers.Offered == 0 || buyers.Refused+buyers.Unknown > 0 || report.CheckedOperations < buyers.Offered {
+			c.t.Errorf("the report is %+v: %v", report, errors.Join(err, runErr))
+		}
+	}
+}
+
+// A restart of the agent beside the catalog's leader is one of the controller.
+func TestHostIsReplacedUnderLoadWhileAgentsCrash(t *testing.T) {
+	c := startManagedCluster(t, 4, 6)
+	c.requireCommand("set", "replace_after=1s")
+	verifyHistory := c.startPurchases()
+	c.machines[3].losePower()
+	requireNoError(t, os.RemoveAll(c.machines[3].directory))
+	random := rand.New(rand.NewPCG(1, 0))
+	for range 8 {
+		time.Sleep(time.Duration(500+random.IntN(2500)) * time.Millisecond)
+		victim := c.machines[max(0, random.IntN(4)-1)]
+		victim.killAgent()
+		victim.startAgent()
+	}
+	c.waitForLayout(4, 2, 2, 0, 2, 2)
+	verifyHistory()
+}
+
+// The catalog waits as the data does, because a replica rebooted before the dead one was excluded.
+func TestOperatorRecoversFromADeadHostBesideARebootedOne(t *testing.T) {
+	c := startManagedCluster(t, 1, 3)
+	verifyKeys, dead, rebooted := c.startWriter(), c.machines[2], c.machines[1]
+	rebooted.losePower()
+	dead.losePower()
+	rebooted.startAgent()
+	c.waitUntil(func() error {
+		_, err := runPuckett(t, "cluster", "force-rejoin", listCatalogDirectories(rebooted.directory)[0], "0.1", "--accept-data-loss")
+		return err
+	})
+	c.joinMachine("--spare")
+	c.waitUntil(func() error {
+		if output, _ := c.runCommand("status"); !strings.Contains(output, "the controller has stopped") {
+			return fmt.Errorf("the status is %q, expected a stopped controller", output)
+		}
+		return nil
+	})
+	c.requireCommand("recover-catalog")
+	c.requireCommand("replace-host", dead.address, c.machines[3].address, "--accept-data-loss")
+	c.waitForLayout(1, 1, 0, 1)
+	if paths := listCatalogDirectories(rebooted.directory); len(paths) != 1 {
+		t.Errorf("the catalogs are %v, expected only the new one", paths)
+	}
+	verifyKeys(true)
+}
+
+// signalProcesses sends signal to the agent and to all nodes.
+func (m *machine) signalProcesses(signal syscall.Signal) {
+	requireNoError(m.t, m.agent.Process.Signal(signal))
+	for _, directory := range listClusterDirectories(m.directory) {
+		for _, name := range cluster.ListRunningInstances(directory) {
+			requireNoError(m.t, syscall.Kill(readPID(directory, name), signal))
+		}
+	}
+}
+
+// The paused host has the controller and a leader of each group, and continues with their memory.
+func TestPausedHostIsReplacedAndContinuesWithoutHarm(t *testing.T) {
+	c := startManagedCluster(t, 2, 6)
+	verifyKeys, paused := c.startWriter(), c.machines[0]
+	c.requireCommand("set", "replace_after=1s")
+	c.waitForLayout(1, 1, 1, 1, 1, 1)
+	stores := paused.listStores()
+	paused.signalProcesses(syscall.SIGSTOP)
+	c.waitForLayout(0, 1, 1, 2, 1, 1)
+	paused.signalProcesses(syscall.SIGCONT)
+	c.waitForLayout(1, 1, 1, 1, 1, 1)
+	c.waitUntil(func() error {
+		if actual := paused.listStores(); len(actual) != 1 || actual[0] == stores[0] {
+			return fmt.Errorf("the stores are %v, expected one other than %v", actual, stores)
+		}
+		return nil
+	})
+	verifyKeys(false)
+}
