@@ -13,8 +13,8 @@ A new method had to be placed in them by a `switch` on its path, and each new po
 | One table of fixed budgets | Not built. It is the nine pools in an array, and the bound is still their sum. |
 | **A class may hold a share of the free memory** | Chosen. Network switches divide their buffers so. The total is bounded whatever the number of classes, and a class that arrives last still finds memory. |
 
-With 512 MiB and a share of 1/7, a class alone gets 64 MiB, as most pools had. Large messages have 1/3 (128 MiB), and callers without a token 1/15 (32 MiB).
-`TestFullClassesAreBoundedAndExcludeNoOther` fills all classes in random orders: each gets at least 8 MiB, and all together at most 400 MiB.
+With 512 MiB and a share of 1/7, a class alone gets 64 MiB, as most pools had. Large messages have 1/3 (128 MiB), callers without a token 1/15 (32 MiB), and outcome queries and handshakes 1/31 (16 MiB).
+`TestFullClassesAreBoundedAndExcludeNoOther` fills all classes in random orders: each gets at least 4 MiB, and all together at most 400 MiB.
 
 The cost is that classes affect each other. While large messages have their 128 MiB, unary calls get 48 MiB. The largest batch needs 56 MiB, so the only call of a class always fits.
 Open streams keep a fixed count, because it follows the connection limit.

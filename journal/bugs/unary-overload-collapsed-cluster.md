@@ -13,6 +13,6 @@ The same load now gives 2,443 commits a second against 3,515 at a light load, wi
 **Wrong guess.** That a refusal is cheap. With unpaced refusals there was no election, but goodput was only 12 to 17%.
 
 **Cost.** Above 128 calls, a call can wait a millisecond or more even with free CPU time. A call without a deadline can take 15 s instead of 10 s.
-A server that lacks the CPU time even to refuse all calls sends refusals after their deadlines. Refusals for lack of memory, above about 8,000 calls, are [paced by their clients](unpaced-refusals-took-the-cpu.md).
+Refusals for lack of memory, above about 8,000 calls, had [a bug of their own](unpaced-refusals-took-the-cpu.md).
 
 **Tests.** `TestSchedulingDelayPacesCallsAndRefusals` and `TestBlockedCallsExcludeNoneWithoutSchedulingDelay`.

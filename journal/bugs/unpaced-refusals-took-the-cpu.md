@@ -6,9 +6,7 @@
 
 **Cause.** Above about 8,000 calls, a call has no memory to wait for a [paced refusal](unary-overload-collapsed-cluster.md). It was refused at once with a `retry_after` of 100 ms.
 
-**Fix.** That delay is now half to all of the time for which the call queue has had a backlog, up to 5 s. Five runs on a busy machine gave 35, 48, 55, 83 and 98%, with one or two refusals for each commit. With 7,000 calls, one run gave 73%.
-
-**Limit and cost.** A client that ignores `retry_after` still takes the CPU time. One that follows it can return up to 5 s after the overload has ended.
+**First fix.** That delay became half to all of the time for which the call queue has had a backlog, up to 5 s. Five runs on a busy machine gave 35, 48, 55, 83 and 98%, with one or two refusals for each commit. With 7,000 calls, one run gave 73%.
 
 **Attempt to pace them.** Calls without memory waited in the queue of refusals. Six nodes shared one core for 20 s, and the callers followed `retry_after`.
 
@@ -21,4 +19,25 @@
 
 Goodput rose, but a waiting refusal keeps a goroutine that no pool counts, and 21 times as many calls ended without a result, which means `unknown`. It was not kept.
 
-**Test.** `TestRetryDelayOfCallsWithoutMemoryFollowsTheBacklog`. Expected to fail, for the known issue that remains: `TestSchedulingDelayPacesRefusalsOfCallsWithoutMemory`.
+**Fix.** A refusal waits for its turn with a reservation in `ClassRefusal`, while that class is less than a quarter full, and never beyond three quarters of its timeout.
+Each `retry_after` is the next free time of a schedule that advances at the rate at which calls start, up to 30 s. However many callers there are, about one is then refused for each commit.
+
+Six nodes shared one core for 30 s, on a machine with a load average near 80, so equal runs differ by a third. A light load gave about 5,000 commits per CPU second.
+
+| Commits per CPU second (and calls without a result), each run | Before | After |
+|---|--:|--:|
+| 16,000 callers | 2,618 (11,220); 1,497 (13,591) | 1,913 (0) |
+| 40,000 callers | 64 (96,448); 143 (81,977) | 2,416 (37); 1,859 (7,222) |
+| 16,000 that ignore `retry_after` | 819 (43,505); 960 (18,914) | 647 (10,996) |
+
+| Step or attempt, with 40,000 callers | Result |
+|---|---|
+| The paced refusals and the schedule alone | 926 and 1,852, but over 50,000 calls without a result. Most were resets, for lack of memory even for a refusal. |
+| A deadline for the refusals of calls that had waited in the queue | With 7,000 and 16,000 callers, timeouts fell from 7,000 and 13,000 to 0 and 100. |
+| 8 KiB for a refusal instead of 16, a quarter of the class for waiting instead of half, and 5 s instead of 500 ms to send one | No resets. The three were not measured separately. |
+| Pausing the reads of a connection while it sends refusals | 2,551 and 1,876. No clear gain, so it was dropped. |
+| Also yielding after every 64 reads | 2,762 and 1,535, with 500 MiB instead of 600 to 840. Dropped too. |
+
+**Open, and cost.** Callers that ignore `retry_after` still take the CPU time. One that follows it can return up to 30 s after the overload has ended.
+
+**Tests.** `TestSchedulingDelayPacesRefusalsOfCallsWithoutMemory`, `TestRetryDelaysOfCallsWithoutMemoryFollowTheRateOfStarts`.

@@ -20,4 +20,6 @@ So the budget slows both without any misuse, and one client could keep it spent 
 
 Charging only unreleased barriers is no fix: a client that releases just before the timeout causes the same delay, and sends the same messages as those honest readers. A budget for each connection is evaded by more connections, and one for each token is the shared budget for all services that use `read.token`.
 
+What would end it is a barrier that a leader runs for the reader, so that no client decides how long a deferral lasts. That would also shorten the deferrals of distant readers. It has not been built.
+
 **Tests.** `TestOverlappingUnreleasedBarrierReadsDeferACommitOnce`, and the expected failure `TestKnownIssueUnreleasedBarrierReadsDeferEveryCommit`.

@@ -73,7 +73,6 @@ func (c *Call) reserveOverhead() (isReserved bool) {
 		return claimFreeRequest() || reserveIn(c.class)
 	}
 	c.isRefused = !reserveIn(c.class)
-	c.isHeavy.Store(c.isRefused)
 	return !c.isRefused || reserveIn(ClassRefusal) || claimFreeRequest()
 }
 

@@ -20,7 +20,7 @@ const (
 	maxQuotaPerProcessor = 32
 	// minRefusalQuota refusals cost about as much CPU time as one executed commit.
 	minRefusalQuota = 4
-	// maxRetryDelay bounds the retry delay of a call without memory.
+	// maxRetryDelay bounds the retry delay of a refusal.
 	maxRetryDelay = 30 * time.Second
 )
 
@@ -70,16 +70,12 @@ func (q *callQueue) beginCall(ctx context.Context, class Class, maxWait time.Dur
 	if calls.waiting.Len() == 0 {
 		calls.startedCount, calls.backlogStartTime, calls.lastRetryTime = 0, time.Now(), time.Time{}
 	}
-	waitContext, cancel := context.WithTimeout(ctx, maxWait)
+	ctx, cancel := context.WithTimeout(ctx, maxWait)
 	defer cancel()
-	if q.waitForRelease(waitContext, &calls.waiting, calls.waiting.PushFront(make(chan struct{}))) {
-		return true
-	}
-	q.waitForRelease(ctx, &calls.refused, calls.refused.PushBack(make(chan struct{})))
-	return false
+	return q.waitForRelease(ctx, &calls.waiting, calls.waiting.PushFront(make(chan struct{})))
 }
 
-// refuseCall waits for the turn of a call that lacks the memory to execute, for at most maxWait, and returns its refusal.
+// refuseCall waits for the turn of a call that will not execute, for at most maxWait, and returns its refusal.
 //
 // However many callers there are, the retry delays make them return at the rate at which calls start. Their number
 // then costs neither memory nor CPU time.

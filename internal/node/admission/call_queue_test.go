@@ -82,9 +82,11 @@ func TestSchedulingDelayPacesCallsAndRefusals(t *testing.T) {
 		calls.expectCounts(t, unpacedCallCount+2, 0)
 		time.Sleep(roundDuration) // Half of the timeout passes.
 		calls.expectCounts(t, unpacedCallCount+2, minRefusalQuota)
+		time.Sleep(roundDuration / 2) // Three quarters of the timeout pass.
+		calls.expectCounts(t, unpacedCallCount+2, callCount-unpacedCallCount-1)
 		cancel()
 		time.Sleep(roundDuration)
-		calls.expectCounts(t, unpacedCallCount+2, callCount-unpacedCallCount-1)
+		synctest.Wait()
 		if executingCount := calls.queue.classes[ClassCall].executingCount; executingCount != 0 || calls.queue.isDispatching || calls.memory.usedBytes != 0 {
 			t.Errorf("executingCount is %d, isDispatching %t and usedBytes %d, expected 0, false and 0", executingCount, calls.queue.isDispatching, calls.memory.usedBytes)
 		}
@@ -123,7 +125,8 @@ func TestRetryDelaysOfCallsWithoutMemoryFollowTheRateOfStarts(t *testing.T) {
 		expectRetryDelay(100, 90*roundDuration, 100*roundDuration)
 		expectRetryDelay(1000, maxRetryDelay/2, maxRetryDelay)
 		time.Sleep(2 * session.DefaultTimeout) // The backlog ends.
-		calls.memory.addBytes(&Call{}, ClassCall, MaxClassBytes)
+		_, availableBytes := calls.memory.getUsage(ClassCall)
+		calls.memory.reserveBytes(&Call{}, ClassCall, availableBytes)
 		expectRetryDelay(1, session.ErrOverloaded.RetryAfter, session.ErrOverloaded.RetryAfter)
 	})
 }

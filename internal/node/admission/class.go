@@ -50,18 +50,18 @@ type classDescriptor struct {
 	shareDivisor int64
 }
 
-// defaultShareDivisor gives a class up to 64 MiB.
-const defaultShareDivisor = 7
+// These divisors give a class up to 16, 64 and 128 MiB.
+const smallShareDivisor, defaultShareDivisor, largeShareDivisor = 31, 7, 3
 
 var classDescriptors = [classCount]classDescriptor{
 	ClassOther:        {kindPlain, 2*CallOverheadBytes + 256<<10, defaultShareDivisor},
-	ClassAnonymous:    {kindPlain, 2 * CallOverheadBytes, 15},
-	ClassRefusal:      {kindPlain, 2 * CallOverheadBytes, defaultShareDivisor},
+	ClassAnonymous:    {kindPlain, 2 * CallOverheadBytes, smallShareDivisor / 2},
+	ClassRefusal:      {kindPlain, CallOverheadBytes, defaultShareDivisor},
 	ClassCall:         {kindUnary, CallOverheadBytes, defaultShareDivisor},
-	ClassOutcome:      {kindUnary, CallOverheadBytes, defaultShareDivisor},
-	ClassHandshake:    {kindUnary, CallOverheadBytes, defaultShareDivisor},
+	ClassOutcome:      {kindUnary, CallOverheadBytes, smallShareDivisor},
+	ClassHandshake:    {kindUnary, CallOverheadBytes, smallShareDivisor},
 	ClassCommitBatch:  {kindUnary, CallOverheadBytes, defaultShareDivisor},
 	ClassBoundsBatch:  {kindUnary, CallOverheadBytes, defaultShareDivisor},
 	ClassStream:       {kind: kindStream, overheadBytes: streamOverheadBytes},
-	classLargeMessage: {shareDivisor: 3},
+	classLargeMessage: {shareDivisor: largeShareDivisor},
 }

@@ -7,7 +7,7 @@ import (
 
 // The classes fill up in a random order, and none releases anything.
 func TestFullClassesAreBoundedAndExcludeNoOther(t *testing.T) {
-	const minClassBytes, maxTotalBytes = 8 << 20, 400 << 20
+	const minClassBytes, maxTotalBytes = 4 << 20, 400 << 20
 	for seed := range uint64(20) {
 		memory := &NewController(1, nil).memory
 		for _, index := range rand.New(rand.NewPCG(seed, 0)).Perm(int(classCount)) {

@@ -29,15 +29,16 @@ func (c *Call) ReceiveRequest(getMaxWait func() time.Duration) error {
 	ctx, queue, maxWait := c.request.Context(), &c.controller.queue, getMaxWait()
 	switch {
 	case c.isRefused:
-		// Half of ClassRefusal stays free for the refusals that are being sent.
-		if usedBytes, availableBytes := c.controller.memory.getUsage(ClassRefusal); c.isFreeRequest || usedBytes > availableBytes {
+		// Three quarters of ClassRefusal stay free for the refusals that are being sent.
+		if usedBytes, availableBytes := c.controller.memory.getUsage(ClassRefusal); c.isFreeRequest || 3*usedBytes > availableBytes {
 			maxWait = 0
 		}
 		return queue.refuseCall(ctx, c.class, maxWait)
 	case err != nil:
 		return err
 	case !queue.beginCall(ctx, c.class, maxWait):
-		return session.ErrOverloaded
+		// A refusal after the deadline would leave the caller with an unknown outcome, and without a retry delay.
+		return queue.refuseCall(ctx, c.class, maxWait/2)
 	}
 	c.isExecuting = true
 	c.received.Reset(body)
