@@ -19,7 +19,7 @@
 
 Goodput rose, but a waiting refusal keeps a goroutine that no pool counts, and 21 times as many calls ended without a result, which means `unknown`. It was not kept.
 
-**Fix.** A refusal waits for its turn with a reservation in `ClassRefusal`, while that class is less than a quarter full, and never beyond three quarters of its timeout.
+**Fix.** A refusal waits for its turn with a reservation in `ClassRefusal`, while that class is less than a quarter full, for at most half of its timeout. A gRPC call that has waited in the queue is refused by three quarters of its timeout.
 Each `retry_after` is the next free time of a schedule that advances at the rate at which calls start, up to 30 s. However many callers there are, about one is then refused for each commit.
 
 Six nodes shared one core for 30 s, on a machine with a load average near 80, so equal runs differ by a third. A light load gave about 5,000 commits per CPU second.
@@ -33,7 +33,7 @@ Six nodes shared one core for 30 s, on a machine with a load average near 80, so
 | Step or attempt, with 40,000 callers | Result |
 |---|---|
 | The paced refusals and the schedule alone | 926 and 1,852, but over 50,000 calls without a result. Most were resets, for lack of memory even for a refusal. |
-| A deadline for the refusals of calls that had waited in the queue | With 7,000 and 16,000 callers, timeouts fell from 7,000 and 13,000 to 0 and 100. |
+| A deadline for the refusals of calls that had waited in the queue | With 7,000 and 16,000 callers, timeouts fell from 7,000 and 13,000 to 0 and 100. Applied to JSON callers that ignore `retry_after`, it raised their refusals from 21,000 to 98,000 and halved the goodput, so only gRPC has it. |
 | 8 KiB for a refusal instead of 16, a quarter of the class for waiting instead of half, and 5 s instead of 500 ms to send one | No resets. The three were not measured separately. |
 | Pausing the reads of a connection while it sends refusals | 2,551 and 1,876. No clear gain, so it was dropped. |
 | Also yielding after every 64 reads | 2,762 and 1,535, with 500 MiB instead of 600 to 840. Dropped too. |

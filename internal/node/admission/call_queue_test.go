@@ -20,6 +20,7 @@ import (
 // blockedCalls has unary calls that execute until their context ends.
 type blockedCalls struct {
 	*Controller
+	header                     http.Header
 	startedCount, refusedCount atomic.Int64
 	lastRetryDelay             atomic.Int64
 }
@@ -44,7 +45,9 @@ func (b *blockedCalls) sendCalls(ctx context.Context, class Class, callCount int
 		<-request.Context().Done()
 	})
 	for range callCount {
-		go b.Admit(class, httptest.NewRecorder(), newRequest(ctx, strings.NewReader("{}")), handler)
+		request := newRequest(ctx, strings.NewReader("{}"))
+		request.Header = b.header
+		go b.Admit(class, httptest.NewRecorder(), request, handler)
 	}
 }
 
@@ -83,13 +86,25 @@ func TestSchedulingDelayPacesCallsAndRefusals(t *testing.T) {
 		time.Sleep(roundDuration) // Half of the timeout passes.
 		calls.expectCounts(t, unpacedCallCount+2, minRefusalQuota)
 		time.Sleep(roundDuration / 2) // Three quarters of the timeout pass.
-		calls.expectCounts(t, unpacedCallCount+2, callCount-unpacedCallCount-1)
+		calls.expectCounts(t, unpacedCallCount+2, minRefusalQuota)
 		cancel()
 		time.Sleep(roundDuration)
-		synctest.Wait()
+		calls.expectCounts(t, unpacedCallCount+2, callCount-unpacedCallCount-1)
 		if executingCount := calls.queue.classes[ClassCall].executingCount; executingCount != 0 || calls.queue.isDispatching || calls.memory.usedBytes != 0 {
 			t.Errorf("executingCount is %d, isDispatching %t and usedBytes %d, expected 0, false and 0", executingCount, calls.queue.isDispatching, calls.memory.usedBytes)
 		}
+	})
+}
+
+func TestRefusalOfAGRPCCallPrecedesItsDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const excessCount = 1000
+		calls := newBlockedCalls()
+		calls.header, calls.queue.waitForRound = http.Header{"Grpc-Timeout": {"10S"}}, newFixedRound(session.DefaultTimeout)
+		calls.sendCalls(t.Context(), ClassCall, unpacedCallCount+excessCount)
+		time.Sleep(session.DefaultTimeout * 3 / 4)
+		calls.expectCounts(t, unpacedCallCount, excessCount)
+		time.Sleep(session.DefaultTimeout) // The dispatcher exits.
 	})
 }
 

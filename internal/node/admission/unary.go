@@ -37,8 +37,12 @@ func (c *Call) ReceiveRequest(getMaxWait func() time.Duration) error {
 	case err != nil:
 		return err
 	case !queue.beginCall(ctx, c.class, maxWait):
-		// A refusal after the deadline would leave the caller with an unknown outcome, and without a retry delay.
-		return queue.refuseCall(ctx, c.class, maxWait/2)
+		// A gRPC library ends its call at the deadline, so a later refusal saves no work, and leaves the outcome unknown.
+		// A plain HTTP caller may wait longer, and only the pace keeps its refusals from taking the CPU time.
+		if c.request.Header.Get("Grpc-Timeout") != "" {
+			return queue.refuseCall(ctx, c.class, maxWait/2)
+		}
+		return queue.refuseCall(ctx, c.class, math.MaxInt64)
 	}
 	c.isExecuting = true
 	c.received.Reset(body)
