@@ -21,10 +21,10 @@ func TestRecovery(t *testing.T) {
 			openStore(t, config)
 			reports, stopBuyers := startBuyers(t, config, commandLine)
 			reports.waitForMore(t, progressCount, "committed")
-			_, err := backup.Create(t.Context(), config, directory, backup.Options{})
+			_, err := backup.Create(t.Context(), config, backup.Location{Path: directory}, backup.Options{})
 			requireSuccess(t, errors.Join(err, source.Kill(config.GetAllNodes()...)))
 
-			opened, err := backup.Open(directory)
+			opened, err := backup.Open(t.Context(), backup.Location{Path: directory})
 			requireSuccess(t, err)
 			layout := clusterfile.Layout{BasePort: config.Nodes[0].HTTPPort, SourceCredentials: config.CredentialsDirectory}
 			config, err = opened.Restore(t.Context(), t.TempDir(), backup.RestoreOptions{Layout: layout})

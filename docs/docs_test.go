@@ -20,6 +20,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/ops/cluster"
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
+	"github.com/puckett-rail/puckett/internal/tester/s3test"
 )
 
 const (
@@ -87,12 +88,17 @@ func runPage(t *testing.T, page, directory string) {
 	basePort := strconv.Itoa(ports.BasePort)
 	script, expectations := extractScript(strings.ReplaceAll(page, strconv.Itoa(clusterfile.DefaultBasePort), basePort))
 
+	environment := os.Environ()
+	if strings.Contains(script, "s3://") {
+		environment = s3test.StartSeaweedFS(t).GetEnvironment()
+	}
 	ctx, cancel := context.WithTimeout(t.Context(), pageTimeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, "bash", "-c", script)
 	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) } // The EXIT trap must run.
 	command.Dir = directory
-	command.Env = append(os.Environ(), "PUCKETT="+clustertest.GetExecutable(t), "BASE_PORT="+basePort, "WORK_DIRECTORY="+directory, "NO_PROXY=127.0.0.1,localhost")
+	command.Env = environment
+	command.Env = append(command.Env, "PUCKETT="+clustertest.GetExecutable(t), "BASE_PORT="+basePort, "WORK_DIRECTORY="+directory, "NO_PROXY=127.0.0.1,localhost")
 	output, err := command.CombinedOutput()
 	if err != nil {
 		t.Fatalf("the commands failed: %v\n%s", err, output)

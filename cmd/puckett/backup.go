@@ -16,21 +16,26 @@ func newBackupCommand() *cobra.Command {
 	var flags clientFlags
 	var options backup.Options
 	var follow followFlags
+	var encryption locationFlags
 	var isVerifyOnly bool
 	command := &cobra.Command{
-		Use:   "backup DIR",
-		Short: "Write a transactionally consistent copy of a running cluster to DIR",
+		Use:   "backup LOCATION",
+		Short: "Write a transactionally consistent copy of a running cluster to a directory or to s3://BUCKET/PREFIX",
 		Args:  requireArguments,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if err := follow.validateFlags(command); err != nil {
 				return err
 			}
+			location, err := encryption.parseLocation(command, arguments[0], !isVerifyOnly)
+			if err != nil {
+				return err
+			}
 			if !isVerifyOnly {
-				if err := createBackup(command, arguments[0], &flags, options, &follow); err != nil || follow.isEnabled {
+				if err := createBackup(command, location, &flags, options, &follow); err != nil || follow.isEnabled {
 					return explainRefusal(err)
 				}
 			}
-			report, err := backup.Verify(arguments[0])
+			report, err := backup.Verify(command.Context(), location)
 			if err != nil {
 				return err
 			}
@@ -38,15 +43,16 @@ func newBackupCommand() *cobra.Command {
 		},
 	}
 	flags.addFlags(command)
-	command.Flags().BoolVar(&isVerifyOnly, "verify", false, "only check the existing backup in DIR, and list its restore points and their gaps")
+	command.Flags().BoolVar(&isVerifyOnly, "verify", false, "only check the existing backup in LOCATION, and list its restore points and their gaps")
 	command.Flags().IntVar(&options.MaxRowsPerSecond, "rate", 0, "highest number of rows read per second, or 0 for no limit")
 	command.Flags().IntVar(&options.MaxAttemptCount, "attempts", backup.DefaultMaxAttemptCount, "highest number of attempts at a cut")
 	follow.addFlags(command)
+	encryption.addFlags(command)
 	command.MarkFlagsMutuallyExclusive("verify", "follow")
 	return command
 }
 
-func createBackup(command *cobra.Command, directory string, flags *clientFlags, options backup.Options, follow *followFlags) error {
+func createBackup(command *cobra.Command, location backup.Location, flags *clientFlags, options backup.Options, follow *followFlags) error {
 	if options.MaxRowsPerSecond < 0 || options.MaxAttemptCount < 1 {
 		return fmt.Errorf("--rate is %d and --attempts is %d, expected at least 0 and 1", options.MaxRowsPerSecond, options.MaxAttemptCount)
 	}
@@ -63,9 +69,9 @@ func createBackup(command *cobra.Command, directory string, flags *clientFlags, 
 	options.OnProgress = reportProgress
 	options.OnRestart = func(cause error) { fmt.Fprintf(command.ErrOrStderr(), "Restarting the backup: %v\n", cause) }
 	if follow.isEnabled {
-		return follow.followBackup(command, config, directory, options, stopProgress)
+		return follow.followBackup(command, config, location, options, stopProgress)
 	}
-	_, err = backup.Create(command.Context(), config, directory, options)
+	_, err = backup.Create(command.Context(), config, location, options)
 	return err
 }
 

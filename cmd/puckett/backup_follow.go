@@ -31,7 +31,7 @@ type followFlags struct {
 
 func (f *followFlags) addFlags(command *cobra.Command) {
 	flags := command.Flags()
-	flags.BoolVar(&f.isEnabled, "follow", false, "then add every change, and a restore point each second, until interrupted; resumes the backup in DIR")
+	flags.BoolVar(&f.isEnabled, "follow", false, "then add every change, and a restore point each second, until interrupted; resumes the backup in LOCATION")
 	flags.StringVar(&f.metricsAddress, "metrics", "", "with --follow: serve the lag at http://`HOST:PORT`/metrics")
 	flags.Int64Var(&f.maxBytes, "max-bytes", kv.DefaultFeedMaxBytes, "with --follow, for a new backup: "+maxFeedBytesUsage)
 	flags.DurationVar(&f.copyInterval, "copy-interval", backup.DefaultCopyInterval, "with --follow: longest time between two full copies")
@@ -52,7 +52,7 @@ func (f *followFlags) validateFlags(command *cobra.Command) error {
 }
 
 // followBackup returns nil when the command is interrupted.
-func (f *followFlags) followBackup(command *cobra.Command, config *clusterfile.Config, directory string, copyOptions backup.Options, stopProgress func()) error {
+func (f *followFlags) followBackup(command *cobra.Command, config *clusterfile.Config, location backup.Location, copyOptions backup.Options, stopProgress func()) error {
 	var lastPoint atomic.Pointer[backup.RestorePoint]
 	if f.metricsAddress != "" {
 		stopServer, err := serveBackupLag(f.metricsAddress, &lastPoint)
@@ -67,7 +67,7 @@ func (f *followFlags) followBackup(command *cobra.Command, config *clusterfile.C
 		stopProgress()
 		fmt.Fprintf(log, "Following the cluster through feed %s.\n", feedName)
 	})
-	err := backup.Follow(command.Context(), config, directory, backup.FollowOptions{
+	err := backup.Follow(command.Context(), config, location, backup.FollowOptions{
 		Options: copyOptions, MaxBytes: f.maxBytes, CopyInterval: f.copyInterval, KeepTime: f.keepTime,
 		OnNewCopy: func(reason string) { fmt.Fprintf(log, "Taking a new full copy: %s.\n", reason) },
 		OnStart:   func(name string) { feedName = name },
@@ -85,7 +85,7 @@ func (f *followFlags) followBackup(command *cobra.Command, config *clusterfile.C
 	case errors.Is(err, kv.ErrFeedExpired):
 		return fmt.Errorf("the changes during the full copy exceeded --max-bytes %d on one shard; repeat the command with a higher limit", f.maxBytes)
 	case errors.Is(err, kv.ErrFeedNotFound):
-		return fmt.Errorf("the backup cannot continue, so start another in a new directory; its restore points stay valid: %w", err)
+		return fmt.Errorf("the backup cannot continue, so start another in a new location; its restore points stay valid: %w", err)
 	case !errors.Is(err, context.Canceled):
 		return err
 	}

@@ -25,7 +25,7 @@ func TestEmptyValueDoesNotSelectADefault(t *testing.T) {
 		{"cluster init " + t.TempDir() + " --hosts=", "", formatError("hosts")},
 		{"cluster init " + t.TempDir() + " --hosts 127.0.0.1 --hosts=", "", formatError("hosts")},
 		{"cluster status ", "", `^error: DIR is empty`},
-		{"restore  " + directory, "", `^error: BACKUP is empty`},
+		{"restore  " + directory, "", `^error: LOCATION is empty`},
 		{"scan --start-after=", "", `^k\t"v"\n$`},
 		{"export --prefix=", "", `^{"key":"k","value":"v"}\n`},
 		{"feed create orders", "", `^created`},

@@ -12,7 +12,7 @@ import (
 
 var (
 	// pathPlaceholderPattern matches the placeholders of a command's Use, and of a flag's usage, that stand for a local path.
-	pathPlaceholderPattern = regexp.MustCompile(`^\[?(\w*DIR|FILE|BACKUP|HISTORY|WORKLOAD)\b`)
+	pathPlaceholderPattern = regexp.MustCompile(`^\[?(\w*DIR|FILE|HISTORY|WORKLOAD)\b`)
 	// remotePathPattern matches a URL, and the HOST:/PATH of rsync. As a local path, either would name a directory such as "s3:".
 	remotePathPattern = regexp.MustCompile(`^[^/]+:/`)
 )

@@ -12,21 +12,22 @@ func TestRemoteLocationIsNoLocalPath(t *testing.T) {
 	t.Chdir(t.TempDir())
 	var steps []commandStep
 	for arguments, parameterName := range map[string]string{
-		"backup s3://b/p":                         "DIR",
-		"backup gs://b/p --follow":                "DIR",
-		"backup admin@vault:/backups":             "DIR",
-		"restore s3://b/p restored":               "BACKUP",
-		"restore absent file:///restored":         "DIR",
-		"cluster init s3://b/p":                   "DIR",
-		"cluster certificate issue . s3://b/p":    "OUTPUT_DIR",
-		"export s3://b/rows.csv":                  "FILE",
-		"export --holds s3://b/holds.jsonl":       "--holds",
-		"import s3://b/rows.csv":                  "FILE",
-		"get key --cluster s3://b/p":              "--cluster",
-		"check first s3://b/second":               "HISTORY",
-		"run absent.yaml --log-directory s3://b/": "--log-directory",
+		"backup b --encryption-key-file s3://b/key": "--encryption-key-file",
+		"restore absent s3://b/p":                   "DIR",
+		"restore absent file:///restored":           "DIR",
+		"cluster init s3://b/p":                     "DIR",
+		"cluster certificate issue . s3://b/p":      "OUTPUT_DIR",
+		"export s3://b/rows.csv":                    "FILE",
+		"export --holds s3://b/holds.jsonl":         "--holds",
+		"import s3://b/rows.csv":                    "FILE",
+		"get key --cluster s3://b/p":                "--cluster",
+		"check first s3://b/second":                 "HISTORY",
+		"run absent.yaml --log-directory s3://b/":   "--log-directory",
 	} {
 		steps = append(steps, commandStep{arguments, "", `^error: ` + parameterName + ` is "\S+", expected a local path`})
+	}
+	for _, arguments := range []string{"backup gs://b/p --follow", "backup admin@vault:/backups", "restore s3:/b/p restored"} {
+		steps = append(steps, commandStep{arguments, "", `^error: LOCATION is "\S+", expected a local path or s3://`})
 	}
 	runSteps(t, append(steps,
 		commandStep{"backup ./s3://b/p --verify", "", `^error: open backup: .* no such file`},

@@ -16,16 +16,21 @@ import (
 func newRestoreCommand() *cobra.Command {
 	var options backup.RestoreOptions
 	var until time.Time
+	var encryption locationFlags
 	command := &cobra.Command{
-		Use:   "restore BACKUP DIR",
-		Short: "Create a new cluster in DIR from a backup",
+		Use:   "restore LOCATION DIR",
+		Short: "Create a new cluster in DIR from the backup in a directory or in s3://BUCKET/PREFIX",
 		Args:  requireArguments,
-		RunE: func(command *cobra.Command, arguments []string) (err error) {
+		RunE: func(command *cobra.Command, arguments []string) error {
+			location, err := encryption.parseLocation(command, arguments[0], false)
+			if err != nil {
+				return err
+			}
 			var opened *backup.Backup
 			if command.Flags().Changed("until") {
-				opened, err = backup.OpenAt(arguments[0], until)
+				opened, err = backup.OpenAt(command.Context(), location, until)
 			} else {
-				opened, err = backup.Open(arguments[0])
+				opened, err = backup.Open(command.Context(), location)
 			}
 			if err != nil {
 				return err
@@ -50,6 +55,7 @@ func newRestoreCommand() *cobra.Command {
 		"restore a continuous backup to its last restore point before this `TIME`, such as 2027-01-08T10:15:00Z (default: the last one)")
 	flags.StringVar(&options.Layout.SourceCredentials, "credentials", "", "keep the CA and the tokens in this copy of the source's credentials `DIR`, which must have ca-key.pem")
 	flags.BoolVar(&options.OmitsFeeds, "without-feeds", false, "restore neither the feeds nor the transactions that they have not delivered")
+	encryption.addFlags(command)
 	addLayoutFlags(command, &options.Layout)
 	return command
 }

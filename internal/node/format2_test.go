@@ -43,10 +43,10 @@ func TestFormat3ClusterServes(t *testing.T) {
 	testStoredClusterContent(t, format3Directory, "format 3")
 }
 func TestFormat4ClusterServes(t *testing.T) {
-	testStoredClusterContent(t, format4Directory, "format 4")
+	testStoredClusterContent(t, format4Directory, "format 4").requireBackupContinues("format-4-continuous")
 }
 
-func testStoredClusterContent(t *testing.T, directory, storedIdentitySuffix string) {
+func testStoredClusterContent(t *testing.T, directory, storedIdentitySuffix string) *fixture {
 	f := startStoredCluster(t, directory)
 	clienttest.RequireFormat2Content(t, f.client)
 	if outcome, err := f.client.ResolveOutcome(f.ctx, "in-doubt"); err != nil || outcome.Status != kv.StatusCommitted {
@@ -72,6 +72,7 @@ func testStoredClusterContent(t *testing.T, directory, storedIdentitySuffix stri
 	if identity, _, err := wal.ReadIdentity(filepath.Join(f.getDataDirectory(0), "log")); err != nil || strings.HasSuffix(identity, storedIdentitySuffix) {
 		t.Errorf("the log has identity %q and error %v, expected that of a later format", identity, err)
 	}
+	return f
 }
 
 func (f *fixture) readFeedIDs(name string) (transactionIDs []string) {

@@ -1,11 +1,12 @@
 package backup
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
-	"path/filepath"
+	"path"
 	"runtime"
 	"slices"
 	"sync"
@@ -14,37 +15,115 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/ops/objectstore"
 )
 
 // backupSetPattern names the directory of each backup set but the first, which is the backup's own directory.
 const backupSetPattern = "generation-%06d"
 
+func getSetDirectory(number int) string {
+	if number == 0 {
+		return ""
+	}
+	return fmt.Sprintf(backupSetPattern, number)
+}
+
+func parseSetDirectory(name string) (number int, isSet bool) {
+	_, err := fmt.Sscanf(name, backupSetPattern, &number)
+	return number, err == nil && number > 0 && name == getSetDirectory(number)
+}
+
 // backupSet is a full copy and a change log. The log usually continues the previous backup set's, and starts before
-// the copy does, so that restore points continue meanwhile. Its methods verify their files once.
+// the copy does, so that restore points continue meanwhile.
 type backupSet struct {
+	*archive
 	number    int
 	directory string
-	loadCopy  func() (*Manifest, error)
-	loadLog   func() *changeLog
+	// These exist in the backup sets of inspectBackupSets, and must first be called during it. Each reads its objects once.
+	loadHead               func() (storedHead, error)
+	loadManifest, loadCopy func() (*Manifest, error)
+	loadLog                func() *changeLog
+	hasPrunedMark          func() bool
+	// checkDescriptor fails unless the backup set can be opened alone.
+	checkDescriptor func() error
 }
 
-func newBackupSet(backupDirectory string, number int) *backupSet {
-	g := &backupSet{number: number, directory: backupDirectory}
-	if number > 0 {
-		g.directory = filepath.Join(backupDirectory, fmt.Sprintf(backupSetPattern, number))
+func (a *archive) newBackupSet(number int) *backupSet {
+	return &backupSet{archive: a, number: number, directory: getSetDirectory(number)}
+}
+
+func (g *backupSet) getObjectName(name string) string { return path.Join(g.directory, name) }
+
+// inspectBackupSets calls inspect with the backup sets in ascending order, also the unused ones. It fails if a request
+// fails meanwhile, whatever inspect returns, so that no outage can pass for damage or for the end of the backup.
+func (a *archive) inspectBackupSets(ctx context.Context, inspect func([]*backupSet) error) error {
+	entries, err := a.listDirectory(ctx, "")
+	if err != nil {
+		return fmt.Errorf("open backup: %w", err)
 	}
-	g.loadCopy, g.loadLog = sync.OnceValues(g.verifyCopy), sync.OnceValue(g.readLog)
-	return g
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
+	backupSets := []*backupSet{a.newBackupSet(0)}
+	for _, entry := range entries {
+		if number, isSet := parseSetDirectory(entry.Name); isSet {
+			backupSets = append(backupSets, a.newBackupSet(number))
+		}
+	}
+	slices.SortFunc(backupSets, func(a, b *backupSet) int { return a.number - b.number })
+	for _, g := range backupSets {
+		g.addLoaders(ctx, func(err error) error {
+			if errors.Is(err, objectstore.ErrUnavailable) {
+				abort(err)
+			}
+			return err
+		})
+	}
+	err = inspect(backupSets)
+	return cmp.Or(context.Cause(ctx), err)
 }
 
-// readLog renumbers the copies of the points in the backup's own directory, which may be a later backup set that
-// the operator has named or kept alone. Its log then starts before its copy, and the first points need an absent one.
-func (g *backupSet) readLog() *changeLog {
-	log := readChangeLog(g.directory)
-	if g.number > 0 {
+// addLoaders passes the error of each loader through recordError.
+func (g *backupSet) addLoaders(ctx context.Context, recordError func(error) error) {
+	g.loadHead = sync.OnceValues(func() (storedHead, error) {
+		durable, err := g.readHead(ctx)
+		return durable, recordError(err)
+	})
+	g.loadManifest = sync.OnceValues(func() (*Manifest, error) {
+		// The manifest is read after the head, whose restore points may need it.
+		_, _ = g.loadHead()
+		manifest, err := g.readManifest(ctx)
+		return manifest, recordError(err)
+	})
+	g.loadCopy = sync.OnceValues(func() (*Manifest, error) {
+		manifest, err := g.verifyCopy(ctx)
+		return manifest, recordError(err)
+	})
+	g.loadLog = sync.OnceValue(func() *changeLog {
+		log, err := g.readChangeLog(ctx)
+		_ = recordError(err) // The log has it as damage.
+		g.renumberCopies(log)
 		return log
+	})
+	g.hasPrunedMark = sync.OnceValue(func() bool {
+		_, _, err := g.readObject(ctx, g.getObjectName(prunedMarkName))
+		return recordError(err) == nil
+	})
+	g.checkDescriptor = func() error {
+		stored, _, err := g.readDescriptor(ctx, g.directory)
+		if err == nil && stored != g.getSetDescriptor(g.number) {
+			err = fmt.Errorf("%w: %s belongs to another backup or generation", ErrDamaged, g.getPath(g.getObjectName(descriptorName)))
+		}
+		return recordError(err)
 	}
-	manifest, err := readManifest(g.directory)
+}
+
+// renumberCopies changes the points in the backup's own directory, which may be a later backup set that the operator
+// has named or kept alone. Its log then starts before its copy, and the first points need an absent one.
+func (g *backupSet) renumberCopies(log *changeLog) {
+	if g.number > 0 {
+		return
+	}
+	manifest, err := g.loadManifest()
 	for index := range log.points {
 		point := &log.points[index]
 		point.copyNumber = 0
@@ -52,39 +131,23 @@ func (g *backupSet) readLog() *changeLog {
 			point.copyNumber = -1
 		}
 	}
-	return log
 }
 
-// listAllBackupSets returns the backup sets of a backup in ascending order, also the remains of pruned ones.
-func listAllBackupSets(directory string) ([]*backupSet, error) {
-	entries, err := os.ReadDir(directory)
-	if err != nil {
-		return nil, fmt.Errorf("open backup: %w", err)
-	}
-	backupSets := []*backupSet{newBackupSet(directory, 0)}
-	for _, entry := range entries {
-		var number int
-		if _, err := fmt.Sscanf(entry.Name(), backupSetPattern, &number); err == nil && number > 0 && entry.Name() == fmt.Sprintf(backupSetPattern, number) {
-			backupSets = append(backupSets, newBackupSet(directory, number))
-		}
-	}
-	return backupSets, nil
+func omitUnused(backupSets []*backupSet) []*backupSet {
+	return slices.DeleteFunc(slices.Clone(backupSets), (*backupSet).isUnused)
 }
 
-// listBackupSets omits the unused backup sets.
-func listBackupSets(directory string) ([]*backupSet, error) {
-	backupSets, err := listAllBackupSets(directory)
-	return slices.DeleteFunc(backupSets, (*backupSet).isUnused), err
-}
-
-// isUnused reports whether g is pruned or has no file yet.
+// isUnused reports whether g is pruned, or has neither a head nor a copy yet.
 func (g *backupSet) isUnused() bool {
-	durable, err := readHead(g.directory)
+	if g.hasPrunedMark() {
+		return true
+	}
+	durable, err := g.loadHead()
 	return err == nil && (durable.IsPruned || durable.FeedName == "" && !g.hasManifest())
 }
 
 func (g *backupSet) hasManifest() bool {
-	_, err := os.Stat(filepath.Join(g.directory, manifestName))
+	_, err := g.loadManifest()
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
@@ -93,23 +156,19 @@ func (g *backupSet) hasOwnPoint(until time.Time) bool {
 	return slices.ContainsFunc(g.loadLog().points, func(point loggedPoint) bool { return point.copyNumber == g.number && !point.End.After(until) })
 }
 
-func (g *backupSet) getBacklog(manifest *Manifest) frameFile {
-	return frameFile{path: filepath.Join(g.directory, backlogName), byteCount: manifest.BacklogBytes}
-}
-
-func (g *backupSet) verifyCopy() (*Manifest, error) {
-	manifest, err := readManifest(g.directory)
+func (g *backupSet) verifyCopy(ctx context.Context) (*Manifest, error) {
+	const minConcurrency = 16
+	manifest, err := g.loadManifest()
 	if err != nil {
 		return nil, err
 	}
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	group.Go(func() error {
-		_, err := g.getBacklog(manifest).visitFrames(func(*frame) error { return nil })
-		return err
-	})
-	for shard, summary := range manifest.Shards {
-		group.Go(func() error { return verifyShardFile(getShardPath(g.directory, keyspace.ShardID(shard)), summary) })
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(max(runtime.GOMAXPROCS(0), minConcurrency))
+	group.Go(func() error { return g.visitBacklog(ctx, manifest, func(*frame) error { return nil }) })
+	for shard := range keyspace.ShardID(len(manifest.Shards)) {
+		for _, part := range manifest.getShardParts(shard) {
+			group.Go(func() error { return g.verifyPart(ctx, part) })
+		}
 	}
 	return manifest, group.Wait()
 }

@@ -63,7 +63,8 @@ func createUnderLoad(t *testing.T) string {
 	directory, restartCount := filepath.Join(t.TempDir(), "backup"), 0
 	killLeader := sync.OnceValue(func() error { return source.Kill(0) })
 	options := backup.Options{MaxRowsPerSecond: 2700, OnProgress: func(int) { _ = killLeader() }, OnRestart: func(error) { restartCount++ }}
-	if _, err := backup.Create(t.Context(), source.GetConfig(), directory, options); err != nil || killLeader() != nil {
+	options.SetPartBytes(1)
+	if _, err := backup.Create(t.Context(), source.GetConfig(), backup.Location{Path: directory}, options); err != nil || killLeader() != nil {
 		t.Fatalf("backup error %v, kill error %v", err, killLeader())
 	}
 	t.Logf("%d restarts", restartCount)
@@ -72,7 +73,7 @@ func createUnderLoad(t *testing.T) string {
 
 func TestBackup(t *testing.T) {
 	directory := createUnderLoad(t)
-	opened, err := backup.Open(directory)
+	opened, err := backup.Open(t.Context(), backup.Location{Path: directory})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -80,8 +81,8 @@ func TestBackup(t *testing.T) {
 	t.Run("failed restore leaves nothing", func(t *testing.T) { testFailedRestore(t, opened) })
 	t.Run("damage is refused", func(t *testing.T) { testDamage(t, directory) })
 	// An earlier release would report a newer encoding as damage.
-	if version := opened.Manifest.FormatVersion; version != 4 {
-		t.Errorf("format_version is %d, expected 4", version)
+	if version := opened.Manifest.FormatVersion; version != 5 {
+		t.Errorf("format_version is %d, expected 5", version)
 	}
 }
 
@@ -125,7 +126,7 @@ func testDamage(t *testing.T, directory string) {
 			return content
 		},
 	}
-	for _, name := range []string{"manifest.json", "shard-0001.rows.zst"} {
+	for _, name := range []string{"manifest.json", filepath.Base(findFiles(t, directory, "shard-0001-*")[1])} {
 		for changeName, change := range changes {
 			copied := t.TempDir()
 			path := filepath.Join(copied, name)
@@ -138,9 +139,19 @@ func testDamage(t *testing.T, directory string) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			if _, err := backup.Open(copied); !errors.Is(err, backup.ErrDamaged) || !strings.Contains(err.Error(), name) {
+			if _, err := backup.Open(t.Context(), backup.Location{Path: copied}); !errors.Is(err, backup.ErrDamaged) || !strings.Contains(err.Error(), name) {
 				t.Errorf("%s %s: error %v, expected ErrDamaged naming the file", changeName, name, err)
 			}
 		}
 	}
+}
+
+// findFiles returns the sorted paths in directory that match pattern, of which there must be one.
+func findFiles(t *testing.T, directory, pattern string) []string {
+	t.Helper()
+	paths, err := filepath.Glob(filepath.Join(directory, pattern))
+	if len(paths) == 0 {
+		t.Fatalf("no file in %s matches %s, error %v", directory, pattern, err)
+	}
+	return paths
 }

@@ -63,7 +63,7 @@ func (b *Backup) sortChanges(ctx context.Context, runs *changeRuns) error {
 		pendingFrames, pendingBytes = nil, 0
 		group.Go(func() error { return b.sortFrames(frames, runs, batch) })
 	}
-	err := b.visitLogFrames(b.Manifest.Timestamp, func(f *frame) error {
+	err := b.visitLogFrames(ctx, b.Manifest.Timestamp, func(f *frame) error {
 		if pendingFrames, pendingBytes = append(pendingFrames, f), pendingBytes+f.countEntryBytes(); pendingBytes >= cmp.Or(b.sortBytes, defaultSortBytes) {
 			startSorter()
 		}
@@ -74,9 +74,12 @@ func (b *Backup) sortChanges(ctx context.Context, runs *changeRuns) error {
 }
 
 // visitLogFrames calls visit, in order, for the frames that may have an entry above minTimestamp and up to Point.
-func (b *Backup) visitLogFrames(minTimestamp uint64, visit func(*frame) error) error {
+func (b *Backup) visitLogFrames(ctx context.Context, minTimestamp uint64, visit func(*frame) error) error {
+	if b.Point.Timestamp == b.Manifest.Timestamp {
+		return nil
+	}
 	for _, g := range b.chain {
-		_, err := g.loadLog().visitFrames(func(f *frame) error {
+		_, err := g.visitLog(ctx, &g.loadLog().extent, func(f *frame) error {
 			if f.timestamp < minTimestamp || f.previousTimestamp >= b.Point.Timestamp {
 				return nil
 			}

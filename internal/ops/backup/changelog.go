@@ -3,44 +3,26 @@ package backup
 import (
 	"bufio"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
-	"os"
-	"path/filepath"
 )
 
 // The change log of a continuous backup, and the feed backlog of a full copy, are sequences of frames.
-const changeLogName, headName, backlogName = "changes.log", "changes.json", "feeds.log"
 
-// frameFile is the first byteCount bytes of a file of frames.
-type frameFile struct {
-	path      string
-	byteCount int64
-}
-
-// visitFrames verifies that the frames have no gap. It returns the length of those that visit has accepted.
-func (l frameFile) visitFrames(visit func(*frame) error) (intactBytes int64, _ error) {
-	if l.byteCount == 0 {
-		return 0, nil
-	}
-	file, err := os.Open(l.path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return 0, fmt.Errorf("%w: %w", ErrDamaged, err)
-	} else if err != nil {
-		return 0, err
-	}
-	defer file.Close()
-	remaining := &io.LimitedReader{R: file, N: l.byteCount}
+// visitFrames verifies that the first byteCount bytes of reader are frames without a gap. It returns the length of
+// those that visit has accepted. getPathAt names the object with an offset.
+func visitFrames(reader io.Reader, byteCount int64, getPathAt func(offset int64) string, visit func(*frame) error) (intactBytes int64, _ error) {
+	remaining := &io.LimitedReader{R: reader, N: byteCount}
 	input := bufio.NewReader(remaining)
-	for timestamp := uint64(0); intactBytes < l.byteCount; intactBytes = l.byteCount - remaining.N - int64(input.Buffered()) {
-		f, err := readFrame(input, min(l.byteCount, maxFrameBytes))
-		switch {
-		case err != nil:
-			return intactBytes, fmt.Errorf("%w: %s, at byte %d of %d: %w", ErrDamaged, l.path, intactBytes, l.byteCount, err)
-		case intactBytes > 0 && f.previousTimestamp != timestamp:
-			return intactBytes, fmt.Errorf("%w: %s continues from timestamp %d, expected %d", ErrDamaged, l.path, f.previousTimestamp, timestamp)
+	for timestamp := uint64(0); intactBytes < byteCount; intactBytes = byteCount - remaining.N - int64(input.Buffered()) {
+		f, err := readFrame(input, min(byteCount, maxFrameBytes))
+		if err == nil && intactBytes > 0 && f.previousTimestamp != timestamp {
+			err = fmt.Errorf("a frame continues from timestamp %d, expected %d", f.previousTimestamp, timestamp)
+		}
+		if err != nil {
+			return intactBytes, wrapDamage(fmt.Sprintf("%s, at byte %d of the log", getPathAt(intactBytes), intactBytes), err)
 		}
 		if err := visit(&f); err != nil {
 			return intactBytes, err
@@ -50,25 +32,44 @@ func (l frameFile) visitFrames(visit func(*frame) error) (intactBytes int64, _ e
 	return intactBytes, nil
 }
 
+func (g *backupSet) visitBacklog(ctx context.Context, manifest *Manifest, visit func(*frame) error) error {
+	reader := g.openParts(ctx, manifest.getBacklogParts())
+	defer reader.Close()
+	_, err := visitFrames(reader, manifest.BacklogBytes, func(int64) string { return g.getPath(g.getObjectName("feeds*.log")) }, visit)
+	return err
+}
+
+// visitLog visits the frames of the log that extent describes.
+func (g *backupSet) visitLog(ctx context.Context, extent *head, visit func(*frame) error) (intactBytes int64, _ error) {
+	reader := &logReader{set: g, ctx: ctx, durable: extent}
+	defer reader.Close()
+	return visitFrames(reader, extent.ByteCount, reader.getPathAt, visit)
+}
+
 // changeLog is the intact part of a backup set's log, which has the decisions above firstTimestamp and up to lastTimestamp.
 type changeLog struct {
-	frameFile
+	// extent has the writers and the length of the intact part.
+	extent                        head
 	firstTimestamp, lastTimestamp uint64
 	points                        []loggedPoint
 	// damage is nil unless later frames may have been durable.
 	damage error
 }
 
-func readChangeLog(directory string) *changeLog {
-	durable, headErr := readHead(directory)
-	log := &changeLog{frameFile: frameFile{path: filepath.Join(directory, changeLogName), byteCount: durable.ByteCount}}
-	if info, err := os.Stat(log.path); err == nil && headErr != nil {
-		log.byteCount = info.Size()
+// readChangeLog also returns its last error separately, which the damage of a head hides.
+func (g *backupSet) readChangeLog(ctx context.Context) (_ *changeLog, readErr error) {
+	durable, headErr := g.loadHead()
+	log := &changeLog{extent: durable.head, damage: headErr}
+	if errors.Is(headErr, ErrDamaged) {
+		entries, err := g.listDirectory(ctx, g.directory)
+		if log.extent = inferLogExtent(entries); err != nil {
+			return log, err
+		}
 	}
-	intactBytes, err := log.visitFrames(func(f *frame) error {
+	log.extent.ByteCount, readErr = g.visitLog(ctx, &log.extent, func(f *frame) error {
 		log.firstTimestamp, log.lastTimestamp, log.points = cmp.Or(log.firstTimestamp, f.previousTimestamp), f.timestamp, append(log.points, f.points...)
 		return nil
 	})
-	log.byteCount, log.damage = intactBytes, cmp.Or(headErr, err)
-	return log
+	log.damage = cmp.Or(headErr, readErr)
+	return log, readErr
 }

@@ -5,20 +5,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
-	"github.com/puckett-rail/puckett/internal/base/fileutil"
 	"github.com/puckett-rail/puckett/internal/base/retry"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/session"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/net/driver"
+	"github.com/puckett-rail/puckett/internal/ops/objectstore"
 )
 
 const (
@@ -29,6 +27,8 @@ const (
 	restartDelay = time.Second
 	// requestTimeout is below the time after which a shard closes an unused cut.
 	requestTimeout = 20 * time.Second
+	// cleanupTimeout limits the deletion of a failed copy.
+	cleanupTimeout = 20 * time.Second
 )
 
 // Options configures Create. The zero value selects the defaults.
@@ -42,43 +42,88 @@ type Options struct {
 	OnProgress func(rowCount int)
 	// OnRestart receives the cause of each failed attempt but the last.
 	OnRestart func(cause error)
+
+	// partBytes replaces getPartBytes in tests.
+	partBytes int
 }
 
 type creation struct {
-	loop      *driver.Loop
-	directory string
-	options   Options
-	manifest  Manifest
+	loop     *driver.Loop
+	set      *backupSet
+	options  Options
+	manifest Manifest
+	// writerID is in the names of the current attempt's objects, and stored has their versions.
+	writerID string
+	stored   *objectVersions
 }
 
-// Create writes a backup of a running cluster to directory, which must be empty or absent. The
+// Create writes a backup of a running cluster to location, which must be empty or absent. The
 // backup includes every commit acknowledged before the call. After an error nothing is left.
-func Create(ctx context.Context, cluster *clusterfile.Config, directory string, options Options) (*Manifest, error) {
+func Create(ctx context.Context, cluster *clusterfile.Config, location Location, options Options) (*Manifest, error) {
 	pool, err := driver.Open(cluster, driver.Config{LoopCount: 1})
 	if err != nil {
 		return nil, err
 	}
 	defer pool.Close()
-	c := newCreation(pool.GetLoop(0), cluster, directory, options)
-	if err := fileutil.FillDirectory(directory, directoryMode, func() error { return c.writeFiles(ctx) }); err != nil {
+	opened, err := openForWriting(ctx, location, cluster.ClusterID)
+	if err != nil {
 		return nil, err
+	}
+	defer opened.lock.Release()
+	if err := opened.checkIsEmpty(ctx, "an empty location"); err != nil {
+		return nil, err
+	}
+	c := newCreation(pool.GetLoop(0), cluster, opened.newBackupSet(0), options)
+	if _, err = opened.saveDescriptor(ctx, 0); err == nil {
+		err = c.writeCopy(ctx)
+	}
+	if err != nil {
+		return nil, errors.Join(err, runCleanup(ctx, func(ctx context.Context) error {
+			return opened.deleteSelected(ctx, "", func(name string) bool { return name == descriptorName })
+		}))
 	}
 	return &c.manifest, nil
 }
 
-func newCreation(loop *driver.Loop, cluster *clusterfile.Config, directory string, options Options) *creation {
-	c := &creation{loop: loop, directory: directory, options: options}
+// runCleanup calls deleteObjects even after ctx has ended.
+func runCleanup(ctx context.Context, deleteObjects func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
+	defer cancel()
+	if err := deleteObjects(ctx); err != nil {
+		return fmt.Errorf("delete the partial copy: %w", err)
+	}
+	return nil
+}
+
+func newCreation(loop *driver.Loop, cluster *clusterfile.Config, set *backupSet, options Options) *creation {
+	c := &creation{loop: loop, set: set, options: options}
 	c.manifest = Manifest{FormatVersion: formatVersion, ClusterID: cluster.ClusterID, Shards: make([]ShardSummary, cluster.ShardCount)}
 	c.manifest.SourceRestorePoint, c.manifest.Sources, c.manifest.IsSecure = cluster.RestorePoint, cluster.Sources, cluster.IsSecure()
 	return c
 }
 
-func (c *creation) writeFiles(ctx context.Context) error {
+// writeCopy deletes a partial copy, which is of no use and may have filled the volume.
+func (c *creation) writeCopy(ctx context.Context) (err error) {
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, runCleanup(ctx, c.set.deleteCopy))
+		}
+	}()
 	if err := c.runAttempts(ctx); err != nil {
 		return err
 	}
+	// A later writer deletes the parts of a copy that has no manifest.
+	if err := c.set.confirmLock(ctx); err != nil {
+		return err
+	}
 	c.manifest.CompletedAt = time.Now().UTC()
-	return writeManifest(c.directory, &c.manifest)
+	version, err := c.set.writeManifest(ctx, &c.manifest)
+	c.stored.addObject(c.set.getObjectName(manifestName), version)
+	return err
+}
+
+func (c *creation) newPartWriter(prefix, extension string) *partWriter {
+	return &partWriter{set: c.set, namePattern: prefix + "-" + c.writerID + "-%06d" + extension, partBytes: cmp.Or(c.options.partBytes, getPartBytes(len(c.manifest.Shards))), stored: c.stored}
 }
 
 func (c *creation) runAttempts(ctx context.Context) error {
@@ -100,6 +145,11 @@ func (c *creation) runAttempts(ctx context.Context) error {
 }
 
 func (c *creation) runAttempt(ctx context.Context, failedAttemptCount int) error {
+	// The parts of an earlier attempt that remain after an outage are deleted with their backup set.
+	if err := c.set.deleteCopy(ctx); err != nil && !errors.Is(err, objectstore.ErrUnavailable) {
+		return err
+	}
+	c.writerID, c.stored = generateWriterID(), &objectVersions{}
 	c.manifest.CreatedAt = time.Now().UTC().Truncate(time.Second)
 	cut, err := driver.Call(ctx, c.loop, func(s *session.Session, done func(*session.Cut, error)) {
 		s.OpenCut(session.Options{Timeout: requestTimeout}, failedAttemptCount, done)
@@ -113,7 +163,7 @@ func (c *creation) runAttempt(ctx context.Context, failedAttemptCount int) error
 	group.Go(func() error { return c.copyFeeds(ctx) })
 	for shard := range keyspace.ShardID(len(c.manifest.Shards)) {
 		group.Go(func() (err error) {
-			c.manifest.Shards[shard], err = writeShardFile(getShardPath(c.directory, shard), func(writePage func([]wire.StoredRow) error) error {
+			c.manifest.Shards[shard], err = writeShardParts(ctx, c.newPartWriter(fmt.Sprintf("shard-%04d", shard), ".rows.zst"), func(writePage func([]wire.StoredRow) error) error {
 				return c.scanShard(ctx, cut, shard, writePage)
 			})
 			return err
@@ -157,25 +207,26 @@ func (c *creation) copyFeeds(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	file, err := os.OpenFile(filepath.Join(c.directory, backlogName), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, fileMode)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, file.Sync(), file.Close()) }()
 	encoder, err := newFrameEncoder(0)
 	if err != nil {
 		return err
 	}
+	writer := c.newPartWriter("feeds", ".log")
+	var content []byte
 	for c.manifest.BacklogBytes = 0; !stream.HasReachedPresent(); {
 		entries, _, err := stream.Poll(ctx, options, frameEntryBytes)
 		if err != nil {
 			return err
 		}
-		byteCount, err := file.Write(encoder.encodeFrame(entries, stream.GetTimestamp(), nil))
-		if c.manifest.BacklogBytes += int64(byteCount); err != nil {
-			return err
+		if content = append(content, encoder.encodeFrame(entries, stream.GetTimestamp(), nil)...); len(content) >= writer.partBytes || stream.HasReachedPresent() {
+			if err := writer.writePart(ctx, content); err != nil {
+				return err
+			}
+			// A new buffer follows, because an HTTP transport may still read this one.
+			c.manifest.BacklogBytes, content = c.manifest.BacklogBytes+int64(len(content)), nil
 		}
 	}
+	c.manifest.BacklogParts = writer.parts
 	c.manifest.ClusterState, err = readClusterState(ctx, c.loop, options, c.manifest.Timestamp)
 	return err
 }

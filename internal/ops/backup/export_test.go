@@ -17,6 +17,14 @@ func TakeFullCopy(ctx context.Context, cluster *clusterfile.Config, directory st
 		return err
 	}
 	defer pool.Close()
-	f := follower{FollowOptions: FollowOptions{Options: options}, cluster: cluster, directory: directory, copyLoop: pool.GetLoop(0)}
-	return f.takeFullCopy(ctx, newBackupSet(directory, backupSetNumber))
+	opened, err := openForWriting(ctx, Location{Path: directory}, cluster.ClusterID)
+	if err != nil {
+		return err
+	}
+	defer opened.lock.Release()
+	f := follower{FollowOptions: FollowOptions{Options: options}, archive: opened, cluster: cluster, copyLoop: pool.GetLoop(0)}
+	return f.takeFullCopy(ctx, f.newBackupSet(backupSetNumber))
 }
+
+// SetPartBytes sets the size above which a part of a full copy ends.
+func (o *Options) SetPartBytes(byteCount int) { o.partBytes = byteCount }

@@ -53,10 +53,10 @@ func (r *restoration) restoreFeeds(ctx context.Context, feeds []FeedState) error
 	}
 	f := feedRestoration{restoration: r, batch: r.replay.runs.addBatch()}
 	isInCopy := func(entry *format.FeedEntry) bool { return entry.Timestamp <= r.Manifest.Timestamp }
-	if _, err := r.chain[0].getBacklog(r.Manifest).visitFrames(func(next *frame) error { return f.addFrame(ctx, next, isInCopy) }); err != nil {
+	if err := r.chain[0].visitBacklog(ctx, r.Manifest, func(next *frame) error { return f.addFrame(ctx, next, isInCopy) }); err != nil {
 		return err
 	}
-	if err := r.visitLogFrames(lowestAcknowledged, func(next *frame) error { return f.addFrame(ctx, next, r.isChange) }); err != nil {
+	if err := r.visitLogFrames(ctx, lowestAcknowledged, func(next *frame) error { return f.addFrame(ctx, next, r.isChange) }); err != nil {
 		return err
 	}
 	for shard := range keyspace.ShardID(len(r.states)) {

@@ -1,91 +1,121 @@
 package backup
 
 import (
+	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
+	"maps"
+	"path"
+	"sync"
+	"time"
 
-	"github.com/puckett-rail/puckett/internal/base/fileutil"
-	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/base/retry"
+	"github.com/puckett-rail/puckett/internal/ops/objectstore"
 )
 
-// errFileChanged means that another program, such as a cleanup job, has deleted, replaced or modified a file of the backup.
+// errFileChanged means that another program, such as a cleanup job, has deleted, replaced or modified an object of the backup.
 var errFileChanged = errors.New("a file of the last restore point has changed")
 
-// unknownSize is the expected size of a file that the manifest does not describe.
-const unknownSize = -1
+// remoteCheckInterval separates the checks of object storage, whose listings are too slow to precede each restore point.
+const remoteCheckInterval = 10 * time.Second
 
-// checkRequiredFiles fails with errFileChanged unless all files that the next restore point needs are as the
-// follower wrote or verified them. It compares metadata only, so it can precede every restore point.
-func (f *follower) checkRequiredFiles() error {
-	if err := f.checkOpenLog(); err != nil {
+// objectVersions maps the names of immutable objects to the versions that were written or verified.
+type objectVersions struct {
+	mutex    sync.Mutex
+	versions map[string]objectstore.Version
+}
+
+func (o *objectVersions) addObject(name string, version objectstore.Version) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if o.versions == nil {
+		o.versions = map[string]objectstore.Version{}
+	}
+	o.versions[name] = version
+}
+
+func (o *objectVersions) removeObjects(names []string) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	for _, name := range names {
+		delete(o.versions, name)
+	}
+}
+
+// removeSetsBefore keeps the backup's own descriptor.
+func (o *objectVersions) removeSetsBefore(number int) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	maps.DeleteFunc(o.versions, func(name string, _ objectstore.Version) bool {
+		setNumber, _ := parseSetDirectory(path.Dir(name))
+		return name != descriptorName && setNumber < number
+	})
+}
+
+func (o *objectVersions) cloneVersions() map[string]objectstore.Version {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return maps.Clone(o.versions)
+}
+
+// listVersions returns the versions of the objects in the backup sets with the numbers that are keys of setNumbers.
+func (a *archive) listVersions(ctx context.Context, setNumbers map[int]bool) (map[string]objectstore.Version, error) {
+	versions := map[string]objectstore.Version{}
+	for number := range setNumbers {
+		entries, err := a.listDirectory(ctx, getSetDirectory(number))
+		if err != nil {
+			return nil, err
+		}
+		for _, entry := range entries {
+			versions[path.Join(getSetDirectory(number), entry.Name)] = entry.Version
+		}
+	}
+	return versions, nil
+}
+
+// checkRequiredObjects fails with errFileChanged unless all objects that the next restore point needs are as the
+// follower wrote or verified them. It compares metadata only.
+func (f *follower) checkRequiredObjects(ctx context.Context) error {
+	expected, setNumbers := f.required.cloneVersions(), map[int]bool{}
+	for name := range expected {
+		number, _ := parseSetDirectory(path.Dir(name))
+		setNumbers[number] = true
+	}
+	actual, err := f.listVersions(ctx, setNumbers)
+	if err != nil {
 		return fmt.Errorf("%w: %w", errFileChanged, err)
 	}
-	infos := map[string]fs.FileInfo{}
-	for path, expectedSize := range f.listImmutableFiles() {
-		info, err := os.Stat(path)
-		switch previous := f.immutableFileInfos[path]; {
-		case err != nil:
-			return fmt.Errorf("%w: %w", errFileChanged, err)
-		case expectedSize != unknownSize && info.Size() != expectedSize:
-			return fmt.Errorf("%w: %s has %d bytes, expected %d", errFileChanged, path, info.Size(), expectedSize)
-		case previous != nil && !fileutil.IsUnchanged(previous, info):
-			return fmt.Errorf("%w: %s was replaced or modified", errFileChanged, path)
+	// The follower deletes an object only after it has ceased to require it.
+	for name := range f.required.cloneVersions() {
+		switch version, wasRequired := expected[name]; {
+		case !wasRequired || version == actual[name]:
+		case actual[name] == objectstore.Absent:
+			return fmt.Errorf("%w: %s is missing", errFileChanged, f.getPath(name))
+		default:
+			return fmt.Errorf("%w: %s was replaced or modified", errFileChanged, f.getPath(name))
 		}
-		infos[path] = info
 	}
-	f.immutableFileInfos = infos
 	return nil
 }
 
-// checkOpenLog fails unless the path of the log names the open file, and that has exactly the written bytes.
-func (f *follower) checkOpenLog() error {
-	opened, openedErr := f.file.Stat()
-	current, currentErr := os.Stat(f.file.Name())
-	switch err := errors.Join(openedErr, currentErr); {
-	case err != nil:
+func (f *follower) checkObjectsPeriodically(ctx context.Context) (err error) {
+	for err == nil {
+		if err = retry.Sleep(ctx, remoteCheckInterval); err == nil {
+			err = f.checkRequiredObjects(ctx)
+		}
+	}
+	return err
+}
+
+// reopenBackup verifies the backup as a start does, and so continues its log or begins a new full copy.
+func (f *follower) reopenBackup(ctx context.Context, cause error) error {
+	if err := f.confirmLock(ctx); err != nil {
 		return err
-	case !os.SameFile(opened, current):
-		return fmt.Errorf("%s was replaced", f.file.Name())
-	case opened.Size() != f.head.ByteCount:
-		return fmt.Errorf("%s has %d bytes, expected %d", f.file.Name(), opened.Size(), f.head.ByteCount)
 	}
-	return nil
-}
-
-// listImmutableFiles maps the paths of the last full copy, and of the finished logs that continue it, to their expected sizes.
-func (f *follower) listImmutableFiles() map[string]int64 {
-	lastCopy := f.lastCopy.Load()
-	copyDirectory := newBackupSet(f.directory, lastCopy.number).directory
-	sizes := map[string]int64{filepath.Join(copyDirectory, manifestName): unknownSize}
-	if lastCopy.BacklogBytes > 0 {
-		sizes[filepath.Join(copyDirectory, backlogName)] = lastCopy.BacklogBytes
-	}
-	for shard, summary := range lastCopy.Shards {
-		sizes[getShardPath(copyDirectory, keyspace.ShardID(shard))] = summary.ByteCount
-	}
-	for number := lastCopy.number; number < f.backupSet.number; number++ {
-		for _, name := range []string{headName, changeLogName} {
-			sizes[filepath.Join(newBackupSet(f.directory, number).directory, name)] = unknownSize
-		}
-	}
-	return sizes
-}
-
-// reopenDirectory verifies the backup as a start does, and so continues its log or begins a new full copy.
-// lockedDirectory describes the directory that Follow has locked.
-func (f *follower) reopenDirectory(lockedDirectory fs.FileInfo, cause error) error {
 	if f.OnFileChange != nil {
 		f.OnFileChange(cause)
 	}
-	// After an unmount, the path names a directory of another volume.
-	if current, err := os.Stat(f.directory); err != nil || !os.SameFile(lockedDirectory, current) {
-		return fmt.Errorf("directory %s was deleted, replaced or unmounted: %w", f.directory, cause)
-	}
-	f.immutableFileInfos = nil
-	if err := f.openLastBackupSet(); err != nil {
+	if err := f.openLastBackupSet(ctx); err != nil {
 		return err
 	}
 	f.reportRestorePoint()

@@ -30,9 +30,9 @@ func TestReportedPointIsRestorableAfterAFileChanges(t *testing.T) {
 	t.Parallel()
 	source := clustertest.Start(t, 1).GetConfig()
 	commitRound(t, clienttest.Open(t, source.Path), 0)
-	const shardName = "shard-0000.rows.zst"
+	const shardName, logName = "shard-0000-*.rows.zst", "changes-*.log"
 	for name, c := range map[string]struct {
-		fileName          string
+		pattern           string
 		changeFile        func(path string) error
 		expectedCopyCount int
 	}{
@@ -40,9 +40,12 @@ func TestReportedPointIsRestorableAfterAFileChanges(t *testing.T) {
 		"overwritten shard file": {shardName, zeroFile, 1},
 		"replaced shard file":    {shardName, replaceWithCopy, 0},
 		"deleted manifest":       {"manifest.json", os.Remove, 1},
-		"deleted log":            {"changes.log", os.Remove, 1},
-		"truncated log":          {"changes.log", func(path string) error { return os.Truncate(path, 0) }, 1},
-		"replaced log":           {"changes.log", replaceWithCopy, 0},
+		"deleted head":           {"changes.json", os.Remove, 1},
+		"replaced head":          {"changes.json", replaceWithCopy, 0},
+		"deleted descriptor":     {"backup.json", os.Remove, 0},
+		"deleted log":            {logName, os.Remove, 1},
+		"truncated log":          {logName, func(path string) error { return os.Truncate(path, 0) }, 1},
+		"replaced log":           {logName, replaceWithCopy, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			ctx, cancel := context.WithCancel(t.Context())
@@ -50,11 +53,11 @@ func TestReportedPointIsRestorableAfterAFileChanges(t *testing.T) {
 			directory, copyCount := t.TempDir(), 0
 			var changeTime time.Time
 			var changeErr error
-			err := backup.Follow(ctx, source, directory, backup.FollowOptions{
+			err := backup.Follow(ctx, source, backup.Location{Path: directory}, backup.FollowOptions{
 				OnNewCopy: func(string) { copyCount++ },
 				OnRestorePoint: func(point backup.RestorePoint) {
 					if changeTime.IsZero() {
-						changeErr, changeTime = c.changeFile(filepath.Join(directory, c.fileName)), time.Now()
+						changeErr, changeTime = c.changeFile(findFiles(t, directory, c.pattern)[0]), time.Now()
 					} else if point.Start.After(changeTime) {
 						cancel()
 					}
@@ -63,7 +66,7 @@ func TestReportedPointIsRestorableAfterAFileChanges(t *testing.T) {
 			if requireNoError(t, changeErr); !errors.Is(err, context.Canceled) {
 				t.Fatalf("the follower ended with %v, expected a restore point", err)
 			}
-			opened, err := backup.Open(directory)
+			opened, err := backup.Open(t.Context(), backup.Location{Path: directory})
 			requireNoError(t, err)
 			defer opened.Close()
 			if !opened.Point.Start.After(changeTime) || copyCount != c.expectedCopyCount {
@@ -76,7 +79,7 @@ func TestReportedPointIsRestorableAfterAFileChanges(t *testing.T) {
 func TestFollowerExitsIfItsDirectoryIsReplaced(t *testing.T) {
 	t.Parallel()
 	directory := filepath.Join(t.TempDir(), "backup")
-	err := backup.Follow(t.Context(), clustertest.Start(t, 1).GetConfig(), directory, backup.FollowOptions{OnRestorePoint: func(backup.RestorePoint) {
+	err := backup.Follow(t.Context(), clustertest.Start(t, 1).GetConfig(), backup.Location{Path: directory}, backup.FollowOptions{OnRestorePoint: func(backup.RestorePoint) {
 		if err := errors.Join(os.Rename(directory, directory+".moved"), os.Mkdir(directory, 0o700)); err != nil {
 			t.Error(err)
 		}

@@ -4,33 +4,30 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
-	"io/fs"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/puckett-rail/puckett/internal/base/fileutil"
 	"github.com/puckett-rail/puckett/internal/base/retry"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/session"
 	"github.com/puckett-rail/puckett/internal/core/session/feed"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/net/driver"
+	"github.com/puckett-rail/puckett/internal/ops/objectstore"
 	"github.com/puckett-rail/puckett/kv"
 )
 
 const (
 	restorePointInterval = time.Second
-	// maxSyncInterval lets a follower that is behind its restore points acknowledge what it has written.
-	maxSyncInterval = 2 * restorePointInterval
 	// followTimeout limits one request to all shards.
 	followTimeout = 3 * time.Second
 	// maxPendingFrameCount frames are compressed and written while the next ones are read.
 	maxPendingFrameCount = 4
+	// maxPendingDeletionCount lists of replaced segments wait for their deletion.
+	maxPendingDeletionCount = 64
 )
 
 var followOptions = session.Options{Timeout: followTimeout}
@@ -53,23 +50,22 @@ type FollowOptions struct {
 	OnRestorePoint func(RestorePoint)
 	// OnFileChange reports that the last restore point may be invalid, until the next call of OnRestorePoint.
 	OnFileChange func(cause error)
-	// OnRetry receives the refusal that delays the backup.
+	// OnRetry receives the refusal of the cluster, or the failure of the object storage, that delays the backup.
 	OnRetry func(cause error)
 }
 
 // follower appends the entries of a feed to the change log.
 type follower struct {
 	FollowOptions
-	cluster   *clusterfile.Config
-	directory string
+	*archive
+	cluster *clusterfile.Config
 	// Each loop has connections of its own, so that no page prolongs the time for which shards hold answers.
 	feedLoop, pointLoop, copyLoop *driver.Loop
-	// file is the log of backupSet, which is the last one.
+	// backupSet is the last one, and head is its durable head.
 	backupSet *backupSet
-	file      *os.File
-	// head describes what is written, which is durable only as of syncTime.
-	head     head
-	syncTime time.Time
+	head      storedHead
+	// replacedSegments has the names of segments that no reader needs.
+	replacedSegments chan []string
 	// durableCursors has the latest cursor that is durable and not acknowledged.
 	durableCursors chan string
 	// lastCopy is that of backupSet, unless uncopied has that backup set or its copy is in progress.
@@ -77,44 +73,41 @@ type follower struct {
 	uncopied chan *backupSet
 	// obsolete has the backup sets whose deletion waits for a reader, oldest first.
 	obsolete []*backupSet
-	// immutableFileInfos is what checkRequiredFiles last found at each path.
-	immutableFileInfos map[string]fs.FileInfo
+	// required has the immutable objects that the next restore point needs.
+	required objectVersions
 
 	mutex sync.Mutex
 	// points are not written yet, and ascend.
 	points []loggedPoint
 }
 
-// Follow writes a backup to directory, and then extends it with every decision and a restore point each second,
-// until ctx ends. It resumes the continuous backup in directory, if there is one. The backup's feed remains in the
+// Follow writes a backup to location, and then extends it with every decision and a restore point each second,
+// until ctx ends. It resumes the continuous backup at location, if there is one. The backup's feed remains in the
 // cluster, so that a later call loses nothing. It takes further full copies, and deletes those that it no longer needs.
-func Follow(ctx context.Context, cluster *clusterfile.Config, directory string, options FollowOptions) error {
+func Follow(ctx context.Context, cluster *clusterfile.Config, location Location, options FollowOptions) error {
 	pool, err := driver.Open(cluster, driver.Config{LoopCount: 3})
 	if err != nil {
 		return err
 	}
 	defer pool.Close()
-	unlock, err := fileutil.LockDirectory(directory, directoryMode)
-	if err != nil {
-		return fmt.Errorf("%w; expected no other command on it, such as another 'backup --follow'", err)
-	}
-	defer unlock()
-	lockedDirectory, err := os.Stat(directory)
+	opened, err := openForWriting(ctx, location, cluster.ClusterID)
 	if err != nil {
 		return err
 	}
-	f := &follower{FollowOptions: options, cluster: cluster, directory: directory, feedLoop: pool.GetLoopByIndex(0), pointLoop: pool.GetLoopByIndex(1), copyLoop: pool.GetLoopByIndex(2)}
-	defer func() { _ = f.file.Close() }() // Only what has been synced counts.
-	if err := f.openLastBackupSet(); err != nil {
+	defer opened.lock.Release()
+	f := &follower{FollowOptions: options, archive: opened, cluster: cluster, feedLoop: pool.GetLoopByIndex(0), pointLoop: pool.GetLoopByIndex(1), copyLoop: pool.GetLoopByIndex(2)}
+	if err := f.openLastBackupSet(ctx); err != nil {
 		return err
 	}
+	// An outage at the start is more likely a wrong configuration, so only later ones are retried.
+	f.onOutage = f.reportRetry
 	if f.OnStart != nil {
 		f.OnStart(f.head.FeedName)
 	}
 	f.reportRestorePoint()
 	for isRepeatedCopy := false; ; {
 		if err = f.followFeed(ctx); errors.Is(err, errFileChanged) {
-			if err := f.reopenDirectory(lockedDirectory, err); err != nil {
+			if err := f.reopenBackup(ctx, err); err != nil {
 				return err
 			}
 			continue
@@ -127,7 +120,7 @@ func Follow(ctx context.Context, cluster *clusterfile.Config, directory string, 
 		if err := f.checkFeedIsDiscarded(ctx, err); err != nil {
 			return err
 		}
-		if err := f.startBackupSet("", "the cluster has discarded changes that the backup lacks"); err != nil {
+		if err := f.startBackupSet(ctx, "", "the cluster has discarded changes that the backup lacks"); err != nil {
 			return err
 		}
 	}
@@ -161,6 +154,7 @@ func (f *follower) followFeed(ctx context.Context) error {
 		return err
 	}
 	f.points, f.durableCursors, f.uncopied = nil, make(chan string, 1), make(chan *backupSet, 1)
+	f.replacedSegments = make(chan []string, maxPendingDeletionCount)
 	if f.lastCopy.Load().number < f.backupSet.number {
 		f.uncopied <- f.backupSet
 	}
@@ -176,6 +170,10 @@ func (f *follower) followFeed(ctx context.Context) error {
 	group.Go(func() error { return f.takeRestorePoints(ctx) })
 	group.Go(func() error { return f.acknowledgeCursors(ctx) })
 	group.Go(func() error { return f.takeFullCopies(ctx) })
+	group.Go(func() error { return f.deleteReplacedSegments(ctx) })
+	if objectstore.IsRemote(f.Path) {
+		group.Go(func() error { return f.checkObjectsPeriodically(ctx) })
+	}
 	group.Go(func() error { return f.readFrames(ctx, stream, idleEncoders, frames) })
 	group.Go(func() error { return f.writeFrames(ctx, frames, idleEncoders) })
 	return group.Wait()
@@ -208,6 +206,9 @@ func (f *follower) recreateFeed(ctx context.Context) error {
 		return err
 	}
 	f.head.RecoveryEpochs = catalog.RecoveryEpochs
+	if err := f.confirmLock(ctx); err != nil {
+		return err
+	}
 	err = f.runCall(ctx, func(s *session.Session, options session.Options, done func(error)) {
 		s.DeleteFeed(options, f.head.FeedName, 0, done)
 	})
@@ -322,49 +323,10 @@ func (f *follower) readFrames(ctx context.Context, stream *driver.FeedStream, id
 	}
 }
 
-func (f *follower) writeFrames(ctx context.Context, frames <-chan pendingFrame, idleEncoders chan<- *frameEncoder) error {
-	for {
-		select {
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		case pending := <-frames:
-			if err := f.writeFrame(<-pending.encoded, pending.cursor, pending.points); err != nil {
-				return err
-			}
-			idleEncoders <- pending.encoder
-		}
+func (f *follower) reportRetry(cause error) {
+	if f.OnRetry != nil {
+		f.OnRetry(cause)
 	}
-}
-
-// writeFrame appends an encoded frame, and makes the log durable if the frame has points or that is due.
-func (f *follower) writeFrame(encoded []byte, cursor string, points []loggedPoint) error {
-	if _, err := f.file.Write(encoded); err != nil {
-		return err
-	}
-	f.head.ByteCount, f.head.Cursor = f.head.ByteCount+int64(len(encoded)), cursor
-	if len(points) > 0 {
-		f.head.LastPoint = points[len(points)-1].RestorePoint
-	} else if time.Since(f.syncTime) < maxSyncInterval {
-		return nil
-	}
-	if err := f.file.Sync(); err != nil {
-		return err
-	}
-	// This precedes the head, which must not describe the bytes of a replaced log.
-	if err := f.checkRequiredFiles(); err != nil {
-		return err
-	}
-	if err := writeHead(f.backupSet.directory, f.head); err != nil {
-		return err
-	}
-	f.syncTime = time.Now()
-	f.reportRestorePoint()
-	select {
-	case <-f.durableCursors:
-	default:
-	}
-	f.durableCursors <- cursor
-	return f.rotateIfDue()
 }
 
 func (f *follower) reportRestorePoint() {

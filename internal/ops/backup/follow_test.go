@@ -43,7 +43,7 @@ func waitForPoint(t *testing.T, directory string) (opened *backup.Backup) {
 	defer cancel()
 	start := time.Now()
 	requireNoError(t, retry.RunUntilSuccess(ctx, 50*time.Millisecond, func() (err error) {
-		if opened, err = backup.Open(directory); err != nil {
+		if opened, err = backup.Open(t.Context(), backup.Location{Path: directory}); err != nil {
 			return err
 		}
 		if opened.Close(); opened.Point.End.IsZero() || opened.Point.Start.Before(start) || opened.Point.IsProlonged() {
@@ -98,7 +98,7 @@ func TestContinuousBackupResumesAndRestoresToAPointInTime(t *testing.T) {
 	commitRound(t, c, 0)
 	killFollower := startFollower(t, source, directory)
 	waitForPoint(t, directory)
-	if err := backup.Follow(t.Context(), source, directory, backup.FollowOptions{}); err == nil || !strings.Contains(err.Error(), "another 'backup --follow'") {
+	if err := backup.Follow(t.Context(), source, backup.Location{Path: directory}, backup.FollowOptions{}); err == nil || !strings.Contains(err.Error(), "another 'backup --follow'") {
 		t.Errorf("a second follower ended with %v, expected a lock error", err)
 	}
 	commitRound(t, c, 1)
@@ -106,9 +106,10 @@ func TestContinuousBackupResumesAndRestoresToAPointInTime(t *testing.T) {
 	commitRound(t, c, 2)
 
 	killFollower()
-	logPath := filepath.Join(directory, "changes.log")
-	content, err := os.ReadFile(logPath)
-	requireNoError(t, errors.Join(err, os.WriteFile(logPath, append(content, "torn write"...), 0o600)))
+	// The follower has stored a segment that its head does not include.
+	killed := readLogHead(t, directory)
+	orphanName := fmt.Sprintf("changes-%s-%012d-%012d.log", killed.Writers[0].ID, killed.ByteCount, killed.ByteCount+len("orphan"))
+	requireNoError(t, os.WriteFile(filepath.Join(directory, orphanName), []byte("orphan"), 0o600))
 	commitRound(t, c, 3)
 	gapTime := time.Now()
 	time.Sleep(3 * time.Second) // A shorter interruption is no gap.
@@ -118,10 +119,10 @@ func TestContinuousBackupResumesAndRestoresToAPointInTime(t *testing.T) {
 
 	opened.SetSortBytes(1)
 	requireRestoredState(t, opened, 1, describeState(t, c))
-	earlier, err := backup.OpenAt(directory, earlierTime)
+	earlier, err := backup.OpenAt(t.Context(), backup.Location{Path: directory}, earlierTime)
 	requireNoError(t, err)
 	requireRestoredState(t, earlier, 3, earlierState)
-	beforeGap, err := backup.OpenBefore(directory, gapTime)
+	beforeGap, err := backup.OpenBefore(t.Context(), backup.Location{Path: directory}, gapTime)
 	requireNoError(t, err)
 	for until, expected := range map[time.Time]string{
 		earlierTime.Add(-time.Hour): "before the first restore point",
@@ -136,7 +137,7 @@ func TestContinuousBackupResumesAndRestoresToAPointInTime(t *testing.T) {
 		damageLastFrame(t, directory)
 		requireCommandOutput(t, false, "the last intact restore point is --until ", "restore", directory, t.TempDir())
 		requireCommandOutput(t, false, " restore points, from ", "backup", directory, "--verify")
-		earlier, err := backup.OpenAt(directory, earlierTime)
+		earlier, err := backup.OpenAt(t.Context(), backup.Location{Path: directory}, earlierTime)
 		requireNoError(t, err)
 		requireRestoredState(t, earlier, 1, earlierState)
 
@@ -147,7 +148,7 @@ func TestContinuousBackupResumesAndRestoresToAPointInTime(t *testing.T) {
 	t.Run("a deleted feed is no gap", func(t *testing.T) {
 		feeds, err := c.ListFeeds(t.Context())
 		requireNoError(t, errors.Join(err, c.DeleteFeed(t.Context(), feeds[0].Name), c.CreateFeed(t.Context(), feeds[0].Feed)))
-		if err := backup.Follow(t.Context(), source, directory, backup.FollowOptions{}); !errors.Is(err, kv.ErrFeedNotFound) {
+		if err := backup.Follow(t.Context(), source, backup.Location{Path: directory}, backup.FollowOptions{}); !errors.Is(err, kv.ErrFeedNotFound) {
 			t.Errorf("error %v, expected %v", err, kv.ErrFeedNotFound)
 		}
 	})
@@ -165,6 +166,7 @@ type logHead struct {
 	FeedName  string `json:"feed_name"`
 	Cursor    string `json:"cursor"`
 	ByteCount int    `json:"byte_count"`
+	Writers   []struct{ ID string }
 }
 
 func readLogHead(t *testing.T, directory string) (head logHead) {
@@ -173,11 +175,15 @@ func readLogHead(t *testing.T, directory string) (head logHead) {
 	return head
 }
 
+func findLastSegment(t *testing.T, directory string) string {
+	return slices.Max(findFiles(t, directory, fmt.Sprintf("changes-*-%012d.log", readLogHead(t, directory).ByteCount)))
+}
+
 func damageLastFrame(t *testing.T, directory string) {
-	path := filepath.Join(directory, "changes.log")
+	path := findLastSegment(t, directory)
 	content, err := os.ReadFile(path)
 	requireNoError(t, err)
-	content[readLogHead(t, directory).ByteCount-1] ^= 1
+	content[len(content)-1] ^= 1
 	requireNoError(t, os.WriteFile(path, content, 0o600))
 }
 
@@ -228,10 +234,10 @@ func TestContinuousBackupReplacesItsFullCopies(t *testing.T) {
 	killFollower()
 
 	// Without the last full copy, the restore takes the previous one and the logs of both.
-	for _, path := range findFirstShardFiles(t, directory)[1:] {
-		requireNoError(t, os.Remove(path))
+	for _, pattern := range findFirstShardFiles(t, directory)[1:] {
+		requireNoError(t, os.Remove(findFiles(t, "", pattern)[0]))
 	}
-	opened, err := backup.Open(directory)
+	opened, err := backup.Open(t.Context(), backup.Location{Path: directory})
 	requireNoError(t, err)
 	restored := clienttest.Open(t, startRestored(t, opened, 2).GetConfig().Path)
 	if actual, expected := describeState(t, restored), describeState(t, c); actual != expected {
@@ -240,13 +246,13 @@ func TestContinuousBackupReplacesItsFullCopies(t *testing.T) {
 	requireSameDeliveries(t, c, restored, client.FeedPosition{Name: "mail"})
 }
 
-// findFirstShardFiles returns the file of shard 0 of each complete full copy after the first backup set, oldest first.
+// findFirstShardFiles returns the pattern for the parts of shard 0 of each complete full copy after the first backup set, oldest first.
 func findFirstShardFiles(t *testing.T, directory string) []string {
 	t.Helper()
 	paths, err := filepath.Glob(filepath.Join(directory, "generation-*", "manifest.json"))
 	requireNoError(t, err)
 	for index, path := range paths {
-		paths[index] = filepath.Join(filepath.Dir(path), "shard-0000.rows.zst")
+		paths[index] = filepath.Join(filepath.Dir(path), "shard-0000-*")
 	}
 	return paths
 }
@@ -274,7 +280,7 @@ func TestContinuousBackupRepeatsAFullCopyDuringWhichItsFeedExpired(t *testing.T)
 	clienttest.Commit(t, c, put)
 	copyCount, result := 0, make(chan error, 1)
 	go func() {
-		result <- backup.Follow(t.Context(), source, directory, backup.FollowOptions{MaxBytes: maxBytes, OnNewCopy: func(string) { copyCount++ }})
+		result <- backup.Follow(t.Context(), source, backup.Location{Path: directory}, backup.FollowOptions{MaxBytes: maxBytes, OnNewCopy: func(string) { copyCount++ }})
 	}()
 	// Each commit expires the feed.
 	for len(result) == 0 {
@@ -294,13 +300,13 @@ func testLogDamage(t *testing.T, directory string) {
 			return os.WriteFile(path, content, 0o600)
 		},
 	}
-	for _, name := range []string{"changes.log", "changes.json"} {
+	for _, name := range []string{filepath.Base(findFiles(t, directory, "changes-*.log")[0]), filepath.Base(findLastSegment(t, directory)), "changes.json"} {
 		for description, change := range changes {
 			damaged := filepath.Join(t.TempDir(), "copy")
 			requireNoError(t, os.CopyFS(damaged, os.DirFS(directory)))
 			content, err := os.ReadFile(filepath.Join(damaged, name))
 			requireNoError(t, errors.Join(err, change(filepath.Join(damaged, name), content)))
-			if _, err := backup.Open(damaged); !errors.Is(err, backup.ErrDamaged) {
+			if _, err := backup.Open(t.Context(), backup.Location{Path: damaged}); !errors.Is(err, backup.ErrDamaged) {
 				t.Errorf("%s %s: error %v, expected %v", description, name, err, backup.ErrDamaged)
 			}
 		}
@@ -310,8 +316,8 @@ func testLogDamage(t *testing.T, directory string) {
 func TestFollowRefusesADirectoryWithOtherFiles(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "copy")
 	requireNoError(t, os.CopyFS(directory, os.DirFS(fixtureDirectory)))
-	err := backup.Follow(t.Context(), clustertest.Start(t, 1).GetConfig(), directory, backup.FollowOptions{})
-	if _, statErr := os.Stat(filepath.Join(directory, "changes.log")); err == nil || statErr == nil {
-		t.Errorf("error %v and stat error %v, expected a refusal that creates no file", err, statErr)
+	err := backup.Follow(t.Context(), clustertest.Start(t, 1).GetConfig(), backup.Location{Path: directory}, backup.FollowOptions{})
+	if paths := findFiles(t, directory, "*"); err == nil || len(paths) != len(findFiles(t, fixtureDirectory, "*")) {
+		t.Errorf("error %v and files %q, expected a refusal that creates no file", err, paths)
 	}
 }

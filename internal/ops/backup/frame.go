@@ -86,6 +86,15 @@ func (e *frameEncoder) encodeFrame(entries []format.FeedEntry, timestamp uint64,
 	return e.buffer
 }
 
+// readExactly is io.ReadFull, but never returns io.EOF.
+func readExactly(input io.Reader, buffer []byte) error {
+	_, err := io.ReadFull(input, buffer)
+	if errors.Is(err, io.EOF) {
+		return io.ErrUnexpectedEOF
+	}
+	return err
+}
+
 // readFrame returns io.EOF only between frames. It allocates at most maxBytes.
 func readFrame(input *bufio.Reader, maxBytes int64) (f frame, _ error) {
 	const checksumBytes = 8
@@ -97,8 +106,8 @@ func readFrame(input *bufio.Reader, maxBytes int64) (f frame, _ error) {
 		return f, fmt.Errorf("frame has %d bytes, the limit is %d", length, maxBytes)
 	}
 	content := make([]byte, length+checksumBytes)
-	if _, err := io.ReadFull(input, content); err != nil {
-		return f, fmt.Errorf("read frame of %d bytes: %s", length, err.Error())
+	if err := readExactly(input, content); err != nil {
+		return f, fmt.Errorf("read frame of %d bytes: %w", length, err)
 	}
 	if xxhash.Sum64(content[:length]) != binary.LittleEndian.Uint64(content[length:]) {
 		return f, errors.New("frame does not match its checksum")

@@ -1,29 +1,29 @@
 package backup
 
 import (
-	"crypto/rand"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
-	"path/filepath"
 	"regexp"
 	"slices"
-	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/puckett-rail/puckett/internal/base/fileutil"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/ops/objectstore"
 )
 
-// head is the durable state of a backup set's change log. It tells a torn write at the end from damage.
+const headName = "changes.json"
+
+// head is the durable state of a backup set's change log. It tells a missing segment from the end of the log. It is the
+// only object whose content changes, and always by a conditional write, which fences every earlier writer.
 type head struct {
 	ClusterID string `json:"cluster_id"`
 	FeedName  string `json:"feed_name"`
-	// RecoveryEpochs is feed.Catalog.Histories from before the creation of the feed.
+	// RecoveryEpochs is feed.Catalog.RecoveryEpochs from before the creation of the feed.
 	RecoveryEpochs map[keyspace.ShardID]format.RecoveryEpoch `json:"histories,omitempty"`
 	// ByteCount is the durable length of the log, and Cursor the feed's position at that length. The cursor
 	// is empty until a log that starts at its own full copy has a frame.
@@ -31,91 +31,118 @@ type head struct {
 	Cursor    string `json:"cursor"`
 	// LastPoint is the last restore point within ByteCount.
 	LastPoint RestorePoint `json:"last_restore_point,omitzero"`
-	// IsPruned is set before the files of the backup set are deleted.
+	// IsPruned is the form of prunedMarkName before format 5.
 	IsPruned bool `json:"pruned,omitzero"`
-	// Checksum is the xxHash64 of the compact JSON with an empty Checksum.
+	// Writers ascend by offset.
+	Writers []logWriterRange `json:"writers,omitempty"`
+	// IsClosed is set before the next backup set is created, so that no two writers can extend different logs.
+	IsClosed bool   `json:"closed,omitzero"`
 	Checksum string `json:"checksum"`
 }
 
-func (h head) computeChecksum() (string, error) {
-	h.Checksum = ""
-	content, err := json.Marshal(h)
-	return fmt.Sprintf("%016x", xxhash.Sum64(content)), err
+func (h *head) getChecksumField() *string { return &h.Checksum }
+
+// storedHead is a head and the version of its object.
+type storedHead struct {
+	head
+	version objectstore.Version
 }
 
-func (h head) encode() (_ []byte, err error) {
-	if h.Checksum, err = h.computeChecksum(); err != nil {
+// addWriter assigns the log from offset on to the writer with id.
+func (h *head) addWriter(id string, offset int64) {
+	earlier := slices.DeleteFunc(slices.Clone(h.Writers), func(writer logWriterRange) bool { return writer.Offset >= offset })
+	h.Writers = slices.Concat(earlier, []logWriterRange{{ID: id, Offset: offset}})
+}
+
+func (h *head) getLastWriterID() string {
+	if len(h.Writers) == 0 {
+		return ""
+	}
+	return h.Writers[len(h.Writers)-1].ID
+}
+
+// checkedDocument is JSON with a field for the xxHash64 of its compact form in which that field is empty.
+type checkedDocument interface{ getChecksumField() *string }
+
+func updateChecksum(document checkedDocument) error {
+	*document.getChecksumField() = ""
+	content, err := json.Marshal(document)
+	*document.getChecksumField() = fmt.Sprintf("%016x", xxhash.Sum64(content))
+	return err
+}
+
+func encodeChecked(document checkedDocument) ([]byte, error) {
+	if err := updateChecksum(document); err != nil {
 		return nil, err
 	}
-	content, err := json.MarshalIndent(h, "", "  ")
+	content, err := json.MarshalIndent(document, "", "  ")
 	return append(content, '\n'), err
 }
 
-func writeHead(directory string, h head) error {
-	content, err := h.encode()
-	if err != nil {
+func decodeChecked(content []byte, document checkedDocument) error {
+	if err := json.Unmarshal(content, document); err != nil {
 		return err
 	}
-	return fileutil.WriteFile(filepath.Join(directory, headName), content, fileMode)
+	stored := *document.getChecksumField()
+	if err := updateChecksum(document); err != nil || stored != *document.getChecksumField() {
+		return errors.New("the content does not match its checksum")
+	}
+	return nil
 }
 
-// markPruned overwrites the head in place, which needs no free block. Spaces cover the rest of the earlier content.
-func markPruned(directory string) (err error) {
-	content, err := head{IsPruned: true}.encode()
+// writeHead replaces the head with the expected version.
+func (g *backupSet) writeHead(ctx context.Context, next head, expected objectstore.Version) (storedHead, error) {
+	content, err := encodeChecked(&next)
 	if err != nil {
-		return err
+		return storedHead{}, err
 	}
-	file, err := os.OpenFile(filepath.Join(directory, headName), os.O_WRONLY|os.O_CREATE, fileMode)
-	if err != nil {
-		return err
+	version, err := g.writeObject(ctx, g.getObjectName(headName), content, expected)
+	if errors.Is(err, objectstore.ErrConflict) {
+		err = fmt.Errorf("%w: %w", errFileChanged, err)
 	}
-	defer func() { err = errors.Join(err, file.Sync(), file.Close()) }()
-	info, err := file.Stat()
-	if err == nil {
-		_, err = fmt.Fprintf(file, "%s%s", content, strings.Repeat(" ", max(int(info.Size())-len(content), 0)))
+	return storedHead{head: next, version: version}, err
+}
+
+// readHead returns the zero head unless g is part of a continuous backup.
+func (g *backupSet) readHead(ctx context.Context) (stored storedHead, _ error) {
+	name := g.getObjectName(headName)
+	content, version, err := g.readObject(ctx, name)
+	if errors.Is(err, fs.ErrNotExist) {
+		entries, listErr := g.listDirectory(ctx, g.directory)
+		if !slices.ContainsFunc(entries, func(entry objectstore.Entry) bool { return isLogName(entry.Name) }) {
+			return stored, listErr
+		}
+		// A follower may have created the head and a segment meanwhile.
+		content, version, err = g.readObject(ctx, name)
 	}
-	return err
+	if stored.version = version; err != nil {
+		return stored, err
+	}
+	err = decodeChecked(content, &stored.head)
+	return stored, wrapDamage(g.getPath(name), err)
 }
 
 var feedNamePattern = regexp.MustCompile(`^backup-[a-z2-7]{8}$`)
 
-func generateFeedName() string { return "backup-" + strings.ToLower(rand.Text()[:8]) }
+// getFeedName returns the name of the feed of a backup that began in format 5.
+func (d *descriptor) getFeedName() string { return fmt.Sprintf("backup-%.8s", d.BackupID) }
 
 // recoverHead returns the names with which a backup continues after its last head was damaged. damagedName is
-// the feed name that this head still has. The cluster ID is empty if no intact file has it.
-func recoverHead(backupSets []*backupSet, damagedName string) head {
+// the feed name that this head still has. The cluster ID is empty if no intact object has it.
+func (a *archive) recoverHead(backupSets []*backupSet, damagedName string) head {
 	recovered := head{FeedName: damagedName}
 	if !feedNamePattern.MatchString(damagedName) {
-		recovered.FeedName = generateFeedName()
+		recovered.FeedName = a.descriptor.getFeedName()
 	}
 	for _, g := range slices.Backward(backupSets) {
-		if durable, err := readHead(g.directory); err == nil && durable.FeedName != "" {
+		if durable, err := g.loadHead(); err == nil && durable.FeedName != "" {
 			return head{ClusterID: durable.ClusterID, FeedName: durable.FeedName}
 		}
-		if manifest, err := readManifest(g.directory); err == nil {
+		if manifest, err := g.loadManifest(); err == nil {
 			recovered.ClusterID = manifest.ClusterID.String()
+		} else if g.checkDescriptor() == nil {
+			recovered.ClusterID = a.descriptor.ClusterID.String()
 		}
 	}
 	return recovered
-}
-
-// readHead returns the zero head unless directory has a continuous backup.
-func readHead(directory string) (h head, _ error) {
-	path := filepath.Join(directory, headName)
-	content, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		if info, err := os.Stat(filepath.Join(directory, changeLogName)); err == nil && info.Size() > 0 {
-			return h, fmt.Errorf("%w: %s is missing", ErrDamaged, path)
-		}
-		return h, nil
-	} else if err != nil {
-		return h, err
-	}
-	if err := json.Unmarshal(content, &h); err != nil {
-		return h, fmt.Errorf("%w: %s: %w", ErrDamaged, path, err)
-	}
-	if checksum, err := h.computeChecksum(); err != nil || checksum != h.Checksum {
-		return h, fmt.Errorf("%w: %s does not match its checksum", ErrDamaged, path)
-	}
-	return h, nil
 }

@@ -1,32 +1,30 @@
 // Package backup takes a transactionally consistent copy of a running cluster, reads it, and builds
 // a new cluster from it.
 //
-// A backup is a directory with one file per shard and a manifest. The manifest is written last and
-// holds the SHA-256 of every file and of itself, so a partial or damaged backup is detected.
+// A backup is a set of objects in a directory or in object storage: the parts of each shard, and a manifest. The manifest
+// is written last and holds the SHA-256 of every part and of itself, so a partial or damaged backup is detected.
 package backup
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/base/fileutil"
-	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/ops/objectstore"
 )
 
 const (
 	// Version 2 adds the fingerprints of outcomes, and Manifest.SourceRestorePoint. Version 3 has the encodings of
-	// format.Version3, and the feeds and settings of the cluster. Version 4 adds head.Histories.
-	minFormatVersion, formatVersion = 1, 4
+	// format.Version3, and the feeds and settings of the cluster. Version 4 adds head.RecoveryEpochs.
+	// Version 5 divides the shards and the backlog into parts and the log into segments, and adds descriptors and encryption.
+	minFormatVersion, formatVersion = 1, 5
 	manifestName                    = "manifest.json"
-	// A backup holds balances, so only its owner can read it.
+	// A restored cluster holds balances, so only its owner can read it.
 	directoryMode = 0o700
 	fileMode      = 0o600
 )
@@ -48,8 +46,9 @@ type Manifest struct {
 	// IsSecure reports whether the source cluster uses TLS and tokens, and Sources are its own sources.
 	IsSecure bool                 `json:"tls,omitzero"`
 	Sources  []clusterfile.Source `json:"restored_from,omitempty"`
-	// BacklogBytes is the length of the file with the transactions that the feeds had not acknowledged.
+	// BacklogBytes is the length of the frames with the transactions that the feeds had not acknowledged.
 	BacklogBytes int64     `json:"feed_backlog_bytes,omitzero"`
+	BacklogParts []Part    `json:"feed_backlog_parts,omitempty"`
 	CompletedAt  time.Time `json:"completed_at,omitzero"`
 	// Shards has one element for each shard of the source cluster.
 	Shards []ShardSummary `json:"shards"`
@@ -57,12 +56,14 @@ type Manifest struct {
 	Checksum string `json:"checksum"`
 }
 
-// ShardSummary describes the file of one shard.
+// ShardSummary describes the rows of one shard.
 type ShardSummary struct {
-	RowCount     int    `json:"row_count"`
-	OutcomeCount int    `json:"outcome_count"`
-	ByteCount    int64  `json:"byte_count"`
-	SHA256       string `json:"sha256"`
+	RowCount     int   `json:"row_count"`
+	OutcomeCount int   `json:"outcome_count"`
+	ByteCount    int64 `json:"byte_count"`
+	// SHA256 is that of the single file of a format before 5.
+	SHA256 string `json:"sha256,omitempty"`
+	Parts  []Part `json:"parts,omitempty"`
 }
 
 // GetTotals returns the sums of the shards' counts.
@@ -75,10 +76,6 @@ func (m *Manifest) GetTotals() (totals ShardSummary) {
 	return totals
 }
 
-func getShardPath(directory string, shard keyspace.ShardID) string {
-	return filepath.Join(directory, fmt.Sprintf("shard-%04d.rows.zst", shard))
-}
-
 func computeChecksum(manifest Manifest) (string, error) {
 	manifest.Checksum = ""
 	content, err := json.Marshal(manifest)
@@ -86,29 +83,24 @@ func computeChecksum(manifest Manifest) (string, error) {
 	return hex.EncodeToString(digest[:]), err
 }
 
-// writeManifest makes the backup complete and durable. The shard files must be synced.
-func writeManifest(directory string, manifest *Manifest) (err error) {
+// writeManifest makes the copy complete. Its parts must be stored.
+func (g *backupSet) writeManifest(ctx context.Context, manifest *Manifest) (_ objectstore.Version, err error) {
 	if manifest.Checksum, err = computeChecksum(*manifest); err != nil {
-		return err
+		return objectstore.Absent, err
 	}
 	content, err := json.MarshalIndent(manifest, "", "  ")
 	if err != nil {
-		return err
+		return objectstore.Absent, err
 	}
-	return fileutil.WriteFile(filepath.Join(directory, manifestName), append(content, '\n'), fileMode)
+	return g.writeObject(ctx, g.getObjectName(manifestName), append(content, '\n'), objectstore.Absent)
 }
 
-func readManifest(directory string) (*Manifest, error) {
-	if _, err := os.Stat(directory); err != nil {
-		return nil, fmt.Errorf("open backup: %w", err)
-	}
-	path := filepath.Join(directory, manifestName)
-	content, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%w: %s is missing", ErrDamaged, path)
-	} else if err != nil {
+func (g *backupSet) readManifest(ctx context.Context) (*Manifest, error) {
+	content, _, err := g.readObject(ctx, g.getObjectName(manifestName))
+	if err != nil {
 		return nil, err
 	}
+	path := g.getPath(g.getObjectName(manifestName))
 	var manifest Manifest
 	if err := json.Unmarshal(content, &manifest); err != nil {
 		return nil, fmt.Errorf("%w: %s: %w", ErrDamaged, path, err)

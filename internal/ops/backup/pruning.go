@@ -2,109 +2,136 @@ package backup
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
+	"regexp"
 	"slices"
-	"syscall"
+	"strings"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/base/fileutil"
+	"github.com/puckett-rail/puckett/internal/ops/objectstore"
 )
 
-// Backup sets are deleted oldest first, each under an exclusive lock on its log. So a reader protects all of them
-// with a shared lock on the oldest log.
+// Backup sets are deleted oldest first. A reader protects all of them by a pin on the descriptor of the backup, or one by a pin
+// on its own. Only objects directly in a set's directory, and with the names below, are ever deleted, so another backup may be nested.
 
-const pruneRetryInterval = time.Second
+const (
+	pruneRetryInterval = time.Second
+	// prunedMarkName is an empty object, which needs no free block.
+	prunedMarkName = "pruned"
+	// partialSuffix and a number follow the name of an object whose write to a directory was interrupted.
+	partialSuffix = ".partial-"
+)
 
-// lockBackupSets is listBackupSets, and prevents the deletion of the result until unlock is called.
-func lockBackupSets(directory string) (_ []*backupSet, unlock func(), _ error) {
-	for {
-		backupSets, err := listBackupSets(directory)
-		if err != nil {
-			return nil, nil, err
-		}
-		unlock = func() {}
-		for _, g := range backupSets {
-			// A single backup has no log. On a file system without locks no follower runs, since it locks the directory.
-			if unlockLog, err := g.lockLog(os.O_RDONLY, syscall.LOCK_SH); err == nil {
-				unlock = unlockLog
-				break
-			}
-		}
-		if len(backupSets) == 0 || !backupSets[0].isUnused() {
-			return backupSets, unlock, nil
-		}
-		unlock()
-	}
+var partNamePattern = regexp.MustCompile(`^(shard-\d+(-[0-9a-f]{16}-\d+)?\.rows\.zst|feeds(-[0-9a-f]{16}-\d+)?\.log)$`)
+
+func trimPartialSuffix(name string) string {
+	name, _, _ = strings.Cut(name, partialSuffix)
+	return name
 }
 
-func (g *backupSet) lockLog(openFlags, operation int) (unlock func(), _ error) {
-	return fileutil.LockFile(filepath.Join(g.directory, changeLogName), openFlags, operation)
+func isCopyName(name string) bool { return name == manifestName || partNamePattern.MatchString(name) }
+
+func isLogName(name string) bool {
+	_, isSegment := parseSegment(name)
+	return isSegment || name == singleLogName
 }
 
 // pruneBackupSets deletes the backup sets that no restore point of the last KeepTime needs. It needs no free space.
-func (f *follower) pruneBackupSets() (err error) {
-	if f.obsolete, err = findObsoleteBackupSets(f.directory, time.Now().Add(-cmp.Or(f.KeepTime, DefaultKeepTime))); err == nil {
-		f.obsolete, err = deleteBackupSets(f.obsolete)
+func (f *follower) pruneBackupSets(ctx context.Context) error {
+	err := f.inspectBackupSets(ctx, func(backupSets []*backupSet) error {
+		f.obsolete = findObsoleteBackupSets(backupSets, time.Now().Add(-cmp.Or(f.KeepTime, DefaultKeepTime)))
+		return nil
+	})
+	if err != nil {
+		f.obsolete = nil
+		return err
 	}
-	return err
+	return f.deleteObsoleteSets(ctx)
 }
 
 // findObsoleteBackupSets returns those before the last one that can restore a point up to keepTime from its own full copy.
-func findObsoleteBackupSets(directory string, keepTime time.Time) ([]*backupSet, error) {
-	backupSets, err := listAllBackupSets(directory)
-	for index, kept := range slices.Backward(backupSets) {
-		if manifest, err := readManifest(kept.directory); err != nil || manifest.CompletedAt.After(keepTime) {
+func findObsoleteBackupSets(backupSets []*backupSet, keepTime time.Time) []*backupSet {
+	firstUsed := slices.IndexFunc(backupSets, func(g *backupSet) bool {
+		durable, err := g.loadHead()
+		return err != nil || durable.version != objectstore.Absent || g.number > 0 || g.hasManifest() || g.hasPrunedMark()
+	})
+	// Nothing precedes the first one, so it needs no verification.
+	for index := len(backupSets) - 1; index > max(firstUsed, 0); index-- {
+		kept := backupSets[index]
+		if manifest, err := kept.loadManifest(); err != nil || manifest.CompletedAt.After(keepTime) || kept.isUnused() {
 			continue
 		}
 		if _, err := kept.loadCopy(); err == nil && kept.hasOwnPoint(keepTime) {
-			return backupSets[:index], nil
+			return backupSets[firstUsed:index]
 		}
 	}
-	return nil, err
+	return nil
 }
 
-// deleteBackupSets stops at the first backup set that a reader has locked, and returns those from there on.
-func deleteBackupSets(backupSets []*backupSet) ([]*backupSet, error) {
-	for index, g := range backupSets {
-		if err := g.deleteFiles(); errors.Is(err, syscall.EWOULDBLOCK) {
-			return backupSets[index:], nil
+// deleteObsoleteSets stops at a backup set that a reader has pinned, or whose deletion the object storage refuses.
+func (f *follower) deleteObsoleteSets(ctx context.Context) error {
+	for ; len(f.obsolete) > 0; f.obsolete = f.obsolete[1:] {
+		if err := f.obsolete[0].deleteUnlessPinned(ctx); errors.Is(err, objectstore.ErrPinned) {
+			return nil
 		} else if err != nil {
-			return nil, fmt.Errorf("prune the backup: %w", err)
+			return f.tolerateOutage(fmt.Errorf("prune the backup: %w", err))
 		}
 	}
-	return nil, nil
+	return nil
 }
 
-// deleteFiles marks the backup set first, and removes the mark last, so that a crash leaves nothing that looks like damage.
-func (g *backupSet) deleteFiles() error {
-	// NFS grants an exclusive lock only to a writer.
-	if unlock, err := g.lockLog(os.O_WRONLY, syscall.LOCK_EX|syscall.LOCK_NB); err == nil {
-		defer unlock()
-	} else if !errors.Is(err, fs.ErrNotExist) {
+// tolerateOutage reports and discards an objectstore.ErrUnavailable of work that no restore point needs.
+func (f *follower) tolerateOutage(err error) error {
+	if !errors.Is(err, objectstore.ErrUnavailable) {
 		return err
 	}
-	if !g.isUnused() {
-		if err := markPruned(g.directory); err != nil {
+	f.reportRetry(err)
+	return nil
+}
+
+func (g *backupSet) deleteUnlessPinned(ctx context.Context) error {
+	for _, name := range slices.Compact([]string{descriptorName, g.getObjectName(descriptorName)}) {
+		release, err := g.store.ExcludePins(ctx, name)
+		if err != nil {
 			return err
 		}
+		defer release()
 	}
-	if err := errors.Join(g.deleteCopy(), os.RemoveAll(filepath.Join(g.directory, changeLogName)), fileutil.SyncDirectory(g.directory)); err != nil {
-		return err
-	}
-	if g.number == 0 {
-		return os.RemoveAll(filepath.Join(g.directory, headName))
-	}
-	return os.RemoveAll(g.directory)
+	return g.deleteObjects(ctx)
 }
 
-func (g *backupSet) deleteCopy() error {
-	names, err := fs.Glob(os.DirFS(g.directory), "shard-*.rows.zst")
-	for _, name := range append([]string{manifestName, backlogName}, names...) {
-		err = errors.Join(err, os.RemoveAll(filepath.Join(g.directory, name)))
+// deleteObjects marks the backup set first, and removes the mark last, so that a crash leaves nothing that looks like damage.
+func (g *backupSet) deleteObjects(ctx context.Context) error {
+	if err := g.confirmLock(ctx); err != nil {
+		return err
 	}
-	return err
+	writeMark := func() error {
+		_, err := g.store.Put(ctx, g.getObjectName(prunedMarkName), nil, objectstore.AnyVersion)
+		return err
+	}
+	err := writeMark()
+	if err != nil && !errors.Is(err, objectstore.ErrUnavailable) {
+		// Some file systems refuse even an empty file when they are full.
+		err = cmp.Or(g.deleteCopy(ctx), writeMark())
+	}
+	if err != nil {
+		return err
+	}
+	err = g.deleteSelected(ctx, g.directory, func(name string) bool {
+		name = trimPartialSuffix(name)
+		return isCopyName(name) || isLogName(name) || name == headName || name == descriptorName && g.number > 0
+	})
+	if err != nil {
+		return err
+	}
+	return g.store.Delete(ctx, g.getObjectName(prunedMarkName))
+}
+
+func (g *backupSet) deleteCopy(ctx context.Context) error {
+	if err := g.deleteSelected(ctx, g.directory, func(name string) bool { return name == manifestName }); err != nil {
+		return err
+	}
+	return g.deleteSelected(ctx, g.directory, func(name string) bool { return isCopyName(trimPartialSuffix(name)) })
 }

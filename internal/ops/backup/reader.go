@@ -2,11 +2,12 @@ package backup
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 )
 
@@ -23,32 +24,35 @@ type Backup struct {
 	chain []*backupSet
 	// sortBytes replaces defaultSortBytes in tests.
 	sortBytes int
-	unlock    func()
+	unpin     func()
 }
 
 // Close lets Follow prune the backup again.
-func (b *Backup) Close() { b.unlock() }
+func (b *Backup) Close() { b.unpin() }
 
-// openLocked opens the state that selectState returns.
-func openLocked(directory string, selectState func([]*backupSet) (*Backup, error)) (*Backup, error) {
-	backupSets, unlock, err := lockBackupSets(directory)
+// openPinned opens the state that selectState returns.
+func openPinned(ctx context.Context, location Location, selectState func(*archive, []*backupSet) (*Backup, error)) (opened *Backup, _ error) {
+	a, unpin, err := openForReading(ctx, location)
 	if err != nil {
 		return nil, err
 	}
-	opened, err := selectState(backupSets)
+	err = a.inspectBackupSets(ctx, func(backupSets []*backupSet) (err error) {
+		opened, err = selectState(a, omitUnused(backupSets))
+		return err
+	})
 	if err != nil {
-		unlock()
+		unpin()
 		return nil, err
 	}
-	opened.unlock = unlock
+	opened.unpin = sync.OnceFunc(unpin)
 	return opened, nil
 }
 
-// Open returns the last state of the backup in directory, which Follow may be extending. It fails
+// Open returns the last state of the backup at location, which Follow may be extending. It fails
 // if that state is damaged, although OpenAt may still return an earlier one.
-func Open(directory string) (*Backup, error) {
-	return openLocked(directory, func(backupSets []*backupSet) (*Backup, error) {
-		opened, err := openLastState(directory, backupSets)
+func Open(ctx context.Context, location Location) (*Backup, error) {
+	return openPinned(ctx, location, func(a *archive, backupSets []*backupSet) (*Backup, error) {
+		opened, err := a.openLastState(backupSets)
 		if errors.Is(err, ErrDamaged) || errors.Is(err, errCopyPruned) {
 			err = fmt.Errorf("%w%s", err, verifyBackupSets(backupSets).describeLastIntactState())
 		}
@@ -57,7 +61,7 @@ func Open(directory string) (*Backup, error) {
 }
 
 // openLastState opens the last restore point or the last full copy, whichever has the higher timestamp.
-func openLastState(directory string, backupSets []*backupSet) (*Backup, error) {
+func (a *archive) openLastState(backupSets []*backupSet) (*Backup, error) {
 	for index, g := range slices.Backward(backupSets) {
 		switch log := g.loadLog(); {
 		case log.damage != nil:
@@ -72,7 +76,7 @@ func openLastState(directory string, backupSets []*backupSet) (*Backup, error) {
 			return openCopy(g)
 		}
 	}
-	return nil, fmt.Errorf("%w: %s is missing", ErrDamaged, filepath.Join(directory, manifestName))
+	return nil, missingError{a.getPath(manifestName)}
 }
 
 // findNewerCopy returns the last backup set whose full copy is after point, or may be because its manifest is damaged.
@@ -80,7 +84,7 @@ func openLastState(directory string, backupSets []*backupSet) (*Backup, error) {
 func findNewerCopy(backupSets []*backupSet, point *loggedPoint) *backupSet {
 	for _, g := range slices.Backward(backupSets) {
 		if g.number > point.copyNumber && g.hasManifest() {
-			if manifest, err := readManifest(g.directory); err != nil || manifest.Timestamp > point.Timestamp {
+			if manifest, err := g.loadManifest(); err != nil || manifest.Timestamp > point.Timestamp {
 				return g
 			}
 		}
@@ -119,7 +123,7 @@ func findChain(backupSets []*backupSet, copyNumber int) ([]*backupSet, *Manifest
 	for index, g := range slices.Backward(backupSets) {
 		if index+1 < len(backupSets) {
 			if log, next := g.loadLog(), backupSets[index+1].loadLog(); log.lastTimestamp != next.firstTimestamp {
-				return nil, nil, cmp.Or(damage, log.damage, fmt.Errorf("%w: %s does not continue %s", ErrDamaged, next.path, log.path))
+				return nil, nil, cmp.Or(damage, log.damage, fmt.Errorf("%w: the log in %s does not continue that in %s", ErrDamaged, g.getPath(backupSets[index+1].directory), g.getPath(g.directory)))
 			}
 		}
 		if g.number > copyNumber {
@@ -127,7 +131,7 @@ func findChain(backupSets []*backupSet, copyNumber int) ([]*backupSet, *Manifest
 		}
 		manifest, err := g.loadCopy()
 		if log := g.loadLog(); err == nil && log.firstTimestamp > manifest.Timestamp {
-			err = fmt.Errorf("%w: %s starts at timestamp %d, after the full copy at %d", ErrDamaged, log.path, log.firstTimestamp, manifest.Timestamp)
+			err = fmt.Errorf("%w: the log in %s starts at timestamp %d, after the full copy at %d", ErrDamaged, g.getPath(g.directory), log.firstTimestamp, manifest.Timestamp)
 		}
 		if err == nil {
 			return backupSets[index:], manifest, nil
@@ -138,8 +142,8 @@ func findChain(backupSets []*backupSet, copyNumber int) ([]*backupSet, *Manifest
 }
 
 // OpenBefore returns the last intact restore point that has no transaction invoked after until, however old it is.
-func OpenBefore(directory string, until time.Time) (*Backup, error) {
-	return openLocked(directory, func(backupSets []*backupSet) (*Backup, error) {
+func OpenBefore(ctx context.Context, location Location, until time.Time) (*Backup, error) {
+	return openPinned(ctx, location, func(_ *archive, backupSets []*backupSet) (*Backup, error) {
 		opened, _, err := openPrevious(backupSets, until)
 		return opened, err
 	})
@@ -147,10 +151,10 @@ func OpenBefore(directory string, until time.Time) (*Backup, error) {
 
 // OpenAt is OpenBefore, but refuses a time that is after the last restore point, or in a gap between two.
 // The exact time at which a full copy was completed selects that copy.
-func OpenAt(directory string, until time.Time) (*Backup, error) {
-	return openLocked(directory, func(backupSets []*backupSet) (*Backup, error) {
+func OpenAt(ctx context.Context, location Location, until time.Time) (*Backup, error) {
+	return openPinned(ctx, location, func(_ *archive, backupSets []*backupSet) (*Backup, error) {
 		for _, g := range backupSets {
-			if manifest, err := readManifest(g.directory); err == nil && !until.IsZero() && manifest.CompletedAt.Equal(until) {
+			if manifest, err := g.loadManifest(); err == nil && !until.IsZero() && manifest.CompletedAt.Equal(until) {
 				return openCopy(g)
 			}
 		}
@@ -174,7 +178,7 @@ var ErrGap = errors.New("a gap of the backup")
 func openPrevious(backupSets []*backupSet, until time.Time) (_ *Backup, nextTime time.Time, _ error) {
 	// The heads spare the reading of all later logs.
 	if index := slices.IndexFunc(backupSets, func(g *backupSet) bool {
-		durable, err := readHead(g.directory)
+		durable, err := g.loadHead()
 		return err == nil && durable.LastPoint.End.After(until) && !durable.LastPoint.IsProlonged() && g.loadLog().damage == nil
 	}); index >= 0 {
 		backupSets = backupSets[:index+1]

@@ -49,9 +49,8 @@ func (r *Replay) Close() error { return r.runs.file.Close() }
 // visited concurrently.
 func (r *Replay) VisitShard(ctx context.Context, shard keyspace.ShardID, visit func(wire.StoredRow) error) error {
 	var sources []merge.Source[wire.StoredRow]
-	summaries := r.backup.Manifest.Shards
-	for _, source := range r.runs.shardMap.FindOverlappingShards(shard, keyspace.Map{ShardCount: len(summaries)}) {
-		reader, err := openShardFile(getShardPath(r.backup.chain[0].directory, source), summaries[source])
+	for _, source := range r.runs.shardMap.FindOverlappingShards(shard, keyspace.Map{ShardCount: len(r.backup.Manifest.Shards)}) {
+		reader, err := r.backup.chain[0].openShard(ctx, r.backup.Manifest, source)
 		if err != nil {
 			return err
 		}

@@ -36,16 +36,16 @@ func requireNoError(t *testing.T, err error) {
 }
 
 func openFixture(t *testing.T) *backup.Backup {
-	opened, err := backup.Open(fixtureDirectory)
+	opened, err := backup.Open(t.Context(), backup.Location{Path: fixtureDirectory})
 	requireNoError(t, err)
 	return opened
 }
 
 func createBackup(t *testing.T, source *clusterfile.Config) *backup.Backup {
 	directory := filepath.Join(t.TempDir(), "backup")
-	_, err := backup.Create(t.Context(), source, directory, backup.Options{})
+	_, err := backup.Create(t.Context(), source, backup.Location{Path: directory}, backup.Options{})
 	requireNoError(t, err)
-	opened, err := backup.Open(directory)
+	opened, err := backup.Open(t.Context(), backup.Location{Path: directory})
 	requireNoError(t, err)
 	return opened
 }
@@ -144,9 +144,9 @@ func TestBackupOfRestoredClusterKeepsEarliestRestorePoint(t *testing.T) {
 	restorePoint := time.Date(2020, 1, 2, 3, 4, 5, 0, time.UTC)
 	edited := *source
 	edited.RestorePoint = restorePoint
-	_, err := backup.Create(t.Context(), &edited, directory, backup.Options{})
+	_, err := backup.Create(t.Context(), &edited, backup.Location{Path: directory}, backup.Options{})
 	requireNoError(t, err)
-	opened, err := backup.Open(directory)
+	opened, err := backup.Open(t.Context(), backup.Location{Path: directory})
 	requireNoError(t, err)
 	config := startRestored(t, opened, 2).GetConfig()
 	if !config.RestorePoint.Equal(restorePoint) {
@@ -206,7 +206,7 @@ func TestRestoreIsOfflineAndPrivate(t *testing.T) {
 func TestRestoreRefusesRowsInTheFileOfAnotherShard(t *testing.T) {
 	directory := t.TempDir()
 	requireNoError(t, os.CopyFS(directory, os.DirFS(fixtureDirectory)))
-	opened, err := backup.Open(directory)
+	opened, err := backup.Open(t.Context(), backup.Location{Path: directory})
 	requireNoError(t, err)
 	first, last := filepath.Join(directory, "shard-0000.rows.zst"), filepath.Join(directory, "shard-0002.rows.zst")
 	requireNoError(t, errors.Join(os.Remove(last), os.Link(first, last)))

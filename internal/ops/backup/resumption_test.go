@@ -28,7 +28,7 @@ func followUntilPoint(t *testing.T, source *clusterfile.Config, directory string
 			cancel()
 		}
 	}
-	if err := backup.Follow(ctx, source, directory, options); !errors.Is(err, context.Canceled) {
+	if err := backup.Follow(ctx, source, backup.Location{Path: directory}, options); !errors.Is(err, context.Canceled) {
 		t.Fatalf("the follower ended with %v, expected a restore point", err)
 	}
 }
@@ -44,13 +44,13 @@ func TestFollowerContinuesAfterItsHeadIsDamaged(t *testing.T) {
 		requireNoError(t, errors.Join(err, os.WriteFile(path, []byte(strings.Replace(string(content), `"byte_count": `, `"byte_count": 1`, 1)), 0o600)))
 		other := *source
 		other.ClusterID++
-		if err := backup.Follow(t.Context(), &other, directory, backup.FollowOptions{}); err == nil || !strings.Contains(err.Error(), "is a backup of cluster") {
+		if err := backup.Follow(t.Context(), &other, backup.Location{Path: directory}, backup.FollowOptions{}); err == nil || !strings.Contains(err.Error(), "is a backup of cluster") {
 			t.Errorf("the follower of another cluster ended with %v, expected a refusal", err)
 		}
 		commitRound(t, c, round)
 		followUntilPoint(t, source, directory, backup.FollowOptions{})
 	}
-	opened, err := backup.Open(directory)
+	opened, err := backup.Open(t.Context(), backup.Location{Path: directory})
 	requireNoError(t, err)
 	requireRestoredState(t, opened, 1, describeState(t, c))
 	if feeds, err := c.ListFeeds(t.Context()); err != nil || len(feeds) != 1 {
@@ -98,7 +98,7 @@ func TestBackupRefusesTheEmptyDirectoryOfAStartingFollower(t *testing.T) {
 	unlock, err := fileutil.LockDirectory(directory, 0o700)
 	requireNoError(t, err)
 	defer unlock()
-	if _, err := backup.Create(t.Context(), clustertest.Start(t, 1).GetConfig(), directory, backup.Options{}); err == nil || !strings.Contains(err.Error(), "another command") {
+	if _, err := backup.Create(t.Context(), clustertest.Start(t, 1).GetConfig(), backup.Location{Path: directory}, backup.Options{}); err == nil || !strings.Contains(err.Error(), "another command") {
 		t.Errorf("error %v, expected a refusal", err)
 	}
 }

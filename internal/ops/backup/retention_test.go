@@ -40,10 +40,10 @@ func TestExpiredIDCannotCommitAgainAfterRestore(t *testing.T) {
 		}
 	}
 	directory := filepath.Join(t.TempDir(), "backup")
-	if _, err := backup.Create(t.Context(), source, directory, backup.Options{}); err != nil {
+	if _, err := backup.Create(t.Context(), source, backup.Location{Path: directory}, backup.Options{}); err != nil {
 		t.Fatal(err)
 	}
-	opened, err := backup.Open(directory)
+	opened, err := backup.Open(t.Context(), backup.Location{Path: directory})
 	if err != nil || opened.Manifest.GetTotals().OutcomeCount != 1 {
 		t.Fatalf("backup %+v, error %v; expected one outcome", opened, err)
 	}

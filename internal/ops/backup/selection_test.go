@@ -1,12 +1,20 @@
 package backup
 
 import (
+	"context"
 	"errors"
+	"math"
 	"os"
+	"path"
 	"path/filepath"
+	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
+
+	"github.com/puckett-rail/puckett/internal/base/fileutil"
+	"github.com/puckett-rail/puckett/internal/ops/objectstore"
 )
 
 // The backups of this file have no rows, and each timestamp is also the second in which it was taken.
@@ -27,22 +35,29 @@ func requireSuccess(t *testing.T, errs ...error) {
 
 // writeTestBackupSet writes a log with one frame for each of points, and a full copy unless copyTimestamp is 0.
 // The copy takes a second and a half.
-func writeTestBackupSet(t *testing.T, directory string, number int, copyTimestamp, firstTimestamp uint64, points ...loggedPoint) *backupSet {
-	g := newBackupSet(directory, number)
+func writeTestBackupSet(t *testing.T, directory string, number int, copyTimestamp, firstTimestamp uint64, points ...loggedPoint) (setDirectory string) {
+	a, err := openForWriting(t.Context(), Location{Path: directory}, 1)
+	requireSuccess(t, err)
+	defer a.lock.Release()
+	f, g := follower{archive: a}, a.newBackupSet(number)
 	encoder, err := newFrameEncoder(firstTimestamp)
-	requireSuccess(t, err, os.MkdirAll(g.directory, directoryMode))
+	requireSuccess(t, err, f.saveDescriptors(t.Context(), number))
 	var log []byte
 	for _, point := range points {
 		log = append(log, encoder.encodeFrame(nil, point.Timestamp, []loggedPoint{point})...)
 	}
 	durable := head{FeedName: "backup-aaaaaaaa", Cursor: "cursor", ByteCount: int64(len(log)), LastPoint: points[len(points)-1].RestorePoint}
-	requireSuccess(t, os.WriteFile(filepath.Join(g.directory, changeLogName), log, fileMode), writeHead(g.directory, durable))
+	durable.addWriter(generateWriterID(), 0)
+	_, logErr := g.writeObject(t.Context(), g.getObjectName(segment{writerID: durable.getLastWriterID(), end: durable.ByteCount}.getName()), log, objectstore.Absent)
+	_, headErr := g.writeHead(t.Context(), durable, objectstore.Absent)
+	requireSuccess(t, logErr, headErr)
 	if start := getTestTime(copyTimestamp); copyTimestamp != 0 {
 		manifest := Manifest{FormatVersion: formatVersion, Timestamp: copyTimestamp, CreatedAt: start, CompletedAt: start.Add(1500 * time.Millisecond)}
 		manifest.ClusterID = 1
-		requireSuccess(t, writeManifest(g.directory, &manifest))
+		_, err := g.writeManifest(t.Context(), &manifest)
+		requireSuccess(t, err)
 	}
-	return g
+	return g.getPath(g.directory)
 }
 
 // requireSelection opens the last state if until is zero. An expectedTimestamp of 0 requires an error with expectedText.
@@ -50,9 +65,9 @@ func requireSelection(t *testing.T, directory string, until time.Time, expectedT
 	t.Helper()
 	open := Open
 	if !until.IsZero() {
-		open = func(directory string) (*Backup, error) { return OpenAt(directory, until) }
+		open = func(ctx context.Context, location Location) (*Backup, error) { return OpenAt(ctx, location, until) }
 	}
-	opened, err := open(directory)
+	opened, err := open(t.Context(), Location{Path: directory})
 	if err != nil {
 		if expectedTimestamp != 0 || !strings.Contains(err.Error(), expectedText) {
 			t.Errorf("error %q, expected timestamp %d or an error with %q", err, expectedTimestamp, expectedText)
@@ -68,12 +83,12 @@ func requireSelection(t *testing.T, directory string, until time.Time, expectedT
 func TestFullCopyAfterTheLastPointIsSelected(t *testing.T) {
 	directory := t.TempDir()
 	writeTestBackupSet(t, directory, 0, 10, 10, newTestPoint(12, 0))
-	g := writeTestBackupSet(t, directory, 1, 50, 12, newTestPoint(13, 0))
+	setDirectory := writeTestBackupSet(t, directory, 1, 50, 12, newTestPoint(13, 0))
 	requireSelection(t, directory, time.Time{}, 50, "")
 	writeTestBackupSet(t, directory, 2, 0, 13, newTestPoint(14, 0))
 	requireSelection(t, directory, time.Time{}, 50, "")
 
-	requireSuccess(t, os.Truncate(filepath.Join(g.directory, manifestName), 1))
+	requireSuccess(t, os.Truncate(filepath.Join(setDirectory, manifestName), 1))
 	lastPoint := newTestPoint(14, 0)
 	requireSelection(t, directory, time.Time{}, 0, "the last intact restore point is --until "+FormatTime(lastPoint.End))
 	requireSelection(t, directory, lastPoint.End, 14, "")
@@ -82,8 +97,9 @@ func TestFullCopyAfterTheLastPointIsSelected(t *testing.T) {
 func TestIntactCopyBesideADamagedLogIsNamedAndRestorable(t *testing.T) {
 	directory := t.TempDir()
 	writeTestBackupSet(t, directory, 0, 10, 10, newTestPoint(12, 0))
-	g := writeTestBackupSet(t, directory, 1, 50, 50, newTestPoint(52, 1))
-	requireSuccess(t, os.Truncate(filepath.Join(g.directory, changeLogName), 1))
+	setDirectory := writeTestBackupSet(t, directory, 1, 50, 50, newTestPoint(52, 1))
+	paths, err := filepath.Glob(filepath.Join(setDirectory, "changes-*.log"))
+	requireSuccess(t, err, os.Truncate(paths[0], 1))
 	completionTime := getTestTime(50).Add(1500 * time.Millisecond)
 	requireSelection(t, directory, time.Time{}, 0, "which is --until "+FormatTime(completionTime))
 	requireSelection(t, directory, completionTime, 50, "")
@@ -96,7 +112,7 @@ func TestNoTimeSelectsAProlongedPoint(t *testing.T) {
 	requireSelection(t, directory, time.Time{}, 13, "")
 	writeTestBackupSet(t, directory, 1, 0, 13, last)
 	requireSelection(t, directory, prolonged.End, 0, "the nearest restore points are "+FormatTime(first.End)+" and "+FormatTime(last.End))
-	if report, err := Verify(directory); err != nil || len(report.Ranges) != 2 || !report.Ranges[1].First.Equal(last.End) {
+	if report, err := Verify(t.Context(), Location{Path: directory}); err != nil || len(report.Ranges) != 2 || !report.Ranges[1].First.Equal(last.End) {
 		t.Errorf("report %+v and error %v, expected a gap that ends at %v", report, err, last.End)
 	}
 }
@@ -110,11 +126,11 @@ func TestGapStartsAtTheStartOfAPoint(t *testing.T) {
 
 func TestSingleBackupSetHasOnlyThePointsAfterItsCopy(t *testing.T) {
 	beforeCut, duringCopy, afterCopy := newTestPoint(49, 2), newTestPoint(51, 2), newTestPoint(52, 3)
-	directory := writeTestBackupSet(t, t.TempDir(), 3, 50, 48, beforeCut, duringCopy, afterCopy).directory
+	directory := writeTestBackupSet(t, t.TempDir(), 3, 50, 48, beforeCut, duringCopy, afterCopy)
 	requireSelection(t, directory, beforeCut.End, 0, "before the first restore point")
 	requireSelection(t, directory, duringCopy.End, 0, "before the first restore point")
 	requireSelection(t, directory, afterCopy.End, 52, "")
-	if report, err := Verify(directory); err != nil || report.Damage != nil || len(report.Ranges) != 1 || report.Ranges[0].PointCount != 1 {
+	if report, err := Verify(t.Context(), Location{Path: directory}); err != nil || report.Damage != nil || len(report.Ranges) != 1 || report.Ranges[0].PointCount != 1 {
 		t.Errorf("report %+v and error %v, expected one restore point and no damage", report, err)
 	}
 }
@@ -122,27 +138,87 @@ func TestSingleBackupSetHasOnlyThePointsAfterItsCopy(t *testing.T) {
 func TestPruningWaitsForReaders(t *testing.T) {
 	directory := t.TempDir()
 	writeTestBackupSet(t, directory, 0, 10, 10, newTestPoint(12, 0))
-	opened, err := Open(directory)
+	opened, err := Open(t.Context(), Location{Path: directory})
 	writeTestBackupSet(t, directory, 1, 20, 12, newTestPoint(22, 1))
 	writeTestBackupSet(t, directory, 2, 30, 22, newTestPoint(32, 2))
-	f := follower{directory: directory}
-	requireSuccess(t, err, f.pruneBackupSets())
+	requireSuccess(t, err)
+	f := openTestFollower(t, directory)
+	requireSuccess(t, f.pruneBackupSets(t.Context()))
 	requireSelection(t, directory, newTestPoint(12, 0).End, 12, "")
 	opened.Close()
-	remaining, err := deleteBackupSets(f.obsolete)
-	backupSets, listErr := listBackupSets(directory)
-	if requireSuccess(t, err, listErr); len(remaining) != 0 || len(backupSets) != 1 {
-		t.Errorf("%d obsolete generations of %d remain, expected 0 of 1", len(remaining), len(backupSets))
+	requireSuccess(t, f.deleteObsoleteSets(t.Context()))
+	requireEntries(t, directory, descriptorName, "generation-000002")
+}
+
+func openTestFollower(t *testing.T, directory string) *follower {
+	a, err := openForWriting(t.Context(), Location{Path: directory}, 1)
+	requireSuccess(t, err)
+	t.Cleanup(a.lock.Release)
+	return &follower{archive: a}
+}
+
+func requireEntries(t *testing.T, directory string, expected ...string) {
+	t.Helper()
+	if names, err := fileutil.ListEntries(directory); !slices.Equal(names, expected) {
+		t.Errorf("%s has %q with error %v, expected %q", directory, names, err, expected)
 	}
 }
 
-// A new file, or a longer one, would need a free block.
-func TestPrunedMarkNeedsNoFreeSpace(t *testing.T) {
-	g := writeTestBackupSet(t, t.TempDir(), 0, 10, 10, newTestPoint(12, 0))
-	before, err := os.Stat(filepath.Join(g.directory, headName))
-	requireSuccess(t, err, markPruned(g.directory))
-	after, err := os.Stat(filepath.Join(g.directory, headName))
-	if requireSuccess(t, err); !os.SameFile(before, after) || before.Size() != after.Size() || !g.isUnused() {
-		t.Errorf("the head changed from %+v to %+v, expected a pruned head in the same blocks", before, after)
+// fullStore refuses an object of at least minRefusedBytes until a manifest is deleted, and fails after deletionLimit deletions.
+type fullStore struct {
+	objectstore.Store
+	minRefusedBytes, deletionLimit int
+}
+
+func (s *fullStore) Put(ctx context.Context, name string, content []byte, expected objectstore.Version) (objectstore.Version, error) {
+	if len(content) >= s.minRefusedBytes {
+		return objectstore.Absent, syscall.ENOSPC
+	}
+	return s.Store.Put(ctx, name, content, expected)
+}
+
+func (s *fullStore) Delete(ctx context.Context, names ...string) error {
+	for _, name := range names {
+		if s.deletionLimit--; s.deletionLimit < 0 {
+			return syscall.EIO
+		}
+		if err := s.Store.Delete(ctx, name); err != nil {
+			return err
+		}
+		if path.Base(name) == manifestName {
+			s.minRefusedBytes = 1
+		}
+	}
+	return nil
+}
+
+func writeThreeBackupSets(t *testing.T) (directory string) {
+	directory = t.TempDir()
+	writeTestBackupSet(t, directory, 0, 10, 10, newTestPoint(12, 0))
+	writeTestBackupSet(t, directory, 1, 20, 12, newTestPoint(22, 1))
+	writeTestBackupSet(t, directory, 2, 30, 22, newTestPoint(32, 2))
+	return directory
+}
+
+func TestPruningNeedsNoFreeSpace(t *testing.T) {
+	directory := writeThreeBackupSets(t)
+	f := openTestFollower(t, directory)
+	f.store = &fullStore{Store: f.store, deletionLimit: math.MaxInt}
+	requireSuccess(t, f.pruneBackupSets(t.Context()))
+	requireEntries(t, directory, descriptorName, "generation-000002")
+}
+
+func TestInterruptedPruningIsNoDamage(t *testing.T) {
+	for deletionLimit, isComplete := 0, false; !isComplete; deletionLimit++ {
+		directory := writeThreeBackupSets(t)
+		f := openTestFollower(t, directory)
+		store := f.store
+		f.store = &fullStore{Store: store, minRefusedBytes: 1, deletionLimit: deletionLimit}
+		isComplete = f.pruneBackupSets(t.Context()) == nil
+		report, err := Verify(t.Context(), Location{Path: directory})
+		requireSuccess(t, err)
+		f.store = store
+		requireSuccess(t, report.Damage, f.pruneBackupSets(t.Context()))
+		requireEntries(t, directory, descriptorName, "generation-000002")
 	}
 }

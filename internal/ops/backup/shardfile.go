@@ -2,14 +2,13 @@ package backup
 
 import (
 	"bufio"
-	"crypto/sha256"
+	"bytes"
+	"cmp"
+	"context"
 	"encoding/binary"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
-	"os"
 	"strings"
 
 	"github.com/klauspost/compress/zstd"
@@ -20,24 +19,27 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
-// A shard file is a zstd stream of length-prefixed pages. A page is a sequence of length-prefixed
+// Each part of a shard is a zstd stream of length-prefixed pages. A page is a sequence of length-prefixed
 // keys and values in the stored format, in key order.
 
 // compressionWindowBytes limits the memory of each of the concurrent encoders and decoders.
 const compressionWindowBytes = 256 << 10
 
-// writeShardFile creates a synced file from the pages that produce passes to writePage.
-func writeShardFile(path string, produce func(writePage func([]wire.StoredRow) error) error) (summary ShardSummary, err error) {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, fileMode)
+// writeShardParts stores the pages that produce passes to writePage.
+func writeShardParts(ctx context.Context, writer *partWriter, produce func(writePage func([]wire.StoredRow) error) error) (summary ShardSummary, _ error) {
+	// content is nil between two parts.
+	var content *bytes.Buffer
+	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(compressionWindowBytes))
 	if err != nil {
 		return summary, err
 	}
-	defer func() { err = errors.Join(err, file.Close()) }()
-	digest := sha256.New()
-	encoder, err := zstd.NewWriter(io.MultiWriter(file, digest), zstd.WithEncoderLevel(zstd.SpeedFastest),
-		zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(compressionWindowBytes))
-	if err != nil {
-		return summary, err
+	finishPart := func() error {
+		if err := encoder.Close(); err != nil {
+			return err
+		}
+		part := content.Bytes()
+		summary.ByteCount, content = summary.ByteCount+int64(len(part)), nil
+		return writer.writePart(ctx, part)
 	}
 	var page, frame []byte
 	err = produce(func(rows []wire.StoredRow) error {
@@ -51,64 +53,48 @@ func writeShardFile(path string, produce func(writePage func([]wire.StoredRow) e
 			}
 		}
 		frame = codec.AppendBytes(frame[:0], page)
+		if content == nil {
+			content = new(bytes.Buffer)
+			encoder.Reset(content)
+		}
 		_, err := encoder.Write(frame)
-		return err
+		if err := cmp.Or(err, encoder.Flush()); err != nil || content.Len() < writer.partBytes {
+			return err
+		}
+		return finishPart()
 	})
-	if err := errors.Join(err, encoder.Close()); err != nil {
-		return summary, err
+	if err == nil && content != nil {
+		err = finishPart()
 	}
-	summary.SHA256 = hex.EncodeToString(digest.Sum(nil))
-	if summary.ByteCount, err = file.Seek(0, io.SeekCurrent); err != nil {
-		return summary, err
-	}
-	return summary, file.Sync()
+	summary.Parts = writer.parts
+	return summary, err
 }
 
-func verifyShardFile(path string, expected ShardSummary) error {
-	file, err := os.Open(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%w: %s is missing", ErrDamaged, path)
-	} else if err != nil {
-		return err
-	}
-	defer file.Close()
-	digest := sha256.New()
-	byteCount, err := io.Copy(digest, file)
-	switch {
-	case err != nil:
-		return err
-	case byteCount != expected.ByteCount:
-		return fmt.Errorf("%w: %s has %d bytes, expected %d", ErrDamaged, path, byteCount, expected.ByteCount)
-	case hex.EncodeToString(digest.Sum(nil)) != expected.SHA256:
-		return fmt.Errorf("%w: %s does not match its SHA-256 in the manifest", ErrDamaged, path)
-	}
-	return nil
-}
-
-// shardReader reads the pages of one shard file. It must be closed.
+// shardReader reads the pages of one shard. It must be closed.
 type shardReader struct {
-	file    *os.File
-	decoder *zstd.Decoder
-	input   *bufio.Reader
-	page    []byte
-	rows    []wire.StoredRow
+	description string
+	parts       io.ReadCloser
+	decoder     *zstd.Decoder
+	input       *bufio.Reader
+	page        []byte
+	rows        []wire.StoredRow
 	// remainingCount is the number of rows that the manifest lists and that are unread.
 	remainingCount int
 }
 
-func openShardFile(path string, expected ShardSummary) (*shardReader, error) {
-	file, err := os.Open(path)
+func (g *backupSet) openShard(ctx context.Context, manifest *Manifest, shard keyspace.ShardID) (*shardReader, error) {
+	parts := g.openParts(ctx, manifest.getShardParts(shard))
+	decoder, err := zstd.NewReader(parts, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(compressionWindowBytes))
 	if err != nil {
-		return nil, err
+		return nil, errors.Join(err, parts.Close())
 	}
-	decoder, err := zstd.NewReader(file, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(compressionWindowBytes))
-	if err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return &shardReader{file: file, decoder: decoder, input: bufio.NewReader(decoder), remainingCount: expected.RowCount + expected.OutcomeCount}, nil
+	return &shardReader{
+		description: fmt.Sprintf("shard %d in %s", shard, g.getPath(g.directory)), parts: parts, decoder: decoder, input: bufio.NewReader(decoder),
+		remainingCount: manifest.Shards[shard].RowCount + manifest.Shards[shard].OutcomeCount,
+	}, nil
 }
 
-// readRows returns the next page that has rows, or none at the end of the file. They are valid
+// readRows returns the next page that has rows, or none at the end of the shard. They are valid
 // until the next call.
 func (r *shardReader) readRows() (_ []wire.StoredRow, err error) {
 	for r.rows = r.rows[:0]; len(r.rows) == 0; r.remainingCount -= len(r.rows) {
@@ -116,7 +102,7 @@ func (r *shardReader) readRows() (_ []wire.StoredRow, err error) {
 		if errors.Is(err, io.EOF) && r.remainingCount == 0 {
 			return nil, nil
 		} else if err != nil {
-			return nil, fmt.Errorf("%w: %s, with %d rows unread: %w", ErrDamaged, r.file.Name(), r.remainingCount, err)
+			return nil, wrapDamage(fmt.Sprintf("%s, with %d rows unread", r.description, r.remainingCount), err)
 		}
 	}
 	return r.rows, nil
@@ -124,7 +110,7 @@ func (r *shardReader) readRows() (_ []wire.StoredRow, err error) {
 
 func (r *shardReader) close() {
 	r.decoder.Close()
-	_ = r.file.Close() // The file was only read.
+	_ = r.parts.Close() // They were only read.
 }
 
 // readPage is readPairs, and checks that each value can be decoded.
@@ -153,8 +139,8 @@ func readPairs(input *bufio.Reader, page []byte, rows []wire.StoredRow) ([]byte,
 		return nil, nil, fmt.Errorf("page has %d bytes, the limit is %d", length, wire.MaxMessageBytes)
 	}
 	page, rows = codec.Resize(page, int(length)), rows[:0]
-	if _, err := io.ReadFull(input, page); err != nil {
-		return nil, nil, fmt.Errorf("read page of %d bytes: %s", length, err.Error())
+	if err := readExactly(input, page); err != nil {
+		return nil, nil, fmt.Errorf("read page of %d bytes: %w", length, err)
 	}
 	r := codec.NewReader(page)
 	for r.HasMore() {

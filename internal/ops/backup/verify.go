@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -31,16 +32,21 @@ type PointRange struct {
 	PointCount  int
 }
 
-// Verify checks every file of the backup in directory. It fails if nothing can be restored.
-func Verify(directory string) (*Report, error) {
-	backupSets, unlock, err := lockBackupSets(directory)
+// Verify checks every object of the backup at location. It fails if nothing can be restored.
+func Verify(ctx context.Context, location Location) (report *Report, _ error) {
+	a, unpin, err := openForReading(ctx, location)
 	if err != nil {
 		return nil, err
 	}
-	defer unlock()
-	report := verifyBackupSets(backupSets)
-	if len(report.Copies) == 0 {
-		_, err := openLastState(directory, backupSets)
+	defer unpin()
+	err = a.inspectBackupSets(ctx, func(backupSets []*backupSet) (err error) {
+		backupSets = omitUnused(backupSets)
+		if report = verifyBackupSets(backupSets); len(report.Copies) == 0 {
+			_, err = a.openLastState(backupSets)
+		}
+		return err
+	})
+	if err != nil {
 		return nil, err
 	}
 	return report, nil
@@ -50,7 +56,9 @@ func verifyBackupSets(backupSets []*backupSet) *Report {
 	report := &Report{}
 	for index, g := range backupSets {
 		if manifest, err := g.loadCopy(); err == nil {
-			report.Copies = append(report.Copies, manifest)
+			if report.Copies = append(report.Copies, manifest); manifest.FormatVersion >= 5 {
+				report.addDamage(g.checkDescriptor())
+			}
 		} else if g.hasManifest() {
 			report.addDamage(err)
 		}

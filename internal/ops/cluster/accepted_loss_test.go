@@ -128,7 +128,7 @@ func TestContinuousBackupSurvivesTheLossOfItsFeedButNotItsDeletion(t *testing.T)
 		ctx, cancel := context.WithCancel(newContext(t))
 		defer cancel()
 		start := time.Now()
-		err := backup.Follow(ctx, i.config, directory, backup.FollowOptions{
+		err := backup.Follow(ctx, i.config, backup.Location{Path: directory}, backup.FollowOptions{
 			OnStart: func(name string) { feedName = name },
 			OnRestorePoint: func(point backup.RestorePoint) {
 				if point.Start.After(start) {

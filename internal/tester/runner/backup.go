@@ -45,7 +45,7 @@ func (r *run) runBackups(ctx context.Context, waitUntilAnswered func()) (err err
 	}
 	waitUntilAnswered()
 	for index, invoked := range invocationTimes {
-		opened, err := backup.Open(getDirectory(index))
+		opened, err := backup.Open(ctx, backup.Location{Path: getDirectory(index)})
 		if err == nil {
 			err = r.recordBackup(ctx, opened, history.Backup{Invoked: invoked})
 		}
@@ -65,7 +65,7 @@ func (r *run) createBackup(ctx context.Context, directory string) (time.Duration
 		r.logger.Printf("backup attempt %d, from %.1f s, failed: %v", attemptCount, attemptTime.Seconds(), cause)
 		attemptCount, attemptTime = attemptCount+1, r.clock.getElapsed()
 	}}
-	manifest, err := backup.Create(ctx, r.supervisor.GetConfig(), directory, options)
+	manifest, err := backup.Create(ctx, r.supervisor.GetConfig(), backup.Location{Path: directory}, options)
 	if err != nil {
 		return 0, err
 	}

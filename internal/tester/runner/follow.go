@@ -80,7 +80,7 @@ func (r *run) runWithContinuousBackup(ctx context.Context, action func(context.C
 // on the run's clock. The start time that the backup claims can only tighten the lower one.
 func (r *run) recordRestorePoint(ctx context.Context, directory string, restoreTime time.Duration) error {
 	until, minStartTime := r.clock.origin.Add(restoreTime), restoreTime-maxRestorePointAge
-	opened, err := backup.OpenAt(directory, until)
+	opened, err := backup.OpenAt(ctx, backup.Location{Path: directory}, until)
 	if err != nil {
 		if errors.Is(err, backup.ErrGap) && r.canFaultExplainGap(restoreTime) {
 			r.addNote(fmt.Sprintf("a restore at %v is refused, so the preceding restore point is checked: %v", restoreTime, err))
@@ -89,7 +89,7 @@ func (r *run) recordRestorePoint(ctx context.Context, directory string, restoreT
 		}
 		// The point before a gap has no promised age.
 		minStartTime = math.MinInt64
-		if opened, err = backup.OpenBefore(directory, until); err != nil {
+		if opened, err = backup.OpenBefore(ctx, backup.Location{Path: directory}, until); err != nil {
 			return err
 		}
 	}
@@ -110,7 +110,7 @@ func (r *run) followBackup(ctx context.Context, directory string, action func(co
 	group, groupContext := errgroup.WithContext(ctx)
 	following, stopFollowing := context.WithCancel(groupContext)
 	group.Go(func() error {
-		if err := backup.Follow(following, r.supervisor.GetConfig(), directory, options); following.Err() == nil {
+		if err := backup.Follow(following, r.supervisor.GetConfig(), backup.Location{Path: directory}, options); following.Err() == nil {
 			return fmt.Errorf("continuous backup: %w", err)
 		}
 		return nil

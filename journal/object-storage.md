@@ -1,0 +1,49 @@
+# Backups in object storage
+
+A backup was a directory with one file for each shard, a log that grew by appends, and `flock`. `zstd -dc` showed the riders' addresses.
+An object cannot be appended to, renamed or locked. Directories now use the same layout as buckets, so that one implementation has all the tests.
+
+## The log
+
+| Option | Result |
+|---|---|
+| One object a second | 86,400 objects a day to list and read, even on an idle cluster. |
+| Rewrite the last object until it is full | Uploads each byte up to 256 times. |
+| **Short segments, replaced by a long one** at 4 MiB or 256 segments | 340 objects a day when idle, and one for each 4 MiB when busy. No byte is uploaded more than twice. Chosen. |
+
+The name of a segment has its byte range, so a long segment and the short ones that it replaces are interchangeable, and a reader that misses one lists again.
+The log of format 4 is simply the first range, which made its continuation free. Up to eight segments upload at once, and one head then commits all finished ones.
+
+The last segment could define the end of the log, which would save one request a second. But a missing last segment would then be a silently older restore.
+
+## One writer
+
+A lease alone fails when its holder pauses. So it only gives a second command a clear refusal, and safety has three other parts:
+
+- A head changes only by a conditional write, and a new writer first rewrites it.
+- Segments and parts have their writer in the name, so a late upload overwrites nothing. The head says which writer has which range.
+- A writer closes a head before it creates the next backup set. Without that, a writer that paused between its last commit and the rotation would continue in a second log.
+
+One catalog object for the whole backup would be simpler, but its damage would lose every restore point, and a generation could not be restored alone.
+The next writer times the lease on its own clock, so no clocks need to agree. A conditional write whose response is lost conflicts with its own retry, so a conflict compares the stored content.
+
+## Full copies
+
+Multipart uploads leave hidden parts after a crash, and can fail inside a response with status 200. A shard is instead a list of parts of up to 8 MiB, each a complete zstd stream with its SHA-256 in the manifest.
+Every request can be repeated from memory. Other hosts can upload a shard's parts under their own names, and a host can restore its shards from their parts alone, with no other format.
+
+## Errors
+
+The selection of a restore point falls back from damaged copies and logs. A 403 must not look like damage, and checking that at each fallback would miss one.
+So a failed request cancels the whole inspection. A test fails each request of a restore in turn.
+
+minio-go takes a status 200 with an error document for a stored object, sends unsigned requests if it finds no credentials, ignores `AWS_EC2_METADATA_DISABLED`, and ends a listing
+without an error when its context ends. `ops/objectstore` corrects each.
+
+## Libraries
+
+minio-go and Tink add 4.9 MB to a binary of 51.6 MB, which all processes of a machine share, and 0.45 MB of allocations at start-up to 1.86 MB.
+The AWS SDK was not measured, because a module that its configuration package needs was unavailable. It would add role chains, and regions and endpoints from profiles.
+
+age has no associated data, so it cannot bind an object to its name, and its only symmetric mode runs scrypt for each object. Tink's streaming AEAD takes a raw key,
+and derives a key for each object from a salt, the backup's ID and the name. It cannot detect that a whole backup was replaced by an earlier state of itself.
