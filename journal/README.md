@@ -45,6 +45,7 @@ The [manual](../docs/architecture.md) describes the present.
 | [full-release](full-release.md) | Reads, holds and an audit together: a saturated generator, exact reads under overload, and expiries |
 | [change-feed](change-feed.md) | Feeds and continuous backup |
 | [import-and-restore](import-and-restore.md) | Bulk load, import and restore |
+| [object-storage](object-storage.md) | Encrypted backups in S3, and their layout |
 | [min-timestamp](min-timestamp.md) | Limits on a caller's `min_timestamp` |
 
 ## Replication and failures
