@@ -23,7 +23,12 @@ func openMonitor(directory string) (*monitor.Monitor, error) {
 	}
 	credentials, err := config.LoadClientCredentials()
 	if err != nil {
-		return nil, err
+		// A host that has joined has the node key, but no token.
+		own, nodeErr := config.LoadNodeCredentials(nil)
+		if nodeErr != nil || !agent.IsManaged(directory) {
+			return nil, err
+		}
+		credentials = &own.Credentials
 	}
 	return monitor.New(config, credentials), nil
 }

@@ -66,9 +66,9 @@ type agent struct {
 	applyMutex              sync.Mutex
 	processes               processTable
 	hasInstalledCredentials atomic.Bool
-	// nextPeer and isCatalogDown belong to refreshDocument.
-	nextPeer      int
-	isCatalogDown bool
+	// The next fields belong to refreshDocument. outageTime is zero while the catalog answers.
+	nextPeer   int
+	outageTime time.Time
 
 	deletedInstances atomic.Pointer[[]catalog.InstanceID]
 	// report is nil unless this agent runs the controller.

@@ -61,11 +61,14 @@ func TestAdoptionRestartsNoNodeAndAgentsRestartKilledOnes(t *testing.T) {
 		expectError(t, err, "an agent is running")
 	}
 	c.expectFailure("start its nodes with 'puckett agent", "up")
+	c.expectFailure("is no host's directory", "down")
+	_, err := runPuckett(t, "agent", c.directory)
+	expectError(t, err, "is no host's directory")
 	first.killAgent()
 	if output, err := runPuckett(t, "cluster", "down", first.directory); err != nil || !strings.Contains(output, "Stopped 3 nodes") {
 		t.Errorf("down ended with %v and %q, expected it to stop 2 nodes and that of the catalog", err, output)
 	}
-	_, err := runPuckett(t, "agent", first.directory, "--host", "127.0.0.2")
+	_, err = runPuckett(t, "agent", first.directory, "--host", "127.0.0.2")
 	expectError(t, err, "can be that of 127.0.0.1, and 0 of those match")
 }
 
@@ -218,6 +221,7 @@ func TestClusterGrowsAndShrinksWithoutACopiedFile(t *testing.T) {
 	if paths, _ := filepath.Glob(filepath.Join(c.machines[3].directory, "credentials", "*")); len(paths) != 4 {
 		t.Errorf("the new host has %v, expected two certificates, the node key and the token list", paths)
 	}
+	(&testCluster{t: t, directory: c.machines[3].directory}).waitForCommand("12 of 12 nodes ready", "status")
 	c.expectFailure("zone 0 would have 0 hosts", "remove-hosts", "--hosts", "127.0.0.1,127.0.0.4")
 	c.requireCommand("remove-hosts", "--hosts", "127.0.0.1,127.0.0.2,127.0.0.3")
 	for _, m := range c.machines[:3] {

@@ -70,7 +70,9 @@ func (d directory) loadHostID() (catalog.HostID, error) {
 	path := d.getPath(hostFileName)
 	content, err := os.ReadFile(path)
 	// A new ID beside a document would make the agent believe that its host was removed.
-	if errors.Is(err, fs.ErrNotExist) && !d.hasFile(documentFileName) {
+	if errors.Is(err, fs.ErrNotExist) && d.hasFile(documentFileName) {
+		return "", fmt.Errorf("%s has %s but no %s, so it is no host's directory; a new host needs an empty one, and 'cluster invite'", d, documentFileName, hostFileName)
+	} else if errors.Is(err, fs.ErrNotExist) {
 		if content, err = json.Marshal(hostRecord{HostID: catalog.HostID(rand.Text())}); err == nil {
 			err = fileutil.WriteFile(path, content, fileMode)
 		}
@@ -145,6 +147,9 @@ func StopHostNodes(path string) (stoppedCount int, _ error) {
 	d, err := newDirectory(path)
 	if err != nil {
 		return 0, err
+	}
+	if !d.hasFile(hostFileName) {
+		return 0, fmt.Errorf("agents run this cluster, and %s is no host's directory; stop the agent of a host, and run the command in its directory", d)
 	}
 	unlock, err := d.lock(false)
 	if err != nil {

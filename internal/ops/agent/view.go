@@ -19,6 +19,8 @@ import (
 const (
 	// refreshTimeout limits one read of the catalog, and one of the other agents.
 	refreshTimeout = time.Second
+	// outageReportDelay keeps an election or a slow sync of the catalog from counting as a problem.
+	outageReportDelay = 10 * time.Second
 	// catalogClientBytes limits the unfinished requests to the catalog.
 	catalogClientBytes = 8 << 20
 )
@@ -157,7 +159,7 @@ func (a *agent) refreshDocument(ctx context.Context, isBooting bool) {
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
 	peers := slices.DeleteFunc(slices.Clone(current.Hosts), func(host catalog.Host) bool { return host.ID == a.hostID })
-	if a.nextPeer++; !isBooting && !a.isCatalogDown && len(peers) > 0 {
+	if a.nextPeer++; !isBooting && a.outageTime.IsZero() && len(peers) > 0 {
 		peers = peers[a.nextPeer%len(peers):][:1]
 	}
 	var requests sync.WaitGroup
@@ -171,10 +173,16 @@ func (a *agent) refreshDocument(ctx context.Context, isBooting bool) {
 		})
 	}
 	document, err := a.Load(ctx)
-	if a.isCatalogDown = err != nil; err == nil {
+	switch {
+	case err == nil:
+		a.outageTime = time.Time{}
+		a.problems.recordResult(readTask, nil)
 		a.problems.recordResult(applyTask, a.applyDocument(document))
+	case a.outageTime.IsZero():
+		a.outageTime = time.Now()
+	case time.Since(a.outageTime) > outageReportDelay:
+		a.problems.recordResult(readTask, err)
 	}
-	a.problems.recordResult("read the catalog", err)
 	requests.Wait()
 	if !a.hasInstalledCredentials.Load() {
 		a.applyMutex.Lock()
@@ -183,4 +191,7 @@ func (a *agent) refreshDocument(ctx context.Context, isBooting bool) {
 	}
 }
 
-const applyTask = "write the files of the catalog's document"
+const (
+	readTask  = "reach the catalog"
+	applyTask = "write the files of the catalog's document"
+)

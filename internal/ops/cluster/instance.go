@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"path/filepath"
@@ -27,7 +28,7 @@ func getInstancePath(clusterDirectory, instanceName, extension string) string {
 
 // StartInstance launches instance, which is one of config.Nodes or config.Incoming, with further flags. It does not wait for it.
 func StartInstance(options Options, config *clusterfile.Config, instance *clusterfile.Node, flags ...string) error {
-	if err := errors.Join(checkPortIsFree(instance.HTTPListenAddress), checkPortIsFree(instance.BinaryListenAddress)); err != nil {
+	if err := cmp.Or(checkPortIsFree(instance.HTTPListenAddress), checkPortIsFree(instance.BinaryListenAddress)); err != nil {
 		return err
 	}
 	_, err := options.startProcess(config, instance, flags)

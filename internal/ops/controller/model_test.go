@@ -415,7 +415,7 @@ func (m *model) runUntil(description string, condition func(*catalog.Document) b
 // runUntilIdle returns once the controller has had nothing to do for longer than any of its timers.
 func (m *model) runUntilIdle() {
 	m.t.Helper()
-	for end, idleTime := m.now+30*time.Minute, m.now; m.now < idleTime+modelReplaceAfter+5*time.Second; {
+	for end, idleTime := m.now+30*time.Minute, m.now; m.now < idleTime+startAllowance+5*time.Second; {
 		if round := m.runStep(); round.Document != nil || len(round.Calls) > 0 {
 			idleTime = m.now
 		}

@@ -208,7 +208,11 @@ func (p *planner) isShardBusy(id catalog.ReplicaID) bool {
 
 func (p *planner) addCall(call Call) { p.decision.Calls = append(p.decision.Calls, call) }
 
+// reportWait keeps only the first reason of each replica.
 func (p *planner) reportWait(id catalog.ReplicaID, reason string) {
+	if slices.ContainsFunc(p.decision.Progress, func(progress Progress) bool { return progress.Replica == id }) {
+		return
+	}
 	p.decision.Progress = append(p.decision.Progress, Progress{Replica: id, Phase: p.GetReplica(id).Operation.Phase, Reason: reason})
 }
 

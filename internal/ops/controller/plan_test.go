@@ -175,6 +175,18 @@ func TestReplacementContinuesOnAnotherHostIfItsDestinationDies(t *testing.T) {
 	}
 }
 
+func TestNewInstanceThatDoesNotStartIsReplacedOnlyAfterTheStartAllowance(t *testing.T) {
+	m := newModel(t, 6, 9)
+	m.setHostDown(getHostID(0), true)
+	id := m.runUntilPhase(catalog.PhaseCopying)
+	m.isIsolated[id] = true
+	for _, expectedGeneration := range []replica.Generation{1, 2} {
+		if m.runFor(startAllowance * 3 / 4); m.loadDocument().GetReplica(id).Instance.Generation != expectedGeneration {
+			t.Fatalf("the replica is %+v, expected generation %d", m.loadDocument().GetReplica(id), expectedGeneration)
+		}
+	}
+}
+
 func TestMoveEndsDespiteAFailure(t *testing.T) {
 	getDestination := func(d *catalog.Document, id catalog.ReplicaID) catalog.HostID {
 		return d.GetReplica(id).Operation.Destination.HostID

@@ -17,6 +17,9 @@ import (
 // exclusionAllowance is the time that two healthy peers get to exclude a silent instance, before that raises an alert.
 const exclusionAllowance = 30 * time.Second
 
+// startAllowance is the least time that a new instance beside a running agent gets to contact its peers.
+const startAllowance = time.Minute
+
 // reservedBytesPerNode is the space that a host must keep for a checkpoint and a compaction of each node.
 const reservedBytesPerNode = 256 << 20
 
@@ -48,6 +51,10 @@ func (p *planner) explainDelay(id catalog.ReplicaID) string {
 	// The destination of a sealed source takes over by itself.
 	if host.State == catalog.HostDraining && !p.isSealed(id) {
 		delay = 0
+	}
+	// A new instance inherits the exclusion. With a short delay, a slow start would be taken for another failure.
+	if entry.Operation.Phase == catalog.PhaseCopying && p.Agents[host.ID] != nil {
+		delay = max(delay, startAllowance)
 	}
 	switch instance := p.GetInstanceID(id); {
 	case host.State == catalog.HostMaintenance:
