@@ -58,11 +58,11 @@ A job imported a regular fare, a discount, and the regular fare again. The third
 
 | Option | Result |
 |---|---|
-| Treat a completed overwrite as new | The first release's mistake again. The check for additions protects wallets, but a retry would reset every row that an application has put or deleted since, such as a sold seat. |
+| **Treat a completed overwrite as new** | The command does what it says. The checks for additions and holds protect wallets, but a retry resets every row that an application has put or deleted since. Chosen. |
 | Write if another import has run since | Says nothing about which rows that import or an application has changed. |
-| **Compare the rows with the file: exit 0 if all are equal, and otherwise fail and ask for an `--id`** | Never destroys a write, and never reports a state that does not exist. Chosen. |
+| Compare the rows with the file: exit 0 if all are equal, and otherwise fail and ask for an `--id` | Never destroys a write. It was built first, but the job then failed on its third day. |
 
-The cost is that a retry without `--id` fails once a sale has followed the import. With `--id` it still exits 0.
+Each run of the same rows has its number in its markers and batch IDs, and a binary search finds the first one without an end marker. With `--id` a retry still writes nothing.
 A wrong guess was that the comparison makes the digest of stated default bounds unnecessary: a file that only adds `min=0` was then refused as a repeat. The digest stays for overwrites without `--id`, and two further markers are gone.
 
 The check for additions ran once, before the first write. Keeping its versions would need 16 bytes a row and would not survive a resume. So each batch

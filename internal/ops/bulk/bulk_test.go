@@ -114,7 +114,7 @@ func testResumedOverwrite(t *testing.T, c *client.Client) {
 		t.Fatalf("result %+v, error %v; expected %d rows, some of them resumed", result, err, rowCount)
 	}
 	for _, repeated := range []*bulk.Source{source, resaved} {
-		if result, err := bulk.Import(t.Context(), c, repeated, bulk.ImportOptions{Overwrite: true}); !errors.Is(err, bulk.ErrPossibleRepeat) || result != (bulk.ImportResult{Kind: bulk.ImportRepeat}) {
+		if result, err := bulk.Import(t.Context(), c, repeated, bulk.ImportOptions{Overwrite: true}); !errors.Is(err, bulk.ErrPossibleRepeat) || result != (bulk.ImportResult{Kind: bulk.ImportNew}) {
 			t.Fatalf("result %+v, error %v; expected a refused repeat", result, err)
 		}
 	}

@@ -47,7 +47,8 @@ type importer struct {
 
 // Import stores each row of source at most once for options.ID and options.Overwrite. The
 // transaction ID of each batch is derived from the file's content, so a call after an interruption
-// resumes, and a call after the completion writes nothing.
+// resumes, and a call after the completion writes nothing. The exception is an overwrite
+// without an ID, which is a new import after its completion.
 func Import(ctx context.Context, c *client.Client, source *Source, options ImportOptions) (_ ImportResult, err error) {
 	i := &importer{importState: newImportState(c, source, &options), options: options}
 	if source.options.KeepsMin && !i.keepsDefinitions() {
@@ -57,7 +58,7 @@ func Import(ctx context.Context, c *client.Client, source *Source, options Impor
 		return i.result, err
 	}
 	switch isRepeat := i.result.Kind == ImportRepeat; {
-	case isRepeat && options.Overwrite && (options.ID == "" || source.boundsDigest != 0):
+	case isRepeat && options.Overwrite && source.boundsDigest != 0:
 		err = i.checkExistingRows(ctx, source, i.checkRepeat)
 	case !isRepeat && i.checksRows():
 		err = i.checkExistingRows(ctx, source, i.checkOverwrite)

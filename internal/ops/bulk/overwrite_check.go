@@ -1,7 +1,6 @@
 package bulk
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -32,7 +31,7 @@ func (i *importer) checkOverwrite(ctx context.Context, existing *kv.Row, record 
 	if !i.keepsAdditions() {
 		return nil
 	}
-	// A repeat looks like a new import if one row of its file has changed.
+	// Without an ID, the command may be a retry.
 	if hasAdditions(existing) && (put.Kind != kv.OperationPutCounter || put.Number != existing.Counter) {
 		return fmt.Errorf("%w: key %q has had additions since it was last set, and the file would undo them", ErrPossibleRepeat, put.Key)
 	}
@@ -50,22 +49,12 @@ func hasAdditions(row *kv.Row) bool {
 	return row.Version.DeltaCount > 0 || row.CreationTimestamp != 0 && row.CreationTimestamp == row.Version.Timestamp
 }
 
-// checkRepeat fails unless a completed overwrite of the same rows satisfies record. Without an ID, the command may be a
-// retry, which must not undo later writes, or a return to an earlier file, which must not be skipped. So the row must equal record.
+// checkRepeat fails if the completed overwrite with the same ID may have omitted a default bound that record states.
 func (i *importer) checkRepeat(_ context.Context, existing *kv.Row, record *rowfile.Record) error {
 	put := i.buildPut(record)
-	if i.options.ID != "" {
-		statesMin, statesMax := getStatedDefaults(record)
-		if existing.Kind == kv.RowCounter && (statesMin && existing.Min != put.Min || statesMax && existing.Max != put.Max) {
-			return fmt.Errorf("%w: key %q has other bounds than the file, and the completed import with this ID may have omitted them", ErrPossibleRepeat, put.Key)
-		}
-		return nil
-	}
-	expected := *existing
-	failure := expected.Apply(&put, 0)
-	hasSameCounter := expected.Counter == existing.Counter && expected.Min == existing.Min && expected.Max == existing.Max
-	if failure != kv.FailureNone || expected.Kind != existing.Kind || !hasSameCounter || !bytes.Equal(expected.Value, existing.Value) {
-		return fmt.Errorf("%w: an overwrite with the same rows has completed, and key %q now differs from the file", ErrPossibleRepeat, put.Key)
+	statesMin, statesMax := getStatedDefaults(record)
+	if existing.Kind == kv.RowCounter && (statesMin && existing.Min != put.Min || statesMax && existing.Max != put.Max) {
+		return fmt.Errorf("%w: key %q has other bounds than the file, and the completed import with this ID may have omitted them", ErrPossibleRepeat, put.Key)
 	}
 	return nil
 }

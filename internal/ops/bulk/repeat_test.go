@@ -7,6 +7,7 @@ import (
 	"math"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -68,7 +69,7 @@ func TestImportOfFormat1IsNotRepeated(t *testing.T) {
 	}
 }
 
-func TestOverwriteOfAnEarlierReleaseIsNotRepeated(t *testing.T) {
+func TestOverwriteOfAnEarlierReleaseIsRecognized(t *testing.T) {
 	// Formats 3 and 4 begin their markers for an overwrite of text with markerPrefix.
 	const text, markerPrefix = "key,counter\nold/1,100\n", "import-b212226c541dd45d-true-0"
 	for _, suffix := range []string{"-end", "-rows"} {
@@ -77,19 +78,47 @@ func TestOverwriteOfAnEarlierReleaseIsNotRepeated(t *testing.T) {
 		commitWithID(t, c, markerPrefix+"-rows-start")
 		requireOverwrite(t, c, text, bulk.ImportOptions{}, "", bulk.ErrCannotResume)
 		commitWithID(t, c, markerPrefix+suffix)
-		requireOverwrite(t, c, text, bulk.ImportOptions{}, bulk.ImportRepeat, nil)
+		requireOverwrite(t, c, text, bulk.ImportOptions{}, bulk.ImportNew, nil)
 	}
 }
 
-func TestRepeatedOverwriteSucceedsOnlyIfTheRowsEqualTheFile(t *testing.T) {
+func TestCompletedOverwriteIsAppliedAgainUnlessItHasAnID(t *testing.T) {
+	const text = "key,counter\nfare,4900\n"
 	c := clienttest.Open(t, clustertest.Start(t, 1).GetConfig().Path)
-	for index, change := range []kv.Operation{kv.Put("fare", []byte("1900")), kv.Delete("fare"), kv.Add("seats", -1), kv.SetCounter("seats", 7), kv.SetMin("seats", -1)} {
-		text := fmt.Sprintf("key,counter,min,value\nfare,,,4900\nseats,10,0,\nround,%d,,\n", index)
-		clienttest.Commit(t, c, kv.Delete("seats"))
+	requireOverwrite(t, c, text, bulk.ImportOptions{ID: "once"}, bulk.ImportNew, nil)
+	for range 7 {
+		requireOverwrite(t, c, "key,counter\nfare,1900\n", bulk.ImportOptions{}, bulk.ImportNew, nil)
+		requireOverwrite(t, c, text, bulk.ImportOptions{ID: "once"}, bulk.ImportRepeat, nil)
+		clienttest.RequireCounter(t, c, "fare", 1900)
+		interruptOverwrite(t, c, text, bulk.ImportOptions{})
+		requireOverwrite(t, c, text, bulk.ImportOptions{}, bulk.ImportResume, nil)
+		clienttest.RequireCounter(t, c, "fare", 4900)
+	}
+}
+
+func TestRepeatedOverwriteUndoesNoAdditionOrHold(t *testing.T) {
+	c := clienttest.Open(t, clustertest.Start(t, 1).GetConfig().Path)
+	for key, operations := range map[string][]kv.Operation{"paid": {kv.Add("paid", -1)}, "held": {kv.Add("held", -1), kv.Hold(time.Hour)}} {
+		text := "key,counter\n" + key + ",10\n"
 		requireOverwrite(t, c, text, bulk.ImportOptions{}, bulk.ImportNew, nil)
-		requireOverwrite(t, c, text, bulk.ImportOptions{}, bulk.ImportRepeat, nil)
-		clienttest.Commit(t, c, change)
-		requireOverwrite(t, c, text, bulk.ImportOptions{}, bulk.ImportRepeat, bulk.ErrPossibleRepeat)
+		clienttest.Commit(t, c, operations...)
+		requireOverwrite(t, c, text, bulk.ImportOptions{}, bulk.ImportNew, bulk.ErrPossibleRepeat)
+		clienttest.RequireCounter(t, c, key, 9)
+	}
+}
+
+// interruptOverwrite cancels an overwrite after its start marker.
+func interruptOverwrite(t *testing.T, c *client.Client, text string, options bulk.ImportOptions) {
+	t.Helper()
+	source, err := bulk.Inspect(t.Context(), strings.NewReader(text), rowfile.Options{Format: rowfile.FormatCSV})
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	options.Overwrite, options.OnStart = true, func(bulk.ImportKind) { cancel() }
+	if _, err := bulk.Import(ctx, c, source, options); !errors.Is(err, context.Canceled) {
+		t.Fatalf("error %v, expected the cancellation", err)
 	}
 }
 
@@ -116,15 +145,7 @@ func TestOverwriteWithoutAnIDKeepsTheAdditionThatCreatedACounter(t *testing.T) {
 func TestStatedDefaultBoundDoesNotRestartAnInterruptedOverwrite(t *testing.T) {
 	const omitted, stated = "key,counter\nw/a,100\n", "key,counter,min\nw/a,100,0\n"
 	c := clienttest.Open(t, clustertest.Start(t, 1).GetConfig().Path)
-	source, err := bulk.Inspect(t.Context(), strings.NewReader(omitted), rowfile.Options{Format: rowfile.FormatCSV})
-	if err != nil {
-		t.Fatal(err)
-	}
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	if _, err := bulk.Import(ctx, c, source, bulk.ImportOptions{ID: "load", Overwrite: true, OnStart: func(bulk.ImportKind) { cancel() }}); !errors.Is(err, context.Canceled) {
-		t.Fatalf("error %v, expected the cancellation", err)
-	}
+	interruptOverwrite(t, c, omitted, bulk.ImportOptions{ID: "load"})
 	requireOverwrite(t, c, stated, bulk.ImportOptions{ID: "load"}, "", bulk.ErrCannotResume)
 	requireOverwrite(t, c, omitted, bulk.ImportOptions{ID: "load"}, bulk.ImportResume, nil)
 	requireOverwrite(t, c, stated, bulk.ImportOptions{ID: "load"}, bulk.ImportRepeat, nil)
