@@ -160,7 +160,7 @@ func revokeInCatalog(command *cobra.Command, managed *agent.Cluster, arguments [
 	if err != nil {
 		return fmt.Errorf("%w; each agent applies the revocation once it reaches the catalog or another agent", err)
 	}
-	fmt.Fprintf(command.OutOrStdout(), "Revoked token %q. %d nodes refuse it. A gateway refuses it once it has a host's %s.\n", name, len(config.Nodes), tokens.ListFileName)
+	fmt.Fprintf(command.OutOrStdout(), "Revoked token %q. %d nodes refuse it. A gateway follows only if its directory has catalog.json and it reaches an agent.\n", name, len(config.Nodes))
 	return nil
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/base/logfile"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/node"
+	"github.com/puckett-rail/puckett/internal/ops/agent"
 )
 
 // defaultGatewayAddress is just below the default ports of nodes.
@@ -36,6 +37,9 @@ time to notice, finishes the requests that it has started and exits.`,
 					return errors.New("--cluster FILE is required")
 				}
 				if config.Cluster, err = clusterfile.Load(clusterPath); err != nil {
+					return err
+				}
+				if err := agent.FollowTokens(command.Context(), clusterPath, logger); err != nil {
 					return err
 				}
 				config.Logger = logger

@@ -1,12 +1,14 @@
 package agent_test
 
 import (
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -20,6 +22,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/ops/agent"
 	"github.com/puckett-rail/puckett/internal/ops/catalog"
 	"github.com/puckett-rail/puckett/internal/ops/cluster"
+	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
 )
 
 func (c *testCluster) waitForDeletion(m *machine) {
@@ -310,6 +313,44 @@ func TestTokensAndCertificatesReachEveryHost(t *testing.T) {
 
 	c.requireCommand("certificate renew", "--days", "7")
 	c.waitForCommand("on 127.0.0.1, 127.0.0.2, 127.0.0.3, node.pem expires on", "status")
+}
+
+func TestGatewayFollowsTheTokensBesideADeadHost(t *testing.T) {
+	c := startManagedCluster(t, 1, 3, "--tls")
+	directory := t.TempDir()
+	gatewayToken := strings.TrimSpace(c.requireCommand("token add", "gateway-1", "--role", "write"))
+	c.requireCommand("certificate issue", directory, "--names", "localhost")
+	requireNoError(t, os.Mkdir(filepath.Join(directory, "credentials"), 0o700))
+	for _, name := range []string{"cluster.yaml", "catalog.json", "credentials/ca.pem"} {
+		content, err := os.ReadFile(filepath.Join(c.directory, name))
+		requireNoError(t, errors.Join(err, os.WriteFile(filepath.Join(directory, name), content, 0o600)))
+	}
+	config, err := clusterfile.Load(c.directory)
+	requireNoError(t, err)
+	credentials, err := config.LoadClientCredentials()
+	requireNoError(t, err)
+	address := fmt.Sprint("127.0.0.1:", config.Nodes[0].HTTPPort-1)
+	gateway := exec.CommandContext(t.Context(), clustertest.GetExecutable(t), "gateway", "--cluster", ".", "--cores", "1",
+		"--listen", address, "--tls-certificate", "gateway.pem", "--tls-key", "gateway-key.pem")
+	gateway.Dir, gateway.Env, gateway.Stderr = directory, []string{pki.TokenVariable + "=" + gatewayToken, "GOGC=100"}, t.Output()
+	requireNoError(t, gateway.Start())
+	t.Cleanup(func() { _ = gateway.Wait() }) // The end of the test has killed it.
+	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: credentials.DialTLS.RootCAs}}}
+	waitForNames := func(expected ...string) {
+		c.waitUntil(func() error {
+			status, err := admin.Client{BaseURL: "https://" + address, Token: gatewayToken, HTTPClient: httpClient}.GetCredentialStatus(t.Context())
+			if err == nil && !slices.Equal(status.TokenNames, expected) {
+				err = fmt.Errorf("the gateway accepts %v, expected %v", status.TokenNames, expected)
+			}
+			return err
+		})
+	}
+	waitForNames("gateway-1")
+	c.machines[2].losePower()
+	c.requireCommand("token add", "reports", "--role", "read")
+	waitForNames("gateway-1", "reports")
+	c.expectFailure("nodes on 127.0.0.3 do not answer", "token revoke", "reports")
+	waitForNames("gateway-1")
 }
 
 func TestChangedSwitchRestartsEveryNodeWithoutAFailedCall(t *testing.T) {

@@ -30,6 +30,8 @@ const (
 	statusPath = "/agent/status"
 	// cachePath is the agent's own document. Before the adoption it describes the host's files.
 	cachePath = "/agent/cache"
+	// publicPath is the part of that document which a reader may see.
+	publicPath = "/agent/public"
 	// catalogPath is the catalog.Store.
 	catalogPath = "/agent/catalog"
 	preparePath = "/agent/prepare-catalog"
@@ -71,6 +73,7 @@ func (a *agent) listRoutes() []route {
 	return []route{
 		{"GET " + statusPath, wire.RoleRead, 0, func(context.Context, []byte) ([]byte, error) { return json.Marshal(a.getStatus()) }},
 		{"GET " + targetsPath, wire.RoleRead, 0, a.listTargets},
+		{"GET " + publicPath, wire.RoleRead, 0, encodeResult(a.getPublicDocument)},
 		{"GET " + cachePath, wire.RoleAdmin, 0, encodeResult(a.getCachedDocument)},
 		{"PUT " + cachePath, wire.RoleAdmin, catalog.MaxEncodedBytes, decodeArgument(func(_ context.Context, document *catalog.Document) error { return a.applyDocument(document) })},
 		{"GET " + catalogPath, wire.RoleAdmin, 0, encodeResult(a.Load)},
