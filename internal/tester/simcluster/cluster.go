@@ -83,7 +83,7 @@ type Cluster struct {
 	rules   []*Rule
 	// arrivalTimes has the arrival time of the last ordered message of each link.
 	arrivalTimes       map[link]time.Duration
-	hasWrongClock      bool
+	hasClockJump       bool
 	isFinalized        bool
 	lastDelayedArrival time.Duration
 	// wipeCount is the LogID of the latest log.

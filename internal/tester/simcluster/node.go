@@ -135,11 +135,11 @@ func (n *Node) Start() {
 
 // SetWallClockOffset makes the machine's wall clock wrong by offset.
 func (n *Node) SetWallClockOffset(offset time.Duration) {
-	n.wallClockOffset, n.cluster.hasWrongClock = offset, true
+	n.wallClockOffset = offset
 }
 
-// HasWrongClock reports whether any wall clock has been set or any monotonic clock has jumped.
-func (c *Cluster) HasWrongClock() bool { return c.hasWrongClock }
+// HasClockJump reports whether any monotonic clock has jumped.
+func (c *Cluster) HasClockJump() bool { return c.hasClockJump }
 
 // wrapEngine adds the monitor to the engine, or to its substitute from Config.NewEngine.
 func (n *Node) wrapEngine(engine *txn.Engine) replica.Engine {

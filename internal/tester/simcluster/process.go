@@ -72,7 +72,7 @@ func (p *process) GetClock() time.Duration { return p.cluster.now - p.clockOrigi
 
 // JumpClock moves the process's clock forward.
 func (p *process) JumpClock(offset time.Duration) {
-	p.cluster.hasWrongClock = true
+	p.cluster.hasClockJump = true
 	p.cluster.Logf("%v clock jumps by %v", p.Address, offset)
 	p.clockOrigin -= offset
 	p.Wake()

@@ -98,7 +98,7 @@ func (s *Scenario) awaitHoldEnds() {
 				break
 			}
 			if call.Outcome.Hold.State.IsFinal() {
-				if !s.HasWrongClock() {
+				if !s.HasClockJump() {
 					hold.invoked = s.findDeadline(client, holdID)
 				}
 				s.recorder.RecordHoldEnd(&history.OutcomeQuery{Interval: call.interval, TransactionID: holdID, Outcome: call.Outcome}, hold.invoked, history.Assets{})

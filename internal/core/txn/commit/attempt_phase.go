@@ -3,6 +3,7 @@ package commit
 import (
 	"fmt"
 
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -89,7 +90,7 @@ func (t *transaction) setPhase(next attemptPhase) {
 	if isPending := next.awaitsOwnVerdict(); isPending != t.phase.awaitsOwnVerdict() && t.locks.OutcomeKey != "" {
 		if entry := t.locks.GetOutcomeEntry(); isPending {
 			entry.PendingAttemptCount++
-		} else {
+		} else if !mutation.IsActive("settled-attempt-stays-pending") {
 			entry.PendingAttemptCount--
 		}
 	}

@@ -66,7 +66,7 @@ func (b *branch) setPhase(next branchPhase) {
 	}
 	if next == branchWaiting {
 		b.participant.budget.countWaiter(b, 1)
-	} else if b.phase == branchWaiting {
+	} else if b.phase == branchWaiting && !mutation.IsActive("prepared-branch-counts-as-waiting") {
 		b.participant.budget.countWaiter(b, -1)
 	}
 	b.phase = next
