@@ -12,6 +12,7 @@ The [manual](../docs/architecture.md) describes the present.
 | [version-gate](version-gate.md) | Protocol versions, the active format, and golden files |
 | [default-commit-path](default-commit-path.md) | Why two rounds and no escrow blocks are the defaults |
 | [one-round-commit](one-round-commit.md) | Answering after one durable round instead of two |
+| [grouped-prepares](grouped-prepares.md) | One record, vote and decision for many additions: the protocol, its model and a plan |
 | [forwarded-votes](forwarded-votes.md) | Letting a follower send its leader's votes, which lost |
 | [holds](holds.md) | Holds as two rows and ordinary transactions; timers, reversals and expiries |
 | [hold-clock](hold-clock.md) | Measuring a hold's timeout across leaders without trusting wall clocks |
@@ -157,4 +158,5 @@ The [manual](../docs/architecture.md) describes the present.
 | Entry | Subject |
 |---|---|
 | [layout](layout.md) | Layers, and the division of the leader and the session |
+| [attempt-state-machine](attempt-state-machine.md) | Phases, plans and invariants of attempts and branches |
 | [transaction-packages](transaction-packages.md) | Acyclic packages for the transaction layer, and the interfaces through which features attach to two-phase commit |

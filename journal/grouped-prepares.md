@@ -1,0 +1,152 @@
+# Grouped prepares
+
+This is a design with a checked model and a cost measurement. The store does not implement it yet. Paths are below `internal/core`.
+
+## Problem
+
+A purchase has 3.3 participants, and each of them builds a branch of 584 bytes, a lock request, a hash table entry, a record, a vote and a decision for what is nearly always one addition that fits.
+A first prototype let the coordinator send all additions for one shard as a group. It cut the participant's share of a purchase from 3.8 to 0.9 us, but it had no recovery, other locks did not see its
+reservations, a group had one commit timestamp, and one blocked member kept the units of all others.
+
+## Who forms a group
+
+| | The coordinator, in one flush | The participant, in one batch (chosen) |
+|---|---|---|
+| A duplicate | Must be recognized, also after the group has ended and under the next leader. Otherwise one ID has two sets of members and selections. | Becomes another member with another address, which the coordinator aborts. |
+| A prepare that does not fit | Is declined after a batch, and sent again: another round for each rejection and wait | Becomes an ordinary branch at once |
+| State at the coordinator | An object for each group, with its own resends and queries | An address in each voter |
+| Size without epochs | About 1.5 members | All of a batch |
+| An abort before the vote | Can name the member | Waits for the vote |
+
+I first designed the left column, and every hard rule in it was about duplicates. The right column has none of them.
+
+Both were built without their failure handling, and measured with `BenchmarkPurchase` under Cachegrind, as [the state machines](attempt-state-machine.md#evidence) were. The figures are instructions for a purchase.
+
+| Leaders wake and propose every | ac32cf6 | With coordinator's groups | c698429 | With participant's groups |
+|---|--:|--:|--:|--:|
+| 2 ms and 6 ms | 24,524 | 18,534 | 26,072 | 19,152 |
+| 10 ms and 10 ms | | 17,712 | 25,653 | 19,448 |
+
+Each saves 6,000 to 7,000 instructions, and about 30 of 140 misses of the L1 cache. I had expected the gain to need large groups. It hardly depends on their size, so it comes from the branch that is not built,
+and groups need not wait for epochs. The benchmark has no followers, network or disk, and no prototype had columns for its records. With the participant's groups, 184 logged bytes became 190, and at 10 ms 175 became 164.
+
+## Protocol
+
+A *member* is a prepare that its participant has granted without a branch. A *group* is up to 64 members from one coordinator's term in one batch.
+A member's *address* is the timestamp of its group's vote, and its index in the group.
+
+1. The coordinator sends a prepare that may become a member in a list with the others of that iteration. Each element has all that an ordinary prepare has.
+2. The participant reserves the units and adds the member to the coordinator's open group. If it cannot do so at once, it builds an ordinary branch from the same bytes.
+3. When the group is full or the batch is sealed, the group takes one timestamp and gets one record. Once that is durable, one vote lists the members' attempts and selections.
+4. The coordinator counts the first final vote of each participant, and keeps its address and selection in the voter.
+5. Its batch has one record with the address and commit timestamp of every member that it commits. Once that is durable, each participant receives its part.
+6. The participant applies each member at its own timestamp. The same batch forgets the group's record, or logs which members remain. It then acknowledges the delivery.
+
+A prepare may become a member if it is the first one of a first attempt with `PurposeCommit`, no reads and no `allowsIntent`, is not for the ID's shard, and has only operations from the [table below](#operations).
+It is granted if each row is in memory, has no queue, advisory lock, scarcity or holder of another mode, and has the units in every outcome.
+
+### Rules
+
+The model has a mutation for each name in the last column.
+
+| Topic | Rule | Mutations |
+|---|---|---|
+| Recovery | A vote follows its batch. A new leader restores the remaining members with their logged selections before it serves, and repeats their votes. | `vote-before-group-is-durable`, `new-leader-forgets-groups`, `new-leader-selects-again`, `restored-group-is-silent` |
+| Addresses | No address that was sent is used again, because every later leader's clock is above a durable timestamp. Commits and aborts name an address, never only an attempt, and so does the decision record. | `group-is-named-by-its-record-index`, `commit-names-only-the-attempt`, `abort-names-only-the-attempt`, `decision-record-omits-addresses` |
+| Duplicates | An attempt may have several members and a branch on one shard. One is counted, with its own selection, and the others are aborted. A late branch is still recognized by its vote's timestamp. | `surplus-member-is-ignored`, `later-vote-replaces-selection`, `late-branch-is-committed` |
+| Resends and queries | The coordinator repeats a prepare as an ordinary one, so resends add at most one holder. A participant asks by repeating its vote, which the next table answers. | `repeated-vote-is-aborted`, `vote-aborts-unlogged-commit`, `deposed-leader-presumes-abort` |
+| Partial decisions | Each member is decided and delivered by itself. Its rows and its removal from the group's record are in one batch. | `commit-waits-for-the-group`, `commit-ends-the-group`, `partial-decision-is-not-logged` |
+| Retention | A commit is sent once it is durable. Its record stays until every delivery of its batch is acknowledged, after a batch of that participant. | `commit-before-decision-is-durable`, `acknowledgement-before-batch`, `first-acknowledgement-ends-retention`, `acknowledgement-covers-the-group` |
+| Other locks | A reservation is a delta holder to every other request. It causes waits, and never a rejection. | `exclusive-lock-ignores-members`, `branch-ignores-members`, `reserved-units-cause-rejection` |
+| Timestamps | A group takes its timestamp after its last member, so that is above every write that a member follows. A cut waits for the groups at or below its timestamp, and an open group will be above it. | `vote-timestamp-precedes-members`, `group-has-one-commit-timestamp`, `cut-ignores-members` |
+
+| The coordinator has, for a member in a vote | It |
+|---|---|
+| An attempt of a later term | Ignores it |
+| A running attempt that waits for this shard | Counts it |
+| A running attempt that has counted this address | Does nothing, or wounds the attempt if the vote asks for that |
+| An unacknowledged commit of this address | Repeats the delivery if it is durable, and otherwise does nothing |
+| Anything else | Aborts the address |
+
+These rules are outside the model, and need scenarios of the simulator:
+
+- **Wounds.** A member has no age, so every waiter wounds it, as it does a restored branch. A wound aborts only an attempt that waits, and its next attempt has branches. So the oldest request still progresses.
+- **Doubt.** All members of a group have one coordinator. The sweep marks them together, and each counts in its entry's `inDoubtCount`.
+- **Aborts are not durable at once.** The abort of a member sets `lastAbortBatch`, or a deposed leader could answer a barrier read without a commit.
+- **Scans and barrier reads** wait for single members, not for groups, or one blocked member would delay the readers of other rows.
+- **Memory.** A group's record counts in the `branchBudget`. A prepare beyond it becomes a branch, which is refused as today.
+
+### Operations
+
+| Operation | A member if | Its reservation |
+|---|---|---|
+| `add`, also as a reversal | The counter exists, the additions to it have one sign, and a reversal's guard holds | The entry, the sum and the count |
+| `add` with `result_min` or `result_max` | Never. An undecided condition also lowers the headroom that members may take. | |
+| `claim_bits` | The candidates up to the chosen one are in memory, and it has units that are free in every outcome | The entry, the first unit, the count and the mask. A list of exact units needs a branch unless it is consecutive. |
+| `release_bits` | Its bits are set, and nobody has reserved them | The same |
+| `add_first` | The first key fits. A skipped key needs a shared lock, and so a branch. | As for `add` |
+
+A selection is made once, when the member is granted, and is in the group's record and in its vote. The coordinator copies that of the counted vote into the outcome, the feed and the hold's reversal, before it asks the `DecisionGate`.
+The commit names only the address, so the participant writes exactly that selection. A duplicate selects other units, which its abort frees. `no_candidate` always comes from a branch.
+Members and branches must share the entry's set of reserved bits, and the function that selects.
+
+## The model
+
+`go run ./internal/tester/groupmodel` searches all states of nine scenarios in about a minute, and `go test` those of the first five. It has a coordinator and two participants, each with a memory that is ahead of its log.
+Every message can be lost, reordered, and delivered again at any time. Only the duplicates of prepares and the leader changes are bounded. Each attempt claims one unit, so an addition is the case in which nobody looks at the selection.
+
+| Scenario | Attempts | Also | States |
+|---|--:|---|--:|
+| `recovery` | 2 | A leader change | 27,964 |
+| `duplicates` | 1 | Two duplicates, branches, a leader change | 183,633 |
+| `partial-decisions` | 2 | A second participant | 21,779 |
+| `last-unit` | 2 | One unit, a duplicate, branches | 8,675 |
+| `timestamps` | 2 | A cut, an exclusive lock | 381,484 |
+| `two-participants` | 2 | A duplicate, a leader change | 5,411,855 |
+| `two-leader-changes` | 2 | A duplicate, branches | 6,104,522 |
+| `three-members` | 3 | Two units, a leader change | 1,096,005 |
+| `cut-with-faults` | 2 | An exclusive lock, a leader change | 3,990,677 |
+
+No state loses, repeats or invents a commit, sells a unit twice, has another selection in the row than in the outcome, rejects falsely, or has a wrong read or cut.
+From every state the retries alone end all holders and records, and free the units of finished attempts while the other participant is unreachable. All 27 mutations are detected, and `-traces` prints their schedules.
+
+The model has no deferral at a barrier, hold, second coordinator, accepted loss or member with several keys, and a deposed leader only answers votes.
+
+## Implementation plan
+
+### Messages and records
+
+All belong to format 5. Numbers are varints, and a difference is to the previous element.
+
+| Name | Content |
+|---|---|
+| `KindMemberPrepares` | The attempts' origin and the clock. For each: the difference of its sequence, its timeout and `BranchHeader` behind a length, so that a member skips them, and its steps. |
+| `KindGroupVote` | The origin, the timestamp, a mask of the undecided members and one of the wounded. For each member: the difference of its sequence, and its selections behind a length. |
+| `KindGroupCommits` | A delivery ID. For each: the difference of its group, its index, and the difference of its commit timestamp. `KindAcknowledge` answers it. |
+| `KindGroupAborts` | For each: a group and a mask. It is not acknowledged, because the vote is repeated. |
+| `RecordGroup` | A record index, the origin and the timestamp. For each member: its sequence, and its resolved operations. |
+| `RecordGroupProgress` | A record index and the mask of the remaining members, which `batchlog.Record` keeps beside the body, also in metadata |
+| `RecordGroupCommits` | A record index, and for each shard the list of its `KindGroupCommits`. An attempt whose voters are all members needs no `RecordDecision`. |
+
+### Steps
+
+The first step is shared and small. The three parts then proceed in parallel, and nothing sends `KindMemberPrepares` before step 4.
+
+1. **Encodings:** `txn/protocol/group.go` with round-trip and fuzz tests, the rows of `record_kind.go`, and a `batchlog.Sealer`, which `SealBatch` calls before it adds the rows. The `Trailer` is too late for records with an index.
+2. **Each part builds its files** from the table below, with unit tests.
+3. **Invariants:** `CheckInvariants` compares each entry's reservations with the remaining members, and gives the new records an owner. A counted address implies `voterPrepared`.
+4. **Enable it in the simulator** behind a test option that two thirds of the seeds set, with a count of members in its summary. Port the 27 mutations, and add five for the rules outside the model.
+5. **Enable it for all.** Measure whole runs of every shape, and the share of prepares that become branches. Cold wallets and scarce stock raise it.
+6. **Add claims and releases of bits** once their branches work. Then compare with escrow blocks on one counter.
+
+| Part | Files | Work |
+|---|---|---|
+| Participant | `lock/reservation.go`, `txn/commit/{group,group_recovery}.go`, `writers.go`, `in_doubt.go` | `Table.ReserveDelta`, `CommitReservation` and `ReleaseReservation`. `Entry.reservationCount` joins `len(holders)` in `getHolderMode`, `evaluateClaim`, `waitForHolders`, `mayResolveOutOfOrder`, `enqueueRequest`, the status and the invariants. Reservations add to the contention score. A `lock.Write` of a member has the form of a `BlockUsage`, so that cuts and barrier reads need no change. An entry does not list its members: wounds and readers scan the groups, once for all their keys. A group has phases like a branch: open, restoring, prepared, finished. |
+| Coordinator | `txn/commit/{member_prepare,member_vote,member_decision}.go`, `voter.go`, `attempt_plan.go`, `decision.go`, `inbox.go` | `attemptPlan.allowsMembers`, and the address in `voter`, which then has 24 bytes. The lists are sent at the end of `advanceTime`, which must precede every flush. The table of answers, also for a `VotePrepared` of a branch whose voter has counted a member. `abortVoter` names a counted address. `RecordGroupCommits` joins the batch's `decisionGroup`, and `Manager.Start` restores it. |
+| Pace and evidence | `flow`, `replica/leadership.go`, `txn/protocol/column_*.go`, the relays, `internal/tester` | Staggered epochs, which change only timing and can land first. Columns for the three records. Message names and filters for the simulator, since scenarios that delay a `prepare`, `vote` or `decision` must match the new kinds too. The scenarios, mutations and measurements of steps 4 and 5. |
+
+### Risks
+
+- An attempt that aborts keeps a member's units until its vote has arrived, up to a round longer than with a branch. Scarce counters have no members, so this matters only while a counter becomes scarce.
+- A lost vote leaves a member beside the branch of the resend, and that branch may wait for the member's units. The participant's sweep repeats the vote, which ends the wait.
+- The scan of all groups is cheap at a thousand members. If many keys have waiters at once, it needs an index from entries to members.
