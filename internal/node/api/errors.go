@@ -45,6 +45,8 @@ func convertError(err error) *connect.Error {
 			fmt.Errorf("this gateway forwards calls with its own token: %w; send the call to a node, or give the gateway a token with a higher role", err))
 	case errors.Is(err, client.ErrDenied):
 		return connect.NewError(connect.CodeUnavailable, fmt.Errorf("the nodes refuse this server's own credentials: %w", err))
+	case errors.Is(err, context.DeadlineExceeded): // Connect calls no method once the deadline has passed.
+		return connect.NewError(connect.CodeDeadlineExceeded, err)
 	case errors.Is(err, context.Canceled):
 		return connect.NewError(connect.CodeCanceled, err)
 	default:

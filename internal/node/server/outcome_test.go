@@ -61,6 +61,16 @@ func TestWorkTimeoutIsShorterThanTheDeadline(t *testing.T) {
 	}
 }
 
+func TestCallThatArrivesAfterItsDeadlineIsNoInternalError(t *testing.T) {
+	e := newEndpoint(t, clustertest.Start(t, 1).GetConfig())
+	for method, request := range map[string]string{"Read": `{"keys":["a"]}`, "Fetch": `{"keys":["a"]}`, "GetOutcome": `{"transaction_id":"id"}`, "CommitBatch": `{}`} {
+		code, body := e.sendRequest(http.MethodPost, servicePath+method, request, "Connect-Timeout-Ms: 0")
+		if code != http.StatusGatewayTimeout || !strings.Contains(body, `"code":"deadline_exceeded"`) {
+			t.Errorf("%s has the status %d and the body %s, expected 504 and deadline_exceeded", method, code, body)
+		}
+	}
+}
+
 func TestTransactionIDWithSurroundingWhitespaceGetsNoOutcome(t *testing.T) {
 	const operation = `{"add":{"key":"charges","delta":1,"create":true}}`
 	e := newEndpoint(t, clustertest.Start(t, 2).GetConfig())
