@@ -38,6 +38,9 @@ Each catalog has a directory named by its own ID, so a recovery can prepare the 
 
 ## What the tests found
 
+- On 12 loopback hosts with 24 shards, TLS, 1,500 purchases a second and `replace_after=10s`, two hosts of different zones were killed in turn. All 72 nodes were ready 26 and 31 s after
+  each kill, of which exclusion and `replace_after` are 18 s. The machine was saturated and the shards small, so this says nothing about latency or the speed of a copy.
+- With `replace_after=2s`, a new instance that was slow to start inherited the exclusion and was itself due for replacement. It now gets a minute while its agent answers.
 - A seeded model with two pausing controllers and late agents found that a retirement which changed its destination ignored `copies_per_host`: one host had 4 copies.
 - With a dead peer beside an excluded replica, `Plan` reported nothing, since no rule applied. It now raises an alert for a silent instance that cannot be excluded.
 - The simulator's fault first had a controller of its own. With `Plan` it makes 153 replacements in 100 seeds instead of 163, and fails 4 seeds instead of 1 without the rule that a retired instance is not readmitted.

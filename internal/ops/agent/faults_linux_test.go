@@ -23,15 +23,14 @@ streams:
   - {name: buyers, kind: purchase, duration: 25s, rate: 300, hot_fraction: 0.5}
 `
 
-// startPurchases runs the tester. The returned function checks its history, and that no purchase failed. The
-// only violation that it accepts is node_survival, because the tester has not ended those nodes itself.
+// startPurchases runs the tester. The returned function checks its history, and that no purchase failed.
 func (c *testCluster) startPurchases() (verifyHistory func()) {
 	directory := c.t.TempDir()
 	workloadPath, reportPath := filepath.Join(directory, "workload.yaml"), filepath.Join(directory, "report.json")
 	requireNoError(c.t, errors.Join(os.CopyFS(directory, os.DirFS(c.directory)), os.WriteFile(workloadPath, []byte(purchaseWorkload), 0o600)))
 	result := make(chan error, 1)
 	go func() {
-		_, err := runPuckett(c.t, "run", workloadPath, "--cluster", directory, "--report", reportPath)
+		_, err := runPuckett(c.t, "run", workloadPath, "--cluster", directory, "--report", reportPath, "--external-faults")
 		result <- err
 	}()
 	c.waitUntil(func() error {
@@ -46,13 +45,11 @@ func (c *testCluster) startPurchases() (verifyHistory func()) {
 		var report struct {
 			Streams           map[string]struct{ Offered, Refused, Unknown int }
 			CheckedOperations int `json:"checked_operations"`
-			Violations        []struct{ Property string }
 		}
 		content, err := os.ReadFile(reportPath)
 		err = errors.Join(err, json.Unmarshal(content, &report))
 		buyers := report.Streams["buyers"]
-		isAccepted := runErr == nil || len(report.Violations) == 1 && report.Violations[0].Property == "node_survival"
-		if err != nil || !isAccepted || buyers.Offered == 0 || buyers.Refused+buyers.Unknown > 0 || report.CheckedOperations < buyers.Offered {
+		if err != nil || runErr != nil || buyers.Offered == 0 || buyers.Refused+buyers.Unknown > 0 || report.CheckedOperations < buyers.Offered {
 			c.t.Errorf("the report is %+v: %v", report, errors.Join(err, runErr))
 		}
 	}
