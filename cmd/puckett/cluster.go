@@ -37,6 +37,7 @@ func newClusterCommand() *cobra.Command {
 		newClusterDownCommand(),
 		newClusterStatusCommand(),
 		newClusterRestartCommand(),
+		newClusterFinalizeCommand(),
 		newClusterAddHostsCommand(),
 		newClusterRemoveHostsCommand(),
 		addManagedAction(newClusterCancelMovesCommand(), cancelDrains),

@@ -37,7 +37,7 @@ func newClusterStatusCommand() *cobra.Command {
 	var printsJSON bool
 	command := &cobra.Command{
 		Use:   "status DIR",
-		Short: "Show replicas, traffic, feeds, moves, hot keys and in-doubt transactions; exit with 1 unless every shard serves",
+		Short: "Show replicas, builds, traffic, feeds, moves, hot keys and in-doubt transactions; exit with 1 unless every shard serves",
 		Args:  requireArguments,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			managed, err := getManagedOverview(command.Context(), arguments[0])
@@ -135,12 +135,24 @@ func printOverview(output io.Writer, overview *monitor.Overview) error {
 	}
 	printSection(table, "SHARD\tSTATE\tZONE 0\tZONE 1\tZONE 2\tCOMMITS/S\tP99 MS\tQUEUED\tUNREACHABLE SHARDS", shardRows)
 	printSection(table, "NODE OR SHARD\tSTATE\tREASON", append(problemRows, shardProblemRows...))
+	printSection(table, "BUILD\tACTIVE FORMAT\tSUPPORTED FORMAT\tNODES\tHOSTS", formatBuilds(overview))
 	printSection(table, "SHARD\tLAST ACCEPTED LOSS OF COMMITS", formatAcceptedLosses(overview))
 	printSection(table, "FEED\tSTATE\tACKNOWLEDGED\tSIZE LIMIT USED", feedRows)
 	printSection(table, "MOVING NODE\tSTEP\tFROM\tTO", moveRows)
 	printSection(table, "HOT KEY\tSHARD\tMODE\tWRITES/S\tQUEUE DEPTH\tHOLDERS", keyRows)
 	printSection(table, "IN-DOUBT ATTEMPT\tSHARDS\tCOORDINATOR\tAGE\tBLOCKS", attemptRows)
 	return table.Flush()
+}
+
+func formatBuilds(overview *monitor.Overview) (rows []string) {
+	for _, build := range overview.Builds {
+		hosts := "all"
+		if build.NodeCount < overview.NodeCount {
+			hosts = strings.Join(build.Hosts, ", ")
+		}
+		rows = append(rows, fmt.Sprintf("%s\t%d\t%d\t%d\t%s", cmp.Or(build.Version, "unknown"), build.ActiveFormat, build.SupportedFormat, build.NodeCount, hosts))
+	}
+	return rows
 }
 
 func formatAcceptedLosses(overview *monitor.Overview) (rows []string) {

@@ -44,7 +44,7 @@ status 3 if it runs on a host of the cluster, and its replica is on another.`,
 				if config.Self, err = config.Cluster.ParseNodeID(nodeID); err != nil {
 					return err
 				}
-				config.Logger = logger.With("node", config.Self.String())
+				config.Logger, config.BuildVersion = logger.With("node", config.Self.String()), getVersion()
 				return node.Run(command.Context(), config)
 			})
 		},

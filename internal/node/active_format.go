@@ -1,6 +1,8 @@
 package node
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -8,6 +10,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/disk/datadir"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/node/admin"
 )
 
 // formatGate has the highest format that the node may advertise, write or accept: the highest of the manifest, the
@@ -54,16 +57,38 @@ func loadConfiguredFormat(cluster *clusterfile.Config) (format.Version, error) {
 	return version, err
 }
 
-// followConfiguredFormat activates a format that the file has gained since the start.
-func (n *node) followConfiguredFormat() error {
+// FinalizeFormat implements admin.Node.
+func (n *node) FinalizeFormat(_ context.Context, finalization admin.Finalization) error {
+	if clusterID := n.Cluster.ClusterID.String(); finalization.ClusterID != clusterID {
+		return fmt.Errorf("the request is for cluster %q, but this node is in cluster %q", finalization.ClusterID, clusterID)
+	}
+	if n.formatGate.getVersion() < datadir.BaseFormat {
+		return errors.New("the node has not opened its data directory")
+	}
+	return n.raiseFormat(finalization.Format)
+}
+
+// syncFormatFile raises the active format and the cluster directory's active-format file to the higher of the two.
+func (n *node) syncFormatFile() error {
 	version, err := loadConfiguredFormat(n.Cluster)
-	if active := n.formatGate.getVersion(); err != nil || active < datadir.BaseFormat || version <= active {
+	if err != nil || n.formatGate.getVersion() < datadir.BaseFormat {
 		return err
 	}
-	if err := n.formatGate.activateFormat(version); err != nil {
-		return err
+	return n.raiseFormat(version)
+}
+
+// raiseFormat activates at least version, and saves the active format in the cluster directory. That file refuses an
+// earlier build even if the data directory is lost. Without it, a directory has datadir.BaseFormat.
+func (n *node) raiseFormat(version format.Version) error {
+	if version > n.formatGate.getVersion() {
+		if err := n.formatGate.activateFormat(version); err != nil {
+			return err
+		}
+		n.Logger.Info("activated a format", "format", version)
 	}
-	n.Logger.Info("activated the format of the cluster directory", "format", version)
+	if active := n.formatGate.getVersion(); active > datadir.BaseFormat {
+		return n.Cluster.SaveActiveFormat(active)
+	}
 	return nil
 }
 

@@ -39,7 +39,7 @@ func (n *node) GetStatus(ctx context.Context) (admin.Status, error) {
 	status.ClusterID, status.Address, status.Process = n.Cluster.ClusterID.String(), n.Self, n.describeProcess()
 	status.Settings = n.Cluster.GetInstanceSettings(n.Self)
 	status.ShardCount, status.ProtocolVersions = n.Cluster.ShardCount, transport.GetSupportedVersions()
-	status.ActiveFormat, status.SupportedFormat = n.formatGate.getVersion(), format.CurrentVersion
+	status.BuildVersion, status.ActiveFormat, status.SupportedFormat = n.BuildVersion, n.formatGate.getVersion(), format.CurrentVersion
 	if reason := n.migrationReason.Load(); reason != nil {
 		status.IsMigrating, status.Reason = true, *reason
 	}

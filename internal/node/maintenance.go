@@ -29,7 +29,7 @@ func (n *node) runMaintenance(ctx context.Context) {
 			n.locations.MergeConfigured(cluster.GetLocations())
 			n.Logger.Info("reloaded the peer addresses", "file", n.Cluster.Path)
 		}
-		err = n.followConfiguredFormat()
+		err = n.syncFormatFile()
 		if err != nil && !hasFormatError {
 			n.Logger.Error("cannot activate the cluster's format", "error", err)
 		}

@@ -53,6 +53,8 @@ type Config struct {
 	EnableFaultInjection bool
 	// TestOptions sets the test options of Tuning, by name.
 	TestOptions map[string]string
+	// BuildVersion is that of admin.Status.
+	BuildVersion string
 	// DrainTime is that of server.Server.Drain.
 	DrainTime time.Duration
 	Logger    *slog.Logger

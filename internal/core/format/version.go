@@ -29,7 +29,7 @@ const (
 
 const (
 	// CurrentVersion is the highest version that this build reads and writes.
-	CurrentVersion = Version5
+	CurrentVersion = Version5 + VersionOffset
 	// MinPeerVersion is active on every node of this build. A leader raises its shard to it before it handles a request.
 	// The first release of a version keeps the previous one here, so that nodes can be upgraded one at a time.
 	MinPeerVersion = Version5

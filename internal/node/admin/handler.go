@@ -45,6 +45,8 @@ type Node interface {
 	ForceRejoin(ctx context.Context) error
 	// RetirePeer makes the replica ignore the earlier instances of a peer that it has excluded. The report is zero until that is durable.
 	RetirePeer(ctx context.Context, retirement Retirement) (replica.RetirementReport, error)
+	// FinalizeFormat durably activates a format in the data directory and the cluster directory. It is idempotent.
+	FinalizeFormat(ctx context.Context, finalization Finalization) error
 	// SetFaults replaces all injected faults.
 	SetFaults(ctx context.Context, faults Faults) error
 	// ResetConnections closes all connections of the binary port.
@@ -62,6 +64,7 @@ func NewHandler(node Node) http.Handler {
 	mux.Handle("GET "+digestPath, serveQuery(node.GetDigest))
 	mux.Handle("POST "+forceRejoinPath, serveCommand(node.ForceRejoin))
 	mux.Handle("POST "+retirePath, serveRetirement(node))
+	mux.Handle("POST "+finalizePath, serveCommandWithBody(node.FinalizeFormat))
 	mux.Handle("PUT "+faultsPath, serveCommandWithBody(node.SetFaults))
 	mux.Handle("POST "+resetConnectionsPath, serveCommand(node.ResetConnections))
 	mux.Handle("POST "+powerLossPath, serveQuery(node.CutPower))

@@ -46,6 +46,8 @@ type Status struct {
 	ShardCount int `json:"shard_count"`
 	// ProtocolVersions is zero for the format 1 release.
 	ProtocolVersions transport.VersionRange `json:"protocol_versions"`
+	// BuildVersion is that of `puckett --version`.
+	BuildVersion string `json:"build_version"`
 	// ActiveFormat is the highest format that the node may write. SupportedFormat is that of its build.
 	ActiveFormat    format.Version `json:"active_format"`
 	SupportedFormat format.Version `json:"supported_format"`

@@ -54,8 +54,9 @@ type Overview struct {
 	InDoubt      []InDoubtAttempt `json:"in_doubt"`
 	Feeds        []Feed           `json:"feeds"`
 	// Moves has those of PlannedMoveCount that remain, the most advanced first.
-	Moves            []Move `json:"moves"`
-	PlannedMoveCount int    `json:"planned_move_count"`
+	Moves            []Move  `json:"moves"`
+	PlannedMoveCount int     `json:"planned_move_count"`
+	Builds           []Build `json:"builds"`
 	// Warnings has a clause for each problem that is not one of a node's or a shard's state.
 	Warnings []string `json:"warnings,omitempty"`
 
@@ -108,7 +109,7 @@ func buildOverview(config *clusterfile.Config, previous, current []nodeSample) *
 	overview := &Overview{
 		ClusterID: config.ClusterID.String(), Time: time.Now(), NodeCount: len(current),
 		Shards: make([]Shard, config.ShardCount), HotKeys: []HotKey{}, InDoubt: []InDoubtAttempt{}, inDoubtIDs: map[string]bool{},
-		Feeds: []Feed{}, Moves: []Move{},
+		Feeds: []Feed{}, Moves: []Move{}, Builds: []Build{},
 	}
 	for index := range overview.Shards {
 		overview.addShard(config, keyspace.ShardID(index), current)
@@ -125,6 +126,7 @@ func buildOverview(config *clusterfile.Config, previous, current []nodeSample) *
 	overview.addCredentialWarnings(config, current)
 	overview.addDiskSpaceWarnings(config, current)
 	overview.addMoves(config, current)
+	overview.addBuilds(config, current)
 	overview.InDoubtCount = len(overview.inDoubtIDs)
 	slices.SortStableFunc(overview.HotKeys, func(a, b HotKey) int {
 		return cmp.Or(cmp.Compare(b.ContentionScore, a.ContentionScore), cmp.Compare(b.WritesPerSecond, a.WritesPerSecond))

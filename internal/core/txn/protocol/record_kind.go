@@ -82,7 +82,7 @@ type RecordDescriptor struct {
 }
 
 // Two kinds with one number do not compile here.
-var recordDescriptors = [...]RecordDescriptor{
+var recordDescriptors = [0x80]RecordDescriptor{
 	RecordPutRow:             {"put-row", ComponentLog, format.FeatureBase, false},
 	RecordDeleteRow:          {"delete-row", ComponentLog, format.FeatureBase, false},
 	RecordPrepare:            {"prepare", ComponentLog, format.FeatureBase, true},

@@ -1,0 +1,152 @@
+package upgrade
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/tester/apiclient"
+)
+
+const oldBuildRefusal = "install the later build"
+
+func TestTwoBuilds(t *testing.T) {
+	builds := compileBuilds(t)
+	for name, runTest := range map[string]func(*fixture){
+		"finalize command with a gateway": func(f *fixture) {
+			f.runUpgrade(apiclient.ProtocolGRPCStream, func() {
+				f.requireOutput(fmt.Sprintf("Format %d is active", newFormat), f.new, "cluster", "finalize", f.getDirectory())
+			})
+		},
+		// The other hosts learn of the format only from the messages of their peers.
+		"active-format file on one host": func(f *fixture) {
+			f.runUpgrade("", func() { f.requireSuccess(f.hosts[1].GetConfig().SaveActiveFormat(newFormat)) })
+		},
+		"refusals": checkRefusals,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runTest(startFixture(t, builds))
+		})
+	}
+}
+
+// runUpgrade performs an upgrade, a rollback, a second upgrade, finalize and a restart under load.
+func (f *fixture) runUpgrade(protocol apiclient.Protocol, finalize func()) {
+	var steps []func()
+	addRestarts := func(executable string, check func()) {
+		for _, h := range f.hosts {
+			steps = append(steps, func() { f.restartHost(h, executable) })
+		}
+		steps = append(steps, check)
+	}
+	addRestarts(f.new, func() { f.waitForFormats(newFormat, oldFormat) })
+	addRestarts(f.old, func() { f.waitForFormats(oldFormat, oldFormat) })
+	addRestarts(f.new, func() {
+		f.waitForFormats(newFormat, oldFormat)
+		finalize()
+		f.waitForFormats(newFormat, newFormat)
+	})
+	addRestarts(f.new, func() { f.waitForFormats(newFormat, newFormat) })
+	f.runUnderLoad(protocol, steps)
+	f.waitForEqualBatchCounts()
+	for _, h := range f.hosts {
+		f.waitForFormatFile(h)
+	}
+}
+
+// waitForEqualBatchCounts waits until every replica has applied the new format's records, and as many as its peers.
+func (f *fixture) waitForEqualBatchCounts() {
+	f.Helper()
+	f.waitForAllNodes(func(node wire.Address) error {
+		batchCount, err := f.getBatchCount(node)
+		if err != nil {
+			return err
+		}
+		peerCount, err := f.getBatchCount(node.ListPeers()[0])
+		if err == nil && (batchCount == 0 || batchCount != peerCount) {
+			err = fmt.Errorf("node %v has batch_count %d, and its peer %d; expected equal counts above 0", node, batchCount, peerCount)
+		}
+		return err
+	})
+}
+
+func (f *fixture) waitForFormatFile(h host) {
+	f.Helper()
+	f.waitUntil(func() error {
+		version, err := h.GetConfig().LoadActiveFormat()
+		if err == nil && version != newFormat {
+			err = fmt.Errorf("the active-format file of %s has %d, expected %d", h.address, version, newFormat)
+		}
+		return err
+	})
+}
+
+func checkRefusals(f *fixture) {
+	finalize, last := []string{"cluster", "finalize", f.getDirectory()}, f.hosts[2]
+	f.requireOutput(fmt.Sprintf("Format %d is active", oldFormat), f.old, finalize...)
+	f.restartHost(f.hosts[0], f.new)
+	f.restartHost(f.hosts[1], f.new)
+	if builds := f.listBuilds(); len(builds) != 2 || builds[0].SupportedFormat != newFormat || builds[0].NodeCount != 4 ||
+		builds[1].SupportedFormat != oldFormat || fmt.Sprint(builds[1].Hosts) != "["+last.address+"]" {
+		f.Errorf("the builds are %+v, expected the new one on 4 nodes, and the old one on %s", builds, last.address)
+	}
+	f.requireFailure("install this build on "+last.address, f.new, finalize...)
+	f.requireFailure("this binary only up to", f.old, finalize...)
+	f.requireSuccess(last.Stop(last.nodes...))
+	f.requireFailure("every node must answer", f.new, finalize...)
+	f.requireOutput("nodes are serving", f.old, "cluster", "up", last.directory, "--host", last.address)
+	f.waitForAllNodes(func(node wire.Address) error {
+		status, err := f.operator.GetStatus(f.Context(), node)
+		if err == nil && status.ActiveFormat != oldFormat {
+			f.Fatalf("node %v has the active format %d after the refusals, expected %d", node, status.ActiveFormat, oldFormat)
+		}
+		return err
+	})
+
+	f.restartHost(last, f.new)
+	f.requireOutput("the upgrade is not finalized", f.new, "cluster", "status", f.getDirectory())
+	for range 2 {
+		f.requireOutput(fmt.Sprintf("Format %d is active", newFormat), f.new, finalize...)
+	}
+	f.waitForFormats(newFormat, newFormat)
+	checkOldBuildIsRefused(f, last)
+}
+
+// checkOldBuildIsRefused removes one record of the finalization after another from h.
+func checkOldBuildIsRefused(f *fixture, h host) {
+	node, config := h.nodes[0], h.GetConfig()
+	formatPath, dataPath := config.GetActiveFormatPath(), config.Nodes[node].DataDirectory
+	startOldNode := []string{"node", "--cluster", h.directory, "--id", node.String(), "--host", h.address}
+	f.requireFailure("no node was stopped", f.old, "cluster", "restart", h.directory, "--host", h.address)
+	f.requireSuccess(h.Stop(h.nodes...))
+
+	f.requireSuccess(os.Rename(formatPath, formatPath+".saved"))
+	f.requireFailure(fmt.Sprintf("format %d", newFormat), f.old, startOldNode...)
+
+	f.requireSuccess(os.Rename(formatPath+".saved", formatPath))
+	f.requireSuccess(os.RemoveAll(dataPath))
+	f.requireFailure(oldBuildRefusal, f.old, startOldNode...)
+
+	// This is a replacement machine with the old build. It starts, but must store no entry.
+	f.requireSuccess(os.Remove(formatPath))
+	f.requireSuccess(h.Start(node))
+	f.waitUntil(func() error {
+		status, err := h.GetStatus(f.Context(), node)
+		if status.IsReady || status.LastIndex > 0 {
+			f.Fatalf("the old build has joined a shard of format %d: %+v", newFormat, status.Status)
+		}
+		if expectedText := fmt.Sprintf("a peer uses format %d", newFormat); err == nil && !strings.Contains(status.Reason, expectedText) {
+			err = fmt.Errorf("the reason of node %v is %q, expected %q", node, status.Reason, expectedText)
+		}
+		return err
+	})
+	f.requireSuccess(h.Stop(node))
+
+	f.requireOutput("nodes are serving", f.new, "cluster", "up", h.directory, "--host", h.address)
+	f.waitForFormats(newFormat, newFormat)
+	f.waitForFormatFile(h)
+	f.waitForEqualBatchCounts()
+}
