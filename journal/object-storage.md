@@ -47,3 +47,16 @@ The AWS SDK was not measured, because a module that its configuration package ne
 
 age has no associated data, so it cannot bind an object to its name, and its only symmetric mode runs scrypt for each object. Tink's streaming AEAD takes a raw key,
 and derives a key for each object from a salt, the backup's ID and the name. It cannot detect that a whole backup was replaced by an earlier state of itself.
+
+## A restore on each host
+
+A restore built all replicas on one machine. Now `--plan` writes only the cluster's identity and the inputs, and each host builds its own replicas.
+
+| Option | Result |
+|---|---|
+| Each host runs `restore` with the same options | They could select different points or, after damage, different copies, and would generate different cluster IDs and CAs. |
+| One host restores a shard, and Raft copies it | The shard has one replica meanwhile, and empty replicas cannot elect it. |
+| **A plan with the manifest's checksum, the point and the extent of each log** | The build is deterministic, so the replicas have equal digests. Chosen. |
+
+The plan does not read the full copy, or one machine would again download everything. So it falls back to an earlier copy only for a missing part; a host fails at a damaged one.
+Every host still reads the whole log, because a transaction's entry has the rows of several shards. A host resumes by whole replicas, and sorts the log again.

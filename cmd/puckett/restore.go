@@ -17,6 +17,8 @@ func newRestoreCommand() *cobra.Command {
 	var options backup.RestoreOptions
 	var until time.Time
 	var encryption locationFlags
+	var isPlan bool
+	var host string
 	command := &cobra.Command{
 		Use:   "restore LOCATION DIR",
 		Short: "Create a new cluster in DIR from the backup in a directory or in s3://BUCKET/PREFIX",
@@ -26,6 +28,10 @@ func newRestoreCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if command.Flags().Changed("host") {
+				return restoreHost(command, location, arguments[1], host)
+			}
+			location.SkipsPartVerification = isPlan
 			var opened *backup.Backup
 			if command.Flags().Changed("until") {
 				opened, err = backup.OpenAt(command.Context(), location, until)
@@ -36,6 +42,9 @@ func newRestoreCommand() *cobra.Command {
 				return err
 			}
 			defer opened.Close()
+			if isPlan {
+				return planRestore(command.OutOrStdout(), opened, arguments, &options)
+			}
 			totals := opened.Manifest.GetTotals()
 			reportProgress, stopProgress := startRowProgress(command.ErrOrStderr(), "Restoring", totals.RowCount+totals.OutcomeCount)
 			options.OnProgress = reportProgress
@@ -44,7 +53,7 @@ func newRestoreCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			printRestoration(command.OutOrStdout(), opened, config, &options)
+			printRestoration(command.OutOrStdout(), "Restored", opened, config, &options)
 			printCreatedCluster(command.OutOrStdout(), config, arguments[1])
 			return nil
 		},
@@ -55,20 +64,33 @@ func newRestoreCommand() *cobra.Command {
 		"restore a continuous backup to its last restore point before this `TIME`, such as 2027-01-08T10:15:00Z (default: the last one)")
 	flags.StringVar(&options.Layout.SourceCredentials, "credentials", "", "keep the CA and the tokens in this copy of the source's credentials `DIR`, which must have ca-key.pem")
 	flags.BoolVar(&options.OmitsFeeds, "without-feeds", false, "restore neither the feeds nor the transactions that they have not delivered")
+	flags.BoolVar(&isPlan, "plan", false, "write no data, so that each host can restore its own replicas into a copy of DIR with --host")
+	flags.StringVar(&host, "host", "", "restore the replicas of this host into a copy of the DIR of --plan; resumes after an interruption")
 	encryption.addFlags(command)
 	addLayoutFlags(command, &options.Layout)
 	return command
 }
 
-func printRestoration(output io.Writer, opened *backup.Backup, config *clusterfile.Config, options *backup.RestoreOptions) {
+func planRestore(output io.Writer, opened *backup.Backup, arguments []string, options *backup.RestoreOptions) error {
+	config, err := opened.PlanRestore(arguments[1], *options)
+	if err != nil {
+		return err
+	}
+	printRestoration(output, "Planned", opened, config, options)
+	fmt.Fprintf(output, "Copy %s, without credentials/ca-key.pem, to every host, and run on each, with the backup's key if it has one:\n", arguments[1])
+	fmt.Fprintf(output, "  puckett restore %s %s --host HOST\n", arguments[0], arguments[1])
+	return nil
+}
+
+func printRestoration(output io.Writer, verb string, opened *backup.Backup, config *clusterfile.Config, options *backup.RestoreOptions) {
 	totals, changes := opened.Manifest.GetTotals(), ""
 	if opened.Point.IsProlonged() {
 		changes = ", and the changes up to " + backup.FormatTime(opened.Point.Start)
 	} else if !opened.Point.End.IsZero() {
 		changes = ", and the changes up to " + backup.FormatTime(opened.Point.End)
 	}
-	fmt.Fprintf(output, "Restored %d rows and %d outcomes%s. Commits after the restore point, %s, may be missing.\n",
-		totals.RowCount, totals.OutcomeCount, changes, config.RestorePoint.Format(time.RFC3339))
+	fmt.Fprintf(output, "%s %d rows and %d outcomes%s. Commits after the restore point, %s, may be missing.\n",
+		verb, totals.RowCount, totals.OutcomeCount, changes, config.RestorePoint.Format(time.RFC3339))
 	if !opened.HasClusterState() {
 		fmt.Fprintf(output, "A backup of format %d has no feeds, and does not record TLS, erasure_time or outcome_retention. Only --tls and --tune set those.\n", opened.Manifest.FormatVersion)
 	}
@@ -80,9 +102,9 @@ func printRestoration(output io.Writer, opened *backup.Backup, config *clusterfi
 		case options.OmitsFeeds:
 			fmt.Fprintf(output, "Omitted feed %s and its undelivered transactions.\n", feed.Name)
 		case feed.IsExpired:
-			fmt.Fprintf(output, "Restored feed %s, which had expired.\n", feed.Name)
+			fmt.Fprintf(output, "%s feed %s, which had expired.\n", verb, feed.Name)
 		default:
-			fmt.Fprintf(output, "Restored feed %s with its undelivered transactions.\n", feed.Name)
+			fmt.Fprintf(output, "%s feed %s with its undelivered transactions.\n", verb, feed.Name)
 		}
 	}
 	if opened.Manifest.IsSecure && options.Layout.SourceCredentials == "" {

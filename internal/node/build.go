@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
 	"github.com/puckett-rail/puckett/internal/core/txn"
 	"github.com/puckett-rail/puckett/internal/core/wire"
@@ -16,7 +15,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 )
 
-// ShardBuilder writes the initial rows of a new shard into the stores of its three replicas, before
+// ShardBuilder writes the initial rows of a new shard into the stores of its replicas, before
 // InitializeDirectory creates their logs. It starts no node.
 type ShardBuilder struct {
 	stores []*storage.Builder
@@ -24,11 +23,11 @@ type ShardBuilder struct {
 	clock uint64
 }
 
-// NewShardBuilder creates the stores of shard, whose clock will be at least minClock. Call Close.
-func NewShardBuilder(cluster *clusterfile.Config, shard keyspace.ShardID, minClock uint64) (*ShardBuilder, error) {
+// NewShardBuilder creates the stores of nodes, which are replicas of one shard whose clock will be at least minClock. Call Close.
+func NewShardBuilder(cluster *clusterfile.Config, nodes []wire.Address, minClock uint64) (*ShardBuilder, error) {
 	b := &ShardBuilder{clock: minClock}
-	for replica := range keyspace.ReplicaCount {
-		store, err := createStore(cluster, wire.GetNodeAddress(shard, replica))
+	for _, address := range nodes {
+		store, err := createStore(cluster, address)
 		if err != nil {
 			return nil, errors.Join(err, b.Close())
 		}

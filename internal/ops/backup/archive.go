@@ -20,6 +20,8 @@ type Location struct {
 	Path string
 	// Key is nil if the backup is not encrypted.
 	Key *Key
+	// SkipsPartVerification makes Open and OpenAt check only that the parts of a full copy exist. A restore still fails at a damaged part that it reads.
+	SkipsPartVerification bool
 }
 
 // outageRetryDelay separates the requests of a follower whose object storage is unavailable.

@@ -162,13 +162,30 @@ func (g *backupSet) verifyCopy(ctx context.Context) (*Manifest, error) {
 	if err != nil {
 		return nil, err
 	}
+	verifyPart := g.verifyPart
+	if g.SkipsPartVerification {
+		if verifyPart, err = g.newPresenceCheck(ctx); err != nil {
+			return nil, err
+		}
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(max(runtime.GOMAXPROCS(0), minConcurrency))
 	group.Go(func() error { return g.visitBacklog(ctx, manifest, func(*frame) error { return nil }) })
 	for shard := range keyspace.ShardID(len(manifest.Shards)) {
 		for _, part := range manifest.getShardParts(shard) {
-			group.Go(func() error { return g.verifyPart(ctx, part) })
+			group.Go(func() error { return verifyPart(ctx, part) })
 		}
 	}
 	return manifest, group.Wait()
+}
+
+// newPresenceCheck returns a function that fails for a part which is not in the current listing.
+func (g *backupSet) newPresenceCheck(ctx context.Context) (func(context.Context, Part) error, error) {
+	versions, err := g.listVersions(ctx, map[int]bool{g.number: true})
+	return func(_ context.Context, part Part) error {
+		if _, isListed := versions[g.getObjectName(part.Name)]; !isListed {
+			return missingError{g.getPath(g.getObjectName(part.Name))}
+		}
+		return nil
+	}, err
 }

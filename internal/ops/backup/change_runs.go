@@ -32,6 +32,8 @@ const (
 // shard file has pages of rows. The changes of one key keep their order, within a run and from one run to the next.
 type changeRuns struct {
 	shardMap keyspace.Map
+	// isOmitted marks the shards whose changes are discarded.
+	isOmitted []bool
 	// file has no name, so it disappears with the process.
 	file      *os.File
 	fileBytes atomic.Int64
@@ -42,6 +44,7 @@ type changeRuns struct {
 // changeBatch is the changes that are sorted together, by shard.
 type changeBatch struct {
 	shards    []shardChanges
+	isOmitted []bool
 	byteCount int
 }
 
@@ -75,11 +78,8 @@ func (b *Backup) sortChanges(ctx context.Context, runs *changeRuns) error {
 
 // visitLogFrames calls visit, in order, for the frames that may have an entry above minTimestamp and up to Point.
 func (b *Backup) visitLogFrames(ctx context.Context, minTimestamp uint64, visit func(*frame) error) error {
-	if b.Point.Timestamp == b.Manifest.Timestamp {
-		return nil
-	}
-	for _, g := range b.chain {
-		_, err := g.visitLog(ctx, &g.loadLog().extent, func(f *frame) error {
+	for index := range b.logs {
+		_, err := b.chain[index].visitLog(ctx, &b.logs[index], func(f *frame) error {
 			if f.timestamp < minTimestamp || f.previousTimestamp >= b.Point.Timestamp {
 				return nil
 			}
@@ -115,12 +115,15 @@ func (b *Backup) sortFrames(frames []*frame, runs *changeRuns, batch *changeBatc
 }
 
 func (c *changeRuns) addBatch() *changeBatch {
-	batch := &changeBatch{shards: make([]shardChanges, c.shardMap.ShardCount)}
+	batch := &changeBatch{shards: make([]shardChanges, c.shardMap.ShardCount), isOmitted: c.isOmitted}
 	c.batches = append(c.batches, batch)
 	return batch
 }
 
 func (b *changeBatch) addChange(shardID keyspace.ShardID, key string, change []byte) {
+	if b.isOmitted[shardID] {
+		return
+	}
 	shard := &b.shards[shardID]
 	shard.offsets = append(shard.offsets, len(shard.buffer))
 	shard.buffer = codec.AppendBytes(codec.AppendBytes(shard.buffer, key), change)

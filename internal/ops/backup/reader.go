@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-// Backup is one state of a backup. The checksums of all that it needs have been verified.
+// Backup is one state of a backup. The checksums of all that it needs have been verified, unless Location.SkipsPartVerification is set.
 // Follow deletes none of its files until it is closed.
 type Backup struct {
 	// Manifest describes the full copy from which a restore starts.
@@ -22,6 +22,8 @@ type Backup struct {
 
 	// chain has the backup set of the full copy, and the later ones up to that of Point.
 	chain []*backupSet
+	// logs has the intact extent of each log in chain. It is empty if Point is the full copy.
+	logs []head
 	// sortBytes replaces defaultSortBytes in tests.
 	sortBytes int
 	unpin     func()
@@ -107,6 +109,9 @@ func openPoint(backupSets []*backupSet, point *loggedPoint) (*Backup, error) {
 		return nil, err
 	}
 	b := &Backup{Manifest: manifest, Point: point.RestorePoint, chain: chain}
+	for _, g := range chain {
+		b.logs = append(b.logs, head{ByteCount: g.loadLog().extent.ByteCount, Writers: g.loadLog().extent.Writers})
+	}
 	if point.state == "" {
 		b.State = manifest.ClusterState
 	} else if err := json.Unmarshal([]byte(point.state), &b.State); err != nil {

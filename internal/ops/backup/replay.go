@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"sync/atomic"
 	"unsafe"
 
 	"github.com/puckett-rail/puckett/internal/base/merge"
@@ -22,17 +21,20 @@ type Replay struct {
 
 	backup *Backup
 	runs   changeRuns
-	// rowCount counts the rows of the full copy that were assigned to a shard.
-	rowCount atomic.Int64
 }
 
 // OpenReplay sorts the changes up to Point for shardCount shards, in a file in temporaryDirectory.
 func (b *Backup) OpenReplay(ctx context.Context, shardCount int, temporaryDirectory string) (*Replay, error) {
+	return b.openReplay(ctx, make([]bool, shardCount), temporaryDirectory)
+}
+
+// openReplay discards the changes of each shard that isOmitted marks.
+func (b *Backup) openReplay(ctx context.Context, isOmitted []bool, temporaryDirectory string) (*Replay, error) {
 	file, err := os.CreateTemp(temporaryDirectory, "changes-")
 	if err != nil {
 		return nil, err
 	}
-	r := &Replay{backup: b, runs: changeRuns{shardMap: keyspace.Map{ShardCount: shardCount}, file: file}}
+	r := &Replay{backup: b, runs: changeRuns{shardMap: keyspace.Map{ShardCount: len(isOmitted)}, isOmitted: isOmitted, file: file}}
 	if err = os.Remove(file.Name()); err == nil {
 		err = b.sortChanges(ctx, &r.runs)
 	}
@@ -55,7 +57,7 @@ func (r *Replay) VisitShard(ctx context.Context, shard keyspace.ShardID, visit f
 			return err
 		}
 		defer reader.close()
-		sources = append(sources, func() ([]wire.StoredRow, error) { return r.readOwnRows(ctx, reader, shard) })
+		sources = append(sources, func() ([]wire.StoredRow, error) { return r.readOwnRows(ctx, reader, source, shard) })
 	}
 	fileCount, builder := len(sources), rowBuilder{visit: visit}
 	err := merge.VisitSortedSources(append(sources, r.runs.openRuns(shard)...), func(row *wire.StoredRow) string { return row.Key },
@@ -68,16 +70,22 @@ func (r *Replay) VisitShard(ctx context.Context, shard keyspace.ShardID, visit f
 	return builder.finishRow()
 }
 
-// readOwnRows returns the next rows of reader that belong to shard, or none at its end.
-func (r *Replay) readOwnRows(ctx context.Context, reader *shardReader, shard keyspace.ShardID) ([]wire.StoredRow, error) {
+// readOwnRows returns the next rows of reader, which reads the source shard, that belong to shard. It returns none at the end.
+func (r *Replay) readOwnRows(ctx context.Context, reader *shardReader, source, shard keyspace.ShardID) ([]wire.StoredRow, error) {
+	sourceMap := keyspace.Map{ShardCount: len(r.backup.Manifest.Shards)}
 	for ctx.Err() == nil {
 		rows, err := reader.readRows()
 		if len(rows) == 0 {
 			return nil, err
 		}
-		rows = slices.DeleteFunc(rows, func(row wire.StoredRow) bool { return r.runs.shardMap.GetShard(row.Key) != shard })
+		// No restored shard might read such a row.
+		if slices.ContainsFunc(rows, func(row wire.StoredRow) bool { return sourceMap.GetShard(row.Key) != source }) {
+			return nil, fmt.Errorf("%w: %s has a row of another shard", ErrDamaged, reader.description)
+		}
+		if sourceMap.ShardCount != r.runs.shardMap.ShardCount {
+			rows = slices.DeleteFunc(rows, func(row wire.StoredRow) bool { return r.runs.shardMap.GetShard(row.Key) != shard })
+		}
 		if len(rows) > 0 {
-			r.rowCount.Add(int64(len(rows)))
 			if r.OnProgress != nil {
 				r.OnProgress(len(rows))
 			}

@@ -33,38 +33,77 @@ type RestoreOptions struct {
 	OnProgress func(rowCount int)
 }
 
+// restoration builds the stores of some or all nodes of a cluster.
 type restoration struct {
 	*Backup
 	config *clusterfile.Config
-	replay *Replay
+	// shardNodes has the nodes to build, by shard.
+	shardNodes  [][]wire.Address
+	onProgress  func(rowCount int)
+	onNodeBuilt func(wire.Address) error
+	replay      *Replay
 	// states has an element for each shard. The first feedShardCount of them receive feed entries.
 	states         []txn.InitialState
 	feedShardCount int
 }
 
+func newRestoration(b *Backup, config *clusterfile.Config, nodes []wire.Address) *restoration {
+	r := &restoration{Backup: b, config: config, shardNodes: make([][]wire.Address, config.ShardCount), onNodeBuilt: func(wire.Address) error { return nil }}
+	r.states = slices.Repeat([]txn.InitialState{{MinIDTime: b.State.MinIDTime}}, config.ShardCount)
+	for _, address := range nodes {
+		r.shardNodes[address.GetShard()] = append(r.shardNodes[address.GetShard()], address)
+	}
+	return r
+}
+
 // Restore creates a stopped cluster with a new cluster ID in directory, which must be empty or
-// absent. It writes the files itself, and opens no socket. After an error nothing is left. A crash
+// absent. It writes the files itself, and starts no node. After an error nothing is left. A crash
 // leaves no cluster file, without which no node starts.
 func (b *Backup) Restore(ctx context.Context, directory string, options RestoreOptions) (*clusterfile.Config, error) {
-	feeds := b.State.Feeds
-	if options.OmitsFeeds {
-		feeds = nil
-	}
-	return cluster.InitializeWithStores(directory, b.completeLayout(options.Layout), func(config *clusterfile.Config) (err error) {
-		r := &restoration{Backup: b, config: config, states: slices.Repeat([]txn.InitialState{{MinIDTime: b.State.MinIDTime}}, config.ShardCount)}
-		if r.feedShardCount, err = b.findFeedShardCount(feeds, config.ShardCount); err != nil {
-			return err
-		}
-		if r.replay, err = b.OpenReplay(ctx, config.ShardCount, directory); err != nil {
-			return err
-		}
-		defer func() { err = errors.Join(err, r.replay.Close()) }()
-		r.replay.OnProgress = options.OnProgress
-		if err := r.restoreFeeds(ctx, feeds); err != nil {
-			return err
-		}
-		return r.restoreShards(ctx)
+	return cluster.InitializeWithStores(directory, b.completeLayout(options.Layout), func(config *clusterfile.Config) error {
+		r := newRestoration(b, config, config.GetAllNodes())
+		r.onProgress = options.OnProgress
+		return r.buildStores(ctx, b.selectFeeds(options))
 	})
+}
+
+func (b *Backup) selectFeeds(options RestoreOptions) []FeedState {
+	if options.OmitsFeeds {
+		return nil
+	}
+	return b.State.Feeds
+}
+
+// countRows returns the rows of the full copy that the restoration reads, or -1 if the manifest does not tell.
+func (r *restoration) countRows() (rowCount int) {
+	if len(r.shardNodes) != len(r.Manifest.Shards) {
+		return -1
+	}
+	for shard, summary := range r.Manifest.Shards {
+		if len(r.shardNodes[shard]) > 0 {
+			rowCount += summary.RowCount + summary.OutcomeCount
+		}
+	}
+	return rowCount
+}
+
+func (r *restoration) buildStores(ctx context.Context, feeds []FeedState) (err error) {
+	if r.feedShardCount, err = r.findFeedShardCount(feeds, r.config.ShardCount); err != nil {
+		return err
+	}
+	isOmitted := make([]bool, len(r.shardNodes))
+	for shard, nodes := range r.shardNodes {
+		isOmitted[shard] = len(nodes) == 0
+	}
+	if r.replay, err = r.openReplay(ctx, isOmitted, r.config.GetDirectory()); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, r.replay.Close()) }()
+	r.replay.OnProgress = r.onProgress
+	if err := r.restoreFeeds(ctx, feeds); err != nil {
+		return err
+	}
+	return r.restoreShards(ctx)
 }
 
 // completeLayout adds what the restored cluster keeps of its source.
@@ -84,6 +123,9 @@ func (r *restoration) restoreShards(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for shard := range keyspace.ShardID(r.config.ShardCount) {
+		if len(r.shardNodes[shard]) == 0 {
+			continue
+		}
 		group.Go(func() error {
 			if err := r.restoreShard(ctx, shard); err != nil {
 				return fmt.Errorf("restore shard %d: %w", shard, err)
@@ -91,27 +133,30 @@ func (r *restoration) restoreShards(ctx context.Context) error {
 			return nil
 		})
 	}
-	if err := group.Wait(); err != nil {
+	return group.Wait()
+}
+
+func (r *restoration) restoreShard(ctx context.Context, shard keyspace.ShardID) error {
+	if err := r.writeShardRows(ctx, shard); err != nil {
 		return err
 	}
-	totals := r.Manifest.GetTotals()
-	if actual, expected := r.replay.rowCount.Load(), int64(totals.RowCount+totals.OutcomeCount); actual != expected {
-		return fmt.Errorf("%w: %d of its %d rows are in the file of another shard than their key's", ErrDamaged, expected-actual, expected)
-	}
-	for _, restored := range r.config.Nodes {
-		if err := restrictToOwner(restored.DataDirectory); err != nil {
+	for _, address := range r.shardNodes[shard] {
+		if err := restrictToOwner(r.config.Nodes[address].DataDirectory); err != nil {
+			return err
+		}
+		if err := r.onNodeBuilt(address); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (r *restoration) restoreShard(ctx context.Context, shard keyspace.ShardID) (err error) {
+func (r *restoration) writeShardRows(ctx context.Context, shard keyspace.ShardID) (err error) {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
 	// A shard must continue after the cut even if it has no rows, or if its latest write was a delete.
-	builder, err := node.NewShardBuilder(r.config, shard, r.Point.Timestamp)
+	builder, err := node.NewShardBuilder(r.config, r.shardNodes[shard], r.Point.Timestamp)
 	if err != nil {
 		return err
 	}

@@ -32,6 +32,16 @@ func Initialize(directory string, layout clusterfile.Layout) (*clusterfile.Confi
 // InitializeWithStores is Initialize for a cluster that starts with rows. It calls buildStores
 // while no node has a log.
 func InitializeWithStores(directory string, layout clusterfile.Layout, buildStores func(*clusterfile.Config) error) (*clusterfile.Config, error) {
+	return CreateDirectory(directory, layout, func(config *clusterfile.Config) error {
+		if err := buildStores(config); err != nil {
+			return err
+		}
+		return writeClusterFiles(config)
+	})
+}
+
+// CreateDirectory is Initialize, but writes only the credentials, and leaves all other files to writeFiles.
+func CreateDirectory(directory string, layout clusterfile.Layout, writeFiles func(*clusterfile.Config) error) (*clusterfile.Config, error) {
 	if _, err := node.ParseTuning(layout.Tuning, nil); err != nil {
 		return nil, err
 	}
@@ -43,10 +53,7 @@ func InitializeWithStores(directory string, layout clusterfile.Layout, buildStor
 		if err := writeCredentials(config, layout.SourceCredentials); err != nil {
 			return err
 		}
-		if err := buildStores(config); err != nil {
-			return err
-		}
-		return writeClusterFiles(config)
+		return writeFiles(config)
 	})
 	if err != nil {
 		return nil, err
