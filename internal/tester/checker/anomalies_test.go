@@ -29,6 +29,7 @@ var serializabilityAnomalies = []anomaly{
 		b.addRead(30, 40, 11, beforeDebit)
 	}},
 	{"two versions of one state", []Property{PropertySerializability, PropertyCrossCheck}, "+4294967297", func(b *builder) {
+		b.Metadata.HasAcceptedLoss = true
 		b.addTransfer()
 		b.addRead(30, 40, 11, afterDebit)
 		skipped := afterDebit

@@ -304,3 +304,64 @@ func TestFailedCheckOfCounterCommutesOnlyWithAdditions(t *testing.T) {
 		}
 	}
 }
+
+func TestDeltaCountGapNeedsAnAcceptedLoss(t *testing.T) {
+	skipped := afterDebit
+	skipped.Row.Version.DeltaCount += 1 << 32
+	for name, addObservation := range map[string]func(b *builder){
+		"read":        func(b *builder) { b.addRead(30, 40, 11, skipped); b.setFinalRows(skipped) },
+		"scan":        func(b *builder) { b.addScan(30, 40, "wallet/", skipped, afterCredit) },
+		"final state": func(b *builder) { b.setFinalRows(skipped) },
+	} {
+		for _, hasAcceptedLoss := range []bool{false, true} {
+			b := newBuilder()
+			b.Metadata.HasAcceptedLoss = hasAcceptedLoss
+			b.addTransfer()
+			addObservation(b)
+			if err := Check(b.finishHistory(), Options{}).Err(); (err == nil) != hasAcceptedLoss {
+				t.Errorf("%s with HasAcceptedLoss %t: error %v", name, hasAcceptedLoss, err)
+			}
+		}
+	}
+}
+
+// Porcupine uses no timestamps, so it says independently which orders of additions of both signs are valid. Each history is
+// valid in the order of its timestamps, and has calls in another order.
+func TestMixedAdditionsCommuteOnlyWithinTheirPartialSums(t *testing.T) {
+	const maximum, transactionCount, runCount = 4, 4, 1000
+	random, validCount, passCount := rand.New(rand.NewPCG(1, 1)), 0, 0
+	for run := range runCount {
+		b := newBuilder()
+		creation, row := kv.PutCounter("count", 2, 0, maximum), kv.Row{}
+		b.addCommit(1, 2, "creation", newCommitted(2), creation)
+		row.Apply(&creation, 2)
+		for index, position := range random.Perm(transactionCount) {
+			outcome, updated := newCommitted(uint64(10+index)), row
+			var operations []kv.Operation
+			for len(operations) < 3 && outcome.Status == kv.StatusCommitted && (len(operations) == 0 || random.IntN(4) > 0) {
+				addition := kv.Add("count", random.Int64N(5)-2)
+				if reason := updated.Apply(&addition, outcome.Timestamp); reason != kv.FailureNone {
+					outcome, updated = newRejected(outcome.Timestamp, reason, len(operations), "count"), row
+				}
+				operations = append(operations, addition)
+			}
+			row = updated
+			b.addCommit(10+10*position, 15+10*position, strconv.Itoa(index), outcome, operations...)
+		}
+		b.finalRows["count"] = row
+		recorded := b.finishHistory()
+		isValid := Check(recorded, Options{CrossCheck: true}).Properties[PropertyCrossCheck].ViolationCount == 0
+		if isValid {
+			validCount++
+		}
+		if Check(recorded, Options{}).Err() == nil {
+			if passCount++; !isValid {
+				t.Fatalf("run %d passes, and Porcupine finds no order for it", run)
+			}
+		}
+	}
+	// The scheduler keeps each overtaken access valid, as escrow does, so it misses a few orders that no store produces.
+	if validCount > runCount*9/10 || passCount < validCount*8/10 {
+		t.Errorf("%d of %d histories are valid and %d pass, expected at most 90%% and at least 80%% of those", validCount, runCount, passCount)
+	}
+}

@@ -149,6 +149,7 @@ func (w *worker) replayStep(s step, item int) {
 	if s.request == nil || s.Outcome.Status != kv.StatusCommitted {
 		return
 	}
+	r.row.IsUnobserved = r.row.IsUnobserved && w.metadata.HasAcceptedLoss
 	if summary := summarizeOperations(s.request.Operations, r.key); summary.isWrite {
 		r.recentWrites[r.writeCount%recentWriteCount] = s.Position
 		r.writeCount++

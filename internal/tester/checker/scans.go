@@ -56,7 +56,9 @@ func (w *worker) checkScans() {
 			continue
 		}
 		w.checkedCounts[PropertyScans]++
-		if observed := page.rows[r.key]; !page.canObserve(observed, r.initial, r.changes) {
+		observed := page.rows[r.key]
+		hasSpuriousGap := !w.metadata.HasAcceptedLoss && observed.Version.DeltaCount > r.initial.Version.DeltaCount+math.MaxUint32
+		if hasSpuriousGap || !page.canObserve(observed, r.initial, r.changes) {
 			w.reportKey(impossibleScan, page.Interval, func() []string {
 				return []string{"scanned row: " + describeRow(observed), describeCall(&page.Record)}
 			})

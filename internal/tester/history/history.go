@@ -110,6 +110,8 @@ type Metadata struct {
 	ConfirmedOutages []Outage `json:"confirmed_outages,omitempty"`
 	// AllowsEscrowBlocks is true if the cluster has disable_escrow_blocks=false.
 	AllowsEscrowBlocks bool `json:"allows_escrow_blocks,omitempty"`
+	// HasAcceptedLoss is true if a shard has accepted a loss, after which a write may raise the high 32 bits of a delta count.
+	HasAcceptedLoss bool `json:"has_accepted_loss,omitempty"`
 	// GeneratorCount is the number of merged histories. Times compare only within one generator.
 	GeneratorCount int            `json:"generator_count"`
 	InitialRanges  []InitialRange `json:"initial_ranges"`
@@ -200,6 +202,7 @@ func (m *Metadata) mergePart(part *Metadata) {
 	m.ShardCount, m.Outages = max(m.ShardCount, part.ShardCount), slices.Concat(m.Outages, part.Outages)
 	m.ConfirmedOutages = slices.Concat(m.ConfirmedOutages, part.ConfirmedOutages)
 	m.AllowsEscrowBlocks = m.AllowsEscrowBlocks || part.AllowsEscrowBlocks
+	m.HasAcceptedLoss = m.HasAcceptedLoss || part.HasAcceptedLoss
 	m.Audits = slices.Concat(m.Audits, part.Audits)
 	m.Measurements = slices.Concat(m.Measurements, part.Measurements)
 	for _, backup := range part.Backups {

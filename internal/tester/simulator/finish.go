@@ -40,6 +40,9 @@ func (s *Scenario) checkHistory() error {
 		return err
 	}
 	s.history.Metadata.ShardCount = s.shards.ShardCount
+	for shard := range keyspace.ShardID(s.shards.ShardCount) {
+		s.history.Metadata.HasAcceptedLoss = s.history.Metadata.HasAcceptedLoss || s.GetRecoveryEpoch(shard) > 0
+	}
 	for _, audit := range audits {
 		s.history.AddAudit(audit)
 	}
