@@ -166,9 +166,12 @@ func TestStatedDefaultBoundIsNotSkippedSilently(t *testing.T) {
 	c := clienttest.Open(t, clustertest.Start(t, 1).GetConfig().Path)
 	clienttest.Commit(t, c, kv.PutCounter("w/a", 5, -50, math.MaxInt64))
 	requireOverwrite(t, c, omitted, bulk.ImportOptions{ID: "load"}, bulk.ImportNew, nil)
+	clienttest.Commit(t, c, kv.Add("w/a", -30))
 	for _, redefines := range []bool{false, true} {
 		requireOverwrite(t, c, stated, bulk.ImportOptions{ID: "load", Redefine: redefines}, bulk.ImportRepeat, bulk.ErrPossibleRepeat)
 	}
+	clienttest.RequireCounter(t, c, "w/a", 70)
+	clienttest.Commit(t, c, kv.SetCounter("w/a", 70))
 	requireOverwrite(t, c, omitted, bulk.ImportOptions{}, bulk.ImportNew, nil)
 	requireOverwrite(t, c, stated, bulk.ImportOptions{}, bulk.ImportNew, nil)
 	requireExport(t, c, "w/", csvWriter.GetHeader()+"w/a,100,0,,,,\n")

@@ -355,8 +355,9 @@ func TestAdministrativeRequestsAreLoggedWithTheTokenName(t *testing.T) {
 		t.Setenv(pki.TokenVariable, strings.TrimSpace(i.requireCommand("token add", name, "--role", role)))
 		_, _ = i.runCommand("force-rejoin", "0.0", "--accept-data-loss") // The node is not waiting, so the action fails.
 		expected := fmt.Sprintf(`token=%s action="POST /admin/force-rejoin" allowed=%t`, name, role == "admin")
-		if log := i.readFile("logs/0.0.log"); !strings.Contains(log, expected) || strings.Contains(log, os.Getenv(pki.TokenVariable)) {
-			t.Errorf("the log is %q, expected %q and no secret", log, expected)
+		i.waitUntil("the log has "+expected, func() bool { return strings.Contains(i.readFile("logs/0.0.log"), expected) })
+		if log := i.readFile("logs/0.0.log"); strings.Contains(log, os.Getenv(pki.TokenVariable)) {
+			t.Errorf("the log is %q, expected no secret", log)
 		}
 	}
 }

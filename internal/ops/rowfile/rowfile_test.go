@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"math/rand/v2"
 	"reflect"
 	"strings"
 	"testing"
@@ -126,6 +127,43 @@ func TestTotalsAreFoundByLabelOrByALargeSum(t *testing.T) {
 	_, err := parseAll("\"key\",\"counter\"\n\"a\",1\n\"b\",2\n\"Summe\",3\n", Options{Format: FormatCSV})
 	if _, isTotal := errors.AsType[*TotalError](err); !isTotal {
 		t.Errorf("file that quotes all text: error %v, expected a TotalError", err)
+	}
+}
+
+func TestStaleTotalWithNonEnglishLabelIsRefused(t *testing.T) {
+	for _, label := range []string{"Summe", "Итого", "合計", "Totaal:", "Razem 2027", "합계", "TOPLAM"} {
+		for _, layout := range []string{
+			"w/a,1000\nw/b,2500\nw/c,700\nLABEL,3500\n",
+			"w/a,1000\nw/b,2500\nw/c,700\nw/d,90\nLABEL,4200\nLiczba,3\n",
+			"LABEL,5000\n1001,1000\n1002,2500\n",
+			"ann@example.org,10\nbo@example.org,25\n\nLABEL,36\nrevenue,0\n",
+			"n1,10\nn2,20\nLABEL,31\ns1,10\ns2,30\nSouth LABEL,42\n",
+		} {
+			text := strings.ReplaceAll(layout, "LABEL", label)
+			_, err := parseAll("key,counter\n"+text, Options{Format: FormatCSV})
+			if total, isTotal := errors.AsType[*TotalError](err); !isTotal || !strings.HasSuffix(total.Key, label) {
+				t.Errorf("%q: error %v, expected a TotalError for %q", text, err, label)
+			}
+		}
+	}
+}
+
+func TestRandomKeysAreNoStaleTotals(t *testing.T) {
+	const upperCase, lowerCase, digits = "ABCDEFGHIJKLMNOPQRSTUVWXYZ", "abcdefghijklmnopqrstuvwxyz", "0123456789"
+	random := rand.New(rand.NewPCG(1, 1))
+	for _, alphabet := range []string{upperCase + lowerCase + digits, upperCase, lowerCase + digits} {
+		for range 300 {
+			var text strings.Builder
+			for range 20 {
+				for range 3 + random.IntN(6) {
+					text.WriteByte(alphabet[random.IntN(len(alphabet))])
+				}
+				fmt.Fprintf(&text, ",%d\n", random.IntN(100000))
+			}
+			if _, err := parseAll("key,counter\n"+text.String(), Options{Format: FormatCSV}); err != nil {
+				t.Errorf("%q: %v", text.String(), err)
+			}
+		}
 	}
 }
 

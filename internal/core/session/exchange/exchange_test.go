@@ -155,7 +155,7 @@ func TestShardWithoutLeaderRefusesAfterAnElectionTimeAndStopsProbing(t *testing.
 	late := h.StartCommit(0, session.Options{})
 	h.AdvanceTime(300 * time.Millisecond) // The commit and the lookup of its ID each wait for three probe rounds at most.
 	late.RequireStatus(t, kv.StatusRefused, kv.RefusalUnreachable)
-	h.AdvanceTime(exchange.IdleTimeout + session.DefaultTimeout)
+	h.AdvanceTime(exchange.IdleTimeout)
 	sessiontest.RequireEqual(t, "next wake-up", h.Advance(), session.Never)
 }
 
