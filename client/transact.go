@@ -102,10 +102,20 @@ func (t *Txn) Get(key string) (kv.Row, error) {
 // transaction's earlier writes, have a zero Version, and must not be modified. The function should
 // return any error.
 func (t *Txn) GetMany(keys ...string) ([]kv.Row, error) {
+	return t.fetchRows((*session.Attempt).Fetch, keys)
+}
+
+// GetCommittedRows is GetMany for rows with their Version, and without the transaction's own writes. On a hot key it
+// needs more attempts, because it accepts no row whose writer is undecided.
+func (t *Txn) GetCommittedRows(keys ...string) ([]kv.Row, error) {
+	return t.fetchRows(session.FetchCommitted, keys)
+}
+
+func (t *Txn) fetchRows(fetch func(*session.Attempt, []string, session.RowsCallback), keys []string) ([]kv.Row, error) {
 	keys, transferState := slices.Clone(keys), t.takeState()
 	return driver.Call(t.ctx, t.loop, func(_ *session.Session, done func([]kv.Row, error)) {
 		transferState()
-		t.attempt.Fetch(keys, done)
+		fetch(t.attempt, keys, done)
 	})
 }
 

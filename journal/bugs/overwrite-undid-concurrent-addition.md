@@ -4,4 +4,4 @@
 
 **Fix.** See [the design](../import-and-restore.md#a-repeated-overwrite-and-rows-that-change-during-one). It replaces the mechanisms and tests of the earlier import bugs about format 1 and stated bounds.
 
-**Tests.** `TestOverwriteKeepsWhatBeginsAfterItsCheck`, `TestOverwriteUndoesNoConcurrentAddition`, `TestRepeatedOverwriteSucceedsOnlyIfTheRowsEqualTheFile`, `TestImportOfFormat1IsNotRepeated` and `TestStatedDefaultBoundIsNotSkippedSilently`.
+**Tests.** `TestOverwriteKeepsWhatBeginsAfterItsCheck`, `TestOverwriteUndoesNoConcurrentAddition`, `TestCompletedOverwriteIsAppliedAgainUnlessItHasAnID`, `TestImportOfFormat1IsNotRepeated` and `TestStatedDefaultBoundIsNotSkippedSilently`.

@@ -25,6 +25,7 @@ type (
 	BoundsCallback  = bounds.Callback
 	ReadResult      = transact.ReadResult
 	ReadSet         = transact.ReadSet
+	RowsCallback    = transact.RowsCallback
 	TransactCall    = transact.Call
 	Attempt         = transact.Attempt
 	AttemptRecord   = transact.AttemptRecord
@@ -64,5 +65,6 @@ var (
 	GetFailedOutcome  = exchange.GetFailedOutcome
 	NewRefusedOutcome = exchange.NewRefusedOutcome
 	DecodeReadSet     = transact.DecodeReadSet
+	FetchCommitted    = transact.FetchCommitted
 	DecodeDeletion    = deletion.DecodeToken
 )

@@ -19,6 +19,8 @@ const (
 	retryDelay   = 100 * time.Millisecond
 )
 
+var errAborted = errors.New("was aborted")
+
 // committer commits batches as single-shard transactions. It is safe for concurrent use.
 type committer struct {
 	client *client.Client
@@ -82,10 +84,10 @@ func runUntilFinal(ctx context.Context, transactionID string, commit func(contex
 		if outcome.Status == kv.StatusCommitted || outcome.Status == kv.StatusRejected {
 			return nil
 		}
-		err = fmt.Errorf("transaction %q ended %v (refusal: %v)", transactionID, outcome.Status, outcome.Refusal)
 		if outcome.Status == kv.StatusAborted {
-			return retry.MarkPermanent(err)
+			return retry.MarkPermanent(fmt.Errorf("transaction %q %w", transactionID, errAborted))
 		}
+		err = fmt.Errorf("transaction %q ended %v (refusal: %v)", transactionID, outcome.Status, outcome.Refusal)
 		select {
 		case <-time.After(outcome.RetryAfter - retryDelay):
 		case <-ctx.Done():

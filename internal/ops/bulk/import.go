@@ -113,6 +113,8 @@ func (i *importer) commitBatch(ctx context.Context, b *importBatch) error {
 		// The existing rows exceed kv.MaxReadBytes, so one transaction cannot lock them.
 		case isContended && errors.Is(err, kv.ErrInvalid) && len(records) > 1:
 			return i.writeHalves(ctx, b)
+		// The check of an earlier call failed after an unknown request, so Transact aborted this attempt's ID.
+		case errors.Is(err, errAborted):
 		case err != nil:
 			return err
 		// In a new import, a duplicate only means that the client had to send the batch twice.
@@ -190,7 +192,7 @@ func (i *importer) commitWithLocks(ctx context.Context, transactionID string, op
 	return runUntilFinal(ctx, transactionID, func(ctx context.Context) (kv.Outcome, error) {
 		return i.client.Transact(ctx, transactionID, func(txn *client.Txn) error {
 			txn.SetFingerprint(transactionID)
-			rows, err := txn.GetMany(keys...)
+			rows, err := txn.GetCommittedRows(keys...)
 			for index := 0; index < len(rows) && err == nil; index++ {
 				err = i.checkOverwrite(ctx, &rows[index], lockedRecords[index])
 			}

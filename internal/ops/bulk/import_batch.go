@@ -47,7 +47,7 @@ func (i *importer) visitUnfinishedParts(ctx context.Context, b *importBatch, vis
 	if i.result.Kind != ImportResume {
 		return visit(b)
 	}
-	for attempt, isRejected := 0, true; isRejected; attempt++ {
+	for attempt, hasEnded := 0, true; hasEnded; attempt++ {
 		outcome, err := i.readOutcome(ctx, i.formatAttemptID(b, attempt))
 		if err != nil {
 			return err
@@ -56,7 +56,7 @@ func (i *importer) visitUnfinishedParts(ctx context.Context, b *importBatch, vis
 			onFinished(len(b.records))
 			return nil
 		}
-		isRejected = outcome.Status == kv.StatusRejected
+		hasEnded = outcome.Status.IsFinal()
 	}
 	if outcome, err := i.readOutcome(ctx, i.formatSplitMarker(b)); err != nil {
 		return err

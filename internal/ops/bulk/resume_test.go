@@ -59,6 +59,8 @@ func TestDryRunFailsIfTheResumeWould(t *testing.T) {
 func TestOverwriteCompletesBesideWritersOfItsRows(t *testing.T) {
 	t.Run("bytes", func(t *testing.T) { testOverwriteBesideWriters(t, "value", kv.Put("", []byte("written"))) })
 	t.Run("counters", func(t *testing.T) { testOverwriteBesideWriters(t, "counter", kv.SetCounter("", 1)) })
+	// Each change of bounds makes the overwrite list the holds again, while it has its locks.
+	t.Run("bounds", func(t *testing.T) { testOverwriteBesideWriters(t, "counter", kv.SetMax("", 1000)) })
 }
 
 func testOverwriteBesideWriters(t *testing.T, columnName string, write kv.Operation) {
@@ -77,6 +79,9 @@ func testOverwriteBesideWriters(t *testing.T, columnName string, write kv.Operat
 	for writer := range 32 {
 		put := write
 		put.Key = fmt.Sprintf("status/%d", writer%writtenRowCount)
+		if put.Kind == kv.OperationSetBounds {
+			clienttest.Commit(t, writingClient, kv.SetCounter(put.Key, 1))
+		}
 		clienttest.Commit(t, writingClient, put)
 		writers.Go(func() {
 			for sequence := 0; ctx.Err() == nil; sequence++ {

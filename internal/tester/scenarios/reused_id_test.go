@@ -49,3 +49,21 @@ func TestRefusalSaysWhetherItsIDWasChecked(t *testing.T) {
 		}
 	})
 }
+
+// Without a fingerprint, only the operations show whether a call is a retry, and a refused read leaves them unknown.
+func TestRetryWhoseReadIsRefusedIsNoMismatch(t *testing.T) {
+	runOnce(t, newDefaultConfig(2), func(f *fixture) {
+		counter, transactionID := f.createCounter("counter/", 1, 0), f.NewTransactionID(0)
+		transaction := simulator.Transaction{Rounds: [][]string{{counter}}, Decide: func([]kv.Row) []kv.Operation { return []kv.Operation{kv.Add(counter, 1)} }}
+		f.requireStatus(f.client.Transact(transactionID, transaction), kv.StatusCommitted)
+		f.IsolateNodes(getAddresses(f.GetGroup(1)...)...)
+		client := f.AddClient(0)
+		retry := client.Transact(transactionID, transaction)
+		f.AwaitCalls(retry)
+		f.requireTrue(retry.Err == nil && retry.Outcome.Status == kv.StatusUnknown, "the retry returned %+v with error %v, expected unknown", retry.Outcome, retry.Err)
+		f.HealFaults()
+		f.AwaitReadiness()
+		f.requireStatus(f.AddClient(0).Transact(transactionID, transaction), kv.StatusCommitted)
+		f.requireCounter(counter, 1)
+	})
+}

@@ -145,11 +145,12 @@ func (d *pageDeletion) isSelected(row *kv.Row) bool {
 }
 
 func (d *pageDeletion) runAttempt(a *transact.Attempt) {
-	transact.FetchCommitted(a, d.keys, func(reads []kv.Entry) {
+	transact.FetchCommitted(a, d.keys, func(rows []kv.Row, _ error) {
 		rowCount := 0
-		for _, read := range reads {
-			if d.isSelected(&read.Row) || mutation.IsActive("deletion-trusts-its-scan") && read.Row.Exists() {
-				a.Write(kv.Delete(read.Key))
+		// After an error there are no rows, and Finish reports that error.
+		for index := range rows {
+			if d.isSelected(&rows[index]) || mutation.IsActive("deletion-trusts-its-scan") && rows[index].Exists() {
+				a.Write(kv.Delete(d.keys[index]))
 				rowCount++
 			}
 		}

@@ -45,6 +45,8 @@ type transaction struct {
 	attemptCount  int
 	// identity is that of the last attempt that has finished.
 	identity requestIdentity
+	// lacksIdentity is true if that attempt has no fingerprint, and a failed fetch has left its operations unknown.
+	lacksIdentity bool
 	// previousReads are those of the last attempt that fetched anything.
 	previousReads []kv.Entry
 }
@@ -83,6 +85,10 @@ func (t *transaction) handleAttemptResult(c attemptResult) {
 		return
 	}
 	t.runner.checkRefusal(t.scope, &t.reads, t.transactionID, t.identity, c, func(c attemptResult) {
+		if _, isMismatch := errors.AsType[*exchange.MismatchError](c.err); isMismatch && t.lacksIdentity {
+			// The ID has an outcome, which a retry that can read may find to be its own.
+			c = attemptResult{outcome: kv.Outcome{Status: kv.StatusUnknown}}
+		}
 		c.outcome.AttemptCount = t.attemptCount
 		t.runner.router.RecordCall(t.reads.lastShard, &t.scope, c.outcome.Status)
 		t.Done(c.outcome, c.err)
@@ -226,9 +232,10 @@ func (a *Attempt) Finish(err error) {
 		err = format.ValidateHoldID(t.transactionID, a.record.Operations, index)
 	}
 	a.releasePrefetchedShards()
-	t.identity = requestIdentity{fingerprint: t.reads.fingerprint}
+	hasFailedFetch := a.fetchErr != nil && !hasInvalidFetch
+	t.identity, t.lacksIdentity = requestIdentity{fingerprint: t.reads.fingerprint}, hasFailedFetch && t.reads.fingerprint == 0
 	switch {
-	case a.fetchErr != nil && !hasInvalidFetch:
+	case hasFailedFetch:
 		t.runner.Release(&t.reads)
 		t.handleAttemptResult(newFailedResult(a.fetchErr, &t.reads))
 	case err != nil:
@@ -243,19 +250,22 @@ func (a *Attempt) Finish(err error) {
 	}
 }
 
-// FetchCommitted is Fetch for a caller that needs versions. It passes done all that the attempt has read, which lacks keys after
-// an error. If a row has no version yet, it ends the attempt with a conflict instead. The methods of Attempt are part of the public SDK, so it is not one.
-func FetchCommitted(a *Attempt, keys []string, done func([]kv.Entry)) {
+// FetchCommitted is Fetch for a caller that needs versions. The rows lack the effect of Write. If a row has no version yet, the
+// error is a conflict. The methods of Attempt are part of the public SDK, so it is not one.
+func FetchCommitted(a *Attempt, keys []string, done RowsCallback) {
 	t := a.transaction
-	a.Fetch(keys, func([]kv.Row, error) {
-		if !t.reads.hasHandoff() || mutation.IsActive("deletion-accepts-handed-off-row") {
-			done(a.record.Reads)
-			return
+	a.Fetch(keys, func(rows []kv.Row, err error) {
+		if err == nil && t.reads.hasHandoff() && !mutation.IsActive("deletion-accepts-handed-off-row") {
+			// The row was handed off before its writer committed. A few conflicts later, the fetch waits instead.
+			t.runner.Release(&t.reads)
+			t.reads.restartAttempt()
+			a.fetchErr = &exchange.RefusedError{Reason: kv.RefusalConflict}
+			rows, err = nil, a.fetchErr
 		}
-		// The row was handed off before its writer committed. A few conflicts later, the fetch waits instead.
-		t.runner.Release(&t.reads)
-		t.reads.restartAttempt()
-		t.handleAttemptResult(newFailedResult(&exchange.RefusedError{Reason: kv.RefusalConflict}, &t.reads))
+		for index := range rows {
+			rows[index] = a.record.Reads[a.readIndexes[keys[index]]].Row
+		}
+		done(rows, err)
 	})
 }
 
