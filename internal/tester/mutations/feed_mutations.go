@@ -10,6 +10,7 @@ var feedMutations = []definition{
 	{name: "feed-present-ignores-recovery", promise: 1, detectors: []*detector{simulatorDetector, oneRoundDetector}},
 	{name: "feed-trims-to-fastest-consumer", promise: 1, detectors: []*detector{simulatorDetector}},
 	{name: "expired-feed-has-gap", promise: 1, detectors: []*detector{simulatorDetector}},
+	{name: "expired-feed-forgets-its-start", promise: 1, detectors: []*detector{feedExpiryDetector}},
 	{name: "feed-expiry-ignores-identity", promise: 1, detectors: []*detector{feedExpiryDetector}},
 	{name: "feed-expiry-reaches-other-partitions", promise: 1, detectors: []*detector{feedExpiryDetector}},
 	{name: "feed-page-resolves-later-pages", promise: 1, detectors: []*detector{simulatorDetector}},

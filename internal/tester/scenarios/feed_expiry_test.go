@@ -54,6 +54,19 @@ func TestExpiredFeedStopsRecordingOnlyInItsPartition(t *testing.T) {
 	})
 }
 
+func TestExpiredFeedNotifiesItsPartitionAfterALateStart(t *testing.T) {
+	runScenario(t, newConfig(2), func(f *fixture) {
+		starts := f.DeferMessages(simcluster.MatchName("feed-start-request"))
+		f.client.CreateFeed(kv.Feed{Name: "all", MaxBytes: expiringFeedBytes}, time.Second, func(error) {})
+		f.waitForMessage(starts)
+		// Only the commits above RecordingStart count toward the limit.
+		f.advanceClock(0, 1<<21)
+		f.exceedFeedLimitOnShard0()
+		starts.Release()
+		f.waitUntil("the feed has expired on shard 1", func() bool { return f.getFeedStatus(1).IsExpired })
+	})
+}
+
 // Rule: a notice of an expiry applies only to the feed that has expired.
 func TestRuleDelayedExpiryKeepsALaterFeed(t *testing.T) {
 	runScenario(t, newConfig(2), func(f *fixture) {

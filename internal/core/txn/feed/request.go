@@ -111,6 +111,10 @@ func (f *Log) HandleStart(replyTo env.ReplyAddress, request *wire.FeedStartReque
 	}
 	if feed.Start == 0 {
 		feed.Start = request.Feed.Start
+		// An expired feed acknowledges nothing below, but its notices need Start.
+		if !mutation.IsActive("expired-feed-forgets-its-start") {
+			f.logFeeds()
+		}
 	}
 	if f.checkFeed(replyTo, request.Feed) != nil {
 		f.acknowledgeCheckpoint(replyTo, feed, format.FeedCheckpoint{Timestamp: feed.Start})
