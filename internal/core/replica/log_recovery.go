@@ -27,12 +27,23 @@ func getLastRecoveredPosition(recovered *Recovered, state *durableState) positio
 	return position{term: recovered.Entries[count-1].Term, index: recovered.FirstIndex + uint64(count) - 1}
 }
 
+// canPrecedeLog judges a log of formats 1 to 4, which does not record its base, by the recovery epoch of its first entry.
+// Terms never decrease, and each begins with Raft's empty entry, so an entry with data has the term of its predecessor.
+func canPrecedeLog(checkpoint position, recovered *Recovered) bool {
+	if len(recovered.Entries) == 0 || mutation.IsActive("earlier-format-trusts-any-store") {
+		return true
+	}
+	first := recovered.Entries[0]
+	checkpointEpoch, firstEpoch := format.GetRecoveryEpoch(checkpoint.term), format.GetRecoveryEpoch(first.Term)
+	return checkpointEpoch == firstEpoch || checkpointEpoch < firstEpoch && first.Size == 0
+}
+
 // compareCheckpoint relies on two rules of the writer. A truncation keeps an entry at or before the checkpoint, so a log that
 // begins directly after one was reset there. And every position of a reset is in a state record before the entry that follows it.
 func compareCheckpoint(checkpoint position, recovered *Recovered, state *durableState) checkpointRelation {
 	last, isEmpty := getLastRecoveredPosition(recovered, state), len(recovered.Entries) == 0
 	isInstalled := checkpoint == state.nextLogBase && !mutation.IsActive("installed-checkpoint-is-not-recognized")
-	isBase := !state.hasLogBase || checkpoint == state.logBase || isInstalled
+	isBase := !state.hasLogBase && canPrecedeLog(checkpoint, recovered) || checkpoint == state.logBase || isInstalled
 	checkpointEpoch, lastEpoch := format.GetRecoveryEpoch(checkpoint.term), format.GetRecoveryEpoch(last.term)
 	switch {
 	case isEmpty && (isBase || mutation.IsActive("trust-any-store-beside-empty-log")):
