@@ -183,11 +183,9 @@ func (g *group) returnToDisks(disks []simcluster.Disk) {
 	for index, node := range g.nodes {
 		node.RestoreDisk(disks[index])
 	}
-	g.nodes[0].Start()
+	g.HealFaults()
 	g.RunFor(time.Second)
 	g.overrideRejoin(g.nodes[0])
-	g.nodes[1].Start()
-	g.nodes[2].Start()
 	g.acceptLoss()
 	g.commitKeys(1)
 	g.expectEqualStores()

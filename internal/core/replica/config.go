@@ -90,6 +90,9 @@ type Recovered struct {
 	// then has at least the generations of the instances that reported that retirement. Both matter only with rejoin.DiskNew.
 	FollowsRetirement bool
 	PeerGenerations   GenerationSet
+	// AcceptedEpoch is the recovery epoch with which an operator has accepted a loss by starting this instance on an
+	// empty disk, or 0. It matters only with rejoin.DiskNew.
+	AcceptedEpoch format.RecoveryEpoch
 }
 
 // Config connects a Replica to its environment.

@@ -53,7 +53,7 @@ type dataReport struct {
 	lossBound   lossBound
 	// hasEveryCommit is true if the sender has rejoined, and has a confirmed exclusion.
 	hasEveryCommit bool
-	// hasConsent is true if an operator has accepted a loss at the sender, and it has seen no election since.
+	// hasConsent is true if an operator has accepted a loss at the sender, and it has seen no election and no further handshake since.
 	hasConsent bool
 }
 
@@ -128,13 +128,37 @@ func (r *rejoiner) assessRecoveredData(recovered *Recovered, hasOlderStore bool)
 
 // initializeNewInstance records how the instance on an unused disk, which has never joined, came to replace its predecessor.
 func (r *rejoiner) initializeNewInstance(config *Config) {
-	switch {
-	case config.Recovered.FollowsRetirement:
+	if config.Recovered.FollowsRetirement {
 		r.succeedRetiredInstance(config.Recovered.PeerGenerations)
-	case r.generation > 0:
-		// A replacement that accepts a loss is given a recovery epoch that has had no election.
+	}
+	if r.state.acceptedEpoch = config.Recovered.AcceptedEpoch; mutation.IsActive("moved-replica-infers-consent") && r.generation > 0 {
 		r.state.acceptedEpoch = config.MinRecoveryEpoch
 	}
+}
+
+// revokeNewInstanceClaims undoes initializeNewInstance, because a peer knows another incarnation of this instance. That one may
+// have committed entries on a disk that was lost together with the machine's records.
+func (r *rejoiner) revokeNewInstanceClaims() {
+	if r.disk != rejoin.DiskNew || r.state.incarnations[r.self].number > 0 {
+		return
+	}
+	if r.state.lossBound.position == (position{}) && !mutation.IsActive("reinstalled-successor-claims-no-loss") {
+		r.state.lossBound = lossBound{}
+	}
+	if !mutation.IsActive("reinstalled-replacement-repeats-consent") {
+		r.state.acceptedEpoch = 0
+	}
+}
+
+// getVerifiedReport returns the report in the reply of peer, without what revokeNewInstanceClaims will remove once peer hears
+// from the third replica.
+func (r *rejoiner) getVerifiedReport(peer int) dataReport {
+	reply, witness := r.handshake.replies[peer], r.handshake.replies[r.getThirdReplica(peer)]
+	report := reply.data
+	if witness != nil && reply.incarnations[peer].isSupersededBy(witness.incarnations[peer]) && !mutation.IsActive("superseded-claim-is-trusted") {
+		report.lossBound, report.hasConsent = lossBound{}, false
+	}
+	return report
 }
 
 // boundLostData lowers the loss bound by the replies of a handshake that is completing.
@@ -165,7 +189,7 @@ func (r *rejoiner) mayHaveLostCommits() bool {
 		return true
 	}
 	for _, peer := range r.getPeers() {
-		if reply := r.handshake.replies[peer]; r.hasLostData() && reply != nil && reply.data.hasLostData && !r.hasCommitsWithPeer(r.getThirdReplica(peer), reply.data.lossBound) {
+		if reply := r.handshake.replies[peer]; r.hasLostData() && reply != nil && reply.data.hasLostData && !r.hasCommitsWithPeer(r.getThirdReplica(peer), r.getVerifiedReport(peer).lossBound) {
 			return true
 		}
 	}
@@ -187,9 +211,9 @@ func (r *rejoiner) hasCommitsWithPeer(third int, peerBound lossBound) bool {
 func (r *rejoiner) hasConsent() bool {
 	hasConsent, firstTerm := r.describeData().hasConsent, format.GetRecoveryEpoch(r.state.term).GetFirstTerm()
 	hasElection := r.state.term > firstTerm
-	for _, reply := range r.handshake.replies {
+	for peer, reply := range r.handshake.replies {
 		if reply != nil {
-			hasConsent, hasElection = hasConsent || reply.data.hasConsent, hasElection || reply.term > firstTerm
+			hasConsent, hasElection = hasConsent || r.getVerifiedReport(peer).hasConsent, hasElection || reply.term > firstTerm
 		}
 	}
 	return hasConsent && (!hasElection || mutation.IsActive("consent-survives-an-election"))

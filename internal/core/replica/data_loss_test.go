@@ -186,43 +186,126 @@ func TestLossOfTheLastDiskBeginsNoEmptyRecoveryEpoch(t *testing.T) {
 	g.expectWait(g.nodes[1], "no replica of this shard has an initialized data directory")
 }
 
+// The peers elect a leader in the accepted recovery epoch before the replacement has ever started.
 func TestConsentEndsWithTheNextElection(t *testing.T) {
 	g := startGroup(t, simcluster.Config{})
-	lagging, replaced, emptied := g.nodes[0], g.nodes[1], g.nodes[2]
+	replaced, emptied := g.nodes[1], g.nodes[2]
 	replaced.ReplaceAcceptingLoss()
-	g.expectConvergence()
-	g.commitWithoutNode(lagging, 5)
-	replaced.ReinstallMachine()
-	replaced.CopyClusterFile()
+	for _, node := range []*simcluster.Node{g.nodes[0], emptied} {
+		node.Crash()
+		node.CopyClusterFile()
+		node.Start()
+	}
+	g.commitKeys(5)
 	emptied.WipeDisk()
 	g.expectOperatorWait(replaced, emptied)
 	g.expectOverrideResumes(emptied)
 }
 
-// loseTwoDisksAfterAnOverride leaves no disk that shows an election in the accepted recovery epoch, and a reinstalled
-// machine that resembles a replacement with consent. It returns the last term of the lost disks.
-func (g *group) loseTwoDisksAfterAnOverride() (abandonedTerm uint64) {
-	g.t.Helper()
-	forced, moved, absent := g.nodes[0], g.nodes[1], g.nodes[2]
-	moved.MoveReplica(matchNothing)
-	g.expectConvergence()
-	absent.Crash()
+// No remaining disk shows an election in the accepted recovery epoch, and the absent replica does not know of the move.
+func TestAcceptedLossIsNotRepeatedByAMovedReplica(t *testing.T) {
+	for _, isMoveKnown := range []bool{false, true} {
+		t.Run(fmt.Sprint("known move ", isMoveKnown), func(t *testing.T) {
+			g := startGroup(t, simcluster.Config{})
+			forced, moved, absent := g.nodes[0], g.nodes[1], g.nodes[2]
+			if moved.MoveReplica(matchNothing); isMoveKnown {
+				g.expectConvergence()
+			}
+			absent.Crash()
+			forced.LosePower()
+			forced.Start()
+			moved.Start()
+			g.expectWait(forced, "missing from 0.2")
+			if g.overrideRejoin(forced); !isMoveKnown {
+				g.RunFor(time.Second)
+				g.overrideRejoin(moved)
+			}
+			abandonedTerm := g.commitWithoutNode(absent, 1)
+			forced.WipeDisk()
+			moved.ReinstallMachine()
+			moved.CopyClusterFile()
+			g.expectOperatorWait(forced, moved)
+			g.expectOverrideResumes(forced)
+			g.expectTermAbove(abandonedTerm)
+		})
+	}
+}
+
+// The forced replica misses the election of its recovery epoch, so only the peers' new incarnations show a second loss.
+func TestOverrideCoversNoLaterLossOfItsPeers(t *testing.T) {
+	g := startGroup(t, simcluster.Config{})
+	forced, peers := g.nodes[0], g.nodes[1:]
+	peers[1].Crash()
 	forced.LosePower()
 	forced.Start()
 	g.expectWait(forced, "missing from 0.2")
+	g.DropMessages(matchTo(forced))
+	g.DropMessages(simcluster.MatchFrom(forced.Address), matchRaft)
 	g.overrideRejoin(forced)
-	abandonedTerm = g.commitWithoutNode(absent, 1)
-	g.AllowForks(0)
-	forced.WipeDisk()
-	moved.ReinstallMachine()
-	moved.CopyClusterFile()
-	g.HealFaults()
-	return abandonedTerm
+	g.RunFor(10 * time.Millisecond)
+	forced.Crash()
+	for _, node := range peers {
+		node.Crash()
+		node.CopyClusterFile()
+		node.Start()
+	}
+	g.commitKeys(5)
+	for _, node := range peers {
+		node.WipeDisk()
+	}
+	g.expectOperatorWait(peers...)
+	g.expectOverrideResumes(peers[0])
 }
 
+// expectWaitAfterReinstallation lets witness, which has answered the first handshake of instance, miss commits. Then instance
+// loses its machine, and the third replica its disk. At first instance does not hear from witness.
+func (g *group) expectWaitAfterReinstallation(instance, witness, emptied *simcluster.Node) {
+	g.t.Helper()
+	g.commitWithoutNode(witness, 5)
+	instance.RepeatInstallation()
+	emptied.WipeDisk()
+	g.DropMessages(simcluster.MatchFrom(witness.Address), matchTo(instance))
+	instance.Start()
+	emptied.Start()
+	g.RunFor(time.Second)
+	witness.Start()
+	if g.RunFor(5 * time.Second); emptied.GetStatus().RejoinPhase != rejoin.PhaseAwaitingOperator {
+		g.t.Fatalf("node %v has status %+v, expected to await an operator", emptied.Address, emptied.GetStatus())
+	}
+	g.expectOperatorWait(instance, emptied)
+	g.expectOverrideResumes(emptied)
+}
+
+func TestAcceptedLossIsNotRepeatedByAReinstalledReplacement(t *testing.T) {
+	g := startGroup(t, simcluster.Config{})
+	g.nodes[2].ReplaceAcceptingLoss()
+	// An election that the witness has seen would end the consent by itself.
+	elections := g.DropMessages(matchRaft)
+	g.startAndAwaitHandshake(g.nodes[2])
+	elections.Remove()
+	g.expectWaitAfterReinstallation(g.nodes[2], g.nodes[1], g.nodes[0])
+}
+
+func TestReinstalledSuccessorOfARetiredInstanceCountsAsALoss(t *testing.T) {
+	g := startGroup(t, simcluster.Config{})
+	g.retireNode(g.nodes[2], matchNothing)
+	g.expectConvergence()
+	g.expectWaitAfterReinstallation(g.nodes[2], g.nodes[1], g.nodes[0])
+}
+
+// The replacement starts late, so a lost disk may have had terms of its recovery epoch that no remaining disk shows.
 func TestOutdatedConsentBeginsAnotherRecoveryEpoch(t *testing.T) {
 	g := startGroup(t, simcluster.Config{})
-	g.expectTermAbove(g.loseTwoDisksAfterAnOverride())
+	emptied, replaced, absent := g.nodes[0], g.nodes[1], g.nodes[2]
+	absent.Crash()
+	replaced.ReplaceAcceptingLoss()
+	emptied.Crash()
+	emptied.CopyClusterFile()
+	emptied.Start()
+	acceptedEpoch := emptied.GetStatus().RecoveryEpoch
+	emptied.WipeDisk()
+	g.HealFaults()
+	g.expectTermAbove((acceptedEpoch + 1).GetFirstTerm())
 }
 
 func TestLeaderThatLacksCommittedEntriesOfItsRecoveryEpochAwaitsAnOperator(t *testing.T) {

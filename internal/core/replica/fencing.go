@@ -123,10 +123,11 @@ func (r *Replica) mergeIncarnations(from int, message *handshakeMessage) {
 			r.fencePeer(peer, message.incarnations[peer], last)
 		}
 	}
-	if reported := message.incarnations[r.self]; r.rejoin.isSupersededBy(reported) {
+	if reported := message.incarnations[r.self]; r.rejoin.getIncarnations()[r.self].isSupersededBy(reported) {
 		if r.node != nil {
 			r.restartHandshake()
 		}
+		r.rejoin.revokeNewInstanceClaims()
 		r.rejoin.proposeIncarnation(reported.number + 1)
 		if reported.getGeneration() > r.generation && !mutation.IsActive("former-holder-proposes-again") {
 			r.rejoin.phase.HandleEvent(rejoin.EventSuperseded)

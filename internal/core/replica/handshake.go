@@ -124,17 +124,15 @@ func (r *rejoiner) knowsLaterIncarnation(message *handshakeMessage) bool {
 	return false
 }
 
-// isSupersededBy reports whether reported is another incarnation of this replica that is not lower.
-func (r *rejoiner) isSupersededBy(reported incarnation) bool {
-	own := r.getIncarnations()[r.self]
-	return reported.number >= own.number && reported != own
-}
-
 // adoptIncarnation stops accepting messages of the incarnations of peer before next.
 func (r *rejoiner) adoptIncarnation(peer int, next incarnation) {
 	if r.handshake != nil {
 		r.revokeExclusionWithFormerInstance(peer, next.getGeneration())
 		r.handshake.replies[peer], r.handshake.retryTime = nil, r.now
+	}
+	// A consent that has taken effect covers only the handshakes in progress. A later one may follow a further loss.
+	if r.state.incarnations[r.self].number > 0 && !mutation.IsActive("consent-covers-later-handshakes") {
+		r.state.acceptedEpoch = 0
 	}
 	r.state.incarnations[peer], r.state.progress[peer] = next, progress{}
 	r.writer.isDirty = true

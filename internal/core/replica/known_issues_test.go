@@ -153,14 +153,30 @@ func TestKnownIssueRollbackOfTheRecordOfALoss(t *testing.T) {
 	g.expectLeaderWithoutCommits(forced, partner)
 }
 
-func TestKnownIssueReinstalledReplacementRepeatsConsent(t *testing.T) {
-	g := startGroup(t, simcluster.Config{})
-	g.loseTwoDisksAfterAnOverride()
-	var violation error
-	if g.checkLeaderIsElected() == nil {
-		violation = g.checkAcknowledgedKeys(g.FindLeader(0))
+// No machine record shows that the copy is outdated. One from a catch-up passes exactly as a complete one does.
+func TestKnownIssueCopyWithoutEvidenceBesideAnEmptyDiskLosesCommits(t *testing.T) {
+	for _, isCatchingUp := range []bool{false, true} {
+		t.Run(fmt.Sprint("catching up ", isCatchingUp), func(t *testing.T) {
+			g := startGroup(t, simcluster.Config{})
+			emptied, restored, lagging := g.nodes[0], g.nodes[1], g.nodes[2]
+			if isCatchingUp {
+				g.startCatchUp(restored)
+			}
+			disk := restored.CopyDisk()
+			g.expectConvergence()
+			g.acceptLoss()
+			lagging.Crash()
+			g.commitKeys(1)
+			// An append that is still in transit would reach the lagging replica.
+			g.RunFor(time.Second)
+			g.AllowForks(0)
+			emptied.WipeDisk()
+			restored.LosePower()
+			restored.RestoreDisk(disk)
+			g.HealFaults()
+			knownbug.ExpectFailure(t, "A copy of a running node can pass after a power loss", g.checkAcknowledgedKeys(g.waitForAnyLeader()))
+		})
 	}
-	knownbug.ExpectFailure(t, "An accepted loss can cover a second one", violation)
 }
 
 // expectLeaderWithoutCommits expects that one of nodes serves without an acknowledged key.

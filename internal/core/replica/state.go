@@ -38,6 +38,11 @@ func readPosition(reader *codec.Reader) position {
 // data. The nonce distinguishes a repeated proposal of a number from another process's proposal of it.
 type incarnation struct{ number, nonce uint64 }
 
+// isSupersededBy reports whether other is another incarnation of the same replica that is not lower.
+func (i incarnation) isSupersededBy(other incarnation) bool {
+	return other.number >= i.number && other != i
+}
+
 func (i incarnation) appendTo(buffer []byte) []byte {
 	return codec.AppendFixed(codec.AppendUint(buffer, i.number), i.nonce)
 }

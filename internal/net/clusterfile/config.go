@@ -17,6 +17,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/core/wire"
@@ -72,6 +73,8 @@ type Node struct {
 	BinaryListenAddress, HTTPListenAddress string
 	// DataPath is DataDirectory as the cluster file gives it, which may be relative to the file's directory.
 	DataDirectory, DataPath string
+	// AcceptedEpoch is that of NodeEntry.
+	AcceptedEpoch format.RecoveryEpoch
 }
 
 // GetName returns the name of the instance's files: SHARD.REPLICA, and from its first move on -gGENERATION.

@@ -64,6 +64,8 @@ type NodeEntry struct {
 	Generation replica.Generation `yaml:"generation,omitempty"`
 	// DataDirectory overrides the default, which is Node.GetName inside the cluster's data directory.
 	DataDirectory string `yaml:"data_directory,omitempty"`
+	// AcceptedEpoch is that of replica.Recovered. A later generation must not inherit it.
+	AcceptedEpoch format.RecoveryEpoch `yaml:"accepted_history,omitempty"`
 }
 
 func (e NodeEntry) usesPort(port int) bool { return e.HTTPPort == port || e.BinaryPort == port }

@@ -164,7 +164,7 @@ func (c *Config) ReplaceHost(oldHost, newHost string) (*Config, error) {
 			return nil, err
 		}
 		entry.DataDirectory = source.getDataDirectory(&c.Nodes[address], *entry)
-		entry.Generation += replacementGenerationStep
+		entry.Generation, entry.AcceptedEpoch = entry.Generation+replacementGenerationStep, 0
 	}
 	return Build(c.Path, source)
 }

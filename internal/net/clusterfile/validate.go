@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/pki"
@@ -151,6 +152,8 @@ func (b *configBuilder) buildNode(host *HostEntry, entry NodeEntry, isIncoming b
 		return Node{}, fmt.Errorf("%s is listed twice", owner)
 	case host.Zone != nil && *host.Zone != address.GetReplica():
 		return Node{}, fmt.Errorf("%s belongs in zone %d, but the host is in zone %d", owner, address.GetReplica(), *host.Zone)
+	case entry.AcceptedEpoch > format.MaxRecoveryEpoch:
+		return Node{}, fmt.Errorf("%s has accepted_history %d, expected at most %d", owner, entry.AcceptedEpoch, format.MaxRecoveryEpoch)
 	case err != nil:
 		return Node{}, fmt.Errorf("%s has %w", owner, err)
 	}
@@ -161,6 +164,7 @@ func (b *configBuilder) buildNode(host *HostEntry, entry NodeEntry, isIncoming b
 		HTTPAddress:         location.GetHTTPAddress(),
 		BinaryListenAddress: joinHostPort(host.GetListenHost(), entry.BinaryPort),
 		HTTPListenAddress:   joinHostPort(host.GetListenHost(), entry.HTTPPort),
+		AcceptedEpoch:       entry.AcceptedEpoch,
 	}
 	node.DataPath = b.config.document.getDataDirectory(&node, entry)
 	node.DataDirectory = b.config.ResolvePath(node.DataPath)

@@ -32,11 +32,11 @@ func (c *Cluster) ReplaceHost(ctx context.Context, replacement cluster.Replaceme
 		if err != nil {
 			return err
 		}
-		for shard, recoveryEpoch := range checked.RecoveryEpochs {
-			document.Data.RaiseRecoveryEpoch(shard, recoveryEpoch)
-		}
 		for _, address := range checked.Nodes {
-			reassignReplica(document, catalog.ReplicaID{Group: catalog.DataGroup, Address: address}, newHost)
+			id, recoveryEpoch := catalog.ReplicaID{Group: catalog.DataGroup, Address: address}, checked.RecoveryEpochs[address.GetShard()]
+			reassignReplica(document, id, newHost)
+			document.Data.RaiseRecoveryEpoch(address.GetShard(), recoveryEpoch)
+			document.GetReplica(id).Instance.AcceptedEpoch = recoveryEpoch
 		}
 		oldHost.State = catalog.HostDraining
 		return nil

@@ -30,7 +30,10 @@ func NewDocument(config *clusterfile.Config) *Document {
 		}
 		for index, node := range slices.Concat(entry.Nodes, entry.Incoming) {
 			address, _ := config.ParseNodeID(node.ID) // A Config is valid.
-			instance := Instance{HostID: host.ID, Generation: node.Generation, HTTPPort: node.HTTPPort, BinaryPort: node.BinaryPort, DataDirectory: node.DataDirectory}
+			instance := Instance{
+				HostID: host.ID, Generation: node.Generation, HTTPPort: node.HTTPPort, BinaryPort: node.BinaryPort,
+				DataDirectory: node.DataDirectory, AcceptedEpoch: node.AcceptedEpoch,
+			}
 			replica := &d.Data.Replicas[address]
 			if index < len(entry.Nodes) {
 				replica.Instance = instance
@@ -114,7 +117,10 @@ func (g *Group) buildHostEntry(host *Host) clusterfile.HostEntry {
 }
 
 func (i Instance) buildNodeEntry(address wire.Address) clusterfile.NodeEntry {
-	return clusterfile.NodeEntry{ID: address.String(), HTTPPort: i.HTTPPort, BinaryPort: i.BinaryPort, Generation: i.Generation, DataDirectory: i.DataDirectory}
+	return clusterfile.NodeEntry{
+		ID: address.String(), HTTPPort: i.HTTPPort, BinaryPort: i.BinaryPort, Generation: i.Generation,
+		DataDirectory: i.DataDirectory, AcceptedEpoch: i.AcceptedEpoch,
+	}
 }
 
 // BuildUnmanagedConfig returns the cluster file that replaces config in a cluster without agents, with resize as its record.

@@ -101,8 +101,9 @@ type Instance struct {
 	Generation replica.Generation `json:"generation,omitempty"`
 	HTTPPort   int                `json:"http_port"`
 	BinaryPort int                `json:"binary_port"`
-	// DataDirectory is that of clusterfile.NodeEntry.
-	DataDirectory string `json:"data_directory,omitempty"`
+	// DataDirectory and AcceptedEpoch are those of clusterfile.NodeEntry.
+	DataDirectory string               `json:"data_directory,omitempty"`
+	AcceptedEpoch format.RecoveryEpoch `json:"accepted_epoch,omitempty"`
 }
 
 // Replica is one of the three voters of a shard.

@@ -62,6 +62,18 @@ func TestTwoEmptyDisksServeOnlyAfterAnAcceptedLoss(t *testing.T) {
 	}
 }
 
+func TestReplacementThatAcceptsALossServesBesideAnEmptyDisk(t *testing.T) {
+	const lagging, emptied, replaced wire.Address = 0, 1, 2
+	i := newInstallation(t, 1, 3, "--tune", "exclusion_timeout=1h")
+	i.requireCommand("up")
+	requireNoError(t, errors.Join(i.processes.Kill(lagging, emptied, replaced),
+		os.RemoveAll(i.config.Nodes[emptied].DataDirectory), os.RemoveAll(i.config.Nodes[replaced].DataDirectory)))
+	i.requireCommand("replace-host", "127.0.0.3", "127.0.0.4", "--accept-data-loss")
+	i = openInstallation(t, i.directory)
+	i.requireCommand("up")
+	i.expectLaterRecoveryEpoch(0)
+}
+
 func TestRetirementThroughTheAdminPort(t *testing.T) {
 	t.Parallel()
 	i := newInstallation(t, 1, 3, "--tune", "exclusion_timeout=1s")

@@ -58,9 +58,9 @@ func (s *Supervisor) ReplaceHost(ctx context.Context, replacement Replacement) (
 			return nil, fmt.Errorf("%s now gives host %s the nodes %v, but the command has checked %v; repeat it", current.Path, replacement.OldHost, currentNodes, checked.Nodes)
 		}
 		replaced, err := current.ReplaceHost(replacement.OldHost, replacement.NewHost)
-		for shard, recoveryEpoch := range checked.RecoveryEpochs {
-			if err == nil {
-				replaced, err = replaced.RaiseRecoveryEpoch(shard, recoveryEpoch)
+		for _, node := range checked.Nodes {
+			if recoveryEpoch, isAccepted := checked.RecoveryEpochs[node.GetShard()]; isAccepted && err == nil {
+				replaced, err = replaced.AcceptLoss(node, recoveryEpoch)
 			}
 		}
 		if err == nil && replaced.IsSecure() {

@@ -190,7 +190,7 @@ func (p *planner) advanceRetirement(id catalog.ReplicaID) {
 	case hasReturned && (!entry.MayHaveSuccessor || mutation.IsActive("cancel-beside-a-successor")):
 		p.countOperation(id, -1)
 		entry.Instance.DataDirectory = p.GetDataPath(id, entry.Instance)
-		entry.Instance.Generation, entry.Operation = successor.Generation, catalog.Operation{}
+		entry.Instance.Generation, entry.Instance.AcceptedEpoch, entry.Operation = successor.Generation, 0, catalog.Operation{}
 		return
 	case admittingCount > 0 && excludingCount+admittingCount == 2:
 		entry.Operation.StopsInstance = entry.MayHaveSuccessor

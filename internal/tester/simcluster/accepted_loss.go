@@ -42,6 +42,7 @@ func (n *Node) ReplaceAcceptingLoss() {
 	n.ReinstallMachine()
 	monitor := n.getMonitor()
 	n.generation, n.record.recoveryEpoch = n.generation+2, monitor.recoveryEpoch.GetNext(time.Unix(0, 0).Add(WallClockOrigin+n.cluster.now))
+	n.record.acceptedEpoch = n.record.recoveryEpoch
 	monitor.recordConsent(n.record.recoveryEpoch)
 }
 
@@ -65,7 +66,16 @@ func (n *Node) ReinstallMachine() {
 }
 
 // CopyClusterFile gives the machine a cluster file that records the shard's latest recovery epoch.
-func (n *Node) CopyClusterFile() { n.record.recoveryEpoch = n.getMonitor().recoveryEpoch }
+func (n *Node) CopyClusterFile() {
+	n.record.recoveryEpoch = max(n.getMonitor().recoveryEpoch, n.getMonitor().acceptedEpoch)
+}
+
+// RepeatInstallation is ReinstallMachine with the cluster file and the flags of the instance's first start.
+func (n *Node) RepeatInstallation() {
+	acceptedEpoch, followsRetirement := n.record.acceptedEpoch, n.followsRetirement
+	n.ReinstallMachine()
+	n.record.recoveryEpoch, n.record.acceptedEpoch, n.followsRetirement = acceptedEpoch, acceptedEpoch, followsRetirement
+}
 
 // AllowForks lets the replicas of shard apply different entries within its first recovery epoch, and begin another without
 // consent. It is for a test of a loss that leaves no evidence.

@@ -185,7 +185,7 @@ func (l *simulatedLog) discardUnsynced(keptCount int) {
 }
 
 func (l *simulatedLog) getRecovered() replica.Recovered {
-	recovered := replica.Recovered{State: l.current.state, FirstIndex: l.current.firstIndex}
+	recovered := replica.Recovered{State: l.current.state, FirstIndex: l.current.firstIndex, AcceptedEpoch: l.node.record.acceptedEpoch}
 	for _, entry := range l.current.entries {
 		recovered.Entries = append(recovered.Entries, replica.EntryHeader{Term: entry.term, Size: len(entry.data)})
 	}

@@ -10,6 +10,8 @@ import (
 // machineRecord is what a machine keeps outside its data directory.
 type machineRecord struct {
 	recoveryEpoch format.RecoveryEpoch
+	// acceptedEpoch is that of replica.Recovered, from the cluster file.
+	acceptedEpoch format.RecoveryEpoch
 	hasJoined     bool
 	// joinWrite is synced. lastWrite also has the frame of each later acknowledgement, which a power loss can undo.
 	joinWrite, lastWrite rejoin.LogWrite

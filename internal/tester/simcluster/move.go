@@ -17,7 +17,7 @@ const routeDuration = 150 * time.Millisecond
 // address that pass isForFormer. So only the replicas keep the two apart, which the transport also does in a real cluster.
 func (n *Node) MoveReplica(isForFormer Filter) (former *Node) {
 	former = n.CloneMachine(isForFormer)
-	n.generation++
+	n.generation, n.record.acceptedEpoch = n.generation+1, 0
 	n.cluster.Logf("%v moves to generation %d", n.Address, n.generation)
 	former.successor = n
 	return former

@@ -33,7 +33,7 @@ func (n *Node) setGeneration(generation replica.Generation) {
 		n.cluster.Fail(fmt.Errorf("node %v is given generation %d, expected one above %d", n.Address, generation, n.generation))
 	}
 	n.cluster.Logf("%v gets generation %d", n.Address, generation)
-	n.generation = generation
+	n.generation, n.record.acceptedEpoch = generation, 0
 }
 
 // ReplaceRetiredInstance is the commit point of a retirement. It leaves n stopped on a new machine, with generation, and returns
