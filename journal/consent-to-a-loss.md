@@ -27,8 +27,11 @@ A loss bound is a position in the state record. A log that reaches it has every 
 | A [retirement](retirement.md) | Zero: both survivors have everything. |
 | Files discarded because their commits were abandoned | The start of the term of the leader that found them. The replica has acknowledged nothing in that term. |
 
-*Consent* is also in the state record: `force-rejoin` sets it, and so does the first start of a replacement whose cluster file has a recovery epoch. It covers the peers that still wait, and ends at the next election.
+*Consent* is also in the state record: `force-rejoin` sets it, and so does the first start of an instance with `accepted_history` in the cluster file. It covers the peers that still wait, and ends at the next election or the next handshake of a peer.
 A handshake that completes on consent begins a further epoch, in case the consent is older than it looks.
+
+A first start's consent, and the bound of a retirement, come from a file and a flag that a reinstalled machine can repeat. So the instance drops both when a peer knows another incarnation of it.
+A replica that relies on either checks the same against the third replica's reply, which the instance may not have received.
 
 A leader that lacks a committed entry of its own epoch records `diverged` and leaves the group. So does the next such leader, and the shard stops with all three disks intact.
 
@@ -40,13 +43,19 @@ A leader that lacks a committed entry of its own epoch records `diverged` and le
 | Only the sufficient pair | Not enough, by reading. The new host's first report ends the exclusion, long before its state transfer meets the corrupt table. |
 | A flag "this disk has lost nothing" | The first design for retirements. The bound contains it as zero, and also covers an empty disk that no controller knows of. |
 | Infer consent from a peer in an epoch without entries | The earlier rule. An absent replica looks like that as soon as it hears of the epoch, so it would have consented to any second loss. |
+| Infer consent from an unused disk, a generation above 0 and an epoch in the cluster file | Built, and wrong: a moved replica's reinstalled machine looks the same. The peers cannot tell, because the absent one may not know of the move. |
+| End a consent only at an election | Built, and wrong: the forced replica can miss that election, and then consents to the loss of both peers' disks. |
+| Recognize a restart during the first handshake by a part of the nonce | Wrong, by reading: a peer that has adopted the restarted process's proposal hides the other peer's evidence. |
+| Drop the loss bound at every reboot | Not built. A copy from a catch-up would wait, but a complete copy without evidence passes in the same schedule, and every reboot during a catch-up would cost a proof. |
 | Delay the discarding of abandoned files until the other follower has caught up | Built, and wrong: both followers can have abandoned entries, and then neither catches up. 7 of 100 seeds failed. The fourth bound replaced it. |
 
 ## What remains
 
 - A leader whose two followers are emptied at once has every commit unless it had been deposed, which nobody can know any more. The shard waits.
 - The bound of discarded files is lost if the process stops before its handshake completes, because an empty disk with that record could be an old copy. With another disk lost at that time, the shard waits although nothing is lost.
-- A moved replica's reinstalled machine looks like a replacement that accepts a loss. That matters only if no disk has seen an election in the epoch: see `TestKnownIssueReinstalledReplacementRepeatsConsent`. Closing it needs the generation beside the epoch in the cluster file.
+- A restart during an instance's first handshake also drops its consent and its bound. Beside another lost disk, the shard may then wait needlessly.
+- Two lost disks that start after a `force-rejoin` of the third replica need another one.
+- A copy without evidence of its age counts as current, or keeps the bound of its catch-up: see `TestKnownIssueCopyWithoutEvidenceBesideAnEmptyDiskLosesCommits`.
 
 ## Evidence
 
