@@ -74,7 +74,7 @@ type OperationDescriptor struct {
 	MinFormat uint8
 }
 
-var operationDescriptors = [...]OperationDescriptor{
+var operationDescriptors = [32]OperationDescriptor{
 	OperationPut:          {Name: "put", Access: AccessReplace, Fields: FieldKey | FieldValue, MinFormat: 1},
 	OperationPutCounter:   {Name: "put_counter", Access: AccessReplace, Fields: FieldKey | FieldCounter | FieldBounds, MinFormat: 1},
 	OperationAdd:          {Name: "add", Access: AccessDelta, Fields: FieldKey | FieldDelta | FieldCreate, MinFormat: 1},

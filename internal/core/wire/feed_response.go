@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"math"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/format"
@@ -42,9 +43,11 @@ type Retention struct {
 type FeedList struct {
 	// HighestCommit is a timestamp above which the shard has answered no commit.
 	HighestCommit uint64
-	Feeds         []FeedStatus
-	Epoch         FeedEpoch
-	Retention     Retention
+	// Format is the version of the shard, which the rows and entries of a backup may need.
+	Format    format.Version
+	Feeds     []FeedStatus
+	Epoch     FeedEpoch
+	Retention Retention
 }
 
 // FeedPage is the result of a FeedReadRequest.
@@ -84,6 +87,7 @@ func (l *FeedList) codeFields(c *coder) {
 	c.codeUint(&l.Retention.MinIDTime)
 	c.codeInt((*int64)(&l.Retention.OutcomeRetention))
 	c.codeInt((*int64)(&l.Retention.ErasureTime))
+	codeBounded(c, &l.Format, math.MaxUint8)
 }
 
 func (p *FeedPage) codeFields(c *coder) {

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/format"
@@ -12,6 +13,8 @@ import (
 
 // ClusterState is what a restore keeps besides rows. It is read from the leaders just after a cut or restore point.
 type ClusterState struct {
+	// DataFormat is the active format of the cluster, whichever build wrote the backup. It is 0 in earlier backups.
+	DataFormat format.Version `json:"data_format,omitzero"`
 	// MinIDTime, in Unix milliseconds, is 0 unless the backup may lack the outcomes of the UUIDv7 below it.
 	MinIDTime uint64 `json:"min_id_time_ms,omitzero"`
 	// Tuning has the switches of retention and erasure that are set.
@@ -37,7 +40,7 @@ func readClusterState(ctx context.Context, loop *driver.Loop, options session.Op
 	if err != nil {
 		return ClusterState{}, err
 	}
-	state := ClusterState{MinIDTime: catalog.Retention.MinIDTime, Tuning: map[string]string{}}
+	state := ClusterState{DataFormat: catalog.Format, MinIDTime: catalog.Retention.MinIDTime, Tuning: map[string]string{}}
 	for name, value := range map[string]time.Duration{"outcome_retention": catalog.Retention.OutcomeRetention, "erasure_time": catalog.Retention.ErasureTime} {
 		if value != 0 {
 			state.Tuning[name] = value.String()
@@ -58,6 +61,14 @@ func readClusterState(ctx context.Context, loop *driver.Loop, options session.Op
 		})
 	}
 	return state, nil
+}
+
+// checkDataFormat fails if the rows may have encodings that this build lacks. A restore copies most of them without decoding.
+func (s *ClusterState) checkDataFormat() error {
+	if s.DataFormat > format.CurrentVersion {
+		return fmt.Errorf("the backup has data of format %d, but this build supports at most format %d; use the later build", s.DataFormat, format.CurrentVersion)
+	}
+	return nil
 }
 
 // getShardFeed returns the state of the feed on one shard of a restored cluster.

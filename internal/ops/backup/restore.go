@@ -88,6 +88,9 @@ func (r *restoration) countRows() (rowCount int) {
 }
 
 func (r *restoration) buildStores(ctx context.Context, feeds []FeedState) (err error) {
+	if err := r.State.checkDataFormat(); err != nil {
+		return err
+	}
 	if r.feedShardCount, err = r.findFeedShardCount(feeds, r.config.ShardCount); err != nil {
 		return err
 	}

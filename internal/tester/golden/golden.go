@@ -33,6 +33,9 @@ var (
 	Format         = Family{Name: "format", LastReleasedVersion: 4}
 	NodeProtocol   = Family{Name: "node-protocol", LastReleasedVersion: 5}
 	ClientProtocol = Family{Name: "client-protocol", LastReleasedVersion: 0}
+	// ShardMessages and ReplicaMessages have the versions of Format.
+	ShardMessages   = Family{Name: "shard-messages", LastReleasedVersion: Format.LastReleasedVersion}
+	ReplicaMessages = Family{Name: "replica-messages", LastReleasedVersion: Format.LastReleasedVersion}
 )
 
 // Decoder returns the meaning of encoded, and the encoding of that meaning.

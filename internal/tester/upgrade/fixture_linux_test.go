@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -27,6 +28,15 @@ const (
 	waitTimeout          = 2 * time.Minute
 	pollInterval         = 50 * time.Millisecond
 )
+
+// The nodes of `cluster restart` are detached.
+func TestMain(m *testing.M) {
+	clustertest.RunWithWatchdog(m, func(directory string) {
+		if _, err := cluster.StopAllInstances(directory); err == nil {
+			_ = os.RemoveAll(directory) // No process is left to receive an error.
+		}
+	})
+}
 
 // builds has the paths of two binaries.
 type builds struct{ old, new string }
@@ -69,6 +79,7 @@ func startFixture(t *testing.T, builds builds) *fixture {
 	for _, address := range layout.Hosts {
 		h := host{address: address, directory: filepath.Join(t.TempDir(), "cluster")}
 		f.requireSuccess(exec.CommandContext(t.Context(), "cp", "-a", f.operator.GetConfig().GetDirectory(), h.directory).Run())
+		clustertest.WatchDirectory(t, h.directory)
 		config, err := clusterfile.Load(h.directory)
 		f.requireSuccess(err)
 		h.nodes, err = config.GetHostNodes(address)

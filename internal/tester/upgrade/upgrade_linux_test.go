@@ -3,6 +3,7 @@ package upgrade
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -108,11 +109,34 @@ func checkRefusals(f *fixture) {
 
 	f.restartHost(last, f.new)
 	f.requireOutput("the upgrade is not finalized", f.new, "cluster", "status", f.getDirectory())
+	backupBeforeFinalization := f.createBackup(f.new)
 	for range 2 {
 		f.requireOutput(fmt.Sprintf("Format %d is active", newFormat), f.new, finalize...)
 	}
 	f.waitForFormats(newFormat, newFormat)
 	checkOldBuildIsRefused(f, last)
+
+	f.requireSuccess(f.restoreBackup(f.old, backupBeforeFinalization))
+	for _, writer := range []string{f.old, f.new} {
+		path, expectedText := f.createBackup(writer), fmt.Sprintf("has data of format %d", newFormat)
+		if err := f.restoreBackup(f.old, path); err == nil || !strings.Contains(err.Error(), expectedText) {
+			f.Errorf("the old build's restore of a backup by %s returned %v, expected %q", writer, err, expectedText)
+		}
+		f.requireSuccess(f.restoreBackup(f.new, path))
+	}
+}
+
+func (f *fixture) createBackup(executable string) (path string) {
+	f.Helper()
+	path = filepath.Join(f.TempDir(), "backup")
+	_, err := f.runCommand(executable, "backup", "--cluster", f.getDirectory(), path)
+	f.requireSuccess(err)
+	return path
+}
+
+func (f *fixture) restoreBackup(executable, path string) error {
+	_, err := f.runCommand(executable, "restore", path, filepath.Join(f.TempDir(), "restored"))
+	return err
 }
 
 // checkOldBuildIsRefused removes one record of the finalization after another from h.

@@ -18,6 +18,8 @@ type Catalog struct {
 	Feeds []Summary
 	// Retention has the highest MinIDTime and OutcomeRetention, and the lowest ErasureTime that is set.
 	Retention wire.Retention
+	// Format is the highest version of a shard.
+	Format format.Version
 	// RecoveryEpochs has the recovery epoch of each shard that has accepted a loss of commits.
 	RecoveryEpochs map[keyspace.ShardID]format.RecoveryEpoch
 	// present is a timestamp above which no acknowledged commit is.
@@ -48,7 +50,7 @@ func (c *Client) describeFeeds(scope exchange.Scope, requiredShards []keyspace.S
 	round := c.newFeedRound("", &wire.FeedListRequest{})
 	round.requiredShards = requiredShards
 	round.visit = func(shard keyspace.ShardID, response *wire.FeedResponse) {
-		catalog.present = max(catalog.present, response.List.HighestCommit)
+		catalog.present, catalog.Format = max(catalog.present, response.List.HighestCommit), max(catalog.Format, response.List.Format)
 		catalog.addRetention(response.List.Retention)
 		if recoveryEpoch := format.GetRecoveryEpoch(response.List.Epoch.Term); recoveryEpoch > 0 {
 			catalog.RecoveryEpochs[shard] = recoveryEpoch

@@ -58,6 +58,7 @@ func (f *Log) getEpoch() wire.FeedEpoch {
 // HandleList answers a wire.FeedListRequest.
 func (f *Log) HandleList(replyTo env.ReplyAddress) {
 	list := wire.FeedList{HighestCommit: f.log.GetClock(), Epoch: f.getEpoch()}
+	list.Format = f.log.GetFormatVersion()
 	list.Retention = wire.Retention{MinIDTime: f.state.GetMinIDTime(), OutcomeRetention: f.Options.OutcomeRetention, ErasureTime: f.Options.ErasureTime}
 	if f.manager.IsRecovering() && !mutation.IsActive("feed-present-ignores-recovery") {
 		// The previous leader may have told a client of a commit above this clock.
