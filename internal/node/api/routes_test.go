@@ -38,3 +38,21 @@ func listSuitableClasses(method protoreflect.MethodDescriptor) []admission.Class
 		return []admission.Class{admission.ClassCall, admission.ClassOutcome, admission.ClassHandshake, admission.ClassCommitBatch, admission.ClassBoundsBatch}
 	}
 }
+
+// The tests of package admission show that these classes pass a full queue of commits.
+func TestOutcomeQueriesAndListNodesHaveTheirOwnClasses(t *testing.T) {
+	classes := map[string]admission.Class{}
+	for _, route := range new(Service).ListRoutes() {
+		classes[route.Procedure] = route.Class
+	}
+	for procedure, expected := range map[string]admission.Class{
+		puckettv1connect.StoreServiceCommitProcedure:         admission.ClassCall,
+		puckettv1connect.StoreServiceGetOutcomeProcedure:     admission.ClassOutcome,
+		puckettv1connect.StoreServiceResolveOutcomeProcedure: admission.ClassOutcome,
+		puckettv1connect.StoreServiceListNodesProcedure:      admission.ClassHandshake,
+	} {
+		if actual, exists := classes[procedure]; !exists || actual != expected {
+			t.Errorf("%s has class %d, expected %d", procedure, actual, expected)
+		}
+	}
+}
