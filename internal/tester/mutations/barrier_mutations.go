@@ -13,7 +13,7 @@ var barrierMutations = []definition{
 	{name: "barrier-read-keeps-later-delta", promise: 1},
 	{name: "barrier-read-keeps-later-put", promise: 1},
 	{name: "barrier-read-reveals-an-unlogged-decision", promise: 1},
-	{name: "barrier-read-trusts-an-abort", promise: 1},
+	{name: "barrier-read-trusts-an-abort", promise: 1, detectors: []*detector{scenarioDetector, simulatorDetector}},
 	{name: "barrier-read-ends-before-confirmation", promise: 1},
-	{name: "write-ties-with-barrier", promise: 1},
+	{name: "write-ties-with-barrier", promise: 1, detectors: []*detector{scenarioDetector, simulatorDetector}},
 }

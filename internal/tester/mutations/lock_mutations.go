@@ -5,7 +5,7 @@ var lockMutations = []definition{
 	{name: "load-overwrites-later-write", promise: 1},
 	{name: "read-ignores-prepared-writer", promise: 1},
 	{name: "absent-row-has-no-version", promise: 1},
-	{name: "absent-version-omits-term", promise: 1},
+	{name: "absent-version-omits-term", promise: 1, detectors: []*detector{scenarioDetector, simulatorDetector}},
 	{name: "skip-validation", promise: 1},
 	{name: "drop-read-locks-at-prepare", promise: 1},
 	{name: "sold-out-for-reserved-units", promise: 5},
@@ -18,5 +18,5 @@ var lockMutations = []definition{
 	{name: "decide-before-own-units", promise: 2},
 	{name: "handoff-survives-abort", promise: 1},
 	{name: "new-arrival-overtakes-waiter", promise: 6},
-	{name: "wait-for-in-doubt-holder", promise: 6},
+	{name: "wait-for-in-doubt-holder", promise: 6, detectors: []*detector{scenarioDetector, simulatorDetector}},
 }

@@ -22,6 +22,9 @@ import (
 // coresPerJob is the number of simulations that run at once for one mutation.
 const coresPerJob = 2
 
+// maxControlRunCount limits the seeds of the control, which no failure ends early.
+const maxControlRunCount = 3000
+
 type settings struct {
 	runCount, jobCount       int
 	usesProcesses, isVerbose bool
@@ -30,7 +33,7 @@ type settings struct {
 
 func main() {
 	var s settings
-	flag.IntVar(&s.runCount, "runs", 3000, "the most simulator seeds for one mutation")
+	flag.IntVar(&s.runCount, "runs", 12000, "the most simulator seeds for one mutation")
 	flag.IntVar(&s.jobCount, "jobs", max(runtime.GOMAXPROCS(0)/coresPerJob, 1), "mutations tested at once")
 	flag.BoolVar(&s.usesProcesses, "processes", false, "also run every mutation on a real cluster, for about 30 s each")
 	flag.BoolVar(&s.runsAllDetectors, "all", false, "continue after the first test that detects a mutation, as -processes does")
@@ -128,6 +131,9 @@ func (t *trial) run(ctx context.Context, b *builder, s *settings) error {
 	name := ""
 	if t.mutation != nil {
 		name = t.mutation.name
+	} else {
+		s = new(*s)
+		s.runCount = min(s.runCount, maxControlRunCount)
 	}
 	for _, d := range t.detectors {
 		found, err := d.run(ctx, b, name, s)

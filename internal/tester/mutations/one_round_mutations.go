@@ -1,7 +1,7 @@
 package main
 
 var oneRoundMutations = []definition{
-	{name: "failed-vote-reveals-an-unlogged-decision", promise: 5, detectors: []*detector{simulatorDetector, oneRoundDetector}},
+	{name: "failed-vote-reveals-an-unlogged-decision", promise: 5, detectors: []*detector{oneRoundDetector, simulatorDetector}},
 	{name: "early-commit-ends-the-branch", promise: 2, detectors: []*detector{simulatorDetector, oneRoundDetector}},
 	{name: "early-commit-keeps-the-logged-steps", promise: 2, detectors: []*detector{simulatorDetector, oneRoundDetector}},
 	{name: "early-commit-of-two-rounds", promise: 2, detectors: []*detector{simulatorDetector, oneRoundDetector}},
@@ -13,16 +13,16 @@ var oneRoundMutations = []definition{
 	{name: "commit-record-replaces-every-row", promise: 1, detectors: []*detector{simulatorDetector}},
 	{name: "step-down-denies-intent", promise: 3, detectors: []*detector{simulatorDetector, oneRoundDetector}},
 	{name: "one-round-timestamp-from-clock", promise: 1, detectors: []*detector{simulatorDetector, oneRoundDetector}},
-	{name: "one-round-decision-is-not-deferred", promise: 1, detectors: []*detector{simulatorDetector, oneRoundDetector}},
+	{name: "one-round-decision-is-not-deferred", promise: 1, detectors: []*detector{oneRoundDetector, simulatorDetector}},
 	{name: "cut-ignores-intent", promise: 2, detectors: []*detector{simulatorDetector, oneRoundDetector}},
 	{name: "barrier-read-ignores-intent", promise: 1, detectors: []*detector{simulatorDetector, oneRoundDetector}},
-	{name: "barrier-is-armed-during-recovery", promise: 1, detectors: []*detector{simulatorDetector, oneRoundDetector}},
+	{name: "barrier-is-armed-during-recovery", promise: 1, detectors: []*detector{oneRoundDetector, simulatorDetector}},
 	{name: "inquiry-sets-no-fence", promise: 2, detectors: []*detector{simulatorDetector, oneRoundDetector}},
 	{name: "inquiry-is-answered-at-once", promise: 2, detectors: []*detector{simulatorDetector, oneRoundDetector}},
 	{name: "inquiry-ignores-failed-guard", promise: 2, detectors: []*detector{simulatorDetector, oneRoundDetector}},
 	{name: "recovery-counts-vote-with-failure", promise: 2, detectors: []*detector{simulatorDetector, oneRoundDetector}},
 	{name: "recovery-presumes-abort", promise: 1, detectors: []*detector{simulatorDetector, oneRoundDetector}},
 	{name: "recovery-commits-absent-participant", promise: 2, detectors: []*detector{simulatorDetector, oneRoundDetector}},
-	{name: "recovery-reveals-abort-at-once", promise: 2, detectors: []*detector{simulatorDetector, oneRoundDetector}},
+	{name: "recovery-reveals-abort-at-once", promise: 2, detectors: []*detector{oneRoundDetector, simulatorDetector}},
 	{name: "query-aborts-attempt-in-recovery", promise: 2, detectors: []*detector{simulatorDetector, oneRoundDetector}},
 }

@@ -1,8 +1,10 @@
 package main
 
+var minTimestampDetector = newTestDetector("session tests", "./internal/core/session/exchange", "-test.run", "MinTimestamp")
+
 var retentionMutations = []definition{
 	{name: "min-timestamp-is-not-checked", promise: 3, detectors: []*detector{retentionDetector}},
-	{name: "second-shard-trusts-min-timestamp", promise: 3, detectors: []*detector{retentionDetector}},
+	{name: "second-shard-trusts-min-timestamp", promise: 3, detectors: []*detector{minTimestampDetector}},
 	{name: "silent-shard-makes-min-timestamp-invalid", promise: 6, detectors: []*detector{retentionDetector}},
 	{name: "spent-clock-budget-ends-feeds", promise: 3, detectors: []*detector{retentionDetector}},
 	{name: "lookup-returns-pending", promise: 3},

@@ -1,13 +1,13 @@
 package main
 
 var snapshotMutations = []definition{
-	{name: "lagging-replica-has-lost-the-cut", promise: 1},
+	{name: "lagging-replica-has-lost-the-cut", promise: 1, detectors: []*detector{scenarioDetector, simulatorDetector}},
 	{name: "snapshot-key-read-ignores-preserved-row", promise: 1, detectors: []*detector{simulatorDetector}},
 	{name: "snapshot-scan-reads-current-rows", promise: 2, detectors: []*detector{simulatorDetector}},
-	{name: "snapshot-read-precedes-its-renewals", promise: 1},
-	{name: "snapshot-read-ignores-renewal-in-progress", promise: 1},
-	{name: "follower-reports-no-expired-snapshot", promise: 1},
-	{name: "moved-cut-keeps-its-timestamp", promise: 1},
+	{name: "snapshot-read-precedes-its-renewals", promise: 1, detectors: []*detector{scenarioDetector, simulatorDetector}},
+	{name: "snapshot-read-ignores-renewal-in-progress", promise: 1, detectors: []*detector{scenarioDetector, simulatorDetector}},
+	{name: "follower-reports-no-expired-snapshot", promise: 1, detectors: []*detector{scenarioDetector, simulatorDetector}},
+	{name: "moved-cut-keeps-its-timestamp", promise: 1, detectors: []*detector{scenarioDetector, simulatorDetector}},
 	{name: "snapshot-omits-active-holds", promise: 2, detectors: []*detector{simulatorDetector}},
 	{name: "snapshot-page-exceeds-its-prefix", promise: 1, detectors: []*detector{simulatorDetector}},
 }

@@ -17,7 +17,7 @@ var transactionMutations = []definition{
 	{name: "record-only-commits", promise: 3},
 	{name: "hash-omits-operations", promise: 4},
 	{name: "read-from-deposed-leader", promise: 1},
-	{name: "reject-on-deposed-leader", promise: 5, detectors: []*detector{simulatorDetector, oneRoundDetector}},
+	{name: "reject-on-deposed-leader", promise: 5, detectors: []*detector{oneRoundDetector, simulatorDetector}},
 	{name: "scan-ignores-prepared-writer", promise: 1},
 	{name: "new-leader-forgets-staged-values", promise: 2},
 	{name: "staged-value-replaces-later-write", promise: 1},
