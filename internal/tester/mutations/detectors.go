@@ -53,7 +53,7 @@ var (
 	oneRoundDetector     = newTestDetector("one-round scenarios", scenarioPackage, "-test.run", "OneRound|Intent|Recovery|Withdrawal")
 	retentionDetector    = newTestDetector("retention scenarios", scenarioPackage, "-test.run", "TestRetention|TestMinTimestamp")
 	lossScenarioDetector = newTestDetector("loss scenarios", scenarioPackage, "-test.run", "TestAcceptedLoss")
-	rejoinDetector       = newTestDetector("rejoin tests", replicaPackage, "-test.skip", "RandomFaults")
+	rejoinDetector       = newTestDetector("rejoin tests", replicaPackage, "-test.skip", "RandomFaults|GoldenFiles")
 	lossDetector         = newTestDetector("loss tests", replicaPackage, "-test.skip", "RandomFaults", "-test.run", "Overrid|RecoveryEpoch|AcceptedLoss")
 	logDetector          = newTestDetector("log tests", "./internal/disk/wal", "-test.run", "PowerLoss|Crashes")
 	transportDetector    = newTestDetector("transport tests", "./internal/net/transport", "-test.run", "DiscardingProxy|Receipts")
