@@ -34,13 +34,33 @@ An old node answers an unknown method or operation as invalid, and names it.
 **Writers.** Each record kind, method and operation names its `format.Feature`. A leader refuses a request that needs a later format, and panics before it logs such a record.
 That stops one process, whereas the record would stop all three replicas at every start.
 
+## Finalization
+
+| Option | Result |
+|---|---|
+| The command writes `active-format`, and nodes follow the file and their peers | Rejected: it reaches only shards with a replica on that machine, and needs a login on a host. |
+| It calls every node, which raises its manifest and saves the file | Chosen. Any machine with an admin token can run it. A node that learns the format from a peer saves the file too, so a lost data disk does not admit the old build. |
+
+The check of all builds and the activation are not atomic, and need not be. A node that returns to the old build between them fails its activation, and its shard is not raised without it.
+With agents, the catalog's compare-and-swap orders a finalization and a rollback.
+
+An agent copies each installed binary to `bin/DIGEST`, because the next installation overwrites the build that a rollback needs. It executes the target build only after its own nodes serve with it.
+Otherwise a build that cannot start would also remove the agents that roll it back.
+
+**Backups** have two versions: `format_version` for the files, and `data_format` for the rows, which the shards report. One number was the first plan, but the previous release's `backup --follow`
+must still read its own manifests after a finalization. Only a restore refuses a later `data_format`. A check in `Open` was tried first, and refused the replay of a backup whose entries the build could decode.
+
 ## Tests
 
+`tester/upgrade` runs two real binaries. The second has the build tag `nextformat`, which adds a format, a record in every batch, an operation, and a version of each protocol.
+Twelve restarts of hosts and the finalization took 13 to 15 s on a busy machine. The older build's client had no failed call, and the longest stall of a shard was 107 ms.
+
 A quarter of the simulations start on the previous build, switch builds under faults, and may finalize. Both builds run the same code with another `MaxFormat`.
-Until a sixth format exists, the two differ only in the format record, which the previous build refuses.
+Without the tag, the two differ only in the format record, which the previous build refuses.
 The simulator finds the mutation `replica-accepts-inactive-format` at seed 71. It did not find `format-is-raised-by-followers-alone` within the time limit, because both followers must be activated before their leader. A scenario does.
 
 Golden files have the bytes and the meaning of samples for each version. The last release wrote that of format 4, and today's code gives the same lines.
 A wrong first idea was to compare only the bytes of today's samples: one function encodes and decodes a message, so two exchanged fields would pass any round trip.
 
-Not covered by golden files: the messages between the replicas of a shard, and those between shards except votes, decisions and the numbers of their kinds.
+Most messages between shards have no type, so their samples go to a leader, and their meaning is its answers and its state. A change of that behavior therefore shows as well.
+Of the short messages between replicas (acknowledgements of streams, leadership checks, probes), only the numbers of the kinds are covered.

@@ -1,9 +1,15 @@
 package main
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -24,13 +30,8 @@ running when it exits. Before 'cluster adopt' it only reports its files.`,
 		Example: "  puckett agent /var/lib/puckett",
 		Args:    requireArguments,
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return runWithLog(logOptions, func(logger *slog.Logger) (err error) {
-				config.Directory, config.Logger = arguments[0], logger
-				if config.NodeOptions.Executable, err = os.Executable(); err != nil {
-					return fmt.Errorf("locate the puckett binary: %w", err)
-				}
-				return agent.Run(command.Context(), config)
-			})
+			config.Directory = arguments[0]
+			return runAgent(command.Context(), config, logOptions)
 		},
 	}
 	addSupervisorFlags(command, &config.NodeOptions)
@@ -42,4 +43,35 @@ running when it exits. Before 'cluster adopt' it only reports its files.`,
 	flags.StringVar(&logOptions.Path, "log-file", "", "append standard error to `FILE` and the audit log to FILE.audit*, and rotate them")
 	flags.BoolVar(&logOptions.IsJSON, "log-json", false, logJSONUsage)
 	return command
+}
+
+// installedExecutableVariable carries agent.Config.InstalledExecutable to the build that an agent executes.
+const installedExecutableVariable = "PUCKETT_INSTALLED_EXECUTABLE"
+
+func runAgent(ctx context.Context, config agent.Config, logOptions logfile.Options) error {
+	var successor *agent.SuccessorError
+	err := runWithLog(logOptions, func(logger *slog.Logger) (err error) {
+		if config.NodeOptions.Executable, err = os.Executable(); err != nil {
+			return fmt.Errorf("locate the puckett binary: %w", err)
+		}
+		config.Logger, config.InstalledExecutable = logger, cmp.Or(os.Getenv(installedExecutableVariable), findInstalledExecutable(config.NodeOptions.Executable))
+		if err := agent.Run(ctx, config); !errors.As(err, &successor) {
+			return err
+		}
+		return os.Setenv(installedExecutableVariable, config.InstalledExecutable)
+	})
+	if err != nil || successor == nil || ctx.Err() != nil {
+		return err
+	}
+	return fmt.Errorf("execute %s: %w", successor.Executable, syscall.Exec(successor.Executable, os.Args, os.Environ()))
+}
+
+// findInstalledExecutable prefers the path in the command line to runningPath, which has no symbolic link, because an installation may replace one.
+func findInstalledExecutable(runningPath string) string {
+	path, lookupErr := exec.LookPath(os.Args[0])
+	path, pathErr := filepath.Abs(path)
+	if target, err := filepath.EvalSymlinks(path); errors.Join(lookupErr, pathErr, err) != nil || target != runningPath {
+		return runningPath
+	}
+	return path
 }

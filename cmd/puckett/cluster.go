@@ -37,6 +37,7 @@ func newClusterCommand() *cobra.Command {
 		newClusterDownCommand(),
 		newClusterStatusCommand(),
 		newClusterRestartCommand(),
+		newClusterUpgradeCommand(),
 		newClusterFinalizeCommand(),
 		newClusterAddHostsCommand(),
 		newClusterRemoveHostsCommand(),

@@ -67,7 +67,6 @@ func cancelDrains(command *cobra.Command, managed *agent.Cluster, _ []string) er
 	return err
 }
 
-// restartAllHosts waits for at most batchTimeout for each node, which is more than the batches can need.
 func restartAllHosts(command *cobra.Command, managed *agent.Cluster, batchTimeout time.Duration) error {
 	if err := refuseFlags(command, "the agents restart all hosts, one at a time", "host", "batch-size", "enable-fault-injection"); err != nil {
 		return err
@@ -76,9 +75,17 @@ func restartAllHosts(command *cobra.Command, managed *agent.Cluster, batchTimeou
 		document.RequestRestart()
 		return nil
 	})
-	if err != nil {
-		return err
+	if err == nil {
+		err = waitForRestart(command, managed, requested, batchTimeout, func(*agent.Status) error { return nil })
 	}
+	if err == nil {
+		fmt.Fprintf(command.OutOrStdout(), "Restarted %d nodes.\n", len(requested.Data.Replicas))
+	}
+	return err
+}
+
+// waitForRestart waits for at most batchTimeout for each batch, until the restart in requested is complete and checkAgent passes for each host.
+func waitForRestart(command *cobra.Command, managed *agent.Cluster, requested *catalog.Document, batchTimeout time.Duration, checkAgent func(*agent.Status) error) error {
 	return waitWithProgress(command, managed, batchTimeout*time.Duration(len(requested.Hosts)+len(requested.Data.Replicas)/8), func(overview *agent.Overview) error {
 		for _, host := range overview.Hosts {
 			switch {
@@ -87,13 +94,13 @@ func restartAllHosts(command *cobra.Command, managed *agent.Cluster, batchTimeou
 				return fmt.Errorf("the agent of %s does not answer", host.Address)
 			case requested.Version.IsAfter(host.Status.Version) || len(host.Status.OutdatedInstances) > 0:
 				return fmt.Errorf("%d nodes of %s have not restarted", len(host.Status.OutdatedInstances), host.Address)
+			default:
+				if err := checkAgent(host.Status); err != nil {
+					return err
+				}
 			}
 		}
-		if err := managed.CheckNodesAreReady(command.Context()); err != nil {
-			return err
-		}
-		fmt.Fprintf(command.OutOrStdout(), "Restarted %d nodes.\n", len(requested.Data.Replicas))
-		return nil
+		return managed.CheckNodesAreReady(command.Context())
 	})
 }
 

@@ -27,17 +27,17 @@ func getManagedOverview(ctx context.Context, directory string) (*agent.Overview,
 func printManagedOverview(output io.Writer, overview *agent.Overview) error {
 	var hostRows, operationRows, warnings []string
 	for _, host := range overview.Hosts {
-		zone, agentState := strconv.Itoa(host.Zone), "down"
+		zone, agentState, builds := strconv.Itoa(host.Zone), "down", "-\t-"
 		if host.Zone == catalog.NoZone {
 			zone = "none"
 		}
 		if host.Status != nil {
-			agentState = "up"
+			agentState, builds = "up", fmt.Sprintf("%s\t%s", host.Status.Builds.Running, host.Status.Builds.Installed)
 			for _, problem := range host.Status.Problems {
 				warnings = append(warnings, fmt.Sprintf("the agent of %s %s", host.Address, problem))
 			}
 		}
-		hostRows = append(hostRows, fmt.Sprintf("%s\t%s\t%s\t%s\t%d", host.Address, zone, host.State, agentState, host.NodeCount))
+		hostRows = append(hostRows, fmt.Sprintf("%s\t%s\t%s\t%s\t%d\t%s", host.Address, zone, host.State, agentState, host.NodeCount, builds))
 	}
 	if overview.Report == nil {
 		warnings = append(warnings, "no controller is running, so nothing is replaced or moved; it needs the catalog's leader and the agent of that host")
@@ -51,7 +51,7 @@ func printManagedOverview(output io.Writer, overview *agent.Overview) error {
 		warnings = append(warnings, "is_paused is set, so nothing is replaced, moved or restarted")
 	}
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	printSection(table, "HOST\tZONE\tSTATE\tAGENT\tNODES", hostRows)
+	printSection(table, "HOST\tZONE\tSTATE\tAGENT\tNODES\tAGENT BUILD\tINSTALLED BUILD", hostRows)
 	printSection(table, "REPLICA\tOPERATION\tREASON", operationRows)
 	for _, warning := range warnings {
 		fmt.Fprintf(table, "\nWarning: %s.\n", warning)

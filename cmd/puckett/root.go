@@ -34,6 +34,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newClusterCommand(),
 		newAgentCommand(),
+		newDescribeBuildCommand(),
 		newNodeCommand(),
 		newGatewayCommand(),
 		newGetCommand(),

@@ -47,7 +47,9 @@ type Config struct {
 	Host string
 	// Invitation, unless it is empty, lets a directory without a cluster join one.
 	Invitation string
-	// NodeOptions configure the processes of the nodes.
+	// InstalledExecutable is the path at which the operator installs builds.
+	InstalledExecutable string
+	// NodeOptions configure the processes of the nodes. Their Executable must be the running program.
 	NodeOptions cluster.Options
 	Logger      *slog.Logger
 }
@@ -60,6 +62,7 @@ type agent struct {
 	files       pki.Files
 	credentials *pki.ServerCredentials
 	peers       *Client
+	builds      buildStore
 
 	// current is nil until the cluster is adopted. applyMutex serializes its changes, and excludes them while a node starts.
 	current                 atomic.Pointer[view]
@@ -90,6 +93,10 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer unlock()
+	if err := a.openBuildStore(); err != nil {
+		return err
+	}
+	a.reapInheritedNodes()
 	ctx, a.stop = context.WithCancelCause(ctx)
 	defer a.stop(nil)
 	listener, err := a.openHost(ctx)
@@ -194,6 +201,7 @@ func (a *agent) runLoops(ctx context.Context, listener net.Listener) error {
 	loops.Go(func() { repeatUntilDone(ctx, refreshInterval, func() { a.refreshDocument(ctx, false) }) })
 	loops.Go(func() { repeatUntilDone(ctx, processInterval, a.reconcileProcesses) })
 	loops.Go(func() { repeatUntilDone(ctx, cleanupInterval, func() { a.deleteFormerInstances(ctx) }) })
+	loops.Go(func() { repeatUntilDone(ctx, refreshInterval, func() { a.followRelease(ctx) }) })
 	loops.Go(func() { a.runController(ctx) })
 	loops.Wait()
 	if err := context.Cause(ctx); !errors.Is(err, context.Canceled) {

@@ -58,6 +58,7 @@ type Status struct {
 	controller.HostStatus
 	// Report is set by the agent that runs the controller.
 	Report   *controller.Report `json:"report,omitempty"`
+	Builds   HostBuilds         `json:"builds"`
 	Problems []string           `json:"problems,omitempty"`
 }
 
@@ -186,7 +187,7 @@ func (a *agent) authenticateCaller(request *http.Request) *tokens.Identity {
 }
 
 func (a *agent) getStatus() Status {
-	status := Status{ClusterID: a.files.ClusterID, HostID: a.hostID, Address: a.address, Report: a.report.Load(), Problems: a.problems.listMessages()}
+	status := Status{ClusterID: a.files.ClusterID, HostID: a.hostID, Address: a.address, Report: a.report.Load(), Builds: a.builds.getBuilds(), Problems: a.problems.listMessages()}
 	current := a.current.Load()
 	if current == nil {
 		return status

@@ -1,6 +1,7 @@
 package agent_test
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -87,6 +88,8 @@ func readPID(directory, name string) int {
 type machine struct {
 	t                  *testing.T
 	address, directory string
+	// executable, if it is set, replaces the binary of the tests as that of the agent.
+	executable string
 	// agent is nil while none runs.
 	agent *exec.Cmd
 }
@@ -109,7 +112,7 @@ func newMachine(t *testing.T, address string) *machine {
 }
 
 func (m *machine) startAgent(flags ...string) {
-	m.agent = exec.Command(clustertest.GetExecutable(m.t), append([]string{"agent", m.directory, "--host", m.address, "--log-file", filepath.Join(m.directory, "..", "agent.log")}, flags...)...)
+	m.agent = exec.Command(cmp.Or(m.executable, clustertest.GetExecutable(m.t)), append([]string{"agent", m.directory, "--host", m.address, "--log-file", filepath.Join(m.directory, "..", "agent.log")}, flags...)...)
 	m.agent.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	requireNoError(m.t, m.agent.Start())
 }
@@ -192,10 +195,14 @@ func (c *testCluster) adoptCluster() {
 
 // runPuckett returns the standard output, and an error with the standard error.
 func runPuckett(t *testing.T, arguments ...string) (string, error) {
+	return runExecutable(t, clustertest.GetExecutable(t), arguments...)
+}
+
+func runExecutable(t *testing.T, executable string, arguments ...string) (string, error) {
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
 	var diagnostics strings.Builder
-	command := exec.CommandContext(ctx, clustertest.GetExecutable(t), arguments...)
+	command := exec.CommandContext(ctx, executable, arguments...)
 	command.Stderr = &diagnostics
 	output, err := command.Output()
 	if err != nil {

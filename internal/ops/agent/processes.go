@@ -158,7 +158,7 @@ func (a *agent) startNode(current *view, instance localInstance) error {
 	if entry.Operation.Phase == catalog.PhaseCopying {
 		flags = append(flags, "--follows-retirement")
 	}
-	if err := cluster.StartInstance(a.NodeOptions, config, target, flags...); err != nil {
+	if err := cluster.StartInstance(a.selectNodeOptions(current.Release), config, target, flags...); err != nil {
 		return err
 	}
 	a.Logger.Info("started a node", "node", instance.String(), "generation", instance.Generation)

@@ -80,6 +80,9 @@ func (a *agent) applyDocument(document *catalog.Document) error {
 		if err == nil {
 			err = saveClusterFile(config)
 		}
+		if err == nil {
+			err = config.SaveActiveFormat(document.Release.ActiveFormat)
+		}
 		if err != nil {
 			return err
 		}

@@ -31,6 +31,7 @@ type Document struct {
 	Sources      []clusterfile.Source `json:"restored_from,omitempty"`
 	Hosts        []Host               `json:"hosts"`
 	Settings     Settings             `json:"settings"`
+	Release      Release              `json:"release,omitzero"`
 	// RestartRevision is the revision before which no node may have started. Raising it begins a rolling restart.
 	RestartRevision uint64           `json:"restart_revision,omitempty"`
 	Tokens          []tokens.Entry   `json:"tokens,omitempty"`

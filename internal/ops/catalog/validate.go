@@ -20,7 +20,7 @@ func (d *Document) Validate() error {
 	if d.Data.ClusterID == d.Catalog.ClusterID {
 		return fmt.Errorf("the data and the catalog both have the cluster_id %v", d.Data.ClusterID)
 	}
-	if err := errors.Join(d.Settings.validateValues(), tokens.ValidateEntries(d.Tokens)); err != nil {
+	if err := errors.Join(d.Settings.validateValues(), d.Release.validateDigests(), tokens.ValidateEntries(d.Tokens)); err != nil {
 		return err
 	}
 	for index := range d.Hosts {
@@ -104,6 +104,9 @@ func ValidateChange(previous, next *Document) error {
 		if err := validateReplicaChange(previous.GetReplica(id), next.GetReplica(id)); err != nil {
 			return fmt.Errorf("replica %v: %w", id, err)
 		}
+	}
+	if next.Release.ActiveFormat < previous.Release.ActiveFormat {
+		return fmt.Errorf("active_format is %d, expected at least %d", next.Release.ActiveFormat, previous.Release.ActiveFormat)
 	}
 	for _, token := range previous.Tokens {
 		if token.IsRevoked && !slices.Contains(next.Tokens, token) {

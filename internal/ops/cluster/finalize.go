@@ -11,26 +11,36 @@ import (
 	"github.com/puckett-rail/puckett/internal/node/monitor"
 )
 
-// FinalizeFormat activates version on all nodes of groups, and waits until each has applied its shard's change to it. It
-// activates nothing unless every node answers, and version is the latest format of its build. It is idempotent.
+// FinalizeFormat is CheckCanFinalize followed by ActivateFormat.
 //
-// A node can return to the previous build between the check and its activation. That activation then fails, and the node
-// receives no entry of version, because a leader raises its shard only after all three replicas have activated it.
+// A node can return to the previous build between the two. Its activation then fails, and it receives no
+// entry of version, because a leader raises its shard only after all three replicas have activated it.
 func FinalizeFormat(ctx context.Context, version format.Version, groups ...*monitor.Monitor) error {
-	forAllNodes := func(step func(context.Context, *monitor.Monitor, wire.Address, format.Version) error) error {
-		for _, group := range groups {
-			if err := forEachNode(group.GetConfig().GetAllNodes(), func(node wire.Address) error { return step(ctx, group, node, version) }); err != nil {
-				return err
-			}
-		}
-		return nil
+	if err := CheckCanFinalize(ctx, version, groups...); err != nil {
+		return err
 	}
-	if err := forAllNodes(checkCanFinalize); err != nil {
+	return ActivateFormat(ctx, version, groups...)
+}
+
+// CheckCanFinalize fails unless every node of groups answers, and version is the latest format of its build.
+func CheckCanFinalize(ctx context.Context, version format.Version, groups ...*monitor.Monitor) error {
+	if err := VisitAllNodes(groups, func(group *monitor.Monitor, node wire.Address) error {
+		return checkNodeCanFinalize(ctx, group, node, version)
+	}); err != nil {
 		return fmt.Errorf("nothing was changed: %w", err)
 	}
-	err := forAllNodes(activateNodeFormat)
+	return nil
+}
+
+// ActivateFormat activates version on all nodes of groups, and waits until each has applied its shard's change to it. It is idempotent.
+func ActivateFormat(ctx context.Context, version format.Version, groups ...*monitor.Monitor) error {
+	err := VisitAllNodes(groups, func(group *monitor.Monitor, node wire.Address) error {
+		return group.GetClient(node).FinalizeFormat(ctx, admin.Finalization{ClusterID: group.GetConfig().ClusterID.String(), Format: version})
+	})
 	if err == nil {
-		err = forAllNodes(waitForShardFormat)
+		err = VisitAllNodes(groups, func(group *monitor.Monitor, node wire.Address) error {
+			return waitForShardFormat(ctx, group, node, version)
+		})
 	}
 	if err != nil {
 		return fmt.Errorf("format %d may be active on some nodes, so do not roll back; run this build on every node, and repeat the command: %w", version, err)
@@ -38,7 +48,17 @@ func FinalizeFormat(ctx context.Context, version format.Version, groups ...*moni
 	return nil
 }
 
-func checkCanFinalize(ctx context.Context, group *monitor.Monitor, node wire.Address, version format.Version) error {
+// VisitAllNodes calls visit concurrently for the nodes of one group after another, and returns the first error.
+func VisitAllNodes(groups []*monitor.Monitor, visit func(group *monitor.Monitor, node wire.Address) error) error {
+	for _, group := range groups {
+		if err := forEachNode(group.GetConfig().GetAllNodes(), func(node wire.Address) error { return visit(group, node) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func checkNodeCanFinalize(ctx context.Context, group *monitor.Monitor, node wire.Address, version format.Version) error {
 	status, err := group.GetStatus(ctx, node)
 	switch host := group.GetConfig().Nodes[node].Host; {
 	case err != nil:
@@ -54,10 +74,6 @@ func checkCanFinalize(ctx context.Context, group *monitor.Monitor, node wire.Add
 		return fmt.Errorf("it is not running its replica: %s", status.Reason)
 	}
 	return nil
-}
-
-func activateNodeFormat(ctx context.Context, group *monitor.Monitor, node wire.Address, version format.Version) error {
-	return group.GetClient(node).FinalizeFormat(ctx, admin.Finalization{ClusterID: group.GetConfig().ClusterID.String(), Format: version})
 }
 
 func waitForShardFormat(ctx context.Context, group *monitor.Monitor, node wire.Address, version format.Version) error {

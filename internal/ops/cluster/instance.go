@@ -48,6 +48,12 @@ func ListRunningInstances(clusterDirectory string) (names []string) {
 	return names
 }
 
+// GetInstancePID is Supervisor.GetPID for the instance called name.
+func GetInstancePID(clusterDirectory, name string) int {
+	pid, _ := readLivePID(getInstancePath(clusterDirectory, name, pidExtension)) // It is 0 after an error.
+	return pid
+}
+
 // StopInstance is Supervisor.Stop for the instance called name.
 func StopInstance(clusterDirectory, name string) error {
 	return stopLiveProcess(getInstancePath(clusterDirectory, name, pidExtension))

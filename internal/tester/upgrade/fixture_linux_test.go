@@ -41,16 +41,6 @@ func TestMain(m *testing.M) {
 // builds has the paths of two binaries.
 type builds struct{ old, new string }
 
-func compileBuilds(t *testing.T) builds {
-	t.Helper()
-	path := filepath.Join(t.TempDir(), "puckett")
-	command := exec.CommandContext(t.Context(), "go", "build", "-tags", "nextformat", "-pgo=off", "-o", path, "github.com/puckett-rail/puckett/cmd/puckett")
-	if output, err := command.CombinedOutput(); err != nil {
-		t.Fatalf("build with the tag nextformat: %v\n%s", err, output)
-	}
-	return builds{old: clustertest.GetExecutable(t), new: path}
-}
-
 // host is a machine with its own copy of the cluster directory.
 type host struct {
 	*cluster.Supervisor

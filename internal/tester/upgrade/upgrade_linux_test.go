@@ -8,13 +8,14 @@ import (
 	"testing"
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
 	"github.com/puckett-rail/puckett/internal/tester/apiclient"
 )
 
 const oldBuildRefusal = "install the later build"
 
 func TestTwoBuilds(t *testing.T) {
-	builds := compileBuilds(t)
+	builds := builds{old: clustertest.GetExecutable(t), new: clustertest.BuildNextExecutable(t)}
 	for name, runTest := range map[string]func(*fixture){
 		"finalize command with a gateway": func(f *fixture) {
 			f.runUpgrade(apiclient.ProtocolGRPCStream, func() {

@@ -53,6 +53,17 @@ func GetExecutable(tb testing.TB) string {
 	return path
 }
 
+// BuildNextExecutable returns the path of a binary with the build tag nextformat, which acts as the next release.
+func BuildNextExecutable(tb testing.TB) string {
+	tb.Helper()
+	path := filepath.Join(tb.TempDir(), "puckett")
+	command := exec.CommandContext(tb.Context(), "go", "build", "-tags", "nextformat", "-pgo=off", "-o", path, "github.com/puckett-rail/puckett/cmd/puckett")
+	if output, err := command.CombinedOutput(); err != nil {
+		tb.Fatalf("build with the tag nextformat: %v\n%s", err, output)
+	}
+	return path
+}
+
 // FindProgram returns the path of an installed program. Without it the test is skipped, or fails if programsVariable is set.
 func FindProgram(tb testing.TB, name string) string {
 	tb.Helper()

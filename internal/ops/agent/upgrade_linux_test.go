@@ -1,0 +1,144 @@
+package agent_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/node/monitor"
+	"github.com/puckett-rail/puckett/internal/ops/agent"
+	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
+)
+
+const oldFormat, newFormat = format.CurrentVersion, format.CurrentVersion + 1
+
+// installBinary replaces the machine's binary by a copy of that at path, as a package manager does.
+func (m *machine) installBinary(path string) {
+	content, err := os.ReadFile(path)
+	requireNoError(m.t, err)
+	m.executable = filepath.Join(m.directory, "..", "installed")
+	// A process that forks while the file is open would make its execution fail with ETXTBSY.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	requireNoError(m.t, errors.Join(os.WriteFile(m.executable+".new", content, 0o700), os.Rename(m.executable+".new", m.executable)))
+}
+
+// waitUntilInstalled installs the binary at path on machines, and returns its digest once their agents have stored it.
+func (c *testCluster) waitUntilInstalled(path string, machines ...*machine) string {
+	digest, err := agent.ComputeDigest(path)
+	requireNoError(c.t, err)
+	for _, m := range machines {
+		m.installBinary(path)
+	}
+	managed, err := agent.OpenCluster(c.directory)
+	requireNoError(c.t, err)
+	c.waitUntil(func() error {
+		overview, err := managed.GetOverview(c.t.Context())
+		requireNoError(c.t, err)
+		for _, host := range overview.Hosts {
+			if slices.ContainsFunc(machines, func(m *machine) bool { return m.address == host.Address }) && (host.Status == nil || host.Status.Builds.FindBuild(digest) == nil) {
+				return fmt.Errorf("host %s has not stored the build %s", host.Address, digest)
+			}
+		}
+		return nil
+	})
+	return string(digest)
+}
+
+// expectFormats checks every node of the data and of the catalog.
+func (c *testCluster) expectFormats(supportedFormat, activeFormat format.Version) {
+	c.t.Helper()
+	for _, directory := range listClusterDirectories(c.machines[0].directory) {
+		config, err := clusterfile.Load(directory)
+		requireNoError(c.t, err)
+		credentials, err := config.LoadClientCredentials()
+		requireNoError(c.t, err)
+		nodes := monitor.New(config, credentials)
+		defer nodes.CloseConnections()
+		for _, node := range config.GetAllNodes() {
+			c.waitUntil(func() error {
+				status, err := nodes.GetStatus(c.t.Context(), node)
+				if err == nil && (status.SupportedFormat != supportedFormat || status.ActiveFormat != activeFormat) {
+					c.t.Fatalf("node %v of %s supports format %d with %d active, expected %d and %d", node, directory, status.SupportedFormat, status.ActiveFormat, supportedFormat, activeFormat)
+				}
+				return err
+			})
+		}
+	}
+}
+
+func TestUpgradeRollbackAndFinalization(t *testing.T) {
+	c := startUnmanagedCluster(t, 1, 3)
+	oldPath, newPath := clustertest.GetExecutable(t), clustertest.BuildNextExecutable(t)
+	c.expectFailure("has no agents", "upgrade")
+	for _, m := range c.machines {
+		m.installBinary(oldPath)
+	}
+	c.adoptCluster()
+	oldDigest := c.waitUntilInstalled(oldPath, c.machines...)
+	verifyKeys := c.startWriter()
+	c.expectFailure("no previous build", "upgrade", "--rollback")
+	c.expectFailure("hexadecimal digits", "upgrade", "--build", "../installed")
+
+	newDigest := c.waitUntilInstalled(newPath, c.machines[:2]...)
+	c.expectFailure(c.machines[2].address+" lacks the build", "upgrade", "--build", newDigest)
+	c.waitUntilInstalled(newPath, c.machines[2])
+	c.requireCommand("upgrade", "--build", newDigest)
+	c.expectFormats(newFormat, oldFormat)
+
+	for range 2 {
+		if output := c.requireCommand("upgrade", "--rollback"); !strings.Contains(output, "run build "+oldDigest) {
+			t.Errorf("the output of a rollback is %q, expected the build %s", output, oldDigest)
+		}
+		c.expectFormats(oldFormat, oldFormat)
+	}
+	_, err := runExecutable(t, newPath, "cluster", "finalize", c.directory)
+	expectError(t, err, "nothing was changed")
+
+	_, err = runExecutable(t, newPath, "cluster", "upgrade", c.directory)
+	requireNoError(t, err)
+	_, err = runExecutable(t, newPath, "cluster", "finalize", c.directory)
+	requireNoError(t, err)
+	c.expectFormats(newFormat, newFormat)
+	c.expectFailure("is finalized", "upgrade", "--rollback")
+	verifyKeys(false)
+
+	// A host whose installed binary is outdated again still starts the target build.
+	rebooted := c.machines[1]
+	rebooted.losePower()
+	rebooted.installBinary(oldPath)
+	rebooted.startAgent()
+	c.requireCommand("upgrade", "--build", newDigest)
+	c.expectFormats(newFormat, newFormat)
+
+	c.joinMachine("--spare")
+	c.waitForCommand("lacks the target build "+newDigest, "status")
+	if version, err := os.ReadFile(filepath.Join(c.machines[3].directory, clusterfile.ActiveFormatFileName)); string(version) != fmt.Sprintln(newFormat) {
+		t.Errorf("the active-format file of a new host has %q with the error %v, expected %d", version, err, newFormat)
+	}
+}
+
+func TestBuildWhoseNodesExitPausesTheUpgradeAndIsRolledBack(t *testing.T) {
+	c := startUnmanagedCluster(t, 1, 3)
+	oldPath, brokenPath := clustertest.GetExecutable(t), filepath.Join(t.TempDir(), "broken")
+	script := fmt.Sprintf("#!/bin/sh\n[ \"$1\" = %s ] && exec '%s' \"$1\"\nexit 1\n", agent.DescribeBuildCommand, oldPath)
+	requireNoError(t, os.WriteFile(brokenPath, []byte(script), 0o600))
+	for _, m := range c.machines {
+		m.installBinary(oldPath)
+	}
+	c.adoptCluster()
+	c.waitUntilInstalled(oldPath, c.machines...)
+	verifyKeys := c.startWriter()
+	c.expectFailure("the agents continue without this command", "upgrade", "--timeout", "1s", "--build", c.waitUntilInstalled(brokenPath, c.machines...))
+	c.waitForCommand("2 of 3 nodes ready", "status")
+	c.requireCommand("upgrade", "--rollback")
+	c.waitForLayout(1, 1, 1)
+	verifyKeys(false)
+}
