@@ -142,7 +142,14 @@ func (s *buildStore) storeInstalledBinary() error {
 	return s.copyErr
 }
 
+// copyInstalledBinary writes nothing for a stored build, because the nodes' syncs may share the disk.
 func (s *buildStore) copyInstalledBinary() error {
+	if digest, err := ComputeDigest(s.installedPath); err != nil {
+		return err
+	} else if storedDigest, _ := ComputeDigest(s.getPath(digest)); storedDigest == digest { // An absent copy has no digest.
+		s.builds.Installed = digest
+		return nil
+	}
 	if err := fileutil.MakeDirectory(s.directory, cluster.DirectoryMode); err != nil {
 		return err
 	}
