@@ -14,7 +14,7 @@ An object cannot be appended to, renamed or locked. Directories now use the same
 The name of a segment has its byte range, so a long segment and the short ones that it replaces are interchangeable, and a reader that misses one lists again.
 The log of format 4 is simply the first range, which made its continuation free. Up to eight segments upload at once, and one head then commits all finished ones.
 
-The last segment could define the end of the log, which would save one request a second. But a missing last segment would then be a silently older restore.
+The last segment could define the end of the log, which would save one request a second. But a missing last segment would then be a silently older restore. For the same reason a closed head records that its successor exists.
 
 ## One writer
 
@@ -60,3 +60,12 @@ A restore built all replicas on one machine. Now `--plan` writes only the cluste
 
 The plan does not read the full copy, or one machine would again download everything. So it falls back to an earlier copy only for a missing part; a host fails at a damaged one.
 Every host still reads the whole log, because a transaction's entry has the rows of several shards. A host resumes by whole replicas, and sorts the log again.
+
+## Measurements
+
+One run each, with SeaweedFS on loopback, encryption, and a machine that other work overloaded, so these are no benchmark figures.
+
+| `crush` for 40 s | Highest lag | Other |
+|---|---|---|
+| 12 shards, 40,000 purchases/s | 1.3 s, and 2.1 s while 1.7M rows/s were loaded | The follower used 141 MB. One of twelve hosts restored its three replicas, from a log of 39.6M rows, in 6.3 s. |
+| 48 shards, 250,000/s offered, at a load average of 730 | 50 s | The starved cluster committed 17,600/s, and the verdict was `fail`. The target of 2 s at this rate is unmeasured. |

@@ -39,6 +39,8 @@ type backupSet struct {
 	*archive
 	number    int
 	directory string
+	// isExpected reports whether the previous backup set is in use and names this one as its successor.
+	isExpected bool
 	// These exist in the backup sets of inspectBackupSets, and must first be called during it. Each reads its objects once.
 	loadHead               func() (storedHead, error)
 	loadManifest, loadCopy func() (*Manifest, error)
@@ -70,13 +72,23 @@ func (a *archive) inspectBackupSets(ctx context.Context, inspect func([]*backupS
 		}
 	}
 	slices.SortFunc(backupSets, func(a, b *backupSet) int { return a.number - b.number })
-	for _, g := range backupSets {
+	for index := 0; index < len(backupSets); index++ {
+		g := backupSets[index]
 		g.addLoaders(ctx, func(err error) error {
 			if errors.Is(err, objectstore.ErrUnavailable) {
 				abort(err)
 			}
 			return err
 		})
+		// A backup set that is opened alone has no successor.
+		if durable, err := g.loadHead(); err != nil || !durable.HasSuccessor || a.descriptor.SetNumber > 0 || g.isUnused() {
+			continue
+		}
+		// The successor is missing, or was created after the listing.
+		if index+1 == len(backupSets) || backupSets[index+1].number != g.number+1 {
+			backupSets = slices.Insert(backupSets, index+1, a.newBackupSet(g.number+1))
+		}
+		backupSets[index+1].isExpected = true
 	}
 	err = inspect(backupSets)
 	return cmp.Or(context.Cause(ctx), err)
@@ -139,7 +151,7 @@ func omitUnused(backupSets []*backupSet) []*backupSet {
 
 // isUnused reports whether g is pruned, or has neither a head nor a copy yet.
 func (g *backupSet) isUnused() bool {
-	if g.hasPrunedMark() {
+	if !g.isExpected && g.hasPrunedMark() {
 		return true
 	}
 	durable, err := g.loadHead()

@@ -36,8 +36,10 @@ type head struct {
 	// Writers ascend by offset.
 	Writers []logWriterRange `json:"writers,omitempty"`
 	// IsClosed is set before the next backup set is created, so that no two writers can extend different logs.
-	IsClosed bool   `json:"closed,omitzero"`
-	Checksum string `json:"checksum"`
+	IsClosed bool `json:"closed,omitzero"`
+	// HasSuccessor is set once the next backup set has a head, so that its loss does not look like the end of the backup.
+	HasSuccessor bool   `json:"has_successor,omitzero"`
+	Checksum     string `json:"checksum"`
 }
 
 func (h *head) getChecksumField() *string { return &h.Checksum }
@@ -107,7 +109,7 @@ func (g *backupSet) writeHead(ctx context.Context, next head, expected objectsto
 func (g *backupSet) readHead(ctx context.Context) (stored storedHead, _ error) {
 	name := g.getObjectName(headName)
 	content, version, err := g.readObject(ctx, name)
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) && !g.isExpected {
 		entries, listErr := g.listDirectory(ctx, g.directory)
 		if !slices.ContainsFunc(entries, func(entry objectstore.Entry) bool { return isLogName(entry.Name) }) {
 			return stored, listErr

@@ -163,22 +163,19 @@ func (f *follower) saveDescriptors(ctx context.Context, number int) error {
 	return nil
 }
 
-// closeLog marks the head of the last log as closed. A damaged head stays as it is: no writer has its version.
-func (f *follower) closeLog(ctx context.Context) error {
+// closeLog marks the head of the last log as closed, and returns it. It returns nil for a damaged head, whose version no writer has.
+func (f *follower) closeLog(ctx context.Context) (*storedHead, error) {
 	// An interrupted write of this follower may have replaced the head.
 	current, err := f.backupSet.readHead(ctx)
 	switch {
 	case errors.Is(err, ErrDamaged) || err == nil && current.version == objectstore.Absent:
-		return nil
+		return nil, nil
 	case err != nil:
-		return err
+		return nil, err
 	case current.getLastWriterID() != f.head.getLastWriterID():
-		return fmt.Errorf("%w: %s has another writer", errFileChanged, f.getPath(f.backupSet.getObjectName(headName)))
+		return nil, fmt.Errorf("%w: %s has another writer", errFileChanged, f.getPath(f.backupSet.getObjectName(headName)))
 	}
 	current.IsClosed = true
 	closed, err := f.backupSet.writeHead(ctx, current.head, current.version)
-	if err == nil {
-		f.required.addObject(f.backupSet.getObjectName(headName), closed.version)
-	}
-	return err
+	return &closed, err
 }

@@ -102,3 +102,22 @@ func TestBackupRefusesTheEmptyDirectoryOfAStartingFollower(t *testing.T) {
 		t.Errorf("error %v, expected a refusal", err)
 	}
 }
+
+func TestDeletedLastGenerationIsNoEarlierEndOfTheBackup(t *testing.T) {
+	t.Parallel()
+	source, location := clustertest.Start(t, 1).GetConfig(), backup.Location{Path: t.TempDir()}
+	c := clienttest.Open(t, source.Path)
+	for round := range 2 {
+		followUntilPoint(t, source, location.Path, backup.FollowOptions{MaxBytes: 100})
+		commitRound(t, c, round) // The feed expires.
+	}
+	generations := findFiles(t, location.Path, "generation-*")
+	requireNoError(t, os.RemoveAll(generations[len(generations)-1]))
+	if _, err := backup.Open(t.Context(), location); !errors.Is(err, backup.ErrDamaged) || !strings.Contains(err.Error(), "changes.json is missing") {
+		t.Errorf("error %v, expected ErrDamaged for the missing head", err)
+	}
+	followUntilPoint(t, source, location.Path, backup.FollowOptions{})
+	opened, err := backup.Open(t.Context(), location)
+	requireNoError(t, err)
+	requireRestoredState(t, opened, 1, describeState(t, c))
+}

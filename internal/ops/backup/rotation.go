@@ -30,17 +30,29 @@ func (f *follower) startBackupSet(ctx context.Context, cursor, reason string) er
 	if err := f.confirmLock(ctx); err != nil {
 		return err
 	}
-	if err := f.closeLog(ctx); err != nil {
+	closed, err := f.closeLog(ctx)
+	if err != nil {
 		return err
 	}
 	if f.OnNewCopy != nil {
 		f.OnNewCopy(reason)
 	}
-	number := f.backupSet.number + 1
-	if cursor == "" {
-		f.required.removeSetsBefore(number)
+	previous, first := f.backupSet, head{ClusterID: f.head.ClusterID, FeedName: f.head.FeedName, RecoveryEpochs: f.head.RecoveryEpochs, Cursor: cursor}
+	if err := f.createBackupSet(ctx, previous.number+1, first); err != nil {
+		return err
 	}
-	return f.createBackupSet(ctx, number, head{ClusterID: f.head.ClusterID, FeedName: f.head.FeedName, RecoveryEpochs: f.head.RecoveryEpochs, Cursor: cursor})
+	if closed != nil {
+		closed.HasSuccessor = true
+		linked, err := previous.writeHead(ctx, closed.head, closed.version)
+		if err != nil {
+			return err
+		}
+		f.required.addObject(previous.getObjectName(headName), linked.version)
+	}
+	if cursor == "" {
+		f.required.removeSetsBefore(f.backupSet.number)
+	}
+	return nil
 }
 
 func (f *follower) createBackupSet(ctx context.Context, number int, first head) error {
