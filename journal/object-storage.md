@@ -68,4 +68,4 @@ One run each, with SeaweedFS on loopback, encryption, and a machine that other w
 | `crush` for 40 s | Highest lag | Other |
 |---|---|---|
 | 12 shards, 40,000 purchases/s | 1.3 s, and 2.1 s while 1.7M rows/s were loaded | The follower used 141 MB. One of twelve hosts restored its three replicas, from a log of 39.6M rows, in 6.3 s. |
-| 48 shards, 250,000/s offered, at a load average of 730 | 50 s | The starved cluster committed 17,600/s, and the verdict was `fail`. The target of 2 s at this rate is unmeasured. |
+| 48 shards, 250,000/s offered, at a load average of 730 | 50 s | The starved cluster committed 17,600/s, and failed the check that an unknown outcome resolves within 10 s. The target of 2 s at this rate is unmeasured. |
