@@ -41,3 +41,27 @@ A turn on several shards lasts a whole commit, because only a coordinator hands 
 The simulator did show `unavailable`, once the transactions arrived sorted by their first key. A holder then waited for its other shard until its lease expired. After 200 ms of such leases the leader took the live client for
 [frozen](client-isolation.md), and returned all its queued fetches. Those backed off while their locks on other shards expired, which repeated the mistake: the rate fell from 420 to 130 a second.
 A client now counts as frozen only if it has also sent nothing for 150 ms. And a fetch that was once returned no longer keeps the reason `unavailable` while its retry waits in the queue.
+
+Other calls of such a burst [ended as `unknown`](bugs/resent-commit-overtook-its-first-copy.md).
+
+### Why two keys are slow
+
+These are commits a second in the simulator, from one run each.
+
+| Each transaction | 1 shard | 2 shards | 5 shards | 10 shards |
+|---|---|---|---|---|
+| Reads and writes one key | over 10,000 | over 10,000 | over 10,000 | over 10,000 |
+| Reads and writes two | 4,650 | 790 | 640 | 630 |
+| The same, without early hand-off | 750 | | 460 | |
+| The same, with hand-off, sorted by the first key | 1,990 | 650 | 470 | 410 |
+| Reads one key, and adds to it and to another | 460 | 790 | 820 | 840 |
+
+Two factors multiply. Queues are served by age, so a transaction waits for the previous one on each of its keys. For random pairs of ten keys, the longest such chain has 39% of all transactions (computed),
+so only 2.6 run at once instead of 10. Sorted by the first key, the chain has all of them. And a turn takes 0.5 ms on one shard, but about 4 ms on five or more, because a participant cannot hand off.
+Expired leases and revocations do not explain it: five shards had none and 111.
+
+A higher rate needs hand-off at participants, which makes an abort cascade across shards, or grants out of age order, which need another guarantee against starvation. Neither is built.
+
+The last row has another cause on one shard, where it had 7,885 revocations for 4,602 commits. The commit's addition waits 8 ms for a younger advisory lock, whose holder then probably adds to a locked key too.
+Sorted by the first key, only 130 a second commit. With a `revokeGrace` of 2 ms the two rates are 1,150 and 330. That is not adopted, because [a single hot row needs the 8 ms](hot-keys.md#wounds).
+A short grace only for a commit that holds an advisory lock itself is untried. Reading both keys avoids the problem.

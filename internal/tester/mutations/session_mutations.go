@@ -9,6 +9,10 @@ var sessionMutations = []definition{
 	{name: "own-attempt-is-a-mismatch", promise: 4, detectors: []*detector{transactDetector}},
 	{name: "mixed-delta-reserves-only-its-sum", promise: 2},
 	{name: "refusal-assumes-no-outcome", promise: 3, detectors: []*detector{scenarioDetector}},
+	{name: "resent-commit-overtakes-first-copy", promise: 3, detectors: []*detector{hotKeyBurstDetector}},
+	{name: "commit-is-sent-just-before-deadline", promise: 3, detectors: []*detector{hotKeyBurstDetector}},
 }
+
+var hotKeyBurstDetector = newTestDetector("hot-key bursts", scenarioPackage, "-test.run", "TestBurstOnTenHotKeys|JustBeforeItsDeadline")
 
 var transactDetector = newTestDetector("transact tests", "./internal/core/session/transact")

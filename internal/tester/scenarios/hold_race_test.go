@@ -15,6 +15,9 @@ import (
 func TestReleaseThatLosesARaceReportsTheEndOfItsHold(t *testing.T) {
 	for coordinator := range keyspace.ShardID(2) {
 		for _, hasReads := range []bool{false, true} {
+			if coordinator == 0 && hasReads {
+				continue // See TestReleaseThatIsWoundedByAnotherReportsTheEndOfItsHold.
+			}
 			t.Run(fmt.Sprintf("coordinator %d, reads %v", coordinator+1, hasReads), func(t *testing.T) {
 				runScenario(t, newConfig(3), func(f *fixture) {
 					holdID, key := f.NewTransactionID(0), f.NewKey("seats/", 1)
@@ -47,6 +50,39 @@ func TestReleaseThatLosesARaceReportsTheEndOfItsHold(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The same race for a release with reads whose coordinator has the counter. Its attempt locks the counter as soon as the probe
+// ends, so only an older release can win, by wounding it.
+func TestReleaseThatIsWoundedByAnotherReportsTheEndOfItsHold(t *testing.T) {
+	runScenario(t, newConfig(3), func(f *fixture) {
+		holdID, key := f.NewTransactionID(0), f.NewKey("seats/", 1)
+		f.commitOperations(1, kv.PutCounter(key, 2, 0, 2))
+		f.requireStatus(f.client.Commit(holdID, kv.Add(key, -2), kv.Hold(time.Hour)), kv.StatusCommitted)
+		operations := []kv.Operation{kv.ReleaseHold(holdID)}
+		olderRequest := f.DeferMessages(simcluster.MatchName("commit-request"))
+		olderRelease := f.client.Commit(f.NewTransactionID(0), operations...)
+		f.waitForMessage(olderRequest)
+		olderRequest.Remove()
+		f.RunFor(time.Millisecond)
+
+		votes := f.DeferMessages(simcluster.MatchName("vote"), matchFromShard(0))
+		release := f.client.Transact(f.NewTransactionID(1), simulator.Transaction{
+			Rounds: [][]string{{f.NewKey("cart/", 2)}}, Decide: func([]kv.Row) []kv.Operation { return operations },
+		})
+		f.waitForMessage(votes)
+		votes.Release()
+		prepares := f.DeferMessages(simcluster.MatchName("prepare"), matchFromShard(1))
+		f.waitForMessage(prepares)
+		olderRequest.Release()
+		f.RunFor(20 * time.Millisecond)
+		prepares.Release()
+
+		f.requireStatus(olderRelease, kv.StatusCommitted)
+		outcome, expected := f.requireStatus(release, kv.StatusRejected), kv.Failure{Reason: kv.FailureHoldReleased, Key: holdID}
+		f.requireTrue(outcome.Failure == expected && outcome.AttemptCount > 1, "outcome is %+v, expected failure %+v after a wound", outcome, expected)
+		f.requireCounter(key, 2)
+	})
 }
 
 // The release has read the counter, so the shard evaluates the reversal before the hold's end row.

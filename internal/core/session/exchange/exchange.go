@@ -114,6 +114,13 @@ func (e *exchange) isUnknown() bool {
 	return e.method.GetDescriptor().MayDecide && (e.WasUnknown || e.unansweredSends != 0 && !mutation.IsActive("report-unknown-as-refused"))
 }
 
+// isLateCommit reports whether e commits a call whose reads have left less than half of its response margin. The response
+// could then miss the deadline, which would make the call unknown instead of refused. A fetch waits only until the margin begins.
+func (e *exchange) isLateCommit() bool {
+	return e.method == wire.MethodCommit && e.IsContinuation && !e.WasUnknown &&
+		e.timeout < getResponseMargin(e.Deadline-e.SubmitTime)/2 && !mutation.IsActive("commit-is-sent-just-before-deadline")
+}
+
 // StartExchange copies request, after setting its ID, Timeout and ClusterID. It trusts request.MinTimestamp, and checks spec.MinTimestamp.
 func (r *Router) StartExchange(spec Spec, request *wire.Request) {
 	now, route := r.config.Clock(), &r.routes[spec.Shard]
@@ -136,7 +143,7 @@ func (r *Router) StartExchange(spec Spec, request *wire.Request) {
 	switch {
 	case r.isClosed:
 		r.failExchange(e, kv.RefusalUnavailable)
-	case now >= spec.Deadline:
+	case now >= spec.Deadline, e.isLateCommit():
 		r.failExchange(e, kv.RefusalTimeout)
 	case !spec.IsContinuation && e.method != wire.MethodResolve && e.method != wire.MethodGetOutcome && r.isFull(route, e):
 		r.failExchange(e, kv.RefusalOverloaded)
@@ -171,9 +178,11 @@ func (r *Router) sendDirect(e *exchange) {
 	r.config.Sender.Send(wire.GetNodeAddress(e.Shard, int(e.GroupIndex)), e.payload)
 }
 
+func getResponseMargin(timeout time.Duration) time.Duration { return min(timeout/8, maxResponseMargin) }
+
 // getServerTimeout reserves a part of remaining for the response.
 func (r *route) getServerTimeout(remaining time.Duration) time.Duration {
-	margin := max(min(remaining/8, maxResponseMargin), min(r.window.GetResponseMargin(), remaining/3))
+	margin := max(getResponseMargin(remaining), min(r.window.GetResponseMargin(), remaining/3))
 	return max(remaining-margin, time.Millisecond)
 }
 

@@ -29,7 +29,10 @@ func (t *transaction) beginStaging() bool {
 	t.staged = c.stager.BeginStaging(values, func() {
 		t.ticket.SetStartTime(c.Now)
 		t.beginAttempt(1)
-	}, func() { c.SendNotLeader(t.replyTo) })
+	}, func() {
+		c.SendNotLeader(t.replyTo)
+		t.sendNotLeaderToResentCopy()
+	})
 	return t.staged != nil
 }
 
