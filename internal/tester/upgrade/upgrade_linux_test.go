@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/node/admin"
+	"github.com/puckett-rail/puckett/internal/ops/cluster"
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
 	"github.com/puckett-rail/puckett/internal/tester/apiclient"
 )
@@ -26,7 +28,8 @@ func TestTwoBuilds(t *testing.T) {
 		"active-format file on one host": func(f *fixture) {
 			f.runUpgrade("", func() { f.requireSuccess(f.hosts[1].GetConfig().SaveActiveFormat(newFormat)) })
 		},
-		"refusals": checkRefusals,
+		"refusals":                          checkRefusals,
+		"old build returns after the check": checkInterruptedFinalization,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -125,6 +128,35 @@ func checkRefusals(f *fixture) {
 		}
 		f.requireSuccess(f.restoreBackup(f.new, path))
 	}
+}
+
+func checkInterruptedFinalization(f *fixture) {
+	last := f.hosts[2]
+	for _, h := range f.hosts {
+		f.restartHost(h, f.new)
+	}
+	if err := f.operator.GetClient(0).FinalizeFormat(f.Context(), admin.Finalization{ClusterID: "other", Format: newFormat}); err == nil {
+		f.Fatal("a node has accepted the finalization of another cluster")
+	}
+	f.requireSuccess(cluster.CheckCanFinalize(f.Context(), newFormat, f.operator.Monitor))
+	f.restartHost(last, f.old)
+	if err := cluster.ActivateFormat(f.Context(), newFormat, f.operator.Monitor); err == nil || !strings.Contains(err.Error(), oldBuildRefusal) {
+		f.Fatalf("the activation returned %v, expected %q", err, oldBuildRefusal)
+	}
+	f.waitUntil(func() error {
+		_, err := f.runCommand(f.old, "put", "--cluster", f.getDirectory(), "--id", "put-1", "key", "value")
+		return err
+	})
+	f.waitForAllNodes(func(node wire.Address) error {
+		status, err := f.operator.GetStatus(f.Context(), node)
+		if status.Txn.FormatVersion > oldFormat {
+			f.Fatalf("the shard of node %v has format %d with a replica of the old build, expected %d", node, status.Txn.FormatVersion, oldFormat)
+		}
+		return err
+	})
+	f.restartHost(last, f.new)
+	f.requireOutput(fmt.Sprintf("Format %d is active", newFormat), f.new, "cluster", "finalize", f.getDirectory())
+	f.waitForFormats(newFormat, newFormat)
 }
 
 func (f *fixture) createBackup(executable string) (path string) {
