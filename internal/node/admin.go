@@ -14,6 +14,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/disk/datadir"
 	"github.com/puckett-rail/puckett/internal/disk/diskfault"
 	"github.com/puckett-rail/puckett/internal/net/transport"
 	"github.com/puckett-rail/puckett/internal/node/admin"
@@ -38,6 +39,7 @@ func (n *node) GetStatus(ctx context.Context) (admin.Status, error) {
 	}
 	status.ClusterID, status.Address, status.Process = n.Cluster.ClusterID.String(), n.Self, n.describeProcess()
 	status.Settings = n.Cluster.GetInstanceSettings(n.Self)
+	status.ClusterDirectory, status.IsManaged = datadir.FindRealPath(n.Cluster.GetDirectory()), n.Cluster.HasCatalogFile()
 	status.ShardCount, status.ProtocolVersions = n.Cluster.ShardCount, transport.GetSupportedVersions()
 	status.BuildVersion, status.ActiveFormat, status.SupportedFormat = n.BuildVersion, n.formatGate.getVersion(), format.CurrentVersion
 	if reason := n.migrationReason.Load(); reason != nil {

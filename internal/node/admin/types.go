@@ -36,6 +36,10 @@ type Status struct {
 	Move       Move               `json:"move,omitzero"`
 	// Settings are those with which the process started.
 	Settings clusterfile.InstanceSettings `json:"settings,omitzero"`
+	// ClusterDirectory is the real path of the directory with the node's cluster file. IsManaged is true if that
+	// has a copy of the catalog, whoever has started the node.
+	ClusterDirectory string `json:"cluster_directory,omitempty"`
+	IsManaged        bool   `json:"is_managed,omitempty"`
 	// IsMoveStarted is true on a destination that a command has told to copy. IsTakingOver is true from the
 	// end of the copy until the replica is first ready, unless that takes unusually long.
 	IsMoveStarted bool `json:"is_move_started,omitempty"`

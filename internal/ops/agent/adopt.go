@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -48,14 +49,31 @@ func Adopt(ctx context.Context, path string) (*catalog.Document, error) {
 	if err := mergeDescriptions(document, statuses, descriptions); err != nil {
 		return nil, err
 	}
-	if err := recordRunningNodes(ctx, document, nodes); err != nil {
+	if err := recordRunningNodes(ctx, document, nodes, statuses); err != nil {
 		return nil, err
 	}
 	document.Version = catalog.Version{Epoch: 1, Revision: 1}
 	if err := c.prepareCatalog(ctx, document, func(*catalog.Host) bool { return true }); err != nil {
 		return nil, err
 	}
+	if document, err = c.claimEpoch(ctx, document, document.Hosts); err != nil {
+		return nil, err
+	}
 	return document, c.publishCatalog(ctx, document)
+}
+
+// claimEpoch sends document, whose catalog is prepared, to the one of hosts with the lowest ID, before any other agent gets
+// it. An agent accepts one catalog for each epoch, so concurrent commands all continue with the document that this returns.
+func (c *Cluster) claimEpoch(ctx context.Context, document *catalog.Document, hosts []catalog.Host) (*catalog.Document, error) {
+	ctx, cancel := context.WithTimeout(ctx, syncTimeout)
+	defer cancel()
+	first := slices.MinFunc(hosts, func(a, b catalog.Host) int { return cmp.Compare(a.ID, b.ID) })
+	sendErr := c.client.sendDocument(ctx, &first, http.MethodPut, cachePath, document)
+	accepted, err := c.client.GetCachedDocument(ctx, &first)
+	if err != nil || accepted.Version.Epoch < document.Version.Epoch {
+		return nil, fmt.Errorf("host %s has not confirmed the new catalog; repeat the command: %w", first.Address, errors.Join(sendErr, err))
+	}
+	return accepted, nil
 }
 
 // findLatest returns the document with the highest version among those that are not nil.
@@ -77,6 +95,8 @@ func mergeDescriptions(document *catalog.Document, statuses []*Status, descripti
 		switch {
 		case own == nil || len(description.Data.Replicas) != len(document.Data.Replicas):
 			return fmt.Errorf("the cluster file of host %s lacks that host, or has another shard_count", host.Address)
+		case document.FindHost(statuses[index].HostID) != nil:
+			return fmt.Errorf("hosts %s and %s have copies of one %s; delete it on one of them, and restart that agent", document.FindHost(statuses[index].HostID).Address, host.Address, hostFileName)
 		case !maps.Equal(description.Settings.Tuning, document.Settings.Tuning):
 			return fmt.Errorf("host %s has the tuning %v, and host %s has %v; make them equal", host.Address, description.Settings.Tuning, document.Hosts[0].Address, document.Settings.Tuning)
 		}
@@ -104,15 +124,19 @@ func mergeDescriptions(document *catalog.Document, statuses []*Status, descripti
 }
 
 // recordRunningNodes fails unless every node is ready and has no move. Its process shows its real directory, whatever its file says now.
-func recordRunningNodes(ctx context.Context, document *catalog.Document, nodes *monitor.Monitor) error {
+func recordRunningNodes(ctx context.Context, document *catalog.Document, nodes *monitor.Monitor, agents []*Status) error {
 	for _, id := range document.ListReplicas() {
 		entry := document.GetReplica(id)
+		agent := agents[slices.IndexFunc(agents, func(agent *Status) bool { return agent.HostID == entry.Instance.HostID })]
 		status, err := nodes.GetStatus(ctx, id.Address)
 		switch {
 		case err != nil:
 			return fmt.Errorf("node %v does not answer; start it with 'cluster up': %w", id, err)
 		case entry.Operation.Phase != "" || status.Move.Phase != "":
 			return fmt.Errorf("node %v is part of a move; finish that, or run 'cluster cancel-moves'", id)
+		case status.ClusterDirectory != agent.Directory:
+			// The agent would restart the node on other files, which are empty or outdated.
+			return fmt.Errorf("node %v runs in the directory %q, and the agent of host %s in %q; start the agent in the directory of its nodes", id, status.ClusterDirectory, agent.Address, agent.Directory)
 		case !status.HasRejoined:
 			return fmt.Errorf("node %v is not ready: %s", id, status.Reason)
 		}
@@ -135,7 +159,7 @@ func (c *Cluster) prepareCatalog(ctx context.Context, document *catalog.Document
 	hosts := slices.DeleteFunc(slices.Clone(document.Hosts), func(host catalog.Host) bool {
 		return !slices.ContainsFunc(document.Catalog.Replicas, func(entry catalog.Replica) bool { return entry.Instance.HostID == host.ID })
 	})
-	return forEachHost(ctx, hosts, func(ctx context.Context, index int) error {
+	return forEachHostWithTimeout(ctx, hosts, syncTimeout, func(ctx context.Context, index int) error {
 		return c.client.sendDocument(ctx, &hosts[index], http.MethodPost, preparePath, document)
 	})
 }
@@ -146,10 +170,15 @@ func (c *Cluster) publishCatalog(ctx context.Context, document *catalog.Document
 	err := forEachHost(ctx, document.Hosts, func(ctx context.Context, index int) error {
 		return c.client.sendDocument(ctx, &document.Hosts[index], http.MethodPut, cachePath, document)
 	})
-	if err != nil && document.Version == (catalog.Version{Epoch: 1, Revision: 1}) {
-		return errors.Join(err, errors.New("repeat the command"))
+	// An agent has the document, so the directory belongs to a managed cluster even if a host is down.
+	if err := c.rememberDocument(document); err != nil {
+		return err
 	}
-	c.known = document
-	_, err = c.Load(ctx)
+	if err != nil && document.Version == (catalog.Version{Epoch: 1, Revision: 1}) {
+		return fmt.Errorf("%s has the catalog's document, but some agents may lack it; repeat the command once they answer: %w", c.directory, err)
+	}
+	if _, err = c.Load(ctx); err == nil && !c.directory.hasFile(documentFileName) {
+		return fmt.Errorf("agents run the cluster, but none of them has %s, which has a %s; if this is an operator's copy, delete that file and repeat the command", c.directory, hostFileName)
+	}
 	return err
 }

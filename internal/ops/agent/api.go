@@ -2,12 +2,10 @@ package agent
 
 import (
 	"context"
-	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"net"
 	"net/http"
 	"path/filepath"
@@ -17,9 +15,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/disk/datadir"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/net/tokens"
 	"github.com/puckett-rail/puckett/internal/node/admin"
+	"github.com/puckett-rail/puckett/internal/node/httpserver"
 	"github.com/puckett-rail/puckett/internal/ops/catalog"
 	"github.com/puckett-rail/puckett/internal/ops/cluster"
 	"github.com/puckett-rail/puckett/internal/ops/controller"
@@ -46,6 +46,8 @@ const (
 	storeTimeout = 5 * time.Second
 	// maxSmallRequestBytes limits every request but those with a document.
 	maxSmallRequestBytes = 4 << 10
+	// maxConnectionCount keeps descriptors free for the start of nodes. Each agent and gateway needs about one connection.
+	maxConnectionCount = 1024
 )
 
 // Status describes an agent.
@@ -53,6 +55,8 @@ type Status struct {
 	ClusterID string         `json:"cluster_id"`
 	HostID    catalog.HostID `json:"host_id"`
 	Address   string         `json:"address"`
+	// Directory is the real path of the agent's cluster directory.
+	Directory string `json:"directory"`
 	// Version is that of the cached document, and zero before the adoption.
 	Version catalog.Version `json:"version"`
 	controller.HostStatus
@@ -76,10 +80,10 @@ func (a *agent) listRoutes() []route {
 		{"GET " + targetsPath, wire.RoleRead, 0, a.listTargets},
 		{"GET " + publicPath, wire.RoleRead, 0, encodeResult(a.getPublicDocument)},
 		{"GET " + cachePath, wire.RoleAdmin, 0, encodeResult(a.getCachedDocument)},
-		{"PUT " + cachePath, wire.RoleAdmin, catalog.MaxEncodedBytes, decodeArgument(func(_ context.Context, document *catalog.Document) error { return a.applyDocument(document) })},
+		{"PUT " + cachePath, wire.RoleAdmin, catalog.MaxEncodedBytes, decodeArgument(a.requireNodeKey(func(_ context.Context, document *catalog.Document) error { return a.applyDocument(document) }))},
 		{"GET " + catalogPath, wire.RoleAdmin, 0, encodeResult(a.Load)},
-		{"PUT " + catalogPath, wire.RoleAdmin, catalog.MaxEncodedBytes, decodeArgument(a.CompareAndSwap)},
-		{"POST " + preparePath, wire.RoleAdmin, catalog.MaxEncodedBytes, decodeArgument(a.prepareCatalog)},
+		{"PUT " + catalogPath, wire.RoleAdmin, catalog.MaxEncodedBytes, decodeArgument(a.changeCatalog)},
+		{"POST " + preparePath, wire.RoleAdmin, catalog.MaxEncodedBytes, decodeArgument(a.requireNodeKey(a.prepareCatalog))},
 		{"POST " + joinPath, wire.RoleNone, maxSmallRequestBytes, a.admitHost},
 		{"POST " + restartPath, wire.RoleAdmin, maxSmallRequestBytes, func(ctx context.Context, body []byte) ([]byte, error) {
 			var id catalog.InstanceID
@@ -122,14 +126,10 @@ func (a *agent) serveAPI(ctx context.Context, listener net.Listener) error {
 		mux.Handle(route.pattern, a.requireRole(route.role, &route))
 	}
 	mux.Handle("GET "+metricsPath, a.requireRole(wire.RoleRead, a.newMetricsHandler()))
-	server := &http.Server{
-		Handler: http.NewCrossOriginProtection().Handler(mux), ReadHeaderTimeout: readTimeout, IdleTimeout: time.Minute,
-		ErrorLog: slog.NewLogLogger(a.Logger.Handler(), slog.LevelDebug),
-	}
-	defer context.AfterFunc(ctx, func() { _ = server.Close() })() // The process ends anyway.
-	if a.credentials.ListenTLS != nil {
-		listener = tls.NewListener(listener, a.credentials.ListenTLS)
-	}
+	server := httpserver.New(httpserver.Config{
+		Handler: http.NewCrossOriginProtection().Handler(mux), TLS: a.credentials.ListenTLS, Logger: a.Logger, MaxConnectionCount: maxConnectionCount,
+	})
+	defer context.AfterFunc(ctx, func() { _ = server.Shutdown(ctx, func() {}) })() // The process ends anyway.
 	if err := server.Serve(listener); ctx.Err() == nil {
 		return fmt.Errorf("serve the agent's port: %w", err)
 	}
@@ -147,7 +147,7 @@ func (a *agent) requireRole(role wire.Role, handler http.Handler) http.HandlerFu
 		if caller != nil && request.Method != http.MethodGet {
 			a.Logger.Info(admin.AuditMessage, "token", caller.Name, "action", request.Pattern, "remote", request.RemoteAddr)
 		}
-		handler.ServeHTTP(writer, request)
+		handler.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), callerKey{}, caller)))
 	}
 }
 
@@ -164,7 +164,7 @@ func (r *route) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	switch response, err := r.handle(request.Context(), body); {
 	case errors.Is(err, catalog.ErrConflict):
 		http.Error(writer, err.Error(), http.StatusConflict)
-	case errors.Is(err, catalog.ErrInvalidInvitation):
+	case errors.Is(err, catalog.ErrInvalidInvitation), errors.Is(err, errNeedsNodeKey):
 		http.Error(writer, err.Error(), http.StatusForbidden)
 	case err != nil:
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
@@ -188,6 +188,7 @@ func (a *agent) authenticateCaller(request *http.Request) *tokens.Identity {
 
 func (a *agent) getStatus() Status {
 	status := Status{ClusterID: a.files.ClusterID, HostID: a.hostID, Address: a.address, Report: a.report.Load(), Builds: a.builds.getBuilds(), Problems: a.problems.listMessages()}
+	status.Directory = datadir.FindRealPath(string(a.directory))
 	current := a.current.Load()
 	if current == nil {
 		return status

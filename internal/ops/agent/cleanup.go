@@ -97,6 +97,18 @@ func (a *agent) deleteEarlierCatalogs() (err error) {
 	return err
 }
 
+// deleteUnusedCatalogs deletes the catalogs that failed or concurrent commands have prepared for the epoch of document, or
+// an earlier one. They have no cluster file, so no node has run on them. The caller holds applyMutex.
+func (a *agent) deleteUnusedCatalogs(document *catalog.Document) (err error) {
+	for _, path := range a.directory.listCatalogDirectories() {
+		var id clusterfile.ID
+		if id.UnmarshalText([]byte(filepath.Base(path))) == nil && id != document.Catalog.ClusterID && !directory(path).hasFile(clusterfile.FileName) {
+			err = errors.Join(err, os.RemoveAll(path))
+		}
+	}
+	return err
+}
+
 // listEarlierCatalogs omits a catalog without a cluster file, which a recovery has only prepared. It compares with the
 // cache, because that is written before the cluster file of a new catalog.
 func (a *agent) listEarlierCatalogs() (configs []*clusterfile.Config) {

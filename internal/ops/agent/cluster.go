@@ -23,6 +23,8 @@ import (
 const (
 	// queryTimeout limits a call that an agent answers from memory.
 	queryTimeout = 3 * time.Second
+	// syncTimeout limits a call for which an agent syncs files.
+	syncTimeout = time.Minute
 	// loadTimeout is how long a command waits for the catalog to have a leader.
 	loadTimeout      = 15 * time.Second
 	waitPollInterval = 250 * time.Millisecond
@@ -197,7 +199,11 @@ func (c *Cluster) queryStatuses(ctx context.Context, document *catalog.Document)
 
 // forEachHost calls action concurrently for the index of each of hosts, with queryTimeout, and returns all errors.
 func forEachHost(ctx context.Context, hosts []catalog.Host, action func(ctx context.Context, index int) error) error {
-	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	return forEachHostWithTimeout(ctx, hosts, queryTimeout, action)
+}
+
+func forEachHostWithTimeout(ctx context.Context, hosts []catalog.Host, timeout time.Duration, action func(ctx context.Context, index int) error) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	hostErrors := make([]error, len(hosts))
 	var calls sync.WaitGroup

@@ -20,7 +20,7 @@ import (
 // The files of an agent in a cluster directory.
 const (
 	hostFileName     = "host.json"
-	documentFileName = "catalog.json"
+	documentFileName = clusterfile.CatalogFileName
 	lockFileName     = "agent.lock"
 	fileMode         = 0o640
 )

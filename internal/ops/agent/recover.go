@@ -20,9 +20,6 @@ func (c *Cluster) RecoverCatalog(ctx context.Context) (*catalog.Document, error)
 	if err != nil {
 		return nil, err
 	}
-	if _, err := c.raceAgents(ctx); err == nil && (overview.Report == nil || !overview.Report.HasStopped) {
-		return nil, errors.New("the catalog serves, and its controller has not stopped, so there is nothing to recover")
-	}
 	hosts := overview.Document.Hosts
 	cached := make([]*catalog.Document, len(hosts))
 	err = forEachHost(ctx, hosts, func(ctx context.Context, index int) (err error) {
@@ -33,6 +30,9 @@ func (c *Cluster) RecoverCatalog(ctx context.Context) (*catalog.Document, error)
 	})
 	if findLatest(cached) == nil {
 		return nil, fmt.Errorf("no agent answers: %w", err)
+	}
+	if _, err := c.raceAgents(ctx); err == nil && (overview.Report == nil || !overview.Report.HasStopped) && !hasConflictingCatalogs(cached) {
+		return nil, errors.New("the catalog serves, and its controller has not stopped, so there is nothing to recover")
 	}
 	document := findLatest([]*catalog.Document{findLatest(cached), c.known}).Clone()
 	for _, other := range cached {
@@ -51,14 +51,31 @@ func (c *Cluster) RecoverCatalog(ctx context.Context) (*catalog.Document, error)
 		return nil, err
 	}
 	document.Version = catalog.Version{Epoch: document.Version.Epoch + 1, Revision: document.Version.Revision + 1}
+	var upHosts []catalog.Host
+	for index, host := range hosts {
+		if cached[index] != nil && host.State != catalog.HostRemoved {
+			upHosts = append(upHosts, host)
+		}
+	}
 	err = c.prepareCatalog(ctx, document, func(host *catalog.Host) bool {
-		index := slices.IndexFunc(hosts, func(other catalog.Host) bool { return other.ID == host.ID })
-		return index >= 0 && cached[index] != nil
+		return slices.ContainsFunc(upHosts, func(other catalog.Host) bool { return other.ID == host.ID })
 	})
+	if err == nil {
+		document, err = c.claimEpoch(ctx, document, upHosts)
+	}
 	if err != nil {
 		return nil, err
 	}
 	return document, c.publishCatalog(ctx, document)
+}
+
+// hasConflictingCatalogs reports whether documents, of which one at least is not nil, name two catalogs of the latest
+// epoch. Concurrent recoveries cause that if they reach different agents.
+func hasConflictingCatalogs(documents []*catalog.Document) bool {
+	latest := findLatest(documents)
+	return slices.ContainsFunc(documents, func(other *catalog.Document) bool {
+		return other != nil && other.Version.Epoch == latest.Version.Epoch && other.Catalog.ClusterID != latest.Catalog.ClusterID
+	})
 }
 
 // advanceGenerations adds what the nodes know to document, which may be outdated, and skips each generation that may have been

@@ -67,8 +67,12 @@ func (a *agent) applyDocument(document *catalog.Document) error {
 	case next.host == nil && previous == nil:
 		return fmt.Errorf("the document lacks the host ID %s", a.hostID)
 	}
+	isNewEpoch := !a.directory.hasFile(documentFileName) || previous != nil && document.Version.Epoch > previous.Version.Epoch
 	if err := a.directory.saveDocument(document); err != nil {
 		return err
+	}
+	if isNewEpoch {
+		a.problems.recordResult("delete an unused catalog", a.deleteUnusedCatalogs(document))
 	}
 	if next.host == nil {
 		a.stop(errRemoved)

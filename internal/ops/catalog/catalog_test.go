@@ -172,6 +172,9 @@ func TestInvitationAdmitsOneHostUntilItExpires(t *testing.T) {
 			t.Errorf("call %d has the error %v, expected %v", index, err, c.expected)
 		}
 	}
+	if zone := document.FindInvitedZone(document.Hosts[:3], "127.0.0.5", now); zone != 1 {
+		t.Errorf("the next zone is %d before the admitted host answers, expected 1", zone)
+	}
 	if len(document.Hosts) != 4 || strings.Contains(string(requireValue(document.Encode())), secret) {
 		t.Errorf("the document is %+v, expected 4 hosts and no secret", document)
 	}

@@ -66,14 +66,23 @@ func (d *Document) RedeemInvitation(secret string, hostID HostID, now time.Time)
 	return nil
 }
 
-// FindInvitedZone is FindSmallestZone for upHosts and the hosts with an unused invitation, except the one for address.
+// FindInvitedZone is FindSmallestZone for upHosts and the invited hosts that are yet to start, except the one for address.
 func (d *Document) FindInvitedZone(upHosts []Host, address string, now time.Time) int {
 	expected := Document{Hosts: slices.Clone(upHosts)}
 	for _, invitation := range d.Invitations {
-		if host := invitation.Host; host.ID == "" && host.Address != address && !now.After(invitation.Expiry) {
+		host := invitation.Host
+		// An agent answers only some time after its admission.
+		isStarting := host.ID == "" || d.FindHost(host.ID) != nil && expected.FindHost(host.ID) == nil && !d.hasInstanceOn(host.ID)
+		if isStarting && host.Address != address && !now.After(invitation.Expiry) {
 			host.State = HostActive
 			expected.Hosts = append(expected.Hosts, host)
 		}
 	}
 	return expected.FindSmallestZone()
+}
+
+func (d *Document) hasInstanceOn(hostID HostID) bool {
+	return slices.ContainsFunc(d.ListReplicas(), func(id ReplicaID) bool {
+		return slices.ContainsFunc(d.GetReplica(id).ListAssignedInstances(), func(instance Instance) bool { return instance.HostID == hostID })
+	})
 }

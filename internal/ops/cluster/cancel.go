@@ -28,6 +28,9 @@ func (s *Supervisor) CancelMoves(ctx context.Context) (cancelledCount int, unrea
 	}
 	defer unlock()
 	s.RefreshPlacement(ctx)
+	if err := s.CheckIsUnmanaged(ctx); err != nil {
+		return 0, nil, err
+	}
 	config := s.GetConfig()
 	results := make([]cancellation, len(config.Nodes))
 	err = forEachNode(config.GetAllNodes(), func(node wire.Address) (err error) {

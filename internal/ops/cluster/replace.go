@@ -46,6 +46,9 @@ func (s *Supervisor) ReplaceHost(ctx context.Context, replacement Replacement) (
 	}
 	defer unlockClusterFile()
 	s.RefreshPlacement(ctx)
+	if err := s.CheckIsUnmanaged(ctx); err != nil {
+		return nil, err
+	}
 	if _, err := s.GetConfig().ReplaceHost(replacement.OldHost, replacement.NewHost); err != nil {
 		return nil, err
 	}

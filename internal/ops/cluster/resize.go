@@ -151,6 +151,9 @@ func (s *Supervisor) lockForResize() (unlock func(), err error) {
 // planResize returns the saved plan of resize, without the moves that are complete.
 func (s *Supervisor) planResize(ctx context.Context, resize clusterfile.Resize, basePort int) (*clusterfile.Config, error) {
 	s.RefreshPlacement(ctx)
+	if err := s.CheckIsUnmanaged(ctx); err != nil {
+		return nil, err
+	}
 	config := s.GetConfig()
 	// Only the copy of the command that finishes a resize loses its record, so the record alone is no plan.
 	isPlanCurrent := len(config.Incoming) > 0 || len(listUnfinishedHosts(config, resize)) == 0

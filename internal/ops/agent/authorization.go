@@ -1,0 +1,78 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/puckett-rail/puckett/internal/net/tokens"
+	"github.com/puckett-rail/puckett/internal/ops/catalog"
+)
+
+// A token can be revoked, and the node key cannot. So an admin token must not obtain that key through an invitation, make
+// the hosts trust another CA, or name a directory that an agent then writes or deletes.
+
+var errNeedsNodeKey = errors.New("this needs node-key.pem, and a token does not suffice")
+
+// callerKey is the context key of the *tokens.Identity of a request.
+type callerKey struct{}
+
+func (a *agent) hasFullAccess(ctx context.Context) bool {
+	return !a.files.IsSecure() || ctx.Value(callerKey{}) == tokens.NodeIdentity
+}
+
+// requireNodeKey is for a command that replaces the whole document.
+func (a *agent) requireNodeKey(command func(context.Context, *catalog.Document) error) func(context.Context, *catalog.Document) error {
+	return func(ctx context.Context, document *catalog.Document) error {
+		if !a.hasFullAccess(ctx) {
+			return fmt.Errorf("create a catalog: %w", errNeedsNodeKey)
+		}
+		return command(ctx, document)
+	}
+}
+
+// changeCatalog is CompareAndSwap on behalf of the caller of a request.
+func (a *agent) changeCatalog(ctx context.Context, next *catalog.Document) error {
+	if a.hasFullAccess(ctx) {
+		return a.CompareAndSwap(ctx, next)
+	}
+	previous, err := a.Load(ctx)
+	switch {
+	case err != nil:
+		return err
+	case previous.Version != next.Version:
+		return catalog.ErrConflict
+	case previous.Certificates != next.Certificates || !slices.Equal(previous.Invitations, next.Invitations):
+		return fmt.Errorf("change the certificates or invitations: %w", errNeedsNodeKey)
+	}
+	knownPaths := collectPaths(previous)
+	for path := range collectPaths(next) {
+		if !knownPaths[path] {
+			return fmt.Errorf("add the directory %q: %w", path.directory, errNeedsNodeKey)
+		}
+	}
+	return a.CompareAndSwap(ctx, next)
+}
+
+// hostPath is a directory that a document names on a host. field distinguishes its uses.
+type hostPath struct {
+	hostID           catalog.HostID
+	field, directory string
+}
+
+func collectPaths(document *catalog.Document) map[hostPath]bool {
+	paths := map[hostPath]bool{}
+	for _, host := range document.Hosts {
+		paths[hostPath{host.ID, "data_directory", host.DataDirectory}] = true
+		paths[hostPath{host.ID, "credentials_directory", host.CredentialsDirectory}] = true
+	}
+	for _, id := range document.ListReplicas() {
+		for _, instance := range document.GetReplica(id).ListAssignedInstances() {
+			if instance.DataDirectory != "" {
+				paths[hostPath{instance.HostID, id.String(), instance.DataDirectory}] = true
+			}
+		}
+	}
+	return paths
+}
