@@ -110,6 +110,10 @@ func TestContinuousBackupResumesAndRestoresToAPointInTime(t *testing.T) {
 	killed := readLogHead(t, directory)
 	orphanName := fmt.Sprintf("changes-%s-%012d-%012d.log", killed.Writers[0].ID, killed.ByteCount, killed.ByteCount+len("orphan"))
 	requireNoError(t, os.WriteFile(filepath.Join(directory, orphanName), []byte("orphan"), 0o600))
+	// Its writes of another segment and of the head are torn.
+	for _, name := range []string{orphanName, "changes.json"} {
+		requireNoError(t, os.WriteFile(filepath.Join(directory, name+".partial-1"), []byte("torn"), 0o600))
+	}
 	commitRound(t, c, 3)
 	gapTime := time.Now()
 	time.Sleep(3 * time.Second) // A shorter interruption is no gap.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"io"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -84,6 +86,27 @@ func TestEarlierWriterCannotChangeTheLog(t *testing.T) {
 	stored, err := later.backupSet.readHead(t.Context())
 	requireSuccess(t, err)
 	requireLogContent(t, &logReader{set: later.backupSet, ctx: t.Context(), durable: &stored.head}, []byte("firstlater"))
+}
+
+// A format before 5 appends to one file, so a crash can leave bytes after the length in its head.
+func TestTornWriteInASingleFileLogIsIgnored(t *testing.T) {
+	directory := t.TempDir()
+	w, logPath := newTestLogWriter(t, directory), filepath.Join(directory, singleLogName)
+	requireSuccess(t, os.WriteFile(logPath, []byte("first"+"torn write"), 0o600))
+	requireSuccess(t, w.replaceHead(t.Context(), head{FeedName: w.head.FeedName, ByteCount: int64(len("first"))}))
+	openLog := func() *logReader { return &logReader{set: w.backupSet, ctx: t.Context(), durable: &w.head.head} }
+	requireLogContent(t, openLog(), []byte("first"))
+
+	requireSuccess(t, w.takeOverLog(t.Context()))
+	w.startLog()
+	requireSuccess(t, w.commitBytes(t.Context(), []byte("later")))
+	requireLogContent(t, openLog(), []byte("firstlater"))
+
+	requireSuccess(t, os.Truncate(logPath, int64(len("first"))-1))
+	reader := openLog()
+	if _, err := io.ReadAll(reader); !errors.Is(errors.Join(err, reader.Close()), ErrDamaged) {
+		t.Errorf("the truncated %s has error %v, expected ErrDamaged", singleLogName, err)
+	}
 }
 
 func FuzzSelectSegments(f *testing.F) {

@@ -96,6 +96,19 @@ func TestCompletedOverwriteIsAppliedAgainUnlessItHasAnID(t *testing.T) {
 	}
 }
 
+func TestRepeatedOverwriteLeavesTheRowsEqualToTheFile(t *testing.T) {
+	const text = "key,counter,min,value\nr/fare,,,full\nr/seats,10,0,\n"
+	c := clienttest.Open(t, clustertest.Start(t, 1).GetConfig().Path)
+	requireOverwrite(t, c, text, bulk.ImportOptions{}, bulk.ImportNew, nil)
+	for _, change := range []kv.Operation{
+		kv.CheckAbsent("r/unused"), kv.Put("r/fare", []byte("reduced")), kv.Delete("r/fare"), kv.SetCounter("r/seats", 7), kv.SetMin("r/seats", -1),
+	} {
+		clienttest.Commit(t, c, change)
+		requireOverwrite(t, c, text, bulk.ImportOptions{}, bulk.ImportNew, nil)
+		requireExport(t, c, "r/", csvWriter.GetHeader()+"r/fare,,,,full,,\nr/seats,10,0,,,,\n")
+	}
+}
+
 func TestRepeatedOverwriteUndoesNoAdditionOrHold(t *testing.T) {
 	c := clienttest.Open(t, clustertest.Start(t, 1).GetConfig().Path)
 	for key, operations := range map[string][]kv.Operation{"paid": {kv.Add("paid", -1)}, "held": {kv.Add("held", -1), kv.Hold(time.Hour)}} {

@@ -60,11 +60,7 @@ func TestReleaseThatIsWoundedByAnotherReportsTheEndOfItsHold(t *testing.T) {
 		f.commitOperations(1, kv.PutCounter(key, 2, 0, 2))
 		f.requireStatus(f.client.Commit(holdID, kv.Add(key, -2), kv.Hold(time.Hour)), kv.StatusCommitted)
 		operations := []kv.Operation{kv.ReleaseHold(holdID)}
-		olderRequest := f.DeferMessages(simcluster.MatchName("commit-request"))
-		olderRelease := f.client.Commit(f.NewTransactionID(0), operations...)
-		f.waitForMessage(olderRequest)
-		olderRequest.Remove()
-		f.RunFor(time.Millisecond)
+		olderRelease, olderRequest := f.deferRelease(holdID)
 
 		votes := f.DeferMessages(simcluster.MatchName("vote"), matchFromShard(0))
 		release := f.client.Transact(f.NewTransactionID(1), simulator.Transaction{
@@ -106,4 +102,42 @@ func TestReleaseThatReadsItsCounterReportsTheEndOfItsHold(t *testing.T) {
 		failure, expected := f.requireStatus(release, kv.StatusRejected).Failure, kv.Failure{Reason: kv.FailureHoldConfirmed, Key: holdID}
 		f.requireTrue(failure == expected, "failure is %+v, expected %+v", failure, expected)
 	})
+}
+
+// The hold ends while the attempt waits for another key. The reversal then fails at the coordinator before any prepare is sent,
+// and only the hold's shard, which has neither the outcome row nor a read, can report the cause.
+func TestReleaseWhoseReversalFailsAtItsCoordinatorReportsTheEndOfItsHold(t *testing.T) {
+	runScenario(t, newConfig(4), func(f *fixture) {
+		holdID, key, lockedKey := f.NewTransactionID(0), f.NewKey("seats/", 1), f.NewKey("row/", 1)
+		f.commitOperations(1, kv.PutCounter(key, 2, 0, 2))
+		f.requireStatus(f.client.Commit(holdID, kv.Add(key, -2), kv.Hold(time.Hour)), kv.StatusCommitted)
+		votes := f.DeferMessages(simcluster.MatchName("vote"), matchFromShard(3))
+		blocker := f.client.Commit(f.NewTransactionID(1), kv.Put(lockedKey, nil), kv.Put(f.NewKey("row/", 3), nil))
+		f.waitForMessage(votes)
+		olderRelease, olderRequest := f.deferRelease(holdID)
+
+		release := f.client.Transact(f.NewTransactionID(1), simulator.Transaction{
+			Rounds: [][]string{{f.NewKey("cart/", 2)}},
+			Decide: func([]kv.Row) []kv.Operation { return []kv.Operation{kv.ReleaseHold(holdID), kv.Put(lockedKey, nil)} },
+		})
+		f.RunFor(50 * time.Millisecond)
+		olderRequest.Release()
+		f.requireStatus(olderRelease, kv.StatusCommitted)
+		votes.Release()
+
+		f.requireStatus(blocker, kv.StatusCommitted)
+		failure, expected := f.requireStatus(release, kv.StatusRejected).Failure, kv.Failure{Reason: kv.FailureHoldReleased, Key: holdID}
+		f.requireTrue(failure == expected, "failure is %+v, expected %+v", failure, expected)
+		f.requireCounter(key, 2)
+	})
+}
+
+// deferRelease starts a release of holdID that is older than every later call. Its request arrives at request.Release.
+func (f *fixture) deferRelease(holdID string) (release *call, request *simcluster.Rule) {
+	request = f.DeferMessages(simcluster.MatchName("commit-request"))
+	release = f.client.Commit(f.NewTransactionID(0), kv.ReleaseHold(holdID))
+	f.waitForMessage(request)
+	request.Remove()
+	f.RunFor(time.Millisecond)
+	return release, request
 }
