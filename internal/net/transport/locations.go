@@ -65,12 +65,16 @@ func (t *Transport) AnnounceLocation() {
 	})
 }
 
-// applyPlacement closes the connections to the former locations of nodes, and announces the moves.
+// applyPlacement ends the connections and dials to the former locations of nodes, and announces the moves.
 func (e *endpoint) applyPlacement() {
 	previous := e.announced
 	e.announced = e.config.Placement.GetRevision()
 	moved := e.announced.GetMovedEntries(previous)
 	for address, p := range e.peers {
+		// A paused machine would keep the dial from reaching the new location for seconds.
+		if node := getNode(address); p.isDialing && previous.Locations[node] != e.announced.Locations[node] {
+			p.cancelDial()
+		}
 		switch {
 		case p.current == nil:
 		case !address.IsClient() && p.current.location != e.announced.Locations[getNode(address)]:

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"testing"
+	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/placement"
@@ -130,5 +131,29 @@ func TestMoveResetsOnlyChangedRoutes(t *testing.T) {
 	moveNode(getNode(before[otherLeader].route.exit.address), "127.0.0.2")
 	if !isReset(otherLeader) || r.getWindow(otherLeader).route == before[otherLeader].route {
 		t.Errorf("the link to %v has kept its route after the move of its exit relay", otherLeader)
+	}
+}
+
+// A paused process accepts connections, and answers no handshake.
+func TestMoveEndsTheDialOfASilentFormerLocation(t *testing.T) {
+	c := newTestCluster(t, 3, Config{})
+	silent := openListener(t, "127.0.0.1:0")
+	location := parseLocations([]string{silent.Addr().String()})[0]
+	location.Generation = 1
+	client := c.startClient()
+	client.config.Placement.MergeEntries([]placement.Entry{{Node: 1, Location: location}})
+	c.waitUntil("the loop has the location", func() bool { return client.endpoint.announced.Locations[1] == location })
+	client.Send(1, makeMessage(wire.KindRequest, 1))
+	client.Flush()
+	conn, err := silent.Accept()
+	requireNoError(t, err)
+	defer conn.Close()
+	acceptTime := time.Now()
+
+	location.Generation, location.BinaryPort = 2, c.nodes[2].config.Placement.GetRevision().Locations[1].BinaryPort
+	client.config.Placement.MergeEntries([]placement.Entry{{Node: 1, Location: location}})
+	c.waitForDisconnect(client, 1)
+	if elapsed := time.Since(acceptTime); elapsed > handshakeTimeout*9/10 {
+		t.Errorf("the dial ended after %v, expected it to end before its timeout of %v", elapsed, handshakeTimeout)
 	}
 }

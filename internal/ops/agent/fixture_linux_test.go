@@ -315,11 +315,11 @@ func (c *testCluster) startWriter() (verifyKeys func(allowsFailures bool)) {
 	ctx, stopWriter := context.WithCancel(c.t.Context())
 	var writer sync.WaitGroup
 	writeKey := func(index int) {
-		key := "key-" + strconv.Itoa(index)
+		key, start := "key-"+strconv.Itoa(index), time.Now()
 		if outcome, err := store.Commit(c.t.Context(), key, kv.Put(key, []byte(key))); err == nil && outcome.Status == kv.StatusCommitted {
 			keys = append(keys, key)
 		} else {
-			failure = errors.Join(fmt.Errorf("the put of %s has the outcome %+v", key, outcome), err)
+			failure = errors.Join(fmt.Errorf("the put of %s at %s took %v, and has the outcome %+v", key, start.Format(time.StampMilli), time.Since(start), outcome), err)
 		}
 	}
 	const initialKeyCount = 20
