@@ -143,6 +143,8 @@ The [manual](../docs/architecture.md) describes the present.
 | [independent-check](independent-check.md) | A check that shares nothing with the tester |
 | [simulator](simulator.md) | The deterministic simulator |
 | [mutations](mutations.md) | Mutations and scripted scenarios |
+| [mutation-points](mutation-points.md) | Mutations as named points in the source |
+| [restructuring-cost](restructuring-cost.md) | The CPU time of typed requests, tables and state machines |
 | [nemesis](nemesis.md) | Faults on real processes |
 | [separate-hosts](separate-hosts.md) | The settings and bad links of several machines, on one |
 | [load-generator](load-generator.md) | The load generator |
