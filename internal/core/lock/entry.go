@@ -74,11 +74,12 @@ type Entry struct {
 	holders []*claim
 	// firstHolder is the memory of holders until a second one arrives.
 	firstHolder [1]*claim
-	// pendingDecrease (<= 0) and pendingIncrease (>= 0) sum the delta holders, modulo 2^64. Adding
+	// pendingDecrease (<= 0) and pendingIncrease (>= 0) sum the delta holders and reservations, modulo 2^64. Adding
 	// either to the counter gives a value within its bounds.
 	pendingDecrease, pendingIncrease int64
 	// transientDecrease and transientIncrease are the parts of those that only the intermediate values of mixed deltas reach.
 	transientDecrease, transientIncrease int64
+	reservationState
 	advisoryLocks
 	scarcity
 	// queue is nil while the entry has no waiter.
@@ -109,10 +110,14 @@ func (e *Entry) copyValue() {
 
 // getHolderMode returns the mode of the prepared locks, or ModeNone.
 func (e *Entry) getHolderMode() Mode {
-	if len(e.holders) == 0 {
+	switch {
+	case len(e.holders) > 0:
+		return e.holders[0].mode
+	case e.reservationCount > 0:
+		return ModeDelta
+	default:
 		return ModeNone
 	}
-	return e.holders[0].mode
 }
 
 func (e *Entry) hasWriter() bool {

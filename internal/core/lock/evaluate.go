@@ -80,7 +80,7 @@ func (t *Table) evaluateClaim(c *claim) Verdict {
 		c.isBlockedByOrder = true
 		return Waiting
 	}
-	if c.needsUnits && int(entry.inDoubtCount) == len(entry.holders) {
+	if c.needsUnits && int(entry.inDoubtCount) == entry.countHolders() {
 		return c.waitForHolders()
 	}
 	if c.needsUnits || c.isBehindUnitWaiter() {
@@ -161,6 +161,7 @@ func (c *claim) waitForHolders() Verdict {
 		c.isBlockedByOrder = true
 		return Waiting
 	}
+	c.request.Refusal = max(c.request.Refusal, c.entry.getReservationDoubt())
 	for _, holder := range c.entry.holders {
 		c.request.Refusal = max(c.request.Refusal, holder.request.doubt)
 	}

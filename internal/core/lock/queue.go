@@ -79,7 +79,7 @@ func (q *waitQueue) hasOlderConflict(c *claim) bool {
 // mayResolveOutOfOrder reports whether a waiter behind a blocked one of its mode can get a verdict.
 // A delta needs no lock to be rejected, only a certain value.
 func (q *waitQueue) mayResolveOutOfOrder(mode Mode) bool {
-	return q.bypassCount > 0 || mode == ModeDelta && (q.unitWaiterCount > 0 || len(q.entry.holders) == 0)
+	return q.bypassCount > 0 || mode == ModeDelta && (q.unitWaiterCount > 0 || q.entry.countHolders() == 0)
 }
 
 func (t *Table) enqueueRequest(r *Request) {
@@ -94,7 +94,7 @@ func (t *Table) enqueueRequest(r *Request) {
 			c.entry.queue = &waitQueue{entry: c.entry, tableIndex: len(t.queues)}
 			t.queues = append(t.queues, c.entry.queue)
 		}
-		if c.mode != ModeDelta && len(c.entry.holders) > 0 && !r.isAdvisory() && c.entry.Key != r.OutcomeKey {
+		if c.mode != ModeDelta && c.entry.countHolders() > 0 && !r.isAdvisory() && c.entry.Key != r.OutcomeKey {
 			t.addContention(c.entry, waitWeight)
 		}
 		c.bypassesQueue = c.hasAdvisoryLock()
@@ -271,8 +271,8 @@ func (t *Table) evaluateWaiter(r *Request) Verdict {
 func (t *Table) HasWaiters() bool { return t.waiterCount > 0 }
 
 // WoundHolders wounds the younger holders that block the oldest waiter of each mode and key, and
-// any advisory holder that blocks it after its RevocationTime.
-func (t *Table) WoundHolders(now time.Duration) {
+// any advisory holder that blocks it after its RevocationTime. It reports whether Reservation.IsWounded has become true for any.
+func (t *Table) WoundHolders(now time.Duration) (hasWoundedReservations bool) {
 	for _, queue := range t.queues {
 		t.advanceDrain(queue, now)
 		for _, waiters := range queue.waiters {
@@ -282,6 +282,7 @@ func (t *Table) WoundHolders(now time.Duration) {
 			waitTime := now - waiters[0].request.waitingSince
 			if waitTime >= WoundGrace {
 				t.collectVictims(waiters[0], queue.entry.getWoundableHolders(), now, true)
+				hasWoundedReservations = waiters[0].woundReservations() || hasWoundedReservations
 			}
 			t.collectVictims(waiters[0], queue.entry.advisoryHolders, now, waitTime >= waiters[0].request.getRevokeGrace())
 		}
@@ -292,6 +293,7 @@ func (t *Table) WoundHolders(now time.Duration) {
 		}
 	}
 	t.scratch = pool.ResetSlice(t.scratch)
+	return hasWoundedReservations
 }
 
 // getRevokeGrace is short for a rerun on several shards. It blocks the queues of its other keys while it

@@ -178,6 +178,9 @@ func (w Write) GetLastOperation() *kv.Operation {
 
 // GetDelta returns the sum and number of the additions of a write under a delta lock, and otherwise 0, 0.
 func (w Write) GetDelta() (sum int64, count uint64) {
+	if w.reservation != nil {
+		return w.reservation.delta, 1
+	}
 	if w.usage != nil {
 		if mutation.IsActive("barrier-read-undoes-a-whole-block") {
 			return w.claim.delta, w.usage.Count

@@ -12,7 +12,7 @@ const maxFailedTurnCount = 3
 func (e *Entry) beginTurn() { e.turnCount = min(e.turnCount, math.MaxUint8-1) + 1 }
 
 // hasFailingTurns does not count the undecided holders, which may still commit.
-func (e *Entry) hasFailingTurns() bool { return int(e.turnCount) > len(e.holders)+maxFailedTurnCount }
+func (e *Entry) hasFailingTurns() bool { return int(e.turnCount) > e.countHolders()+maxFailedTurnCount }
 
 // DelaysDeltas reports whether a waiting request is behind another exclusive waiter of a key for which deltas wait too, and
 // whether the last turns on such a key have failed. The oldest request of all never is, so it always gets its turn.

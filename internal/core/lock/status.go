@@ -37,19 +37,19 @@ func (t *Table) GetWaiterCount() int { return t.waiterCount }
 func (t *Table) GetStatus(keyLimit int) Status {
 	status := Status{WaiterCount: t.waiterCount}
 	for _, entry := range t.entries.Select(nil) {
-		status.LockCount += len(entry.holders) + len(entry.advisoryHolders)
+		status.LockCount += entry.countHolders() + len(entry.advisoryHolders)
 		if entry.isHot {
 			status.HotKeyCount++
 		}
 	}
 	hottest := slices.SortedFunc(slices.Values(t.contendedEntries), func(a, b *Entry) int {
 		return cmp.Or(cmp.Compare(b.contentionScore, a.contentionScore), cmp.Compare(b.writeRate, a.writeRate),
-			cmp.Compare(len(b.holders), len(a.holders)), cmp.Compare(a.Key, b.Key))
+			cmp.Compare(b.countHolders(), a.countHolders()), cmp.Compare(a.Key, b.Key))
 	})
 	for _, entry := range hottest[:min(keyLimit, len(hottest))] {
 		key := KeyStatus{
 			Key: keyspace.DescribeKey(entry.Key), Mode: "optimistic", ContentionScore: entry.contentionScore, WritesPerSecond: entry.writeRate,
-			HolderCount: len(entry.holders) + len(entry.advisoryHolders), InDoubtCount: int(entry.inDoubtCount),
+			HolderCount: entry.countHolders() + len(entry.advisoryHolders), InDoubtCount: int(entry.inDoubtCount),
 		}
 		if entry.isHot {
 			key.Mode = "lock_queue"
@@ -62,18 +62,28 @@ func (t *Table) GetStatus(keyLimit int) Status {
 	return status
 }
 
-// CheckInvariants verifies lock compatibility and the escrow sums of every entry.
-func (t *Table) CheckInvariants() error {
+// CheckInvariants verifies lock compatibility and the escrow sums of every entry. reservations are all that exist.
+func (t *Table) CheckInvariants(reservations ...Reservation) error {
+	byEntry := map[*Entry][]Reservation{}
+	for _, reservation := range reservations {
+		byEntry[reservation.entry] = append(byEntry[reservation.entry], reservation)
+	}
 	for _, entry := range t.entries.Select(nil) {
-		if err := entry.checkInvariants(); err != nil {
+		if err := entry.checkInvariants(byEntry[entry]); err != nil {
 			return fmt.Errorf("lock entry %q: %w", entry.Key, err)
 		}
 	}
 	return nil
 }
 
-func (e *Entry) checkInvariants() error {
+func (e *Entry) checkInvariants(reservations []Reservation) error {
 	expected := Entry{}
+	for index := range reservations {
+		reservations[index].addToEntry(&expected, 1)
+	}
+	if e.reservationCount != expected.reservationCount || e.reservationCount > 0 && e.getHolderMode() != ModeDelta {
+		return fmt.Errorf("reservationCount is %d in mode %d, expected %d in the delta mode", e.reservationCount, e.getHolderMode(), expected.reservationCount)
+	}
 	for index, holder := range e.holders {
 		if holder.mode != e.getHolderMode() {
 			return fmt.Errorf("holders have modes %d and %d", holder.mode, e.getHolderMode())
@@ -91,7 +101,7 @@ func (e *Entry) checkInvariants() error {
 	if e.getHolderMode() == ModeDelta && (lowest < e.row.Min || highest > e.row.Max || lowest > highest) {
 		return fmt.Errorf("escrow range [%d, %d] is outside the bounds [%d, %d]", lowest, highest, e.row.Min, e.row.Max)
 	}
-	if claimCount := len(e.holders) + len(e.advisoryHolders); int(e.referenceCount) < max(claimCount, 1) {
+	if claimCount := e.countHolders() + len(e.advisoryHolders); int(e.referenceCount) < max(claimCount, 1) {
 		return fmt.Errorf("reference count is %d with %d holders", e.referenceCount, claimCount)
 	}
 	return nil

@@ -258,7 +258,9 @@ type Write struct {
 	claim *claim
 	// usage replaces the steps of a block.
 	usage *BlockUsage
-	gap   *DeltaCountGap
+	// reservation replaces claim.
+	reservation *Reservation
+	gap         *DeltaCountGap
 }
 
 // GetEntry returns the entry of the row.
@@ -268,7 +270,9 @@ func (w Write) GetEntry() *Entry { return w.claim.entry }
 // only by deltas.
 func (w Write) ApplyTo(row *kv.Row, timestamp uint64) {
 	previous := row.Version
-	if w.usage != nil {
+	if w.reservation != nil {
+		w.reservation.applyTo(row)
+	} else if w.usage != nil {
 		row.Counter += w.usage.Delta
 		if mutation.IsActive("block-counts-as-one-addition") {
 			row.Version.DeltaCount++
