@@ -4,12 +4,12 @@ import "github.com/puckett-rail/puckett/internal/base/mutation"
 
 // Apply executes operation on the row as part of a transaction that commits at timestamp. If a
 // guard fails it returns the reason and leaves the row unchanged. A bytes row shares
-// operation.Value.
+// operation.Value. A claim_bits or add_first has this row as its only candidate.
 func (r *Row) Apply(operation *Operation, timestamp uint64) FailureReason {
 	//exhaustive:enforce
 	switch operation.Kind {
 	case OperationPut:
-		*r = Row{Kind: RowBytes, Value: operation.Value, Version: Version{Timestamp: timestamp}}
+		return r.storeBytes(operation, timestamp)
 	case OperationPutCounter:
 		return r.storeCounter(operation, operation.Number, timestamp)
 	case OperationSetBounds:
@@ -21,9 +21,20 @@ func (r *Row) Apply(operation *Operation, timestamp uint64) FailureReason {
 		}
 		return r.storeCounter(operation, r.Counter, timestamp)
 	case OperationAdd:
+		if len(operation.Value) > 0 {
+			return r.applyConditionalAddition(operation, timestamp)
+		}
 		return r.addDelta(operation, timestamp)
+	case OperationAddFirst:
+		reason := r.addDelta(operation, timestamp)
+		if reason == FailureBelowMinimum || reason == FailureAboveMaximum {
+			return FailureNoCandidate
+		}
+		return reason
+	case OperationClaimBits, OperationReleaseBits:
+		return r.applyBits(operation)
 	case OperationDelete:
-		*r = Row{}
+		return r.deleteRow(operation)
 	case OperationHold, OperationConfirmHold, OperationReleaseHold, OperationExpireHold:
 		return r.applyHoldOperation(operation, timestamp)
 	case OperationExtendHold:
@@ -40,6 +51,31 @@ func (r *Row) Apply(operation *Operation, timestamp uint64) FailureReason {
 			return FailureVersionMismatch
 		}
 	}
+	return FailureNone
+}
+
+func (r *Row) storeBytes(operation *Operation, timestamp uint64) FailureReason {
+	if operation.IsHeld && r.Exists() && !mutation.IsActive("held-put-overwrites-row") {
+		return FailureRowExists
+	}
+	row := Row{Kind: RowBytes, Value: operation.Value, Version: Version{Timestamp: timestamp}}
+	if operation.IsUpdate && r.HasHadBitOperation() {
+		row.CreationTimestamp = r.getCreationTimestamp()
+	}
+	*r = row
+	return FailureNone
+}
+
+// deleteRow reverses a held put only at the version that the hold wrote.
+func (r *Row) deleteRow(operation *Operation) FailureReason {
+	switch {
+	case !operation.IsReversal():
+	case !r.Exists():
+		return FailureRowAbsent
+	case r.Version != Version{Timestamp: operation.Version.Timestamp} && !mutation.IsActive("reversal-deletes-replaced-row"):
+		return FailureRowReplaced
+	}
+	*r = Row{}
 	return FailureNone
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 )
 
 // The limits of change feeds.
@@ -95,8 +96,12 @@ type FeedStatus struct {
 type FeedTransaction struct {
 	TransactionID string
 	// Timestamp is that of its Outcome.
-	Timestamp  uint64
+	Timestamp uint64
+	// Operations has the result of Operation.Resolve in place of each claim_bits and add_first.
 	Operations []Operation
+	// Selections and CommitTime are those of its Outcome. An OperationIndex does not count the reversals in Operations.
+	Selections []Selection
+	CommitTime time.Time
 }
 
 // FeedBatch has exactly the transactions of one partition between two checkpoints, in timestamp order. It may have none.

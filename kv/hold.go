@@ -12,9 +12,9 @@ import (
 const (
 	MinHoldTimeout = time.Millisecond
 	MaxHoldTimeout = 30 * 24 * time.Hour
-	// MaxHoldAdditionCount limits the add operations of a transaction that is a hold.
+	// MaxHoldAdditionCount limits the add, add_first, claim_bits and held put operations of a transaction that is a hold.
 	MaxHoldAdditionCount = 256
-	// MaxHoldKeyBytes limits the sum of the key sizes of those operations.
+	// MaxHoldKeyBytes limits the sum of the sizes of the keys and units of those operations.
 	MaxHoldKeyBytes = 64 << 10
 	// MaxReleaseCount limits the holds that one transaction releases.
 	MaxReleaseCount = 16
@@ -23,10 +23,22 @@ const (
 	MaxExtensionCount = 512
 )
 
-// Hold makes its transaction a hold. The transaction commits as usual, and the store reverses its add
-// operations after timeout, unless ConfirmHold or ReleaseHold comes first. Its other operations are permanent.
+// Hold makes its transaction a hold. The transaction commits as usual, and the store reverses it after timeout, unless
+// ConfirmHold or ReleaseHold comes first. The reversal follows the order of the operations. It has the negated sum of the additions
+// to each key, unless that is 0, a release_bits for each claim_bits, and a delete for each PutHeld. Other operations are permanent.
 func Hold(timeout time.Duration) Operation {
 	return Operation{Kind: OperationHold, Number: int64(timeout)}
+}
+
+// PutHeld is a put in a hold, whose release or expiry deletes the row. The transaction is rejected with FailureRowExists unless
+// the row is absent, and may have no other write of key. The reversal fails unless the row still has the version of the hold.
+func PutHeld(key string, value []byte) Operation {
+	return Operation{Kind: OperationPut, IsHeld: true, Key: key, Value: value}
+}
+
+// IsReversible reports whether the end of a hold reverses the operation.
+func (o *Operation) IsReversible() bool {
+	return o.Kind == OperationAdd || o.Kind.HasSelection() || o.IsHeld
 }
 
 // ExtendHold restarts the timeout of the hold with this transaction ID: it then expires after timeout, counted
@@ -95,17 +107,19 @@ type HoldStatus struct {
 	ExpiryTime time.Time
 	// EndTimestamp is the Outcome.Timestamp of the transaction that ended the hold.
 	EndTimestamp uint64
-	// FailedReversals has the additions that remain in effect although the hold has expired.
+	// FailedReversals has the operations that remain in effect although the hold has expired.
 	FailedReversals []FailedReversal
 }
 
-// FailedReversal is an addition that the expiry of a hold could not make.
+// FailedReversal is a change that the expiry of a hold could not make.
 type FailedReversal struct {
 	Key string
-	// Delta is the negated sum of the hold's additions to Key.
-	Delta  int64
-	Reason FailureReason
-	// Timestamp is a logical time at which the addition failed for Reason.
+	// Delta is the negated sum of the hold's additions to Key. It is 0 if Operation is set.
+	Delta int64
+	// Operation is the release_bits or delete that failed, and nil for an addition.
+	Operation *Operation
+	Reason    FailureReason
+	// Timestamp is a logical time at which the change failed for Reason.
 	Timestamp uint64
 }
 
@@ -177,17 +191,56 @@ func validateHoldOperation(operations []Operation, index int) error {
 	case operation.Key != "" || countOperations(operations, OperationHold) > 1:
 		return fmt.Errorf("%w: a transaction has at most one hold operation, which has no key", ErrInvalid)
 	}
-	if count := countOperations(operations, OperationAdd); count == 0 || count > MaxHoldAdditionCount {
-		return fmt.Errorf("%w: the hold has %d add operations, expected 1 to %d", ErrInvalid, count, MaxHoldAdditionCount)
-	}
-	keyBytes := 0
+	return validateReversibleOperations(operations)
+}
+
+// maxUnitBytes bounds the encoded size of one unit.
+const maxUnitBytes = 3
+
+// validateReversibleOperations checks the operations of a transaction that is a hold.
+func validateReversibleOperations(operations []Operation) error {
+	count, keyBytes := 0, 0
 	for index := range operations {
-		if operations[index].Kind == OperationAdd {
-			keyBytes += len(operations[index].Key)
+		operation := &operations[index]
+		if operation.Kind == OperationReleaseBits {
+			return fmt.Errorf("%w: a hold cannot reverse the release_bits at operations[%d]; move it to the confirmation", ErrInvalid, index)
 		}
+		if !operation.IsReversible() {
+			continue
+		}
+		count, keyBytes = count+1, keyBytes+len(operation.Key)
+		if operation.Kind.HasSelection() {
+			keyBytes += len(operation.Value)
+		}
+		if operation.Kind == OperationClaimBits {
+			keyBytes += min(max(operation.GetBits().Count, 0), MaxUnitCount) * maxUnitBytes
+		}
+	}
+	if count == 0 || count > MaxHoldAdditionCount {
+		return fmt.Errorf("%w: the hold has %d add operations, expected 1 to %d; add_first, claim_bits and a held put count as such", ErrInvalid, count, MaxHoldAdditionCount)
 	}
 	if keyBytes > MaxHoldKeyBytes {
 		return fmt.Errorf("%w: the keys of the hold's add operations have %d bytes, the limit is %d", ErrInvalid, keyBytes, MaxHoldKeyBytes)
+	}
+	return nil
+}
+
+// validateHeldPuts checks a transaction with heldCount operations that have IsHeld.
+func validateHeldPuts(operations []Operation, heldCount int) error {
+	hasHold, heldIndexes := countOperations(operations, OperationHold) > 0, make(map[string]int, min(heldCount, MaxHoldAdditionCount))
+	for index := range operations {
+		if operation := &operations[index]; operation.IsHeld {
+			if operation.Kind != OperationPut || !hasHold {
+				return fmt.Errorf("operations[%d]: %w: held applies only to a put in a transaction with a hold operation", index, ErrInvalid)
+			}
+			heldIndexes[operation.Key] = index
+		}
+	}
+	for index := range operations {
+		operation := &operations[index]
+		if heldIndex, isHeld := heldIndexes[operation.Key]; isHeld && index != heldIndex && operation.Kind.IsWrite() && !operation.Kind.IsHoldKind() {
+			return fmt.Errorf("operations[%d]: %w: %v writes key %q, which has the held put at operations[%d]", index, ErrInvalid, operation.Kind, operation.Key, heldIndex)
+		}
 	}
 	return nil
 }

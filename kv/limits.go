@@ -41,6 +41,19 @@ func validateText(name, text string, maxBytes int) error {
 // ValidateKey checks the size and encoding of a key.
 func ValidateKey(key string) error { return validateText("key", key, MaxKeyBytes) }
 
+// GetHashTag returns the text between the first '{' of key and the next '}', if it is not empty. Keys with the same tag share a shard.
+func GetHashTag(key string) (tag string, found bool) {
+	start := strings.IndexByte(key, '{')
+	if start < 0 {
+		return "", false
+	}
+	length := strings.IndexByte(key[start+1:], '}')
+	if length <= 0 {
+		return "", false
+	}
+	return key[start+1 : start+1+length], true
+}
+
 // ValidateTransactionID checks the size and encoding of a transaction ID.
 func ValidateTransactionID(transactionID string) error {
 	return validateText("transaction_id", transactionID, MaxTransactionIDBytes)
@@ -80,7 +93,7 @@ func ValidateOperations(operations []Operation) error {
 	if len(operations) > MaxOperationCount {
 		return fmt.Errorf("%w: %d operations, the limit is %d", ErrInvalid, len(operations), MaxOperationCount)
 	}
-	byteCount, namedHoldCount := 0, 0
+	byteCount, namedHoldCount, heldCount, hasSelection := 0, 0, 0, false
 	for index := range operations {
 		operation := &operations[index]
 		if err := validateOperation(operations, index); err != nil {
@@ -90,14 +103,24 @@ func ValidateOperations(operations []Operation) error {
 		if operation.Kind.namesHold() {
 			namedHoldCount++
 		}
+		if hasSelection = hasSelection || operation.Kind.HasSelection(); operation.IsHeld {
+			heldCount++
+		}
 	}
 	if byteCount > MaxTransactionBytes {
 		return fmt.Errorf("%w: keys and values have %d bytes, the limit is %d", ErrInvalid, byteCount, MaxTransactionBytes)
 	}
-	if namedHoldCount > 1 {
-		return validateDistinctHolds(operations)
+	var err error
+	if hasSelection {
+		err = validateSelections(operations)
 	}
-	return nil
+	if err == nil && heldCount > 0 {
+		err = validateHeldPuts(operations, heldCount)
+	}
+	if err == nil && namedHoldCount > 1 {
+		err = validateDistinctHolds(operations)
+	}
+	return err
 }
 
 func validateOperation(operations []Operation, index int) error {
@@ -111,7 +134,7 @@ func validateOperation(operations []Operation, index int) error {
 	case operation.Version.Timestamp == UndecidedTimestamp:
 		return fmt.Errorf("%w: version timestamp %d is reserved", ErrInvalid, operation.Version.Timestamp)
 	case operation.IsUpdate || operation.IsReversal():
-		return fmt.Errorf("%w: only the store sets IsUpdate, or the Version of an addition", ErrInvalid)
+		return fmt.Errorf("%w: only the store sets IsUpdate, or the Version of an add, release_bits or delete", ErrInvalid)
 	case keepsBound && !operation.Kind.HasField(FieldBounds):
 		return fmt.Errorf("%w: %v has KeepsMin or KeepsMax, which apply only to put_counter and set_bounds", ErrInvalid, operation.Kind)
 	case operation.Kind == OperationSetBounds && operation.KeepsMin && operation.KeepsMax:
@@ -120,6 +143,28 @@ func validateOperation(operations []Operation, index int) error {
 		return fmt.Errorf("%w: min %d is greater than max %d", ErrInvalid, operation.Min, operation.Max)
 	case operation.Kind.IsHoldKind():
 		return validateHoldOperation(operations, index)
+	case operation.Kind.HasField(FieldBits | FieldCandidates), operation.HasResultBounds():
+		if err := validateEncodedArguments(operations, index); err != nil {
+			return err
+		}
 	}
 	return ValidateKey(operation.Key)
+}
+
+// validateEncodedArguments checks operations[index] if it has arguments in its Value. validateSelections checks the keys among them.
+func validateEncodedArguments(operations []Operation, index int) error {
+	switch operation := &operations[index]; {
+	case operation.Kind.HasSelection() && operation.Key == "":
+		return fmt.Errorf("%w: %v has no keys, or keys[0] is empty", ErrInvalid, operation.Kind)
+	case operation.Kind == OperationAddFirst && (operation.Number == 0 || operation.Create):
+		return fmt.Errorf("%w: add_first requires a delta other than 0, and cannot create a counter", ErrInvalid)
+	case operation.Kind == OperationReleaseBits && countOperations(operations[:index], OperationReleaseBits) == MaxBitReleaseCount:
+		return fmt.Errorf("%w: the limit is %d release_bits operations", ErrInvalid, MaxBitReleaseCount)
+	case operation.Kind.HasField(FieldBits):
+		return validateBits(operation)
+	case operation.HasResultBounds():
+		return validateResultBounds(operation)
+	default:
+		return nil
+	}
 }

@@ -9,7 +9,8 @@ import (
 )
 
 // Operation is one step of a transaction. Build it with Put, PutCounter, SetCounter, SetBounds,
-// SetMin, SetMax, Add, AddOrCreate, Delete, CheckExists, CheckAbsent, CheckVersion, Hold, ExtendHold, ConfirmHold or ReleaseHold.
+// SetMin, SetMax, Add, AddOrCreate, AddFirst, ClaimBits, ClaimUnits, ReleaseBits, Delete, CheckExists, CheckAbsent, CheckVersion,
+// Hold, PutHeld, ExtendHold, ConfirmHold or ReleaseHold.
 type Operation struct {
 	Kind OperationKind
 	// Create makes an addition to an absent row start from a counter of 0 bounded by Min and Max.
@@ -17,11 +18,15 @@ type Operation struct {
 	// KeepsMin and KeepsMax make a put_counter or set_bounds keep that bound of an existing counter,
 	// instead of setting it to Min or Max.
 	KeepsMin, KeepsMax bool
-	// IsUpdate marks a put_counter whose transaction has read the row or checked its version. It continues the
-	// counter, whereas any other put replaces it. Only the store sets it.
+	// IsUpdate marks a put or put_counter whose transaction has read the row or checked its version. It continues a
+	// row of the same kind, whereas any other put replaces it. Only the store sets it.
 	IsUpdate bool
-	// Key is the transaction ID of the hold for an operation that extends or ends one.
-	Key   string
+	// IsHeld marks the put of PutHeld.
+	IsHeld bool
+	// Key is the first key of a claim_bits or add_first, and the transaction ID of the hold for an operation that extends or ends one.
+	Key string
+	// Value is that of a put. Other operations encode their rarer arguments here, so that the struct stays small and a node
+	// decodes it without allocation. ListKeys, GetBits and GetResultBounds return those.
 	Value []byte
 	// Number is the value of a put_counter, the delta of an addition, or the timeout of a hold in nanoseconds.
 	Number   int64
@@ -30,13 +35,15 @@ type Operation struct {
 	Version Version
 }
 
-// IsReversal reports whether the operation is an addition that fails if its counter is newer than its hold.
-func (o *Operation) IsReversal() bool { return o.Kind == OperationAdd && o.Version.Timestamp != 0 }
+// IsReversal reports whether the operation is an add, release_bits or delete that fails if its row is newer than its hold.
+func (o *Operation) IsReversal() bool {
+	return o.Version.Timestamp != 0 && o.Kind.HasField(FieldReversal)
+}
 
 // IsBlind reports whether the result of the operation is independent of the existing row.
 func (o *Operation) IsBlind() bool {
 	keepsBound := (o.KeepsMin || o.KeepsMax) && !mutation.IsActive("put-that-keeps-bounds-is-blind")
-	return o.Kind.GetAccess() == AccessReplace && !keepsBound && !o.IsUpdate
+	return o.Kind.GetAccess() == AccessReplace && !keepsBound && !o.IsUpdate && !o.IsHeld && o.Version.Timestamp == 0
 }
 
 // HasBounds reports whether the operation uses Min and Max, which it may also keep.
@@ -44,7 +51,8 @@ func (o *Operation) HasBounds() bool {
 	return o.Kind.HasField(FieldBounds) || o.Create && o.Kind.HasField(FieldCreate)
 }
 
-// Put stores value as a bytes row, replacing any existing row.
+// Put stores value as a bytes row, replacing any existing row. Earlier holds release no bits of the new row, unless the
+// transaction has read the row or checked its version.
 func Put(key string, value []byte) Operation {
 	return Operation{Kind: OperationPut, Key: key, Value: value}
 }

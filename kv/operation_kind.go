@@ -22,8 +22,11 @@ const (
 	OperationConfirmHold  OperationKind = 10
 	OperationReleaseHold  OperationKind = 11
 	// OperationExpireHold occurs only in change feeds.
-	OperationExpireHold OperationKind = 12
-	OperationExtendHold OperationKind = 13
+	OperationExpireHold  OperationKind = 12
+	OperationExtendHold  OperationKind = 13
+	OperationClaimBits   OperationKind = 14
+	OperationReleaseBits OperationKind = 15
+	OperationAddFirst    OperationKind = 16
 )
 
 // Access says how an operation uses its row, which decides the mode of its lock.
@@ -61,6 +64,11 @@ const (
 	// FieldCreate is Create, and with it Min and Max.
 	FieldCreate
 	FieldVersion
+	// FieldReversal is a Version that only the store sets.
+	FieldReversal
+	// FieldBits and FieldCandidates are parts of Value: the result of GetBits, and the keys after the first.
+	FieldBits
+	FieldCandidates
 )
 
 // OperationDescriptor has the properties of an OperationKind. It has no functions, because a call through one would
@@ -77,8 +85,8 @@ type OperationDescriptor struct {
 var operationDescriptors = [32]OperationDescriptor{
 	OperationPut:          {Name: "put", Access: AccessReplace, Fields: FieldKey | FieldValue, MinFormat: 1},
 	OperationPutCounter:   {Name: "put_counter", Access: AccessReplace, Fields: FieldKey | FieldCounter | FieldBounds, MinFormat: 1},
-	OperationAdd:          {Name: "add", Access: AccessDelta, Fields: FieldKey | FieldDelta | FieldCreate, MinFormat: 1},
-	OperationDelete:       {Name: "delete", Access: AccessReplace, Fields: FieldKey, MinFormat: 1},
+	OperationAdd:          {Name: "add", Access: AccessDelta, Fields: FieldKey | FieldDelta | FieldCreate | FieldReversal, MinFormat: 1},
+	OperationDelete:       {Name: "delete", Access: AccessReplace, Fields: FieldKey | FieldReversal, MinFormat: 1},
 	OperationCheckExists:  {Name: "check_exists", Access: AccessCheck, Fields: FieldKey, MinFormat: 1},
 	OperationCheckAbsent:  {Name: "check_absent", Access: AccessCheck, Fields: FieldKey, MinFormat: 1},
 	OperationCheckVersion: {Name: "check_version", Access: AccessCheck, Fields: FieldKey | FieldVersion, MinFormat: 1},
@@ -88,6 +96,9 @@ var operationDescriptors = [32]OperationDescriptor{
 	OperationReleaseHold:  {Name: "release_hold", Access: AccessUpdate, Fields: FieldHoldID | FieldHoldState, MinFormat: 2},
 	OperationExpireHold:   {Name: "expire_hold", Access: AccessUpdate, Fields: FieldHoldID | FieldHoldState, MinFormat: 2},
 	OperationExtendHold:   {Name: "extend_hold", Access: AccessUpdate, Fields: FieldHoldID | FieldHoldState | FieldTimeout, MinFormat: 3},
+	OperationClaimBits:    {Name: "claim_bits", Access: AccessDelta, Fields: FieldKey | FieldBits | FieldCandidates, MinFormat: 5},
+	OperationReleaseBits:  {Name: "release_bits", Access: AccessDelta, Fields: FieldKey | FieldBits | FieldReversal, MinFormat: 5},
+	OperationAddFirst:     {Name: "add_first", Access: AccessDelta, Fields: FieldKey | FieldDelta | FieldCandidates, MinFormat: 5},
 }
 
 // ListOperationKinds returns all kinds in ascending order.
@@ -141,5 +152,8 @@ func (k OperationKind) IsHoldKind() bool { return k.HasField(FieldHoldState) }
 
 // HasTimeout reports whether the Number of an operation of this kind is the timeout of a hold.
 func (k OperationKind) HasTimeout() bool { return k.HasField(FieldTimeout) }
+
+// HasSelection reports whether an operation of this kind has a Selection in the outcome of a commit.
+func (k OperationKind) HasSelection() bool { return k.HasField(FieldCandidates) }
 
 func (k OperationKind) namesHold() bool { return k.HasField(FieldHoldID) }

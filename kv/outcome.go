@@ -58,12 +58,24 @@ const (
 	FailureHoldExpired
 	// FailureCounterReplaced means that the counter of a reversal has been created or overwritten since the hold.
 	FailureCounterReplaced
+	// FailureNoCandidate means that a claim_bits or add_first fits in none of its keys. Failure.Key is the first.
+	FailureNoCandidate
+	// FailureBitsNotSet means that a unit of a release_bits lacks a bit of its mask.
+	FailureBitsNotSet
+	// The next three mean that the row of a bit operation is a counter, has more than MaxBitRowBytes, or lacks an exact unit.
+	FailureNotBytes
+	FailureRowTooLarge
+	FailureUnitOutOfRange
+	// FailureRowReplaced means that the bytes row of a reversal has been created or overwritten since the hold, or that the
+	// row of a held put has another version.
+	FailureRowReplaced
 )
 
 // String returns the name of the reason in the API.
 func (r FailureReason) String() string {
 	return getEnumName(uint8(r), "none", "below_minimum", "above_maximum", "row_absent", "row_exists", "version_mismatch", "not_counter",
-		"hold_not_found", "hold_confirmed", "hold_released", "hold_expired", "counter_replaced")
+		"hold_not_found", "hold_confirmed", "hold_released", "hold_expired", "counter_replaced",
+		"no_candidate", "bits_not_set", "not_bytes", "row_too_large", "unit_out_of_range", "row_replaced")
 }
 
 // Failure names an operation whose guard failed. If several would fail, it names one of them.
@@ -128,6 +140,11 @@ type Outcome struct {
 	Fingerprint uint64
 	// Failure is set for StatusRejected.
 	Failure Failure
+	// Selections has, for StatusCommitted, one element for each claim_bits and add_first operation, in their order.
+	Selections []Selection
+	// CommitTime is the coordinator's wall clock at a commit, in milliseconds. Unlike Timestamp it orders nothing. It is zero for
+	// other statuses, and for outcomes from before format 5.
+	CommitTime time.Time
 	// AttemptCount is the number of executions for this call, including those inside the server.
 	AttemptCount int
 	// RestorePoint is set in a cluster that was restored from a backup, if MayDifferInSource. The source

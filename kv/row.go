@@ -25,7 +25,7 @@ func (k RowKind) String() string { return getEnumName(uint8(k), "absent", "bytes
 type Version struct {
 	// Timestamp is the commit timestamp of the last put, create or change of bounds.
 	Timestamp uint64
-	// DeltaCount is the number of additions applied since then. It skips ahead after a shard has lost data.
+	// DeltaCount is the number of additions or bit operations applied since then. It skips ahead after a shard has lost data.
 	DeltaCount uint64
 	// ClusterID identifies the cluster from which the row was read. In any other, such as one restored
 	// from its backup, the version matches no row. It is not stored, so it is 0 inside a node.
@@ -41,8 +41,14 @@ type Row struct {
 	Min, Max int64
 	Version  Version
 	// CreationTimestamp is the commit timestamp of the write that created or last replaced a counter, if set_bounds
-	// or an update has changed Version.Timestamp since, or if that write was an addition other than 0. Otherwise it is 0.
+	// or an update has changed Version.Timestamp since, or if that write was an addition other than 0. A bytes row has
+	// it if an update has followed a bit operation. Otherwise it is 0.
 	CreationTimestamp uint64
+}
+
+// HasHadBitOperation reports whether the row is a bytes row that a claim_bits or release_bits has changed since its creation.
+func (r Row) HasHadBitOperation() bool {
+	return r.Kind == RowBytes && r.Version.DeltaCount|r.CreationTimestamp != 0
 }
 
 func (r Row) getCreationTimestamp() uint64 { return cmp.Or(r.CreationTimestamp, r.Version.Timestamp) }

@@ -18,20 +18,25 @@ const (
 	createFlag   = 0x80
 	keepsMinFlag = 0x40
 	keepsMaxFlag = 0x20
-	// updateFlag is that of a put_counter, and reversalFlag that of an addition. They need Version3.
+	// updateFlag is that of a put_counter, and reversalFlag that of an addition. They need Version3, and Version5 with other kinds.
 	updateFlag, reversalFlag = createFlag, keepsMinFlag
+	// heldFlag is that of a put. resultBoundsFlag says that the Value of an addition follows. They need Version5.
+	heldFlag, resultBoundsFlag = keepsMinFlag, keepsMaxFlag
 
 	// creationFlag, in the kind of a counter, says that its creation timestamp follows. It needs Version3.
+	// A bytes row with it has a creation timestamp and a delta count, and needs Version5.
 	creationFlag = 0x80
 
 	interactiveFlag = 0x80
 	fingerprintFlag = 0x40
+	// selectionsFlag needs Version5.
+	selectionsFlag = 0x20
 )
 
 // An operation with one of numberFields stores its Number, and one with valueFields its Value.
 const (
 	numberFields = kv.FieldCounter | kv.FieldDelta | kv.FieldTimeout | kv.FieldHoldState
-	valueFields  = kv.FieldValue | kv.FieldHoldState
+	valueFields  = kv.FieldValue | kv.FieldHoldState | kv.FieldBits | kv.FieldCandidates
 )
 
 func encodeFlag(flag uint8, isSet bool) uint8 {
@@ -65,6 +70,7 @@ func ReadVersion(r *codec.Reader) kv.Version {
 func AppendOperation(buffer []byte, operation *kv.Operation) []byte {
 	flags := encodeFlag(createFlag, operation.Create) | encodeFlag(keepsMinFlag, operation.KeepsMin) | encodeFlag(keepsMaxFlag, operation.KeepsMax)
 	flags |= encodeFlag(updateFlag, operation.IsUpdate) | encodeFlag(reversalFlag, operation.IsReversal())
+	flags |= encodeFlag(heldFlag, operation.IsHeld) | encodeFlag(resultBoundsFlag, operation.HasResultBounds())
 	buffer = codec.AppendBytes(append(buffer, uint8(operation.Kind)|flags), operation.Key)
 	fields := operation.Kind.GetFields()
 	if fields&numberFields != 0 {
@@ -79,7 +85,7 @@ func AppendOperation(buffer []byte, operation *kv.Operation) []byte {
 	if fields&kv.FieldVersion != 0 {
 		buffer = AppendVersion(buffer, operation.Version)
 	}
-	if fields&valueFields != 0 {
+	if fields&valueFields != 0 || operation.HasResultBounds() {
 		buffer = codec.AppendBytes(buffer, operation.Value)
 	}
 	return buffer
@@ -97,10 +103,15 @@ func ReadOperation(r *codec.Reader, operation *kv.Operation) {
 	switch {
 	case fields == 0:
 		r.Fail()
+	case tag <= tagMask:
 	case operation.Kind == kv.OperationPutCounter:
 		operation.Create, operation.IsUpdate = false, tag&updateFlag != 0
-	case operation.Kind == kv.OperationAdd && tag&reversalFlag != 0:
+	case operation.Kind == kv.OperationPut:
+		operation.Create, operation.KeepsMin, operation.IsUpdate, operation.IsHeld = false, false, tag&updateFlag != 0, tag&heldFlag != 0
+	case fields&kv.FieldReversal != 0 && tag&reversalFlag != 0:
 		operation.KeepsMin, operation.Version.Timestamp = false, r.ReadUint()
+	case operation.Kind == kv.OperationAdd && tag&resultBoundsFlag != 0:
+		operation.KeepsMax, fields = false, fields|kv.FieldValue
 	}
 	if operation.HasBounds() {
 		operation.Min, operation.Max = ReadLimits(r)
@@ -115,9 +126,12 @@ func ReadOperation(r *codec.Reader, operation *kv.Operation) {
 
 // AppendRow appends row.
 func AppendRow(buffer []byte, row *kv.Row) []byte {
-	buffer = append(buffer, byte(row.Kind)|encodeFlag(creationFlag, row.CreationTimestamp != 0))
+	buffer = append(buffer, byte(row.Kind)|encodeFlag(creationFlag, row.CreationTimestamp != 0 || row.HasHadBitOperation()))
 	switch row.Kind {
 	case kv.RowBytes:
+		if row.HasHadBitOperation() {
+			buffer = codec.AppendUint(codec.AppendUint(buffer, row.CreationTimestamp), row.Version.DeltaCount)
+		}
 		return codec.AppendBytes(codec.AppendUint(buffer, row.Version.Timestamp), row.Value)
 	case kv.RowCounter:
 		if row.CreationTimestamp != 0 {
@@ -134,6 +148,9 @@ func ReadRow(r *codec.Reader, row *kv.Row) {
 	*row = kv.Row{Kind: kv.RowKind(r.ReadUint8())}
 	switch row.Kind {
 	case kv.RowAbsent:
+	case kv.RowBytes | creationFlag:
+		row.Kind, row.CreationTimestamp, row.Version.DeltaCount = kv.RowBytes, r.ReadUint(), r.ReadUint()
+		fallthrough
 	case kv.RowBytes:
 		row.Version.Timestamp, row.Value = r.ReadUint(), r.ReadBytes()
 	case kv.RowCounter | creationFlag:
@@ -158,10 +175,14 @@ func DecodeRow(value []byte) (kv.Row, error) {
 // AppendOutcome appends the recorded fields of outcome.
 func AppendOutcome(buffer []byte, outcome *kv.Outcome) []byte {
 	flags := encodeFlag(interactiveFlag, outcome.IsInteractive) | encodeFlag(fingerprintFlag, outcome.Fingerprint != 0)
+	flags |= encodeFlag(selectionsFlag, len(outcome.Selections) > 0)
 	buffer = codec.AppendUint(append(buffer, uint8(outcome.Status)|flags), outcome.Timestamp)
 	buffer = codec.AppendFixed(buffer, outcome.RequestHash)
 	if outcome.Fingerprint != 0 {
 		buffer = codec.AppendFixed(buffer, outcome.Fingerprint)
+	}
+	if len(outcome.Selections) > 0 {
+		buffer = AppendSelections(buffer, outcome.Selections)
 	}
 	if outcome.Status != kv.StatusRejected {
 		return buffer
@@ -176,6 +197,9 @@ func ReadOutcome(r *codec.Reader, outcome *kv.Outcome) {
 	outcome.Timestamp, outcome.RequestHash, outcome.Fingerprint = r.ReadUint(), r.ReadFixed(), 0
 	if tag&fingerprintFlag != 0 {
 		outcome.Fingerprint = r.ReadFixed()
+	}
+	if outcome.Selections = nil; tag&selectionsFlag != 0 {
+		outcome.Selections = ReadSelections(r)
 	}
 	if outcome.Status == kv.StatusRejected {
 		outcome.Failure = ReadFailure(r)

@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/puckett-rail/puckett/kv"
 )
 
 const (
@@ -74,18 +76,8 @@ type ShardID uint16
 // Slot is a hash slot, below SlotCount.
 type Slot uint16
 
-// GetTag returns the text between the first '{' of key and the next '}', if it is not empty.
-func GetTag(key string) (tag string, found bool) {
-	start := strings.IndexByte(key, '{')
-	if start < 0 {
-		return "", false
-	}
-	length := strings.IndexByte(key[start+1:], '}')
-	if length <= 0 {
-		return "", false
-	}
-	return key[start+1 : start+1+length], true
-}
+// GetTag is kv.GetHashTag.
+func GetTag(key string) (tag string, found bool) { return kv.GetHashTag(key) }
 
 // GetSlot returns the slot of a client key or of the stored key of an outcome row or a hold.
 func GetSlot(key string) Slot {

@@ -26,11 +26,13 @@ func addStoredValues(suite *golden.Suite) {
 	golden.AddType(suite, "row", format.AppendRow, format.ReadRow,
 		kv.Row{}, kv.Row{Kind: kv.RowBytes, Value: []byte("v"), Version: kv.Version{Timestamp: 300}},
 		kv.Row{Kind: kv.RowCounter, Counter: -1, Min: -2, Max: math.MaxInt64, Version: kv.Version{Timestamp: 4, DeltaCount: 5}},
-		kv.Row{Kind: kv.RowCounter, Counter: 1, Max: 3, Version: kv.Version{Timestamp: 4}, CreationTimestamp: 2})
+		kv.Row{Kind: kv.RowCounter, Counter: 1, Max: 3, Version: kv.Version{Timestamp: 4}, CreationTimestamp: 2},
+		kv.Row{Kind: kv.RowBytes, Value: []byte("v"), Version: kv.Version{Timestamp: 4, DeltaCount: 5}, CreationTimestamp: 2})
 	outcomes := []kv.Outcome{{Status: kv.StatusCommitted, Timestamp: 1, RequestHash: 2, IsInteractive: true, Fingerprint: 3}, {Status: kv.StatusAborted, Timestamp: 4}}
-	for reason := kv.FailureBelowMinimum; reason <= kv.FailureCounterReplaced; reason++ {
+	for reason := kv.FailureBelowMinimum; reason <= kv.FailureRowReplaced; reason++ {
 		outcomes = append(outcomes, kv.Outcome{Status: kv.StatusRejected, Failure: kv.Failure{Reason: reason, OperationIndex: 1, Key: "k"}})
 	}
+	outcomes = append(outcomes, kv.Outcome{Status: kv.StatusCommitted, Selections: []kv.Selection{{OperationIndex: 1, Key: "k", Units: []int{5, 6, 2}}, {OperationIndex: 2, Key: "l"}}})
 	golden.AddType(suite, "outcome", format.AppendOutcome, format.ReadOutcome, outcomes...)
 	golden.AddType(suite, "feed", format.AppendFeed, func(r *codec.Reader, feed *format.Feed) { *feed = format.ReadFeed(r) }, sampleFeed, format.Feed{IsExpired: true})
 	golden.AddType(suite, "feed-entry", format.AppendFeedEntry, func(r *codec.Reader, entry *format.FeedEntry) { *entry = format.ReadFeedEntry(r) },

@@ -258,6 +258,7 @@ func AppendOperation(output []byte, operation *kv.Operation) []byte {
 		output = appendDuration(output, tagHoldTimeout, time.Duration(operation.Number))
 	case kv.OperationExtendHold:
 		output = appendDuration(output, tagExtensionTimeout, time.Duration(operation.Number))
+	case kv.OperationClaimBits, kv.OperationReleaseBits, kv.OperationAddFirst: // No node commits these yet.
 	case kv.OperationDelete, kv.OperationConfirmHold, kv.OperationReleaseHold, kv.OperationExpireHold:
 	case kv.OperationCheckExists:
 		output = appendFlag(output, tagCheckExists, true)

@@ -2,6 +2,7 @@ package apiclient_test
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -69,7 +70,7 @@ func testMatchesSDK(t *testing.T, apiClient *apiclient.Client, config *clusterfi
 	}
 	defer store.Close()
 	expected, err := store.Commit(t.Context(), "all", operations...)
-	if actual.IsDuplicate, actual.AttemptCount = true, expected.AttemptCount; err != nil || actual != expected || actual.Failure.Key != "e" {
+	if actual.IsDuplicate, actual.AttemptCount = true, expected.AttemptCount; err != nil || !reflect.DeepEqual(actual, expected) || actual.Failure.Key != "e" {
 		t.Errorf("outcome is %+v; the SDK has %+v and error %v", actual, expected, err)
 	}
 	if _, err := commitOperations(t, apiClient, "all", kv.Delete("a")); err == nil || !strings.Contains(err.Error(), "already used") {

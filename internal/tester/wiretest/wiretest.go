@@ -49,7 +49,11 @@ func ListOperations() []kv.Operation {
 		hold.Value = []byte("state")
 		operations = append(operations, hold)
 	}
-	return operations
+	bytesUpdate, bitReversal, putReversal := kv.Put("q", []byte("v")), kv.ReleaseBits("r", 64, math.MaxUint64, []int{7, 2}), kv.Delete("s")
+	bytesUpdate.IsUpdate, bitReversal.Version.Timestamp, putReversal.Version.Timestamp = true, 9, 9
+	return append(operations, bytesUpdate, bitReversal, putReversal, kv.PutHeld("t", []byte("v")),
+		kv.ClaimBits([]string{"{u}1", "{u}2"}, 16, 6, 4, 8), kv.ClaimUnits("v", 8, 1, []int{300}), kv.ReleaseBits("w", 32, 3, []int{0}),
+		kv.AddFirst([]string{"{x}1", "{x}2"}, -2), kv.Add("y", -1).WithResultMin(50), kv.AddOrCreate("z", 1, 0, 9).WithResultMax(4))
 }
 
 // fixedSamples are the values of the types whose fields depend on each other, or have a narrow range.
@@ -59,7 +63,8 @@ var fixedSamples = []any{
 	kv.Outcome{
 		Status: kv.StatusRejected, IsDuplicate: true, IsInteractive: true, IsRerun: true, Refusal: kv.RefusalInDoubt, Fingerprint: 4, Timestamp: 3,
 		RequestHash: math.MaxUint64, AttemptCount: 2, Failure: kv.Failure{Reason: kv.FailureBelowMinimum, OperationIndex: 1, Key: "k"},
-		Hold: &kv.HoldStatus{State: kv.HoldConfirmed, EndTimestamp: 6},
+		Selections: []kv.Selection{{OperationIndex: 1, Key: "coach", Units: []int{5, 6, 2}}, {OperationIndex: 2, Key: "fare"}},
+		Hold:       &kv.HoldStatus{State: kv.HoldConfirmed, EndTimestamp: 6},
 	},
 	format.Feed{
 		Feed:        kv.Feed{Name: "f", Prefixes: []string{"p", "q"}, PartitionCount: 2, MaxBytes: 3},

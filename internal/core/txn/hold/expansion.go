@@ -91,7 +91,9 @@ type failureRecheck struct {
 // ValidateOperations checks what kv.ValidateOperations cannot.
 func ValidateOperations(transactionID string, operations []kv.Operation) (err error) {
 	for index := 0; err == nil && index < len(operations); index++ {
-		if operations[index].Kind == kv.OperationHold {
+		if operation := &operations[index]; operation.Kind.HasField(kv.FieldBits|kv.FieldCandidates) || operation.IsHeld || operation.HasResultBounds() {
+			err = fmt.Errorf("operations[%d]: %w: this node does not support this form of %v", index, kv.ErrInvalid, operation.Kind)
+		} else if operation.Kind == kv.OperationHold {
 			var reversal [usualAdditionCount]kv.Operation
 			_, err = format.BuildReversal(reversal[:0], operations)
 		} else {
