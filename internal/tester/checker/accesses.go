@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/puckett-rail/puckett/internal/tester/history"
@@ -143,10 +144,7 @@ func (c *check) loadAccesses() *accessTable {
 	table := &accessTable{references: history.Allocate[accessReference](c.itemCount)}
 	c.groupEvents(grouping{
 		kinds: stepKinds | 1<<history.KindInitialRow,
-		emit: func(w *worker, emit emitter) {
-			w.emitKeyEvents(emit, func(timestamp uint64, _ int) uint64 { return max(timestamp+1, timestamp) })
-		},
-		minGroupSize: 2,
+		emit:  (*worker).emitProposedEvents, needsConflict: true,
 		visit: func(w *worker, events []event) (collisions []event) {
 			collisions = w.visitKeyEvents(events, w.beginQueue, w.loadInitialRow, w.addAccess)
 			if w.builder.dependsOnOrder() {
@@ -158,10 +156,35 @@ func (c *check) loadAccesses() *accessTable {
 	return table
 }
 
+// emitProposedEvents gives an initial row the sort key 0, and the items of a step a higher one in the order of their timestamps.
+func (w *worker) emitProposedEvents(emit emitter) {
+	if w.record.Kind == history.KindInitialRow {
+		emit(w.record.Entries[0].Key, 0, 0, directionNone)
+	} else if s, isStep := w.getStep(&w.record); isStep && !w.isFinalRead(s.Record) {
+		s.visitItems(func(key string, timestamp uint64, item int) {
+			emit(key, max(timestamp+1, timestamp), item, s.getDirection(item))
+		})
+	}
+}
+
+// getDirection returns directionNone unless the item is a committed addition that requires only the counter's bounds.
+func (s step) getDirection(item int) direction {
+	if s.request == nil || item < len(s.request.Reads) || s.Outcome.Status != kv.StatusCommitted {
+		return directionNone
+	}
+	switch operation := &s.request.Operations[item-len(s.request.Reads)]; {
+	case operation.Kind != kv.OperationAdd || operation.Create:
+		return directionNone
+	case operation.Number < 0:
+		return directionDecrease
+	}
+	return directionIncrease
+}
+
 func (w *worker) beginQueue(key string) {
 	b := &w.builder
 	*b = queueBuilder{key: key, accesses: b.accesses[:0], locations: b.locations[:0], isSequential: true}
-	if initial, _ := w.findInitialRange(key); initial != nil {
+	if initial := w.findInitialRange(key); initial != nil {
 		b.initial, b.row = initial.row, initial.row
 	}
 }
@@ -344,7 +367,7 @@ func (b *queueBuilder) dependsOnOrder() bool {
 
 func (w *worker) addQueue(t *accessTable) {
 	b := &w.builder
-	queue := keyQueue{key: b.key, accesses: slices.Clone(b.accesses), state: getCounterState(&b.initial)}
+	queue := keyQueue{key: strings.Clone(b.key), accesses: slices.Clone(b.accesses), state: getCounterState(&b.initial)}
 	t.mutex.Lock()
 	t.queues = append(t.queues, queue)
 	queueNumber := uint32(len(t.queues))

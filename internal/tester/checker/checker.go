@@ -11,6 +11,10 @@ package checker
 import (
 	"fmt"
 	"runtime"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/puckett-rail/puckett/internal/tester/history"
 )
@@ -35,9 +39,9 @@ type check struct {
 	history  *history.History
 	metadata *history.Metadata
 	workers  []*worker
-	// events is the grouping buffer. It exceeds maxEventCount only if one partition does.
-	events        []event
+	// maxEventCount is the number of events from which a grouping takes several rounds.
 	maxEventCount int
+	hashName      func(name string) uint64
 
 	initialRanges []*initialRange
 	backups       []backup
@@ -55,6 +59,8 @@ type check struct {
 	// deadlines has those of each generator in order of time.
 	deadlines           [][]deadline
 	totalBacktrackCount int
+	// lastActivityTimes has, for each generator, the latest invocation or completion of a node other than an idle bounds read.
+	lastActivityTimes []time.Duration
 	// listingRanks are those of backups, and then finalRank if the history has a final state.
 	listingRanks []rank
 
@@ -72,10 +78,17 @@ type worker struct {
 	newAnswers       []answer
 	committedHolds   []committedHold
 	// partialBackups are check.backups with the cuts of the IDs that this worker has visited.
-	partialBackups   []backup
-	prefetchChecksum byte
-	builder          queueBuilder
-	replay           keyReplay
+	partialBackups []backup
+	events         eventStore
+	// groupName is the memory of the name whose events the worker visits.
+	groupName []byte
+	// lastNode is the latest result of findNextNode.
+	lastNode nodeIndex
+	// seenInitialCounts has the number of replayed keys in each of initialRanges.
+	seenInitialCounts []int
+	hasListKey        bool
+	builder           queueBuilder
+	replay            keyReplay
 }
 
 // Check checks every record of recorded. The result is deterministic.
@@ -84,13 +97,15 @@ func Check(recorded *history.History, options Options) *Result {
 }
 
 func newCheck(recorded *history.History, options Options) *check {
-	c := &check{history: recorded, metadata: &recorded.Metadata, maxEventCount: defaultMaxEventCount}
+	c := &check{history: recorded, metadata: &recorded.Metadata, maxEventCount: defaultMaxEventCount, hashName: xxhash.Sum64String}
 	workerCount := options.WorkerCount
 	if workerCount <= 0 {
 		workerCount = min(runtime.GOMAXPROCS(0), 1+recorded.GetRecordCount()/recordsPerWorker)
 	}
 	for range workerCount {
-		c.workers = append(c.workers, &worker{check: c, partialBackups: newBackups(c.metadata)})
+		// The capacity keeps the counts of two workers in different cache lines.
+		seenInitialCounts := make([]int, len(c.metadata.InitialRanges), len(c.metadata.InitialRanges)+16)
+		c.workers = append(c.workers, &worker{check: c, partialBackups: newBackups(c.metadata), seenInitialCounts: seenInitialCounts})
 	}
 	c.initialRanges = newInitialRanges(c.metadata.InitialRanges)
 	c.backups = newBackups(c.metadata)
@@ -123,7 +138,7 @@ func (c *check) checkSerialOrder(options Options) {
 		c.workers[0].checkUnseenInitialRows()
 		c.workers[0].checkConservation()
 	}
-	if c.metadata.ListPrefix != "" {
+	if slices.ContainsFunc(c.workers, func(w *worker) bool { return w.hasListKey }) {
 		c.checkListAppends()
 	}
 	if options.CrossCheck {

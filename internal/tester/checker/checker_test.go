@@ -202,19 +202,9 @@ func TestCollidingNamesAreSeparated(t *testing.T) {
 	b := newBuilder()
 	b.addTransfer()
 	c := newCheck(b.finishHistory(), Options{})
-	c.loadNodes()
-	c.rankNodes(c.loadAccesses())
-	c.listingRanks = []rank{finalRank}
-	var events []event
-	w := c.workers[0]
-	collide := newReplayGrouping()
-	(&partitioning{grouping: collide, partitionCount: 1, stripeCounts: make([][]int, 1)}).visitStripe(w, 0, func(_ int, e event) {
-		e.hash = 0
-		events = append(events, e)
-	})
-	collide.visitPartition(w, events)
-	if w.violationCounts != [propertyCount]int64{} || w.checkedCounts[PropertyAtomicity] != 4 {
-		t.Errorf("violations are %v with %d keys compared, expected none with 4", w.violations, w.checkedCounts[PropertyAtomicity])
+	c.hashName = func(string) uint64 { return 0 }
+	if result := c.runChecks(Options{}); result.Err() != nil || result.Properties[PropertyAtomicity].CheckedCount != 4 || result.CommittedCount != 2 {
+		t.Errorf("result is %+v, expected a pass with 4 keys compared and 2 commits", result)
 	}
 }
 

@@ -57,7 +57,7 @@ func (w *worker) collectDoubts(excuses []history.Outage) keyDoubts {
 		visitKeys(call, func(key string, _ *history.Operation) {
 			if call.Outcome.Refusal == kv.RefusalInDoubt && doubts[key] == nil {
 				doubts[key] = &keyDoubt{hasBlocks: w.metadata.AllowsEscrowBlocks}
-				if initial, _ := w.findInitialRange(key); initial != nil {
+				if initial := w.findInitialRange(key); initial != nil {
 					doubts[key].initialRow = initial.row
 				}
 			}

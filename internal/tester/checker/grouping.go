@@ -6,8 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-
-	"github.com/cespare/xxhash/v2"
+	"unsafe"
 
 	"github.com/puckett-rail/puckett/internal/tester/history"
 )
@@ -15,11 +14,13 @@ import (
 const (
 	recordsPerPartition = 4096
 	maxPartitionCount   = 2048
-	stripesPerWorker    = 4
-	itemBits            = 16
-	prefetchCount       = 32
-	// minHotPartitionLength is the number of events from which a partition would finish last.
-	minHotPartitionLength = 1 << 19
+	// maxRoundCount keeps the time of a grouping linear in the size of the history.
+	maxRoundCount = 2
+	// An event block is allocated from a slab, and a worker's slabs double in size up to maxSlabLength events.
+	blockLength, maxSlabLength = 128, 1 << 20
+	eventsPerBucket            = 4
+	itemBits                   = 16
+	prefetchCount              = 16
 )
 
 // location is the position of a record, followed by itemBits bits of item index.
@@ -33,34 +34,45 @@ func (l location) getPosition() history.Position { return history.Position(l >> 
 
 func (l location) getItem() int { return int(l % (1 << itemBits)) }
 
-// event says that one item of a record concerns the key or transaction ID with hash.
+// direction says how an item changes its counter, if its position among the other items of that direction is irrelevant.
+type direction uint8
+
+const (
+	directionNone direction = iota
+	directionIncrease
+	directionDecrease
+
+	directionBits = 2
+)
+
+// event says that one item of a record concerns a name, which is a key or a transaction ID.
 type event struct {
-	hash uint64
+	// label is the hash of the name, whose last directionBits bits are replaced with the item's direction.
+	label uint64
 	// sortKey orders the events of one name.
 	sortKey uint64
 	location
 }
 
+func (e *event) getHash() uint64 { return e.label >> directionBits }
+
 func compareEvents(a, b event) int {
-	switch {
-	case a.hash != b.hash:
-		return cmp.Compare(a.hash, b.hash)
-	case a.sortKey != b.sortKey:
+	if a.sortKey != b.sortKey {
 		return cmp.Compare(a.sortKey, b.sortKey)
 	}
 	return cmp.Compare(a.location, b.location)
 }
 
 // emitter receives the events of the current record.
-type emitter func(name string, sortKey uint64, item int)
+type emitter func(name string, sortKey uint64, item int, d direction)
 
 // grouping is a parallel group-by over the history.
 type grouping struct {
 	kinds history.KindSet
-	// emit produces the events of w.record. It runs several times for each record.
+	// emit produces the events of w.record. It runs once in each round.
 	emit func(w *worker, emit emitter)
-	// minGroupSize is the number of events below which a name is not visited.
-	minGroupSize int
+	// needsConflict omits a name that has one event, or whose events all have one direction.
+	needsConflict bool
 	// visit processes the events that have the name of the first, in sorted order. It returns the
 	// others, which share only its hash.
 	visit func(w *worker, events []event) (collisions []event)
@@ -88,119 +100,147 @@ func collectRecords[T any](c *check, kinds history.KindSet, appendItems func(w *
 	chunkItems := make([][]T, c.history.GetChunkCount())
 	c.runTasks(len(chunkItems), func(w *worker, chunkIndex int) {
 		c.history.VisitChunk(chunkIndex, kinds, &w.record, func() {
-			chunkItems[chunkIndex] = appendItems(w, chunkItems[chunkIndex])
+			itemCount := len(chunkItems[chunkIndex])
+			if chunkItems[chunkIndex] = appendItems(w, chunkItems[chunkIndex]); len(chunkItems[chunkIndex]) > itemCount {
+				w.record.RetainStrings()
+			}
 		})
 	})
 	return slices.Concat(chunkItems...)
 }
 
-// partitioning is a counting sort of events by ranges of their hash. The chunks are divided into
-// stripes, and each stripe writes its own part of every partition, so that no locks are needed.
-type partitioning struct {
-	grouping
-	partitionCount int
-	// stripeCounts has the number of events of each stripe in each partition.
-	stripeCounts [][]int
+// eventStore has the events that one worker has emitted in the current round, by ranges of their hash.
+type eventStore struct {
+	// openBlocks has the last block of each partition, and fullBlocks the others.
+	openBlocks [][]event
+	fullBlocks [][][]event
+	// slabs are reused by each round. unusedEvents is the rest of the one before nextSlab.
+	slabs        [][]event
+	nextSlab     int
+	unusedEvents []event
+	// groupedEvents and bucketEnds belong to the partition that the worker visits.
+	groupedEvents []event
+	bucketEnds    []uint32
 }
 
-// groupEvents runs g. If the events exceed maxEventCount it takes several rounds, each of which
-// reads the history again and keeps a range of partitions.
+func (s *eventStore) beginRound(partitionCount int) {
+	s.openBlocks, s.fullBlocks, s.nextSlab, s.unusedEvents = make([][]event, partitionCount), make([][][]event, partitionCount), 0, nil
+}
+
+func (s *eventStore) addEvent(partition int, e event) {
+	block := &s.openBlocks[partition]
+	if len(*block) == cap(*block) {
+		s.fullBlocks[partition] = append(s.fullBlocks[partition], *block)
+		*block = s.allocateBlock()
+	}
+	*block = append(*block, e)
+}
+
+func (s *eventStore) allocateBlock() []event {
+	if len(s.unusedEvents) == 0 {
+		if s.nextSlab == len(s.slabs) {
+			s.slabs = append(s.slabs, history.Allocate[event](min(blockLength<<min(len(s.slabs), 20), maxSlabLength)))
+		}
+		s.unusedEvents, s.nextSlab = s.slabs[s.nextSlab], s.nextSlab+1
+	}
+	block := s.unusedEvents[:0:blockLength]
+	s.unusedEvents = s.unusedEvents[blockLength:]
+	return block
+}
+
+// groupEvents runs g. If the events may exceed maxEventCount it takes several rounds, each of which reads the
+// history again and keeps a range of partitions.
 func (c *check) groupEvents(g grouping) {
-	p := partitioning{
-		grouping:       g,
-		partitionCount: min(1+c.history.GetRecordCount()/recordsPerPartition, maxPartitionCount),
-		stripeCounts:   make([][]int, min(stripesPerWorker*len(c.workers), c.history.GetChunkCount())),
-	}
-	c.runTasks(len(p.stripeCounts), func(w *worker, stripe int) {
-		counts := make([]int, p.partitionCount)
-		p.visitStripe(w, stripe, func(partition int, _ event) { counts[partition]++ })
-		p.stripeCounts[stripe] = counts
-	})
-	starts := p.getPartitionStarts()
-	c.reserveEvents(min(starts[p.partitionCount], c.maxEventCount))
-	for first := 0; first < p.partitionCount; {
-		end := first + 1
-		for end < p.partitionCount && starts[end+1]-starts[first] <= c.maxEventCount {
-			end++
+	recordCount := c.history.EstimateRecordCount(g.kinds)
+	roundCount := min(1+(recordCount+c.itemCount)/c.maxEventCount, maxRoundCount)
+	partitionCount := min(1+recordCount/recordsPerPartition, maxPartitionCount)
+	for round := range roundCount {
+		for _, w := range c.workers {
+			w.events.beginRound(partitionCount)
 		}
-		c.runRound(&p, first, starts[first:end+1])
-		first = end
-	}
-}
-
-func (p *partitioning) visitStripe(w *worker, stripe int, visit func(partition int, e event)) {
-	emit := func(name string, sortKey uint64, item int) {
-		hash := xxhash.Sum64String(name)
-		partition, _ := bits.Mul64(hash, uint64(p.partitionCount))
-		visit(int(partition), event{hash: hash, sortKey: sortKey, location: newLocation(w.record.Position, item)})
-	}
-	for chunkIndex := stripe; chunkIndex < w.history.GetChunkCount(); chunkIndex += len(p.stripeCounts) {
-		w.history.VisitChunk(chunkIndex, p.kinds, &w.record, func() { p.emit(w, emit) })
-	}
-}
-
-// getPartitionStarts returns the number of events before each partition, and then the total.
-func (p *partitioning) getPartitionStarts() []int {
-	starts := make([]int, p.partitionCount+1)
-	for partition := range p.partitionCount {
-		starts[partition+1] = starts[partition]
-		for _, counts := range p.stripeCounts {
-			starts[partition+1] += counts[partition]
-		}
-	}
-	return starts
-}
-
-func (c *check) reserveEvents(eventCount int) {
-	if eventCount > len(c.events) {
-		c.events = history.Allocate[event](eventCount)
-	}
-}
-
-// runRound processes the partitions from first, whose boundaries are starts.
-func (c *check) runRound(p *partitioning, first int, starts []int) {
-	partitionCount := len(starts) - 1
-	c.reserveEvents(starts[partitionCount] - starts[0])
-	c.runTasks(len(p.stripeCounts), func(w *worker, stripe int) {
-		cursors := make([]int, partitionCount)
-		for index := range cursors {
-			cursors[index] = starts[index] - starts[0]
-			for _, counts := range p.stripeCounts[:stripe] {
-				cursors[index] += counts[first+index]
+		c.runTasks(c.history.GetChunkCount(), func(w *worker, chunkIndex int) {
+			emit := func(name string, sortKey uint64, item int, d direction) {
+				hash := c.hashName(name)
+				partition, _ := bits.Mul64(hash, uint64(roundCount*partitionCount))
+				if index := int(partition) - round*partitionCount; index >= 0 && index < partitionCount {
+					w.events.addEvent(index, event{label: hash>>directionBits<<directionBits | uint64(d), sortKey: sortKey, location: newLocation(w.record.Position, item)})
+				}
 			}
-		}
-		p.visitStripe(w, stripe, func(partition int, e event) {
-			if index := partition - first; index >= 0 && index < partitionCount {
-				c.events[cursors[index]] = e
-				cursors[index]++
+			c.history.VisitChunk(chunkIndex, g.kinds, &w.record, func() { g.emit(w, emit) })
+		})
+		partitions := make([][][]event, partitionCount)
+		c.runTasks(partitionCount, func(_ *worker, index int) {
+			for _, w := range c.workers {
+				partitions[index] = append(append(partitions[index], w.events.fullBlocks[index]...), w.events.openBlocks[index])
 			}
 		})
-	})
-	partitions := make([][]event, partitionCount)
-	for index := range partitions {
-		partitions[index] = c.events[starts[index]-starts[0] : starts[index+1]-starts[0]]
+		// The partitions of hot keys start first, so that they do not finish alone.
+		slices.SortFunc(partitions, func(a, b [][]event) int { return len(b) - len(a) })
+		c.runTasks(partitionCount, func(w *worker, index int) { g.visitGroups(w, g.sortPartition(&w.events, partitions[index])) })
 	}
-	// The partitions of hot keys start first, so that they do not finish alone.
-	slices.SortFunc(partitions, func(a, b []event) int { return len(b) - len(a) })
-	c.runTasks(partitionCount, func(w *worker, index int) { p.visitPartition(w, partitions[index]) })
 }
 
-func (g *grouping) visitPartition(w *worker, events []event) {
-	if len(events) >= minHotPartitionLength {
-		sortInParallel(events, compareEvents)
-	} else {
-		slices.SortFunc(events, compareEvents)
+// sortPartition returns the events of blocks, with those of each hash adjacent and sorted.
+func (g *grouping) sortPartition(s *eventStore, blocks [][]event) []event {
+	eventCount := 0
+	for _, block := range blocks {
+		eventCount += len(block)
 	}
+	bucketCount := 1 << min(bits.Len(uint(eventCount/eventsPerBucket)), 20)
+	if eventCount > len(s.groupedEvents) {
+		s.groupedEvents = history.Allocate[event](eventCount + eventCount/8)
+	}
+	s.bucketEnds = append(s.bucketEnds[:0], make([]uint32, bucketCount+1)...)
+	events, ends, mask := s.groupedEvents, s.bucketEnds, uint64(bucketCount-1)
+	for _, block := range blocks {
+		for index := range block {
+			ends[block[index].getHash()&mask+1]++
+		}
+	}
+	for bucket := range bucketCount {
+		ends[bucket+1] += ends[bucket]
+	}
+	for _, block := range blocks {
+		for index := range block {
+			end := &ends[block[index].getHash()&mask]
+			events[*end] = block[index]
+			*end++
+		}
+	}
+	start, keptCount := 0, 0
+	for _, end := range ends[:bucketCount] {
+		for start < int(end) {
+			group, hasConflict := extractGroup(events[start:end])
+			if start += len(group); hasConflict || !g.needsConflict {
+				sortInParallel(group, compareEvents)
+				keptCount += copy(events[keptCount:], group)
+			}
+		}
+	}
+	return events[:keptCount]
+}
+
+// extractGroup moves the events with one of the hashes to the start of bucket, and returns them.
+func extractGroup(bucket []event) (group []event, hasConflict bool) {
+	chosen, length := bucket[len(bucket)/2], 0
+	hasConflict = direction(chosen.label%(1<<directionBits)) == directionNone
+	for index := range bucket {
+		if bucket[index].getHash() == chosen.getHash() {
+			hasConflict = hasConflict || bucket[index].label != chosen.label
+			bucket[length], bucket[index] = bucket[index], bucket[length]
+			length++
+		}
+	}
+	return bucket[:length], hasConflict && length > 1
+}
+
+func (g *grouping) visitGroups(w *worker, events []event) {
 	for start, end, prefetchEnd := 0, 0, 0; start < len(events); start = end {
-		for end < len(events) && events[end].hash == events[start].hash {
+		for end < len(events) && events[end].getHash() == events[start].getHash() {
 			end++
 		}
-		if end-start < g.minGroupSize {
-			continue
-		}
-		if start >= prefetchEnd {
-			w.prefetchRecords(events[start:])
-			prefetchEnd = start + prefetchCount
+		for prefetchEnd = max(prefetchEnd, start); prefetchEnd < min(start+prefetchCount, len(events)); prefetchEnd++ {
+			w.history.Prefetch(events[prefetchEnd].getPosition())
 		}
 		for group := events[start:end]; len(group) > 0; {
 			group = g.visit(w, group)
@@ -208,9 +248,8 @@ func (g *grouping) visitPartition(w *worker, events []event) {
 	}
 }
 
-// prefetchRecords loads the records of the first prefetchCount events into the CPU cache.
-func (w *worker) prefetchRecords(events []event) {
-	for _, e := range events[:min(len(events), prefetchCount)] {
-		w.prefetchChecksum += w.history.Prefetch(e.getPosition())
-	}
+// copyGroupName returns a copy of name that is valid until the next call.
+func (w *worker) copyGroupName(name string) string {
+	w.groupName = append(w.groupName[:0], name...)
+	return unsafe.String(unsafe.SliceData(w.groupName), len(name))
 }

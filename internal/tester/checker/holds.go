@@ -2,6 +2,7 @@ package checker
 
 import (
 	"iter"
+	"strings"
 	"sync"
 
 	"github.com/puckett-rail/puckett/internal/tester/history"
@@ -104,7 +105,7 @@ type committedHold struct {
 func (w *worker) recordCommittedHold(request *history.Request, timestamp uint64) {
 	for index := range request.Operations {
 		if operation := &request.Operations[index]; operation.Kind == kv.OperationHold {
-			w.committedHolds = append(w.committedHolds, committedHold{operation.Key, timestamp})
+			w.committedHolds = append(w.committedHolds, committedHold{strings.Clone(operation.Key), timestamp})
 		}
 	}
 }

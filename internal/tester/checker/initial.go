@@ -2,7 +2,6 @@ package checker
 
 import (
 	"fmt"
-	"math/bits"
 	"sync/atomic"
 
 	"github.com/puckett-rail/puckett/internal/tester/history"
@@ -14,8 +13,8 @@ type initialRange struct {
 	pattern *history.KeyPattern
 	row     history.Row
 	assets  history.Assets
-	// seenBits has one bit per key, which is set once the key has been replayed.
-	seenBits []atomic.Uint64
+	// index is that in check.initialRanges.
+	index int
 }
 
 func newInitialRanges(descriptions []history.InitialRange) []*initialRange {
@@ -26,40 +25,52 @@ func newInitialRanges(descriptions []history.InitialRange) []*initialRange {
 			panic(fmt.Sprintf("history has an initial range that was not validated: %v", err))
 		}
 		ranges = append(ranges, &initialRange{
-			pattern: pattern, row: description.Row, assets: description.Assets,
-			seenBits: make([]atomic.Uint64, (pattern.KeyCount+63)/64),
+			pattern: pattern, row: description.Row, assets: description.Assets, index: len(ranges),
 		})
 	}
 	return ranges
 }
 
-func (c *check) findInitialRange(key string) (initial *initialRange, index int) {
+func (c *check) findInitialRange(key string) *initialRange {
 	for _, candidate := range c.initialRanges {
-		if index, found := candidate.pattern.FindIndex(key); found {
-			return candidate, index
+		if _, found := candidate.pattern.FindIndex(key); found {
+			return candidate
 		}
 	}
-	return nil, 0
+	return nil
 }
-
-func (r *initialRange) markSeen(index int) { r.seenBits[index/64].Or(1 << (index % 64)) }
 
 // checkUnseenInitialRows reports the rows of initial ranges that no record mentions. The final
 // state lacks them, although nothing deleted them.
 func (w *worker) checkUnseenInitialRows() {
 	for _, initial := range w.initialRanges {
-		missingCount, firstIndex := initial.pattern.KeyCount, -1
-		for wordIndex := range initial.seenBits {
-			word := initial.seenBits[wordIndex].Load()
-			missingCount -= bits.OnesCount64(word)
-			if firstIndex < 0 && ^word != 0 {
-				firstIndex = wordIndex*64 + bits.TrailingZeros64(^word)
-			}
+		missingCount := initial.pattern.KeyCount
+		for _, other := range w.workers {
+			missingCount -= other.seenInitialCounts[initial.index]
 		}
 		if missingCount > 0 {
-			w.reportFinal(PropertyAtomicity, "the final state lacks %d initial rows that nothing wrote, starting with %q", missingCount, initial.pattern.FormatKey(firstIndex))
+			w.reportFinal(PropertyAtomicity, "the final state lacks %d initial rows that nothing wrote, starting with %q", missingCount, w.findUnseenKey(initial.pattern))
 		}
 	}
+}
+
+// findUnseenKey returns the first key of pattern that was not replayed. There must be one.
+func (c *check) findUnseenKey(pattern *history.KeyPattern) string {
+	isSeen := make([]atomic.Bool, pattern.KeyCount)
+	c.runTasks(c.history.GetChunkCount(), func(w *worker, chunkIndex int) {
+		c.history.VisitChunk(chunkIndex, keyKinds, &w.record, func() {
+			w.emitRankedEvents(func(key string, _ uint64, _ int, _ direction) {
+				if index, found := pattern.FindIndex(key); found {
+					isSeen[index].Store(true)
+				}
+			})
+		})
+	})
+	index := 0
+	for isSeen[index].Load() {
+		index++
+	}
+	return pattern.FormatKey(index)
 }
 
 // checkLoadVersion reports an observed version timestamp of an initial row that the load cannot have written.
@@ -120,7 +131,7 @@ func (c *check) loadListedRows(kind history.Kind, isSelected func(key string) bo
 // getInitialRow returns the row at key before the run, given the listed initial rows.
 func (c *check) getInitialRow(listed listedRows, key string) history.Row {
 	row, isListed := listed[key]
-	if initial, _ := c.findInitialRange(key); initial != nil && !isListed {
+	if initial := c.findInitialRange(key); initial != nil && !isListed {
 		return initial.row
 	}
 	return row

@@ -43,6 +43,8 @@ type node struct {
 	rank      rank
 	generator uint16
 	kind      nodeKind
+	// isIdle is that of a bounds read.
+	isIdle bool
 }
 
 // deadline says that an answer revealed node at time. The node must precede everything that the
@@ -77,7 +79,7 @@ func (w *worker) visitNodes(visit func(n node, completed time.Duration, itemCoun
 	switch {
 	case s.Kind == history.KindBounds:
 		for item := range s.Bounds {
-			n.location, n.timestamp = newLocation(s.Position, item), s.Bounds[item].Timestamp
+			n.location, n.timestamp, n.isIdle = newLocation(s.Position, item), s.Bounds[item].Timestamp, s.IsIdle
 			visit(n, s.Completed, 1)
 		}
 	case s.request == nil:
@@ -133,6 +135,11 @@ func (c *check) loadNodes() {
 		c.addDeadline(a.callTime, c.findNode(newLocation(a.decider, 0)))
 	}
 	c.loadBackupNodes()
+	c.sortDeadlines()
+}
+
+// sortDeadlines also sets c.lastActivityTimes.
+func (c *check) sortDeadlines() {
 	for _, deadlines := range c.deadlines {
 		sortInParallel(deadlines, func(a, b deadline) int {
 			if a.time != b.time {
@@ -140,7 +147,34 @@ func (c *check) loadNodes() {
 			}
 			return cmp.Compare(a.node, b.node)
 		})
+		lastTime := startOfTime
+		for _, d := range slices.Backward(deadlines) {
+			if n := &c.nodes[d.node]; !n.isIdle {
+				if lastTime = max(lastTime, n.invoked); d.time < endOfTime {
+					lastTime = max(lastTime, d.time)
+					break
+				}
+			}
+		}
+		c.lastActivityTimes = append(c.lastActivityTimes, lastTime)
 	}
+}
+
+// isFinalRead reports whether record is an idle bounds read that follows all other calls of its generator. Such reads end
+// the serial order, so they need no accesses. Otherwise each would give its hot key a queue.
+func (c *check) isFinalRead(record *history.Record) bool {
+	return record.Kind == history.KindBounds && record.IsIdle && record.Invoked > c.lastActivityTimes[record.Generator]
+}
+
+// findNextNode is findNode for locations that usually ascend node by node.
+func (w *worker) findNextNode(l location) nodeIndex {
+	if next := w.lastNode + 1; next < w.firstBackupNode && w.nodes[next].location <= l && l.getPosition() == w.nodes[next].location.getPosition() &&
+		(next+1 == w.firstBackupNode || l < w.nodes[next+1].location) {
+		w.lastNode = next
+	} else {
+		w.lastNode = w.findNode(l)
+	}
+	return w.lastNode
 }
 
 func (c *check) addDeadline(completion callTime, index nodeIndex) {

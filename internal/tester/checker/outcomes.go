@@ -13,7 +13,7 @@ func (c *check) checkOutcomes() {
 	c.groupEvents(grouping{
 		kinds: history.TransactionKinds | history.QueryKinds | 1<<history.KindBackupOutcome | 1<<history.KindFeedTransaction,
 		emit: func(w *worker, emit emitter) {
-			emit(w.record.TransactionID, uint64(max(w.record.Invoked, 0)), 0)
+			emit(w.record.TransactionID, uint64(max(w.record.Invoked, 0)), 0, directionNone)
 		},
 		visit: (*worker).visitTransactionID,
 	})
@@ -47,7 +47,7 @@ func (w *worker) visitTransactionID(events []event) (collisions []event) {
 		call := &w.callBuffer[len(t.calls)]
 		w.history.ReadRecord(e.getPosition(), call)
 		if index == 0 {
-			transactionID = call.TransactionID
+			transactionID = w.copyGroupName(call.TransactionID)
 		}
 		switch {
 		case call.TransactionID != transactionID:
@@ -55,6 +55,7 @@ func (w *worker) visitTransactionID(events []event) (collisions []event) {
 		case call.Kind == history.KindFeedTransaction:
 			deliveries = append(deliveries, call.Position)
 		case call.Kind == history.KindBackupOutcome:
+			call.RetainStrings()
 			backupOutcomes = append(backupOutcomes, *call)
 		default:
 			t.calls = t.calls[:len(t.calls)+1]
@@ -210,6 +211,7 @@ func (t *transactionCalls) inferDecider() *history.Record {
 	if t.final.Generator != decider.Generator {
 		interval.Completed = endOfTime
 	}
+	t.final.RetainStrings()
 	t.newInferredSteps = append(t.newInferredSteps, inferredStep{position: decider.Position, interval: interval, outcome: outcome})
 	return decider
 }

@@ -40,42 +40,37 @@ func (c *check) replayKeys() {
 	if c.metadata.HasFinalState {
 		c.listingRanks = append(c.listingRanks, finalRank)
 	}
-	c.groupEvents(newReplayGrouping())
+	c.groupEvents(grouping{kinds: keyKinds, emit: (*worker).emitRankedEvents, visit: (*worker).replayKey})
 }
 
-func newReplayGrouping() grouping {
-	return grouping{kinds: stepKinds | history.RowKinds | 1<<history.KindScan, emit: (*worker).emitRankedEvents, visit: (*worker).replayKey}
-}
+// keyKinds are the kinds of record that name a key.
+const keyKinds = stepKinds | history.RowKinds | 1<<history.KindScan
 
+// emitRankedEvents gives rows and scans the sort key 0, and the items of a step their rank.
 func (w *worker) emitRankedEvents(emit emitter) {
-	itemRank := unranked
-	w.emitKeyEvents(emit, func(_ uint64, item int) uint64 {
-		if itemRank == unranked || w.record.Kind == history.KindBounds {
-			itemRank = w.nodes[w.findNode(newLocation(w.record.Position, item))].rank
-		}
-		return uint64(itemRank)
-	})
-}
-
-// emitKeyEvents gives rows and scans the sort key 0. getSortKey returns a higher one for an item of a step.
-func (w *worker) emitKeyEvents(emit emitter, getSortKey func(timestamp uint64, item int) uint64) {
 	if !stepKinds.Contains(w.record.Kind) {
 		for item := range w.record.Entries {
-			emit(w.record.Entries[item].Key, 0, item)
+			emit(w.record.Entries[item].Key, 0, item, directionNone)
 		}
 	} else if s, isStep := w.getStep(&w.record); isStep {
-		s.visitItems(func(key string, timestamp uint64, item int) { emit(key, getSortKey(timestamp, item), item) })
+		itemRank := unranked
+		s.visitItems(func(key string, _ uint64, item int) {
+			if itemRank == unranked || s.Kind == history.KindBounds {
+				itemRank = w.nodes[w.findNextNode(newLocation(s.Position, item))].rank
+			}
+			emit(key, uint64(itemRank), item, directionNone)
+		})
 	}
 }
 
-// visitKeyEvents decodes the events of emitKeyEvents that have the key of the first, and returns the
+// visitKeyEvents decodes the events that have the key of the first, and returns the
 // others. It visits a transaction once, and any other step once for each item.
 func (w *worker) visitKeyEvents(events []event, begin func(key string), visitRow func(*history.Record), visitStep func(step, event)) (collisions []event) {
 	var firstKey string
 	previous := ^location(0)
 	for index, e := range events {
-		if index > 0 && index%prefetchCount == 0 {
-			w.prefetchRecords(events[index:])
+		if index+prefetchCount < len(events) {
+			w.history.Prefetch(events[index+prefetchCount].getPosition())
 		}
 		s := step{Record: &w.record}
 		w.history.ReadRecord(e.getPosition(), s.Record)
@@ -84,8 +79,8 @@ func (w *worker) visitKeyEvents(events []event, begin func(key string), visitRow
 		}
 		key := s.getItemKey(e.getItem())
 		if index == 0 {
-			firstKey = key
-			begin(key)
+			firstKey = w.copyGroupName(key)
+			begin(firstKey)
 		}
 		switch {
 		case key != firstKey:
@@ -116,8 +111,9 @@ func (w *worker) beginReplay(key string) {
 	r := &w.replay
 	r.key, r.nextListing, r.writeCount, r.changes, r.hasFailed = key, 0, 0, r.changes[:0], false
 	r.initial, r.initialAssets = history.Row{}, history.Assets{}
-	if initial, index := w.findInitialRange(key); initial != nil {
-		initial.markSeen(index)
+	w.hasListKey = w.hasListKey || w.metadata.ListPrefix != "" && w.isListKey(key)
+	if initial := w.findInitialRange(key); initial != nil {
+		w.seenInitialCounts[initial.index]++
 		r.initial, r.initialAssets = initial.row, initial.assets
 	}
 	r.row, r.hasLoadedVersion = r.initial, w.metadata.LoadTimestamp != 0

@@ -10,6 +10,7 @@ func (w *worker) visitTransactionCalls(visit func(call *history.Record)) {
 	for chunkIndex := range w.history.GetChunkCount() {
 		w.history.VisitChunk(chunkIndex, history.TransactionKinds, &w.record, func() {
 			if len(w.record.Requests) > 0 {
+				w.record.RetainStrings()
 				visit(&w.record)
 			}
 		})

@@ -82,6 +82,7 @@ func (c *check) rankNodes(table *accessTable) bool {
 		cursors: make([]int, len(c.deadlines)), times: make([]time.Duration, len(c.deadlines)),
 		nextBackup: c.firstBackupNode, epoch: 1, attemptedNodes: make(map[nodeIndex]bool), random: rand.New(rand.NewPCG(0, 0)),
 	}
+	s.rankFinalReads()
 	for dueNodes := s.advanceCursors(nil); len(dueNodes) > 0; dueNodes = s.advanceCursors(dueNodes[:0]) {
 		if !s.scheduleAny(dueNodes) && !s.undoSpeculation() {
 			s.reportCycle(dueNodes[0])
@@ -90,6 +91,18 @@ func (c *check) rankNodes(table *accessTable) bool {
 		}
 	}
 	return true
+}
+
+// rankFinalReads gives the highest ranks to the nodes of the records for which isFinalRead is true.
+func (s *scheduler) rankFinalReads() {
+	nextRank := rank(len(s.nodes))
+	for generator, deadlines := range s.deadlines {
+		for index := len(deadlines) - 1; index >= 0 && deadlines[index].time > s.lastActivityTimes[generator]; index-- {
+			if n := &s.nodes[deadlines[index].node]; n.isIdle && n.invoked > s.lastActivityTimes[generator] {
+				n.rank, nextRank = nextRank, nextRank-1
+			}
+		}
+	}
 }
 
 // advanceCursors appends to dueNodes the node of each generator's first open deadline, in proposed order.

@@ -81,7 +81,7 @@ func (c *check) readStep(position history.Position) step {
 
 // visitItems calls visit for each item that constrains a key. The items of a transaction are its
 // reads followed by its operations.
-func (s step) visitItems(visit emitter) {
+func (s step) visitItems(visit func(key string, timestamp uint64, item int)) {
 	if s.request == nil {
 		for item := range s.Entries {
 			visit(s.Entries[item].Key, s.Timestamp, item)

@@ -6,8 +6,10 @@ import (
 	"os"
 	"slices"
 	"time"
+	"unsafe"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/base/prefetch"
 )
 
 const (
@@ -25,8 +27,12 @@ const (
 type chunk struct {
 	generator   int
 	recordCount int
-	data        []byte
+	// kinds has those of the records.
+	kinds KindSet
+	data  []byte
 }
+
+func (c *chunk) countRecord(kind Kind) { c.recordCount, c.kinds = c.recordCount+1, c.kinds|1<<kind }
 
 func (c *chunk) hasCapacity(recordBytes int) bool {
 	return len(c.data)+binary.MaxVarintLen32+recordBytes <= min(cap(c.data), maxChunkBytes)
@@ -66,10 +72,14 @@ func (h *History) GetChunkGenerator(chunkIndex int) int { return h.chunks[chunkI
 func (h *History) GetChunkCount() int { return len(h.chunks) }
 
 // GetRecordCount returns the number of records.
-func (h *History) GetRecordCount() int {
-	recordCount := 0
+func (h *History) GetRecordCount() int { return h.EstimateRecordCount(AllKinds) }
+
+// EstimateRecordCount returns an upper bound of the number of records that have one of kinds.
+func (h *History) EstimateRecordCount(kinds KindSet) (recordCount int) {
 	for _, c := range h.chunks {
-		recordCount += c.recordCount
+		if c.kinds&kinds != 0 {
+			recordCount += c.recordCount
+		}
 	}
 	return recordCount
 }
@@ -85,6 +95,9 @@ func (h *History) GetByteCount() int {
 
 // VisitChunk decodes into record each record of a chunk that has one of kinds, and calls visit.
 func (h *History) VisitChunk(chunkIndex int, kinds KindSet, record *Record, visit func()) {
+	if h.chunks[chunkIndex].kinds&kinds == 0 {
+		return
+	}
 	if err := h.decodeChunk(chunkIndex, kinds, record, visit); err != nil {
 		panic(fmt.Sprintf("visit history chunk: %v", err))
 	}
@@ -97,13 +110,11 @@ func (h *History) ReadRecord(position Position, record *Record) {
 	}
 }
 
-// Prefetch loads the start of the record at position into the CPU cache, and returns a checksum that
-// the caller must keep so that the loads are not optimized away. Consecutive calls overlap their cache
+// Prefetch starts to load the record at position into the CPU cache. Consecutive calls overlap their cache
 // misses, whereas decoding waits for each.
-func (h *History) Prefetch(position Position) byte {
-	const cacheLineBytes = 64
-	data := h.chunks[position.GetChunkIndex()].data[position%maxChunkBytes:]
-	return data[0] + data[min(cacheLineBytes, len(data)-1)] + data[min(2*cacheLineBytes, len(data)-1)]
+func (h *History) Prefetch(position Position) {
+	const lineCount = 3
+	prefetch.LoadLines(unsafe.Pointer(&h.chunks[position.GetChunkIndex()].data[position%maxChunkBytes]), lineCount)
 }
 
 func (h *History) decodeChunk(chunkIndex int, kinds KindSet, record *Record, visit func()) error {

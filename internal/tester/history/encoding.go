@@ -41,7 +41,7 @@ func readItemCount(r *codec.Reader) int {
 
 func (record *Record) decodeFields(data []byte) error {
 	r := codec.NewReader(data)
-	record.Kind, record.Interval = Kind(r.ReadUint8()), Interval{}
+	record.Kind, record.Interval, record.TransactionID, record.names = Kind(r.ReadUint8()), Interval{}, "", record.names[:0]
 	record.Requests, record.Entries, record.Bounds = record.Requests[:0], record.Entries[:0], record.Bounds[:0]
 	if CallKinds.Contains(record.Kind) {
 		record.Invoked = time.Duration(r.ReadInt())
@@ -55,17 +55,17 @@ func (record *Record) decodeFields(data []byte) error {
 	case KindRead:
 		record.Timestamp = r.ReadUint()
 		r.ReadFlags(&record.OmitsVersions)
-		record.Entries = readEntries(&r, record.Entries, readItemCount(&r))
+		record.Entries = record.readEntries(&r, record.Entries, readItemCount(&r))
 	case KindBounds:
 		record.readBounds(&r)
 	case KindScan:
 		r.ReadFlags(&record.HasMore)
 		record.Prefix, record.StartAfter = r.ReadString(), r.ReadString()
-		record.Entries = readEntries(&r, record.Entries, readItemCount(&r))
+		record.Entries = record.readEntries(&r, record.Entries, readItemCount(&r))
 	case KindInitialRow, KindFinalRow:
-		record.Entries, record.Assets = readEntries(&r, record.Entries, 1), readAssets(&r)
+		record.Entries, record.Assets = record.readEntries(&r, record.Entries, 1), readAssets(&r)
 	case KindBackupRow:
-		record.Timestamp, record.Entries = r.ReadUint(), readEntries(&r, record.Entries, 1)
+		record.Timestamp, record.Entries = r.ReadUint(), record.readEntries(&r, record.Entries, 1)
 	case KindFeedTransaction:
 		record.readFeedTransaction(&r)
 	case KindBackupOutcome:
@@ -78,7 +78,7 @@ func (record *Record) decodeFields(data []byte) error {
 }
 
 func appendAnswer(buffer []byte, transactionID string, outcome *kv.Outcome, isMismatch bool) []byte {
-	buffer = append(codec.AppendBytes(buffer, transactionID), byte(outcome.Status))
+	buffer = append(appendName(buffer, transactionID, ""), byte(outcome.Status))
 	if !outcome.Status.IsFinal() {
 		return append(buffer, byte(outcome.Refusal))
 	}
@@ -89,13 +89,13 @@ func appendAnswer(buffer []byte, transactionID string, outcome *kv.Outcome, isMi
 	}
 	buffer = codec.AppendInt(append(buffer, byte(outcome.Failure.Reason)), int64(outcome.Failure.OperationIndex))
 	if outcome.Failure.Reason.IsHoldReason() {
-		return codec.AppendBytes(buffer, GetHoldKey(outcome.Failure.Key))
+		return appendName(buffer, GetHoldKey(outcome.Failure.Key), transactionID)
 	}
-	return codec.AppendBytes(buffer, outcome.Failure.Key)
+	return appendName(buffer, outcome.Failure.Key, transactionID)
 }
 
 func (record *Record) readAnswer(r *codec.Reader) {
-	record.TransactionID, record.IsMismatch = r.ReadString(), false
+	record.TransactionID, record.IsMismatch = record.readName(r), false
 	outcome := &record.Outcome
 	*outcome = kv.Outcome{Status: kv.Status(r.ReadUint8())}
 	if !outcome.Status.IsFinal() {
@@ -105,7 +105,7 @@ func (record *Record) readAnswer(r *codec.Reader) {
 	r.ReadFlags(&outcome.IsDuplicate, &record.IsMismatch)
 	outcome.Timestamp, outcome.RequestHash = r.ReadUint(), r.ReadFixed()
 	if outcome.Status == kv.StatusRejected {
-		outcome.Failure = kv.Failure{Reason: kv.FailureReason(r.ReadUint8()), OperationIndex: int(r.ReadInt()), Key: r.ReadString()}
+		outcome.Failure = kv.Failure{Reason: kv.FailureReason(r.ReadUint8()), OperationIndex: int(r.ReadInt()), Key: record.readName(r)}
 	}
 }
 
@@ -129,15 +129,15 @@ func (record *Record) readTransaction(r *codec.Reader) {
 	for index := range record.Requests {
 		request := &record.Requests[index]
 		request.Hash = r.ReadUint() ^ record.Outcome.RequestHash
-		request.Reads = readEntries(r, request.Reads, readItemCount(r))
+		request.Reads = record.readEntries(r, request.Reads, readItemCount(r))
 		request.Operations = resizeUncleared(request.Operations, readItemCount(r))
 		for operationIndex := range request.Operations {
-			readOperation(r, &request.Operations[operationIndex])
+			record.readOperation(r, &request.Operations[operationIndex])
 		}
 	}
 }
 
-func appendOperation(buffer []byte, operation *kv.Operation, flags byte) []byte {
+func appendOperation(buffer []byte, transactionID string, operation *kv.Operation, flags byte) []byte {
 	tag, create := byte(operation.Kind)|flags, operation.Kind == kv.OperationAdd && operation.Create
 	if create {
 		tag |= createFlag
@@ -149,7 +149,7 @@ func appendOperation(buffer []byte, operation *kv.Operation, flags byte) []byte 
 	if setsBounds && operation.KeepsMax {
 		tag |= keepsMaxFlag
 	}
-	buffer = codec.AppendBytes(append(buffer, tag), operation.Key)
+	buffer = appendName(append(buffer, tag), operation.Key, transactionID)
 	switch {
 	case operation.Kind == kv.OperationPut:
 		return appendValue(buffer, operation.Value)
@@ -165,10 +165,10 @@ func appendOperation(buffer []byte, operation *kv.Operation, flags byte) []byte 
 	return buffer
 }
 
-func readOperation(r *codec.Reader, operation *Operation) {
+func (record *Record) readOperation(r *codec.Reader, operation *Operation) {
 	tag := r.ReadUint8()
 	*operation = Operation{
-		Kind: kv.OperationKind(tag &^ operationFlags), Key: r.ReadString(),
+		Kind: kv.OperationKind(tag &^ operationFlags), Key: record.readName(r),
 		Create: tag&createFlag != 0, KeepsMin: tag&keepsMinFlag != 0, KeepsMax: tag&keepsMaxFlag != 0, IsReversal: tag&reversalFlag != 0,
 	}
 	switch {
@@ -195,7 +195,7 @@ func appendEntries(buffer []byte, entries []kv.Entry) []byte {
 }
 
 func appendEntry(buffer []byte, key string, row *kv.Row) []byte {
-	buffer = append(codec.AppendBytes(buffer, key), byte(row.Kind))
+	buffer = append(appendName(buffer, key, ""), byte(row.Kind))
 	switch row.Kind {
 	case kv.RowBytes:
 		return appendValue(format.AppendVersion(buffer, row.Version), row.Value)
@@ -206,10 +206,10 @@ func appendEntry(buffer []byte, key string, row *kv.Row) []byte {
 	}
 }
 
-func readEntries(r *codec.Reader, entries []Entry, entryCount int) []Entry {
+func (record *Record) readEntries(r *codec.Reader, entries []Entry, entryCount int) []Entry {
 	entries = resizeUncleared(entries, entryCount)
 	for index := range entries {
-		entries[index].Key = r.ReadString()
+		entries[index].Key = record.readName(r)
 		row := &entries[index].Row
 		*row = Row{Kind: kv.RowKind(r.ReadUint8())}
 		switch row.Kind {

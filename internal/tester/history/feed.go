@@ -43,7 +43,7 @@ func (r *Recorder) RecordFeedBatch(name string, previousCheckpoint uint64, batch
 		maxTimestamp++ // The batch has only a part of the next timestamp.
 	}
 	for _, transaction := range batch.Transactions {
-		buffer := codec.AppendBytes(codec.AppendBytes(r.beginRecord(KindFeedTransaction), name), transaction.TransactionID)
+		buffer := appendName(codec.AppendBytes(r.beginRecord(KindFeedTransaction), name), transaction.TransactionID, "")
 		buffer = codec.AppendUint(buffer, transaction.Timestamp)
 		buffer = codec.AppendInt(codec.AppendInt(buffer, int64(transaction.Timestamp-minTimestamp)), int64(maxTimestamp-transaction.Timestamp))
 		r.storeRecord(codec.AppendList(buffer, transaction.Operations, func(buffer []byte, operation *kv.Operation) []byte {
@@ -54,12 +54,12 @@ func (r *Recorder) RecordFeedBatch(name string, previousCheckpoint uint64, batch
 }
 
 func (record *Record) readFeedTransaction(r *codec.Reader) {
-	record.Delivery.Name, record.TransactionID, record.Timestamp = r.ReadString(), r.ReadString(), r.ReadUint()
+	record.Delivery.Name, record.TransactionID, record.Timestamp = r.ReadString(), record.readName(r), r.ReadUint()
 	record.Delivery.MinTimestamp, record.Delivery.Checkpoint = record.Timestamp-uint64(r.ReadInt()), record.Timestamp+uint64(r.ReadInt())
 	record.Requests = resizeUncleared(record.Requests, 1)
 	request := &record.Requests[0]
 	request.Hash, request.Reads, request.Operations = 0, request.Reads[:0], resizeUncleared(request.Operations, readItemCount(r))
 	for index := range request.Operations {
-		readOperation(r, &request.Operations[index])
+		record.readOperation(r, &request.Operations[index])
 	}
 }

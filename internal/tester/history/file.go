@@ -22,7 +22,7 @@ import (
 // Integers are little-endian.
 const (
 	fileMagic         = "PUCKHIST"
-	formatVersion     = 1
+	formatVersion     = 2
 	frameHeaderBytes  = 8
 	maxGeneratorCount = 1 << 12
 )
@@ -128,7 +128,10 @@ func Decode(data []byte) (*History, error) {
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for chunkIndex, c := range decoded.chunks {
-		group.Go(func() error { return decoded.decodeChunk(chunkIndex, AllKinds, &Record{}, func() { c.recordCount++ }) })
+		group.Go(func() error {
+			var record Record
+			return decoded.decodeChunk(chunkIndex, AllKinds, &record, func() { c.countRecord(record.Kind) })
+		})
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err

@@ -47,7 +47,7 @@ func appendRequestedOperation(buffer []byte, transactionID string, operation *kv
 	if operation.Kind.IsHoldKind() {
 		operation = &kv.Operation{Kind: operation.Kind, Key: GetHoldKey(cmp.Or(operation.Key, transactionID)), Number: operation.Number}
 	}
-	return appendOperation(buffer, operation, 0)
+	return appendOperation(buffer, transactionID, operation, 0)
 }
 
 func (r *Recorder) appendOperations(buffer []byte, transactionID string, operations []kv.Operation) []byte {
@@ -60,10 +60,10 @@ func (r *Recorder) appendOperations(buffer []byte, transactionID string, operati
 	buffer = codec.AppendCount(buffer, count)
 	for index := range operations {
 		if index > 0 && operations[0].Kind == kv.OperationExpireHold {
-			buffer = appendOperation(buffer, &operations[index], reversalFlag)
+			buffer = appendOperation(buffer, transactionID, &operations[index], reversalFlag)
 		} else if buffer = appendRequestedOperation(buffer, transactionID, &operations[index]); operations[index].Kind == kv.OperationReleaseHold {
 			for _, addition := range r.listReversal(operations[index].Key) {
-				buffer = appendOperation(buffer, &addition, reversalFlag)
+				buffer = appendOperation(buffer, transactionID, &addition, reversalFlag)
 			}
 		}
 	}

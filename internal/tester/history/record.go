@@ -112,8 +112,8 @@ type KeyBounds struct {
 	kv.Bounds
 }
 
-// Record is a decoded record. Only the fields of its Kind are set. Strings share the memory of the
-// History, and slices are reused by the next decoding into the same Record.
+// Record is a decoded record. Only the fields of its Kind are set. The next decoding into the same Record
+// reuses its slices and, without a call of RetainStrings, the memory of its strings.
 type Record struct {
 	Kind      Kind
 	Position  Position
@@ -142,4 +142,7 @@ type Record struct {
 
 	Prefix, StartAfter string
 	HasMore            bool
+
+	// names is the memory of the keys and IDs that the history does not store verbatim.
+	names []byte
 }

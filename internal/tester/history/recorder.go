@@ -230,7 +230,7 @@ func (r *Recorder) storeRecord(record []byte) {
 		r.current = r.history.addChunk(slices.Grow(r.takeChunkData(), binary.MaxVarintLen32+len(record)))
 	}
 	r.current.data = codec.AppendBytes(r.current.data, record)
-	r.current.recordCount++
+	r.current.countRecord(Kind(record[0]))
 }
 
 func (r *Recorder) takeChunkData() []byte {
