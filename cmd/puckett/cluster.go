@@ -160,6 +160,9 @@ func newClusterUpCommand() *cobra.Command {
 	var timeout time.Duration
 	command := newHostCommand("up", "Start this host's nodes in the background, and wait until they serve", &options,
 		func(command *cobra.Command, supervisor *cluster.Supervisor, nodes cluster.LocalNodes) error {
+			if err := supervisor.CheckDirectoryIsCurrent(command.Context()); err != nil {
+				return err
+			}
 			ctx, cancel := context.WithTimeout(command.Context(), timeout)
 			defer cancel()
 			if err := supervisor.StartDestinations(ctx, supervisor.GetConfig(), nodes.Destinations); err != nil {

@@ -43,7 +43,7 @@ func newCertificateRenewCommand() *cobra.Command {
 	var expiry time.Time
 	command := newCredentialsCommand("renew DIR", "Renew node.pem, and ca.pem if it would expire earlier; needs ca-key.pem",
 		func(command *cobra.Command, config *clusterfile.Config, _ []string) error {
-			if err := checkIsUnmanaged(command.Context(), config); err != nil {
+			if err := checkDirectoryIsCurrent(command.Context(), config); err != nil {
 				return err
 			}
 			isCAExtended, err := config.RenewNodeCertificate(expiry)

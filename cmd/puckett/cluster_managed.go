@@ -67,7 +67,7 @@ func newClusterAdoptCommand() *cobra.Command {
 
 func newClusterInviteCommand() *cobra.Command {
 	var host catalog.Host
-	var isSpare bool
+	var isSpare, isReinstalled bool
 	command := &cobra.Command{
 		Use:   "invite DIR",
 		Short: "Print the command with which a new machine joins; needs ca-key.pem",
@@ -77,6 +77,8 @@ func newClusterInviteCommand() *cobra.Command {
 			switch {
 			case host.Address == "":
 				return errors.New("--address is required")
+			case isReinstalled:
+				return printReinstallation(command, managed, host.Address)
 			case isSpare && hasZone:
 				return errors.New("a spare has no zone; pass either --spare or --zone")
 			case host.Zone < 0:
@@ -92,6 +94,7 @@ func newClusterInviteCommand() *cobra.Command {
 	flags.StringVar(&host.ListenAddress, "listen-address", "", "IP address to bind, if it differs from --address")
 	flags.IntVar(&host.Zone, "zone", 0, "zone of the machine, 0 to 2 (default: the one with the fewest running hosts)")
 	flags.BoolVar(&isSpare, "spare", false, "keep the machine empty until it replaces a host of any zone")
+	flags.BoolVar(&isReinstalled, "reinstall", false, "the machine is a host of the cluster that has lost its directory; it keeps its zone and its replicas")
 	flags.IntVar(&host.BasePort, "base-port", 0, "first port of its nodes; the 8 ports below are used too (default: that of the first host)")
 	flags.IntVar(&host.MaxNodeCount, "max-nodes", 0, "most nodes that it receives; 0 is unlimited")
 	return command
@@ -106,8 +109,25 @@ func printInvitation(command *cobra.Command, managed *agent.Cluster, host catalo
 	if host.Zone == catalog.NoZone {
 		role = "as a spare"
 	}
-	fmt.Fprintf(command.ErrOrStderr(), "Run this on %s within a day. It admits one machine %s, and gives it the node key.\n", host.Address, role)
-	_, err = fmt.Fprintf(command.OutOrStdout(), "puckett agent /var/lib/puckett --join %s\n", invitation)
+	return printJoinCommand(command, host.Address, role, invitation)
+}
+
+func printReinstallation(command *cobra.Command, managed *agent.Cluster, address string) error {
+	for _, name := range []string{"listen-address", "zone", "spare", "base-port", "max-nodes"} {
+		if command.Flags().Changed(name) {
+			return fmt.Errorf("--%s does not apply to --reinstall, which keeps the host's settings", name)
+		}
+	}
+	invitation, err := managed.InviteReinstalledHost(command.Context(), address)
+	if err != nil {
+		return err
+	}
+	return printJoinCommand(command, address, "in place of the lost directory", invitation)
+}
+
+func printJoinCommand(command *cobra.Command, address, role, invitation string) error {
+	fmt.Fprintf(command.ErrOrStderr(), "Run this on %s within a day. It admits one machine %s, and gives it the node key.\n", address, role)
+	_, err := fmt.Fprintf(command.OutOrStdout(), "puckett agent /var/lib/puckett --join %s\n", invitation)
 	return err
 }
 

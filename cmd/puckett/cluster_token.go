@@ -51,21 +51,21 @@ func openNodeMonitor(ctx context.Context, config *clusterfile.Config) (*monitor.
 	return clusterMonitor, nil
 }
 
-// checkIsUnmanaged is monitor.Monitor.CheckIsUnmanaged for a command whose files the agents would overwrite. Such a
+// checkDirectoryIsCurrent is monitor.Monitor.CheckDirectoryIsCurrent for a command whose files the agents would overwrite. Such a
 // command also repairs credentials, so it continues if they do not load.
-func checkIsUnmanaged(ctx context.Context, config *clusterfile.Config) error {
+func checkDirectoryIsCurrent(ctx context.Context, config *clusterfile.Config) error {
 	credentials, err := config.LoadNodeCredentials(nil)
 	if err != nil {
 		return nil //nolint:nilerr // No node can be asked.
 	}
-	return monitor.New(config, &credentials.Credentials).CheckIsUnmanaged(ctx)
+	return monitor.New(config, &credentials.Credentials).CheckDirectoryIsCurrent(ctx)
 }
 
 func newTokenAddCommand() *cobra.Command {
 	var roleName string
 	command := newCredentialsCommand("add DIR NAME", "Create a token, and print its secret once",
 		func(command *cobra.Command, config *clusterfile.Config, arguments []string) error {
-			if err := checkIsUnmanaged(command.Context(), config); err != nil {
+			if err := checkDirectoryIsCurrent(command.Context(), config); err != nil {
 				return err
 			}
 			secret, err := config.GetTokenDirectory().AddToken(arguments[0], roleName)
@@ -134,6 +134,9 @@ func newTokenRevokeCommand() *cobra.Command {
 		func(command *cobra.Command, config *clusterfile.Config, arguments []string) error {
 			clusterMonitor, err := openNodeMonitor(command.Context(), config)
 			if err != nil {
+				return err
+			}
+			if err := clusterMonitor.CheckDirectoryIsCurrent(command.Context()); err != nil {
 				return err
 			}
 			name, directory := arguments[0], config.GetTokenDirectory()

@@ -97,3 +97,11 @@ func NewPinnedDialTLS(fingerprint string) *tls.Config {
 		},
 	}
 }
+
+// DeleteNodeKey is for a machine that has left its cluster. It keeps a key beside the CA key, with which an operator renews its certificate.
+func (f *Files) DeleteNodeKey() error {
+	if !f.IsSecure() || !isFileAbsent(f.getCredentialPath(caKeyFile)) || isFileAbsent(f.getCredentialPath(nodeKeyFile)) {
+		return nil
+	}
+	return errors.Join(os.Remove(f.getCredentialPath(nodeKeyFile)), fileutil.SyncDirectory(f.CredentialsDirectory))
+}

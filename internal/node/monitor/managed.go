@@ -3,16 +3,21 @@ package monitor
 import (
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 )
 
-// CheckIsUnmanaged fails if a node answers that agents run the cluster. A directory that was copied before the adoption
-// does not show that, and a command that trusted it would bypass the catalog. Nodes answer even while their agents are down.
-func (m *Monitor) CheckIsUnmanaged(ctx context.Context) error {
+// CheckDirectoryIsCurrent fails if a node answers that agents run the cluster, and the cluster directory is a copy from before
+// the adoption. A command that trusted it would bypass the catalog. Nodes answer even while their agents are down.
+func (m *Monitor) CheckDirectoryIsCurrent(ctx context.Context) error {
 	config := m.GetConfig()
+	if _, err := os.Stat(filepath.Join(config.GetDirectory(), clusterfile.CatalogFileName)); err == nil {
+		return nil
+	}
 	group, groupContext := errgroup.WithContext(ctx)
 	for _, node := range config.Nodes {
 		group.Go(func() error {

@@ -18,6 +18,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/puckett-rail/puckett/internal/base/retry"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/net/pki"
@@ -77,13 +79,15 @@ type agent struct {
 	// report is nil unless this agent runs the controller.
 	report   atomic.Pointer[controller.Report]
 	problems problemSet
-	stop     context.CancelCauseFunc
+	// joinLimiter limits the reads of the catalog for secrets that the cached document lacks.
+	joinLimiter *rate.Limiter
+	stop        context.CancelCauseFunc
 }
 
 // Run runs an agent until ctx ends, or until its host has left the cluster. It leaves the nodes running.
 func Run(ctx context.Context, config Config) error {
 	a := &agent{Config: config, processes: processTable{starts: map[processKey]startRecord{}, stopping: map[processKey]bool{}}}
-	a.problems.logger = config.Logger
+	a.problems.logger, a.joinLimiter = config.Logger, rate.NewLimiter(rate.Every(joinRetryInterval), 1)
 	var err error
 	if a.directory, err = newDirectory(config.Directory); err != nil {
 		return err
@@ -108,7 +112,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	if errors.Is(err, errRemoved) {
 		a.Logger.Info("the host has been removed from the cluster, and has no data left")
-		return nil
+		return a.deleteNodeKey()
 	}
 	return err
 }
@@ -148,6 +152,10 @@ func (a *agent) openHost(ctx context.Context) (_ net.Listener, err error) {
 	listener, err := net.Listen("tcp", host.GetAgentListenAddress())
 	if err != nil {
 		return nil, fmt.Errorf("open the agent's port: %w", err)
+	}
+	// An operator's directory, in which an agent fails to start, must not become a host's.
+	if err := a.directory.saveHostID(a.hostID); err != nil {
+		return nil, errors.Join(err, listener.Close())
 	}
 	a.Logger.Info("agent started", "address", host.GetAgentAddress(), "is_adopted", document.IsManaged())
 	return listener, nil

@@ -23,6 +23,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/ops/catalog"
 	"github.com/puckett-rail/puckett/internal/ops/cluster"
 	"github.com/puckett-rail/puckett/internal/ops/controller"
+	"github.com/puckett-rail/puckett/kv"
 )
 
 // The paths of an agent. A document is in the form of catalog.Document.Encode.
@@ -42,7 +43,7 @@ const (
 const (
 	// readTimeout limits a request, so that a caller without credentials cannot keep a connection.
 	readTimeout = 10 * time.Second
-	// storeTimeout limits a call of the catalog on behalf of a command.
+	// storeTimeout limits a call of the catalog on behalf of a command, which then repeats it.
 	storeTimeout = 5 * time.Second
 	// maxSmallRequestBytes limits every request but those with a document.
 	maxSmallRequestBytes = 4 << 10
@@ -82,7 +83,7 @@ func (a *agent) listRoutes() []route {
 		{"GET " + cachePath, wire.RoleAdmin, 0, encodeResult(a.getCachedDocument)},
 		{"PUT " + cachePath, wire.RoleAdmin, catalog.MaxEncodedBytes, decodeArgument(a.requireNodeKey(func(_ context.Context, document *catalog.Document) error { return a.applyDocument(document) }))},
 		{"GET " + catalogPath, wire.RoleAdmin, 0, encodeResult(a.Load)},
-		{"PUT " + catalogPath, wire.RoleAdmin, catalog.MaxEncodedBytes, decodeArgument(a.changeCatalog)},
+		{"PUT " + catalogPath, wire.RoleAdmin, catalog.MaxEncodedBytes + maxSmallRequestBytes, a.serveChange},
 		{"POST " + preparePath, wire.RoleAdmin, catalog.MaxEncodedBytes, decodeArgument(a.requireNodeKey(a.prepareCatalog))},
 		{"POST " + joinPath, wire.RoleNone, maxSmallRequestBytes, a.admitHost},
 		{"POST " + restartPath, wire.RoleAdmin, maxSmallRequestBytes, func(ctx context.Context, body []byte) ([]byte, error) {
@@ -166,6 +167,8 @@ func (r *route) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		http.Error(writer, err.Error(), http.StatusConflict)
 	case errors.Is(err, catalog.ErrInvalidInvitation), errors.Is(err, errNeedsNodeKey):
 		http.Error(writer, err.Error(), http.StatusForbidden)
+	case errors.Is(err, kv.ErrInvalid):
+		http.Error(writer, err.Error(), http.StatusUnprocessableEntity)
 	case err != nil:
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 	default:

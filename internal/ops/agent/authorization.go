@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -32,17 +33,36 @@ func (a *agent) requireNodeKey(command func(context.Context, *catalog.Document) 
 	}
 }
 
-// changeCatalog is CompareAndSwap on behalf of the caller of a request.
-func (a *agent) changeCatalog(ctx context.Context, next *catalog.Document) error {
-	if a.hasFullAccess(ctx) {
-		return a.CompareAndSwap(ctx, next)
+// changeRequest has the arguments of catalog.ClusterStore.SwapOnce.
+type changeRequest struct {
+	TransactionID string          `json:"transaction_id"`
+	Document      json.RawMessage `json:"document"`
+}
+
+func (a *agent) serveChange(ctx context.Context, body []byte) ([]byte, error) {
+	var request changeRequest
+	if err := json.Unmarshal(body, &request); err != nil {
+		return nil, err
 	}
-	previous, err := a.Load(ctx)
+	return decodeArgument(func(ctx context.Context, next *catalog.Document) error {
+		return a.changeCatalog(ctx, request.TransactionID, next)
+	})(ctx, request.Document)
+}
+
+// changeCatalog is catalog.ClusterStore.SwapOnce on behalf of the caller of a request.
+func (a *agent) changeCatalog(ctx context.Context, transactionID string, next *catalog.Document) error {
+	current := a.current.Load()
+	if current == nil {
+		return errNotAdopted
+	} else if a.hasFullAccess(ctx) {
+		return current.store.SwapOnce(ctx, transactionID, next)
+	}
+	previous, err := current.store.Load(ctx)
 	switch {
 	case err != nil:
 		return err
 	case previous.Version != next.Version:
-		return catalog.ErrConflict
+		return current.store.ResolveConflict(ctx, transactionID)
 	case previous.Certificates != next.Certificates || !slices.Equal(previous.Invitations, next.Invitations):
 		return fmt.Errorf("change the certificates or invitations: %w", errNeedsNodeKey)
 	}
@@ -52,7 +72,7 @@ func (a *agent) changeCatalog(ctx context.Context, next *catalog.Document) error
 			return fmt.Errorf("add the directory %q: %w", path.directory, errNeedsNodeKey)
 		}
 	}
-	return a.CompareAndSwap(ctx, next)
+	return current.store.SwapOnce(ctx, transactionID, next)
 }
 
 // hostPath is a directory that a document names on a host. field distinguishes its uses.

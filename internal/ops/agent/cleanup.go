@@ -55,6 +55,9 @@ func (a *agent) deleteInstance(ctx context.Context, current *view, id catalog.Re
 	if instance := &config.Nodes[id.Address]; instance.Host == a.address && instance.DataDirectory == path {
 		return false, fmt.Errorf("%s is also the directory of the current node %v", path, id)
 	}
+	if err := node.CheckFormerDirectory(config, id.Address, former.Generation, current.GetDataPath(id, former)); err != nil {
+		return false, err
+	}
 	// A node that another program has started has no PID file, but holds this lock.
 	unlock, err := fileutil.LockFile(path, os.O_RDONLY, syscall.LOCK_EX|syscall.LOCK_NB)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -80,6 +83,18 @@ func (a *agent) deleteInstance(ctx context.Context, current *view, id catalog.Re
 	}
 	a.Logger.Info("deleted the data of a former node", "node", id.String(), "generation", former.Generation, "directory", path)
 	return true, cluster.RemoveInstanceFiles(config, id.Address, former.Generation)
+}
+
+// deleteNodeKey takes the full access from a host that has been removed. Credentials outside the directory may serve other programs.
+func (a *agent) deleteNodeKey() error {
+	config, err := clusterfile.Load(string(a.directory))
+	if err != nil {
+		return err
+	}
+	if path, err := filepath.Rel(string(a.directory), config.CredentialsDirectory); err == nil && filepath.IsLocal(path) {
+		return config.DeleteNodeKey()
+	}
+	return nil
 }
 
 // deleteEarlierCatalogs stops and deletes each catalog that a recovery has replaced.

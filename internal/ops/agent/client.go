@@ -13,6 +13,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/node/admin"
 	"github.com/puckett-rail/puckett/internal/ops/catalog"
 	"github.com/puckett-rail/puckett/internal/ops/controller"
+	"github.com/puckett-rail/puckett/kv"
 )
 
 // Client calls the agents of one cluster. It sets no timeout: give each context a deadline.
@@ -56,6 +57,8 @@ func (c *Client) sendRequest(ctx context.Context, address, method, path string, 
 		return nil, catalog.ErrConflict
 	case response.StatusCode == http.StatusForbidden:
 		return nil, fmt.Errorf("%w: agent %s: %s", admin.ErrDenied, address, bytes.TrimSpace(content))
+	case response.StatusCode == http.StatusUnprocessableEntity:
+		return nil, fmt.Errorf("%w: agent %s: %s", kv.ErrInvalid, address, bytes.TrimSpace(content))
 	case response.StatusCode != http.StatusOK:
 		return nil, fmt.Errorf("agent %s: %s", address, bytes.TrimSpace(content))
 	}

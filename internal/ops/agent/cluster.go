@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -11,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/puckett-rail/puckett/client"
 	"github.com/puckett-rail/puckett/internal/base/retry"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/node/admin"
@@ -18,6 +20,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/ops/catalog"
 	"github.com/puckett-rail/puckett/internal/ops/cluster"
 	"github.com/puckett-rail/puckett/internal/ops/controller"
+	"github.com/puckett-rail/puckett/kv"
 )
 
 const (
@@ -26,7 +29,9 @@ const (
 	// syncTimeout limits a call for which an agent syncs files.
 	syncTimeout = time.Minute
 	// loadTimeout is how long a command waits for the catalog to have a leader.
-	loadTimeout      = 15 * time.Second
+	loadTimeout = 15 * time.Second
+	// changeTimeout is how long a command tries to learn the outcome of its change.
+	changeTimeout    = 2 * time.Minute
 	waitPollInterval = 250 * time.Millisecond
 )
 
@@ -141,15 +146,40 @@ func (c *Cluster) rememberDocument(document *catalog.Document) error {
 	return nil
 }
 
-// CompareAndSwap implements catalog.Store. It follows a Load.
+// CompareAndSwap implements catalog.Store. It follows a Load. It repeats the change under one transaction ID, through
+// any agent that reaches the catalog, until it knows the outcome or changeTimeout has passed.
 func (c *Cluster) CompareAndSwap(ctx context.Context, next *catalog.Document) error {
 	if err := catalog.ValidateChange(c.known, next); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, 2*storeTimeout)
+	content, err := next.Encode()
+	if err == nil {
+		content, err = json.Marshal(changeRequest{TransactionID: client.NewTransactionID(), Document: content})
+	}
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
-	if err := c.client.sendDocument(ctx, &c.source, http.MethodPut, catalogPath, next); err != nil {
+	isFinal := func(err error) bool {
+		return err == nil || errors.Is(err, catalog.ErrConflict) || errors.Is(err, kv.ErrInvalid)
+	}
+	err = retry.RunUntilSuccess(ctx, waitPollInterval, func() error {
+		callContext, cancel := context.WithTimeout(ctx, 2*storeTimeout)
+		defer cancel()
+		_, err := c.client.sendRequest(callContext, c.source.GetAgentAddress(), http.MethodPut, catalogPath, content)
+		if isFinal(err) || errors.Is(err, admin.ErrDenied) {
+			return retry.MarkPermanent(err)
+		}
+		raceContext, cancel := context.WithTimeout(ctx, 2*storeTimeout)
+		defer cancel()
+		_, _ = c.raceAgents(raceContext) // Without an answer, the source stays.
+		return err
+	})
+	if !isFinal(err) {
 		return fmt.Errorf("the change may not have taken effect: %w", err)
+	} else if err != nil {
+		return err
 	}
 	next.Version.Revision++
 	return c.rememberDocument(next.Clone())

@@ -65,7 +65,19 @@ type hostRecord struct {
 	HostID catalog.HostID `json:"host_id"`
 }
 
-// loadHostID returns the ID of the directory, which it makes durable before any other process learns of it.
+// saveHostID must precede any message with the ID.
+func (d directory) saveHostID(id catalog.HostID) error {
+	if saved, err := d.loadHostID(); err == nil && saved == id {
+		return nil
+	}
+	content, err := json.Marshal(hostRecord{HostID: id})
+	if err != nil {
+		return err
+	}
+	return fileutil.WriteFile(d.getPath(hostFileName), content, fileMode)
+}
+
+// loadHostID returns the ID of the directory, or a new one if it has none.
 func (d directory) loadHostID() (catalog.HostID, error) {
 	path := d.getPath(hostFileName)
 	content, err := os.ReadFile(path)
@@ -73,9 +85,7 @@ func (d directory) loadHostID() (catalog.HostID, error) {
 	if errors.Is(err, fs.ErrNotExist) && d.hasFile(documentFileName) {
 		return "", fmt.Errorf("%s has %s but no %s, so it is no host's directory; a new host needs an empty one, and 'cluster invite'", d, documentFileName, hostFileName)
 	} else if errors.Is(err, fs.ErrNotExist) {
-		if content, err = json.Marshal(hostRecord{HostID: catalog.HostID(rand.Text())}); err == nil {
-			err = fileutil.WriteFile(path, content, fileMode)
-		}
+		return catalog.HostID(rand.Text()), nil
 	}
 	var record hostRecord
 	if err == nil {

@@ -318,7 +318,7 @@ func (c *testCluster) startWriter() (verifyKeys func(allowsFailures bool)) {
 		key, start := "key-"+strconv.Itoa(index), time.Now()
 		if outcome, err := store.Commit(c.t.Context(), key, kv.Put(key, []byte(key))); err == nil && outcome.Status == kv.StatusCommitted {
 			keys = append(keys, key)
-		} else {
+		} else if failure == nil {
 			failure = errors.Join(fmt.Errorf("the put of %s at %s took %v, and has the outcome %+v", key, start.Format(time.StampMilli), time.Since(start), outcome), err)
 		}
 	}
@@ -336,7 +336,7 @@ func (c *testCluster) startWriter() (verifyKeys func(allowsFailures bool)) {
 		c.t.Helper()
 		stopWriter()
 		if writer.Wait(); len(keys) <= initialKeyCount || failure != nil && !allowsFailures {
-			c.t.Fatalf("%d keys were written, and the last failure is %v", len(keys), failure)
+			c.t.Fatalf("%d keys were written, and the first failure is %v", len(keys), failure)
 		}
 		for batch := range slices.Chunk(keys, 100) {
 			result, err := store.Read(c.t.Context(), batch...)

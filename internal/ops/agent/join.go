@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -51,17 +52,46 @@ type joinRequest struct {
 }
 
 type joinResponse struct {
+	// HostID differs from that of the request on a reinstalled machine.
+	HostID   catalog.HostID  `json:"host_id"`
 	Document json.RawMessage `json:"document"`
 	NodeKey  string          `json:"node_key,omitempty"`
 }
 
 // Invite returns the text with which one machine can join as host, within a day. If host has no BasePort, it gets that of the
 // first host. With selectsZone it gets the zone with the fewest running agents. A cluster with TLS needs the CA key.
-func (c *Cluster) Invite(ctx context.Context, host *catalog.Host, selectsZone bool) (text string, err error) {
-	result := invitation{Address: host.Address}
-	host.DataDirectory = clusterfile.DefaultDataDirectory
-	if c.config.IsSecure() {
+func (c *Cluster) Invite(ctx context.Context, host *catalog.Host, selectsZone bool) (text string, _ error) {
+	if host.DataDirectory = clusterfile.DefaultDataDirectory; c.config.IsSecure() {
 		host.CredentialsDirectory = pki.DefaultDirectoryName
+	}
+	return c.createInvitation(ctx, host.Address, func(document *catalog.Document, upHosts []catalog.Host, now time.Time) (string, error) {
+		if _, err := document.GetHostByAddress(host.Address); err == nil {
+			return "", fmt.Errorf("host %q is already in the cluster; if the machine has lost its directory, pass --reinstall", host.Address)
+		}
+		if host.BasePort = cmp.Or(host.BasePort, document.Hosts[0].BasePort); selectsZone {
+			host.Zone = document.FindInvitedZone(upHosts, host.Address, now)
+		}
+		return document.AddInvitation(*host, now, now.Add(invitationLifetime))
+	})
+}
+
+// InviteReinstalledHost is Invite for an empty machine that continues as the host at address.
+func (c *Cluster) InviteReinstalledHost(ctx context.Context, address string) (text string, _ error) {
+	return c.createInvitation(ctx, address, func(document *catalog.Document, upHosts []catalog.Host, now time.Time) (string, error) {
+		host, err := document.GetHostByAddress(address)
+		if err != nil {
+			return "", err
+		} else if slices.Contains(upHosts, *host) {
+			return "", fmt.Errorf("the agent of %s still answers, so that machine needs no invitation", address)
+		}
+		return document.AddReinstallation(*host, now, now.Add(invitationLifetime)), nil
+	})
+}
+
+// createInvitation stores the change of addInvitation, which returns the secret. upHosts have an agent that answers.
+func (c *Cluster) createInvitation(ctx context.Context, address string, addInvitation func(document *catalog.Document, upHosts []catalog.Host, now time.Time) (string, error)) (text string, err error) {
+	result := invitation{Address: address}
+	if c.config.IsSecure() {
 		if result.Fingerprint, err = c.config.GetNodeKeyFingerprint(); err != nil {
 			return "", err
 		}
@@ -77,11 +107,7 @@ func (c *Cluster) Invite(ctx context.Context, host *catalog.Host, selectsZone bo
 		if len(upHosts) == 0 {
 			return errors.New("no agent answers")
 		}
-		now := time.Now()
-		if host.BasePort = cmp.Or(host.BasePort, document.Hosts[0].BasePort); selectsZone {
-			host.Zone = document.FindInvitedZone(upHosts, host.Address, now)
-		}
-		if result.Secret, err = document.AddInvitation(*host, now, now.Add(invitationLifetime)); err != nil || !c.config.IsSecure() {
+		if result.Secret, err = addInvitation(document, upHosts, time.Now()); err != nil || !c.config.IsSecure() {
 			return err
 		}
 		return c.issueCertificates(document, (*pki.Files).IssueNodeCertificate)
@@ -102,14 +128,17 @@ func (a *agent) admitHost(ctx context.Context, body []byte) ([]byte, error) {
 	if err := json.Unmarshal(body, &request); err != nil {
 		return nil, fmt.Errorf("%w: %w", catalog.ErrInvalidInvitation, err)
 	}
+	if current := a.current.Load(); current != nil && current.FindInvitation(request.Secret) == nil && !a.joinLimiter.Allow() {
+		return nil, errors.New("the agent does not know the invitation yet")
+	}
 	document, err := catalog.Update(ctx, a, func(document *catalog.Document) error {
 		return document.RedeemInvitation(request.Secret, request.HostID, time.Now())
 	})
 	if err != nil {
 		return nil, err
 	}
-	a.Logger.Info("admitted a host", "address", document.FindHost(request.HostID).Address)
-	var response joinResponse
+	response := joinResponse{HostID: document.FindInvitation(request.Secret).GetHostID()}
+	a.Logger.Info("admitted a host", "address", document.FindHost(response.HostID).Address)
 	if response.Document, err = document.Encode(); err == nil && a.files.IsSecure() {
 		response.NodeKey, err = a.files.ReadNodeKey()
 	}
@@ -130,11 +159,17 @@ func (a *agent) joinCluster(ctx context.Context) (*catalog.Document, error) {
 	case a.Host != parsed.Address && (a.Host != "" || !node.IsLocalHost(parsed.Address)):
 		return nil, fmt.Errorf("the invitation is for %s, which is not an address of this machine; if this is that host, pass --host", parsed.Address)
 	}
+	if err := a.directory.saveHostID(a.hostID); err != nil {
+		return nil, err
+	}
 	var response joinResponse
 	if err := retry.RunUntilSuccess(ctx, joinRetryInterval, func() error { return a.requestAdmission(ctx, &parsed, &response) }); err != nil {
 		return nil, fmt.Errorf("join the cluster: %w", err)
 	}
 	document, err := catalog.Decode(response.Document)
+	if a.hostID = response.HostID; err == nil {
+		err = a.directory.saveHostID(a.hostID)
+	}
 	if err != nil {
 		return nil, err
 	}

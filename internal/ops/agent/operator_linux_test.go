@@ -51,7 +51,13 @@ func TestCopyFromBeforeTheAdoptionCannotBypassTheCatalog(t *testing.T) {
 	outdated.expectFailure(expectedText, "cancel-moves")
 	outdated.expectFailure(expectedText, "token add", "reports", "--role", "read")
 	outdated.expectFailure(expectedText, "certificate renew")
+	outdated.expectFailure(expectedText, "token revoke", "read")
+	outdated.expectFailure(expectedText, "token revoke", "read", "--local")
+	outdated.expectFailure(expectedText, "force-rejoin", "0.0", "--accept-data-loss")
+	outdated.expectFailure(expectedText, "restart", "--host", "127.0.0.3")
 	c.machines[2].losePower()
+	t.Cleanup(func() { requireNoError(t, killNodes(outdated.directory)) })
+	outdated.expectFailure(expectedText, "up", "--host", "127.0.0.3")
 	outdated.expectFailure(expectedText, "replace-host", "127.0.0.3", "127.0.0.4", "--accept-data-loss")
 	c.machines[0].startAgent()
 	c.waitUntil(func() error {
@@ -108,7 +114,8 @@ func TestConcurrentAdoptionsCreateOneCatalog(t *testing.T) {
 			if err != nil {
 				return err
 			}
-			return connection.Close()
+			_, err = os.Stat(filepath.Join(m.directory, "host.json"))
+			return errors.Join(err, connection.Close())
 		})
 	}
 	// Concurrent commands could each reach another agent first. So none gets a document before that with the lowest ID has it.
@@ -217,21 +224,20 @@ func TestAdminTokenCannotReachTheNodeKeyOrOtherDirectories(t *testing.T) {
 	}
 }
 
-// TestReinstalledMachineKeepsItsAddress follows the manual.
 func TestReinstalledMachineKeepsItsAddress(t *testing.T) {
 	c := startManagedCluster(t, 1, 3, "--tls")
-	verifyKeys, source, lost := c.startWriter(), c.machines[0], c.machines[2]
+	verifyKeys, lost := c.startWriter(), c.machines[2]
 	c.waitForLayout(1, 1, 1)
+	c.expectFailure("still answers", "invite", "--address", lost.address, "--reinstall")
+	c.expectFailure("is not in the cluster", "invite", "--address", "127.0.0.9", "--reinstall")
 	lost.losePower()
 	requireNoError(t, os.RemoveAll(lost.directory))
-	host, err := c.loadDocument().GetHostByAddress(lost.address)
-	requireNoError(t, err)
-	content, err := source.loadCachedDocument().Encode()
-	requireNoError(t, errors.Join(err,
-		os.CopyFS(filepath.Join(lost.directory, "credentials"), os.DirFS(filepath.Join(source.directory, "credentials"))),
-		os.WriteFile(filepath.Join(lost.directory, clusterfile.CatalogFileName), content, 0o600),
-		os.WriteFile(filepath.Join(lost.directory, "host.json"), fmt.Appendf(nil, `{"host_id": %q}`, host.ID), 0o600)))
-	lost.startAgent()
+	c.expectFailure("pass --reinstall", "invite", "--address", lost.address)
+	c.expectFailure("--zone does not apply", "invite", "--address", lost.address, "--reinstall", "--zone", "1")
+	words := strings.Fields(c.requireCommand("invite", "--address", lost.address, "--reinstall"))
+	lost.startAgent("--join", words[len(words)-1])
 	c.waitForLayout(1, 1, 1)
 	verifyKeys(false)
+	_, err := runPuckett(t, "agent", filepath.Join(t.TempDir(), "second"), "--host", lost.address, "--join", words[len(words)-1])
+	expectError(t, err, "was used by another machine")
 }

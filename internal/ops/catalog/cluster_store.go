@@ -47,18 +47,38 @@ func (s ClusterStore) readRow(ctx context.Context) (*Document, kv.Version, error
 
 // CompareAndSwap implements Store.
 func (s ClusterStore) CompareAndSwap(ctx context.Context, next *Document) error {
+	return s.SwapOnce(ctx, client.NewTransactionID(), next)
+}
+
+// SwapOnce is CompareAndSwap as the transaction with transactionID. After an unknown outcome, a call with the same
+// arguments on any client returns that of the first, or makes the change.
+func (s ClusterStore) SwapOnce(ctx context.Context, transactionID string, next *Document) error {
 	current, rowVersion, err := s.readRow(ctx)
 	if err != nil {
 		return err
 	}
 	stored, err := prepareSwap(current, next)
-	if err != nil {
-		return err
+	if errors.Is(err, ErrConflict) {
+		err = s.ResolveConflict(ctx, transactionID)
+	} else if err == nil {
+		err = s.writeRow(ctx, transactionID, kv.CheckVersion(documentKey, rowVersion), stored)
 	}
-	if err = s.writeRow(ctx, kv.CheckVersion(documentKey, rowVersion), stored); err == nil {
-		next.Version = stored.Version
+	if err == nil {
+		next.Version.Revision++
 	}
 	return err
+}
+
+// ResolveConflict is for a caller that has read a later version than that from which the change with transactionID started. It
+// returns nil if that change was stored, and otherwise ErrConflict: a delayed attempt would fail its version check.
+func (s ClusterStore) ResolveConflict(ctx context.Context, transactionID string) error {
+	outcome, err := s.Client.GetOutcome(ctx, transactionID)
+	if err != nil {
+		return fmt.Errorf("read the outcome of a change of the catalog: %w", err)
+	} else if outcome.Status != kv.StatusCommitted {
+		return ErrConflict
+	}
+	return nil
 }
 
 // Create stores the first document. It fails with ErrConflict if there is one.
@@ -66,7 +86,7 @@ func (s ClusterStore) Create(ctx context.Context, initial *Document) error {
 	if err := initial.Validate(); err != nil {
 		return err
 	}
-	return s.writeRow(ctx, kv.CheckAbsent(documentKey), initial)
+	return s.writeRow(ctx, client.NewTransactionID(), kv.CheckAbsent(documentKey), initial)
 }
 
 func compressDocument(document *Document) ([]byte, error) {
@@ -78,12 +98,12 @@ func compressDocument(document *Document) ([]byte, error) {
 	return compressed.Bytes(), err
 }
 
-func (s ClusterStore) writeRow(ctx context.Context, guard kv.Operation, document *Document) error {
+func (s ClusterStore) writeRow(ctx context.Context, transactionID string, guard kv.Operation, document *Document) error {
 	value, err := compressDocument(document)
 	if err != nil {
 		return err
 	}
-	switch outcome, err := s.Client.Commit(ctx, client.NewTransactionID(), guard, kv.Put(documentKey, value)); {
+	switch outcome, err := s.Client.Commit(ctx, transactionID, guard, kv.Put(documentKey, value)); {
 	case err != nil:
 		return fmt.Errorf("write the catalog: %w", err)
 	case outcome.Status == kv.StatusRejected:

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
@@ -20,6 +21,8 @@ type Invitation struct {
 	Expiry time.Time `json:"expiry"`
 	// Host is the host to add. Its ID is empty until a machine has used the invitation.
 	Host Host `json:"host"`
+	// ReinstalledID, if it is set, is the existing host whose ID the machine takes. Its nodes start empty, as after a lost disk.
+	ReinstalledID HostID `json:"reinstalled_id,omitempty"`
 }
 
 func computeDigest(secret string) string {
@@ -37,30 +40,57 @@ func (d *Document) AddInvitation(host Host, now, expiry time.Time) (secret strin
 	if err := dryRun.Validate(); err != nil {
 		return "", err
 	}
-	secret, host.ID = rand.Text(), ""
-	d.Invitations = slices.DeleteFunc(d.Invitations, func(earlier Invitation) bool {
-		return earlier.Host.Address == host.Address || now.After(earlier.Expiry)
-	})
-	d.Invitations = append(d.Invitations, Invitation{Digest: computeDigest(secret), Expiry: expiry.UTC(), Host: host})
-	return secret, nil
+	return d.appendInvitation(Invitation{Expiry: expiry, Host: host}, now), nil
 }
 
-// RedeemInvitation adds the host of the invitation with secret, as hostID. A repeated call with the same hostID changes nothing.
-func (d *Document) RedeemInvitation(secret string, hostID HostID, now time.Time) error {
+// AddReinstallation is AddInvitation for an empty machine that continues as host, which is in the cluster.
+func (d *Document) AddReinstallation(host Host, now, expiry time.Time) (secret string) {
+	return d.appendInvitation(Invitation{Expiry: expiry, Host: host, ReinstalledID: host.ID}, now)
+}
+
+func (d *Document) appendInvitation(invitation Invitation, now time.Time) (secret string) {
+	secret = rand.Text()
+	invitation.Digest, invitation.Expiry, invitation.Host.ID = computeDigest(secret), invitation.Expiry.UTC(), ""
+	d.Invitations = slices.DeleteFunc(d.Invitations, func(earlier Invitation) bool {
+		return earlier.Host.Address == invitation.Host.Address || now.After(earlier.Expiry)
+	})
+	d.Invitations = append(d.Invitations, invitation)
+	return secret
+}
+
+// FindInvitation returns the invitation with secret, or nil.
+func (d *Document) FindInvitation(secret string) *Invitation {
 	digest := computeDigest(secret)
-	index := slices.IndexFunc(d.Invitations, func(invitation Invitation) bool { return invitation.Digest == digest })
-	if index < 0 || now.After(d.Invitations[index].Expiry) {
+	if index := slices.IndexFunc(d.Invitations, func(invitation Invitation) bool { return invitation.Digest == digest }); index >= 0 {
+		return &d.Invitations[index]
+	}
+	return nil
+}
+
+// GetHostID returns the ID of the admitted host.
+func (i *Invitation) GetHostID() HostID { return cmp.Or(i.ReinstalledID, i.Host.ID) }
+
+// RedeemInvitation admits the machine with hostID, and adds it unless it is reinstalled. A repeated call with the same
+// hostID, or with the result of Invitation.GetHostID, changes nothing.
+func (d *Document) RedeemInvitation(secret string, hostID HostID, now time.Time) error {
+	invitation := d.FindInvitation(secret)
+	if invitation == nil || now.After(invitation.Expiry) {
 		return ErrInvalidInvitation
 	}
-	switch host := &d.Invitations[index].Host; {
+	switch host := &invitation.Host; {
 	case hostID == "":
 		return fmt.Errorf("%w: the host ID is empty", ErrInvalidInvitation)
+	case host.ID == "" && invitation.ReinstalledID != "":
+		host.ID = hostID
 	case host.ID == "":
 		host.ID = hostID
 		if err := d.AddHost(*host); err != nil {
 			return fmt.Errorf("%w: %w", ErrInvalidInvitation, err)
 		}
-	case host.ID != hostID || d.FindHost(hostID) == nil:
+	case host.ID != hostID && invitation.ReinstalledID != hostID:
+		return ErrInvalidInvitation
+	}
+	if d.FindHost(invitation.GetHostID()) == nil {
 		return ErrInvalidInvitation
 	}
 	return nil

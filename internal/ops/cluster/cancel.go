@@ -28,7 +28,7 @@ func (s *Supervisor) CancelMoves(ctx context.Context) (cancelledCount int, unrea
 	}
 	defer unlock()
 	s.RefreshPlacement(ctx)
-	if err := s.CheckIsUnmanaged(ctx); err != nil {
+	if err := s.CheckDirectoryIsCurrent(ctx); err != nil {
 		return 0, nil, err
 	}
 	config := s.GetConfig()

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -26,7 +27,7 @@ func (s *Supervisor) ForceRejoin(ctx context.Context, node wire.Address) (result
 		return result, lockErr
 	}
 	s.RefreshPlacement(ctx)
-	if err := s.CheckListening(ctx, node); err != nil {
+	if err := cmp.Or(s.CheckDirectoryIsCurrent(ctx), s.CheckListening(ctx, node)); err != nil {
 		return result, err
 	}
 	if err := s.GetClient(node).ForceRejoin(ctx); err != nil {

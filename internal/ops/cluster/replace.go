@@ -46,7 +46,7 @@ func (s *Supervisor) ReplaceHost(ctx context.Context, replacement Replacement) (
 	}
 	defer unlockClusterFile()
 	s.RefreshPlacement(ctx)
-	if err := s.CheckIsUnmanaged(ctx); err != nil {
+	if err := s.CheckDirectoryIsCurrent(ctx); err != nil {
 		return nil, err
 	}
 	if _, err := s.GetConfig().ReplaceHost(replacement.OldHost, replacement.NewHost); err != nil {

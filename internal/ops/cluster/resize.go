@@ -151,7 +151,7 @@ func (s *Supervisor) lockForResize() (unlock func(), err error) {
 // planResize returns the saved plan of resize, without the moves that are complete.
 func (s *Supervisor) planResize(ctx context.Context, resize clusterfile.Resize, basePort int) (*clusterfile.Config, error) {
 	s.RefreshPlacement(ctx)
-	if err := s.CheckIsUnmanaged(ctx); err != nil {
+	if err := s.CheckDirectoryIsCurrent(ctx); err != nil {
 		return nil, err
 	}
 	config := s.GetConfig()

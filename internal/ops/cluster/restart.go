@@ -32,6 +32,9 @@ func (s *Supervisor) RestartRolling(ctx context.Context, nodes []wire.Address, o
 		return err
 	}
 	defer unlock()
+	if err := s.CheckDirectoryIsCurrent(ctx); err != nil {
+		return err
+	}
 	if len(s.FilterRunning(nodes, true)) == 0 {
 		return fmt.Errorf("none of the %d nodes is running under 'puckett cluster up'; use that command to start them", len(nodes))
 	}
