@@ -30,6 +30,7 @@ func getOperationSyntaxes() []operationSyntax {
 		{"put KEY VALUE", func(key string, arguments []string) (kv.Operation, error) {
 			return kv.Put(key, []byte(arguments[0])), nil
 		}},
+		{"put_zeros KEY BYTE_COUNT", buildPutZeros},
 		{"put_counter KEY VALUE MIN MAX", newBoundedCounterBuilder(kv.PutCounter)},
 		{"set_counter KEY VALUE", newIntegerBuilder("VALUE", kv.SetCounter)},
 		{"set_bounds KEY MIN MAX", func(key string, arguments []string) (kv.Operation, error) {
@@ -38,6 +39,10 @@ func getOperationSyntaxes() []operationSyntax {
 		}},
 		{"add KEY DELTA", newIntegerBuilder("DELTA", kv.Add)},
 		{"add_or_create KEY DELTA MIN MAX", newBoundedCounterBuilder(kv.AddOrCreate)},
+		{"add_first KEYS DELTA", buildAddFirst},
+		{"claim_bits KEYS UNIT_BITS MASK COUNT GROUP_SIZE", buildClaimBits},
+		{"claim_units KEY UNIT_BITS MASK UNITS", newExactBitsBuilder(kv.ClaimUnits)},
+		{"release_bits KEY UNIT_BITS MASK UNITS", newExactBitsBuilder(kv.ReleaseBits)},
 		{"delete KEY", newKeyBuilder(kv.Delete)},
 		{"check_exists KEY", newKeyBuilder(kv.CheckExists)},
 		{"check_absent KEY", newKeyBuilder(kv.CheckAbsent)},
@@ -95,12 +100,13 @@ func newCommitCommand() *cobra.Command {
 		func(_ *cobra.Command, _ *client.Client, tokens []string) ([]kv.Operation, error) {
 			return parseOperations(tokens)
 		})
-	lines := []string{command.Short + ".\n\nput and put_counter replace a row whole; set_counter keeps a counter's bounds.\nMAX may be 'none'. hold reverses the transaction's additions after TIMEOUT, such as 10m,\nunless another one extends, confirms or releases it by its ID. The operations are:\n"}
+	lines := []string{command.Short + ".\n\nput and put_counter replace a row whole; set_counter keeps a counter's bounds.\nMAX may be 'none'. hold reverses the transaction's additions and claims after TIMEOUT, such as 10m,\nunless another one extends, confirms or releases it by its ID. The operations are:\n"}
 	for _, syntax := range getOperationSyntaxes() {
 		lines = append(lines, "  "+syntax.usage)
 	}
-	command.Long = strings.Join(lines, "\n")
+	command.Long = strings.Join(append(lines, selectionHelp), "\n")
 	command.Example = "  puckett commit --id order-17 add s/12/3 -2 add w/alice -5000 put 'order/{order-17}' '2 seats'\n" +
+		"  puckett commit --id order-19 claim_bits 'coach/{t7}/1,coach/{t7}/2' 16 0b1110 2 4 add w/alice -5000\n" +
 		"  puckett commit --id cart-18 add s/12/3 -2 hold 10m\n" +
 		"  puckett commit --id order-18 confirm_hold cart-18 add w/alice -5000"
 	return command
@@ -119,10 +125,13 @@ func parseOperations(tokens []string) (operations []kv.Operation, err error) {
 			return nil, fmt.Errorf("operations[%d]: %d arguments, expected '%s'", len(operations), len(tokens)-1, syntax.usage)
 		}
 		operation, err := syntax.build(tokens[1], tokens[2:tokenCount])
+		if err == nil {
+			tokens, err = parseModifiers(&operation, tokens[tokenCount:])
+		}
 		if err != nil {
 			return nil, fmt.Errorf("operations[%d] (%s): %w", len(operations), syntax.usage, err)
 		}
-		operations, tokens = append(operations, operation), tokens[tokenCount:]
+		operations = append(operations, operation)
 	}
 	return operations, nil
 }

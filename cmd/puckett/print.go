@@ -91,6 +91,8 @@ type outcomeJSON struct {
 	IsIDChecked      *bool               `json:"id_checked,omitempty"`
 	RetryAfterMillis int64               `json:"retry_after_ms,omitzero"`
 	Failure          *failureJSON        `json:"failure,omitempty"`
+	Selections       json.RawMessage     `json:"selections,omitempty"`
+	CommitTime       time.Time           `json:"commit_time,omitzero"`
 	RestorePoint     time.Time           `json:"restore_point,omitzero"`
 	HoldState        string              `json:"hold_state,omitempty"`
 	Hold             holdJSON            `json:"hold,omitzero"`
@@ -103,9 +105,10 @@ type holdJSON struct {
 }
 
 type failedReversalJSON struct {
-	Key    jsonText           `json:"key"`
-	Delta  jsonInteger[int64] `json:"delta"`
-	Reason string             `json:"reason"`
+	Key       jsonText           `json:"key"`
+	Delta     jsonInteger[int64] `json:"delta"`
+	Reason    string             `json:"reason"`
+	Operation json.RawMessage    `json:"operation,omitempty"`
 }
 
 // describeHold returns the JSON of hold, and its part of an outcome's line.
@@ -115,8 +118,13 @@ func describeHold(hold *kv.HoldStatus) (printed holdJSON, text string) {
 		text += " deadline=" + hold.Deadline.Format(time.RFC3339)
 	}
 	for _, failed := range hold.FailedReversals {
-		printed.FailedReversals = append(printed.FailedReversals, failedReversalJSON{jsonText(failed.Key), newJSONInteger(failed.Delta), failed.Reason.String()})
-		text += fmt.Sprintf("\nfailed_reversal key=%s delta=%d reason=%v", quoteIfNeeded(failed.Key), failed.Delta, failed.Reason)
+		reversal := failedReversalJSON{Key: jsonText(failed.Key), Delta: newJSONInteger(failed.Delta), Reason: failed.Reason.String()}
+		change := fmt.Sprintf("delta=%d", failed.Delta)
+		if failed.Operation != nil {
+			reversal.Operation, change = appendOperationJSON(nil, failed.Operation), fmt.Sprintf("operation=%q", appendOperationText(nil, failed.Operation))
+		}
+		printed.FailedReversals = append(printed.FailedReversals, reversal)
+		text += fmt.Sprintf("\nfailed_reversal key=%s %s reason=%v", quoteIfNeeded(failed.Key), change, failed.Reason)
 	}
 	return printed, text
 }
@@ -155,11 +163,19 @@ func printOutcome(output io.Writer, transactionID string, outcome kv.Outcome, is
 		details, text := describeHold(outcome.Hold)
 		printed.HoldState, printed.Hold, line = outcome.Hold.State.String(), details, line+text
 	}
+	if printed.CommitTime = outcome.CommitTime.UTC(); len(outcome.Selections) > 0 {
+		printed.Selections = appendSelectionsJSON(nil, outcome.Selections)
+	}
 	if isJSON {
 		return printJSON(output, printed)
 	}
 	if outcome.IsDuplicate {
 		line += " duplicate"
+	}
+	for _, selection := range outcome.Selections {
+		if line += fmt.Sprintf("\nselection operation_index=%d key=%s", selection.OperationIndex, quoteIfNeeded(selection.Key)); len(selection.Units) > 0 {
+			line += " units=" + string(appendUnits(nil, selection.Units))
+		}
 	}
 	_, err := fmt.Fprintln(output, line)
 	return err

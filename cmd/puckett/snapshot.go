@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -62,15 +63,22 @@ type heldAmountJSON struct {
 	Key           jsonText           `json:"key"`
 	Reversal      jsonInteger[int64] `json:"reversal"`
 	Deadline      time.Time          `json:"deadline"`
+	// Operation is set unless the reversal is an addition.
+	Operation json.RawMessage `json:"operation,omitempty"`
 }
 
-// printActiveHold prints one line for each key of hold.
+// printActiveHold prints one line for each operation of the reversal of hold.
 func printActiveHold(output io.Writer, hold *kv.ActiveHold, isJSON bool) (err error) {
-	for _, addition := range hold.Reversal {
+	for _, operation := range hold.Reversal {
+		printed := heldAmountJSON{TransactionID: jsonText(hold.TransactionID), Key: jsonText(operation.Key), Reversal: newJSONInteger(operation.Number), Deadline: hold.Deadline}
+		change := fmt.Append(nil, operation.Number)
+		if operation.Kind != kv.OperationAdd {
+			printed.Operation, change = appendOperationJSON(nil, &operation), appendOperationText(nil, &operation)
+		}
 		if isJSON {
-			err = printJSON(output, heldAmountJSON{jsonText(hold.TransactionID), jsonText(addition.Key), newJSONInteger(addition.Number), hold.Deadline})
+			err = printJSON(output, printed)
 		} else {
-			_, err = fmt.Fprintf(output, "%s\t%s\t%d\t%s\n", quoteIfNeeded(hold.TransactionID), quoteIfNeeded(addition.Key), addition.Number, hold.Deadline.Format(time.RFC3339))
+			_, err = fmt.Fprintf(output, "%s\t%s\t%s\t%s\n", quoteIfNeeded(hold.TransactionID), quoteIfNeeded(operation.Key), change, hold.Deadline.Format(time.RFC3339))
 		}
 		if err != nil {
 			return err

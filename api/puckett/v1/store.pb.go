@@ -112,6 +112,16 @@ const (
 	FailureReason_hold_expired   FailureReason = 10
 	// The counter of a reversal has been created or overwritten since the hold.
 	FailureReason_counter_replaced FailureReason = 11
+	// A claim_bits or add_first fits in none of its keys. The failure has the first.
+	FailureReason_no_candidate FailureReason = 12
+	// A unit of a release_bits lacks a bit of its mask.
+	FailureReason_bits_not_set FailureReason = 13
+	// The row of a bit operation is a counter, has more than 16 KiB, or lacks one of the units.
+	FailureReason_not_bytes         FailureReason = 14
+	FailureReason_row_too_large     FailureReason = 15
+	FailureReason_unit_out_of_range FailureReason = 16
+	// The bytes row of a reversal has been created or overwritten since the hold.
+	FailureReason_row_replaced FailureReason = 17
 )
 
 // Enum value maps for FailureReason.
@@ -129,6 +139,12 @@ var (
 		9:  "hold_released",
 		10: "hold_expired",
 		11: "counter_replaced",
+		12: "no_candidate",
+		13: "bits_not_set",
+		14: "not_bytes",
+		15: "row_too_large",
+		16: "unit_out_of_range",
+		17: "row_replaced",
 	}
 	FailureReason_value = map[string]int32{
 		"failure_unspecified": 0,
@@ -143,6 +159,12 @@ var (
 		"hold_released":       9,
 		"hold_expired":        10,
 		"counter_replaced":    11,
+		"no_candidate":        12,
+		"bits_not_set":        13,
+		"not_bytes":           14,
+		"row_too_large":       15,
+		"unit_out_of_range":   16,
+		"row_replaced":        17,
 	}
 )
 
@@ -455,6 +477,9 @@ type Operation struct {
 	//	*Operation_Hold
 	//	*Operation_ExpireHold
 	//	*Operation_ExtendHold
+	//	*Operation_ClaimBits
+	//	*Operation_ReleaseBits
+	//	*Operation_AddFirst
 	Kind          isOperation_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -596,6 +621,33 @@ func (x *Operation) GetExtendHold() *HoldExtension {
 	return nil
 }
 
+func (x *Operation) GetClaimBits() *ClaimBits {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_ClaimBits); ok {
+			return x.ClaimBits
+		}
+	}
+	return nil
+}
+
+func (x *Operation) GetReleaseBits() *ReleaseBits {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_ReleaseBits); ok {
+			return x.ReleaseBits
+		}
+	}
+	return nil
+}
+
+func (x *Operation) GetAddFirst() *AddFirst {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_AddFirst); ok {
+			return x.AddFirst
+		}
+	}
+	return nil
+}
+
 type isOperation_Kind interface {
 	isOperation_Kind()
 }
@@ -625,12 +677,12 @@ type Operation_SetBounds struct {
 }
 
 type Operation_ConfirmHold struct {
-	// Makes the hold's additions permanent.
+	// Makes the hold's changes permanent.
 	ConfirmHold *HoldEnd `protobuf:"bytes,7,opt,name=confirm_hold,json=confirmHold,proto3,oneof"`
 }
 
 type Operation_ReleaseHold struct {
-	// Reverses the hold's additions. The transaction is rejected if a reversal fails.
+	// Reverses the hold's changes. The transaction is rejected if a reversal fails.
 	ReleaseHold *HoldEnd `protobuf:"bytes,8,opt,name=release_hold,json=releaseHold,proto3,oneof"`
 }
 
@@ -645,6 +697,18 @@ type Operation_ExpireHold struct {
 
 type Operation_ExtendHold struct {
 	ExtendHold *HoldExtension `protobuf:"bytes,11,opt,name=extend_hold,json=extendHold,proto3,oneof"`
+}
+
+type Operation_ClaimBits struct {
+	ClaimBits *ClaimBits `protobuf:"bytes,12,opt,name=claim_bits,json=claimBits,proto3,oneof"`
+}
+
+type Operation_ReleaseBits struct {
+	ReleaseBits *ReleaseBits `protobuf:"bytes,13,opt,name=release_bits,json=releaseBits,proto3,oneof"`
+}
+
+type Operation_AddFirst struct {
+	AddFirst *AddFirst `protobuf:"bytes,14,opt,name=add_first,json=addFirst,proto3,oneof"`
 }
 
 func (*Operation_Put) isOperation_Kind() {}
@@ -669,8 +733,14 @@ func (*Operation_ExpireHold) isOperation_Kind() {}
 
 func (*Operation_ExtendHold) isOperation_Kind() {}
 
-// Hold makes the store reverse the transaction's add operations after a timeout, unless confirm_hold or
-// release_hold comes first. The other operations are permanent.
+func (*Operation_ClaimBits) isOperation_Kind() {}
+
+func (*Operation_ReleaseBits) isOperation_Kind() {}
+
+func (*Operation_AddFirst) isOperation_Kind() {}
+
+// Hold makes the store reverse the transaction's add, add_first, claim_bits and held put operations after a timeout,
+// unless confirm_hold or release_hold comes first. The other operations are permanent.
 type Hold struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From 1 ms to 30 days.
@@ -824,7 +894,7 @@ type HoldDetails struct {
 	Deadline *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	// Set for expired.
 	ExpiryTime *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=expiry_time,json=expiryTime,proto3" json:"expiry_time,omitempty"`
-	// The additions that remain in effect although the hold has expired.
+	// The changes that remain in effect although the hold has expired.
 	FailedReversals []*FailedReversal `protobuf:"bytes,3,rep,name=failed_reversals,json=failedReversals,proto3" json:"failed_reversals,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -881,13 +951,15 @@ func (x *HoldDetails) GetFailedReversals() []*FailedReversal {
 	return nil
 }
 
-// FailedReversal is an addition that an expiry could not make.
+// FailedReversal is a change that an expiry could not make.
 type FailedReversal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	// The negated sum of the hold's additions to key.
-	Delta         int64         `protobuf:"varint,2,opt,name=delta,proto3" json:"delta,omitempty"`
-	Reason        FailureReason `protobuf:"varint,3,opt,name=reason,proto3,enum=puckett.v1.FailureReason" json:"reason,omitempty"`
+	// The negated sum of the hold's additions to key. It is 0 if operation is set.
+	Delta  int64         `protobuf:"varint,2,opt,name=delta,proto3" json:"delta,omitempty"`
+	Reason FailureReason `protobuf:"varint,3,opt,name=reason,proto3,enum=puckett.v1.FailureReason" json:"reason,omitempty"`
+	// The release_bits or delete that failed. Unset for an addition.
+	Operation     *Operation `protobuf:"bytes,4,opt,name=operation,proto3" json:"operation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -943,6 +1015,13 @@ func (x *FailedReversal) GetReason() FailureReason {
 	return FailureReason_failure_unspecified
 }
 
+func (x *FailedReversal) GetOperation() *Operation {
+	if x != nil {
+		return x.Operation
+	}
+	return nil
+}
+
 // Put stores a bytes row, replacing any existing row.
 type Put struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -951,7 +1030,9 @@ type Put struct {
 	//
 	//	*Put_Value
 	//	*Put_BinaryValue
-	Content       isPut_Content `protobuf_oneof:"content"`
+	Content isPut_Content `protobuf_oneof:"content"`
+	// Only in a hold: the row must be absent, and the hold's release or expiry deletes it.
+	Held          bool `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1016,6 +1097,13 @@ func (x *Put) GetBinaryValue() []byte {
 		}
 	}
 	return nil
+}
+
+func (x *Put) GetHeld() bool {
+	if x != nil {
+		return x.Held
+	}
+	return false
 }
 
 type isPut_Content interface {
@@ -1199,7 +1287,10 @@ type Add struct {
 	// 0 by default. Requires create.
 	Min *int64 `protobuf:"varint,4,opt,name=min,proto3,oneof" json:"min,omitempty"`
 	// Unbounded by default. Requires create.
-	Max           *int64 `protobuf:"varint,5,opt,name=max,proto3,oneof" json:"max,omitempty"`
+	Max *int64 `protobuf:"varint,5,opt,name=max,proto3,oneof" json:"max,omitempty"`
+	// The transaction is also rejected unless the result is within these. The counter's bounds do not change.
+	ResultMin     *int64 `protobuf:"varint,6,opt,name=result_min,json=resultMin,proto3,oneof" json:"result_min,omitempty"`
+	ResultMax     *int64 `protobuf:"varint,7,opt,name=result_max,json=resultMax,proto3,oneof" json:"result_max,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1269,6 +1360,238 @@ func (x *Add) GetMax() int64 {
 	return 0
 }
 
+func (x *Add) GetResultMin() int64 {
+	if x != nil && x.ResultMin != nil {
+		return *x.ResultMin
+	}
+	return 0
+}
+
+func (x *Add) GetResultMax() int64 {
+	if x != nil && x.ResultMax != nil {
+		return *x.ResultMax
+	}
+	return 0
+}
+
+// AddFirst adds to the first counter whose bounds permit it, or is rejected as no_candidate. The outcome has the key in selections.
+type AddFirst struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// All must have the same {tag}. A transaction has at most 32 add_first and claim_bits operations, with 256 keys in all.
+	Keys []string `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	// Must not be 0.
+	Delta         int64 `protobuf:"varint,2,opt,name=delta,proto3" json:"delta,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddFirst) Reset() {
+	*x = AddFirst{}
+	mi := &file_puckett_v1_store_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddFirst) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddFirst) ProtoMessage() {}
+
+func (x *AddFirst) ProtoReflect() protoreflect.Message {
+	mi := &file_puckett_v1_store_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddFirst.ProtoReflect.Descriptor instead.
+func (*AddFirst) Descriptor() ([]byte, []int) {
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *AddFirst) GetKeys() []string {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *AddFirst) GetDelta() int64 {
+	if x != nil {
+		return x.Delta
+	}
+	return 0
+}
+
+// ClaimBits sets mask in free units of a bytes row, or is rejected as no_candidate. The row is an array of little-endian units, of
+// at most 16 KiB, and a unit is free if it has no bit of mask. The outcome has the key and the units in selections.
+type ClaimBits struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in AddFirst. Earlier keys and lower units are preferred, unless undecided transactions use them.
+	Keys []string `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	// 8, 16, 32 or 64.
+	UnitBits uint32 `protobuf:"varint,2,opt,name=unit_bits,json=unitBits,proto3" json:"unit_bits,omitempty"`
+	// Must not be 0.
+	Mask uint64 `protobuf:"varint,3,opt,name=mask,proto3" json:"mask,omitempty"`
+	// The number of consecutive units of one row, from 1 to 256.
+	Count uint32 `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
+	// Unless it is 0, the units cross no multiple of it.
+	GroupSize uint32 `protobuf:"varint,5,opt,name=group_size,json=groupSize,proto3" json:"group_size,omitempty"`
+	// Instead of count and group_size, and with one key: exactly these units, numbered from 0.
+	Units         []uint32 `protobuf:"varint,6,rep,packed,name=units,proto3" json:"units,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClaimBits) Reset() {
+	*x = ClaimBits{}
+	mi := &file_puckett_v1_store_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClaimBits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClaimBits) ProtoMessage() {}
+
+func (x *ClaimBits) ProtoReflect() protoreflect.Message {
+	mi := &file_puckett_v1_store_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClaimBits.ProtoReflect.Descriptor instead.
+func (*ClaimBits) Descriptor() ([]byte, []int) {
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ClaimBits) GetKeys() []string {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *ClaimBits) GetUnitBits() uint32 {
+	if x != nil {
+		return x.UnitBits
+	}
+	return 0
+}
+
+func (x *ClaimBits) GetMask() uint64 {
+	if x != nil {
+		return x.Mask
+	}
+	return 0
+}
+
+func (x *ClaimBits) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *ClaimBits) GetGroupSize() uint32 {
+	if x != nil {
+		return x.GroupSize
+	}
+	return 0
+}
+
+func (x *ClaimBits) GetUnits() []uint32 {
+	if x != nil {
+		return x.Units
+	}
+	return nil
+}
+
+// ReleaseBits clears mask in units of a bytes row. The transaction is rejected unless each has all bits of mask. Bits have no owner,
+// so guard it with the rows of the order that has them.
+type ReleaseBits struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// These are as in ClaimBits.
+	UnitBits      uint32   `protobuf:"varint,2,opt,name=unit_bits,json=unitBits,proto3" json:"unit_bits,omitempty"`
+	Mask          uint64   `protobuf:"varint,3,opt,name=mask,proto3" json:"mask,omitempty"`
+	Units         []uint32 `protobuf:"varint,6,rep,packed,name=units,proto3" json:"units,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleaseBits) Reset() {
+	*x = ReleaseBits{}
+	mi := &file_puckett_v1_store_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseBits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseBits) ProtoMessage() {}
+
+func (x *ReleaseBits) ProtoReflect() protoreflect.Message {
+	mi := &file_puckett_v1_store_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseBits.ProtoReflect.Descriptor instead.
+func (*ReleaseBits) Descriptor() ([]byte, []int) {
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ReleaseBits) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *ReleaseBits) GetUnitBits() uint32 {
+	if x != nil {
+		return x.UnitBits
+	}
+	return 0
+}
+
+func (x *ReleaseBits) GetMask() uint64 {
+	if x != nil {
+		return x.Mask
+	}
+	return 0
+}
+
+func (x *ReleaseBits) GetUnits() []uint32 {
+	if x != nil {
+		return x.Units
+	}
+	return nil
+}
+
 // Delete removes a row. Deleting an absent row succeeds.
 type Delete struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1279,7 +1602,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_puckett_v1_store_proto_msgTypes[11]
+	mi := &file_puckett_v1_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +1614,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[11]
+	mi := &file_puckett_v1_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +1627,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{11}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Delete) GetKey() string {
@@ -1330,7 +1653,7 @@ type Check struct {
 
 func (x *Check) Reset() {
 	*x = Check{}
-	mi := &file_puckett_v1_store_proto_msgTypes[12]
+	mi := &file_puckett_v1_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1342,7 +1665,7 @@ func (x *Check) String() string {
 func (*Check) ProtoMessage() {}
 
 func (x *Check) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[12]
+	mi := &file_puckett_v1_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1355,7 +1678,7 @@ func (x *Check) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Check.ProtoReflect.Descriptor instead.
 func (*Check) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{12}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Check) GetKey() string {
@@ -1439,7 +1762,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_puckett_v1_store_proto_msgTypes[13]
+	mi := &file_puckett_v1_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1451,7 +1774,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[13]
+	mi := &file_puckett_v1_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1464,7 +1787,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{13}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Version) GetTimestamp() uint64 {
@@ -1523,14 +1846,18 @@ type Outcome struct {
 	Hold      *HoldDetails `protobuf:"bytes,13,opt,name=hold,proto3" json:"hold,omitempty"`
 	// Set for refused. True if the ID's shard has confirmed, during the request, that the ID has no
 	// outcome. Otherwise an earlier request with the ID may have committed.
-	IdChecked     *bool `protobuf:"varint,14,opt,name=id_checked,json=idChecked,proto3,oneof" json:"id_checked,omitempty"`
+	IdChecked *bool `protobuf:"varint,14,opt,name=id_checked,json=idChecked,proto3,oneof" json:"id_checked,omitempty"`
+	// Set for committed: one element for each claim_bits and add_first, in their order. Every answer for the ID has the same.
+	Selections []*Selection `protobuf:"bytes,15,rep,name=selections,proto3" json:"selections,omitempty"`
+	// Set for committed: the wall clock of the coordinating node, in milliseconds. Unlike timestamp, it orders nothing.
+	CommitTime    *timestamppb.Timestamp `protobuf:"bytes,16,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_puckett_v1_store_proto_msgTypes[14]
+	mi := &file_puckett_v1_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1542,7 +1869,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[14]
+	mi := &file_puckett_v1_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1555,7 +1882,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{14}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Outcome) GetStatus() Status {
@@ -1656,6 +1983,82 @@ func (x *Outcome) GetIdChecked() bool {
 	return false
 }
 
+func (x *Outcome) GetSelections() []*Selection {
+	if x != nil {
+		return x.Selections
+	}
+	return nil
+}
+
+func (x *Outcome) GetCommitTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.CommitTime
+	}
+	return nil
+}
+
+// Selection is what the store chose for a claim_bits or add_first.
+type Selection struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	OperationIndex uint32                 `protobuf:"varint,1,opt,name=operation_index,json=operationIndex,proto3" json:"operation_index,omitempty"`
+	Key            string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	// Empty for add_first.
+	Units         []uint32 `protobuf:"varint,3,rep,packed,name=units,proto3" json:"units,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Selection) Reset() {
+	*x = Selection{}
+	mi := &file_puckett_v1_store_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Selection) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Selection) ProtoMessage() {}
+
+func (x *Selection) ProtoReflect() protoreflect.Message {
+	mi := &file_puckett_v1_store_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Selection.ProtoReflect.Descriptor instead.
+func (*Selection) Descriptor() ([]byte, []int) {
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Selection) GetOperationIndex() uint32 {
+	if x != nil {
+		return x.OperationIndex
+	}
+	return 0
+}
+
+func (x *Selection) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Selection) GetUnits() []uint32 {
+	if x != nil {
+		return x.Units
+	}
+	return nil
+}
+
 // Failure names an operation whose guard failed.
 type Failure struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1669,7 +2072,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_puckett_v1_store_proto_msgTypes[15]
+	mi := &file_puckett_v1_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1681,7 +2084,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[15]
+	mi := &file_puckett_v1_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1694,7 +2097,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{15}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Failure) GetKey() string {
@@ -1739,7 +2142,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_puckett_v1_store_proto_msgTypes[16]
+	mi := &file_puckett_v1_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1751,7 +2154,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[16]
+	mi := &file_puckett_v1_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1764,7 +2167,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{16}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Row) GetKey() string {
@@ -1858,7 +2261,7 @@ type Counter struct {
 
 func (x *Counter) Reset() {
 	*x = Counter{}
-	mi := &file_puckett_v1_store_proto_msgTypes[17]
+	mi := &file_puckett_v1_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1870,7 +2273,7 @@ func (x *Counter) String() string {
 func (*Counter) ProtoMessage() {}
 
 func (x *Counter) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[17]
+	mi := &file_puckett_v1_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1883,7 +2286,7 @@ func (x *Counter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counter.ProtoReflect.Descriptor instead.
 func (*Counter) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{17}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Counter) GetValue() int64 {
@@ -1920,7 +2323,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[18]
+	mi := &file_puckett_v1_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1932,7 +2335,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[18]
+	mi := &file_puckett_v1_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1945,7 +2348,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{18}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReadRequest) GetKeys() []string {
@@ -1981,7 +2384,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[19]
+	mi := &file_puckett_v1_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1993,7 +2396,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[19]
+	mi := &file_puckett_v1_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2006,7 +2409,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{19}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReadResponse) GetRows() []*Row {
@@ -2034,7 +2437,7 @@ type GetBoundsRequest struct {
 
 func (x *GetBoundsRequest) Reset() {
 	*x = GetBoundsRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[20]
+	mi := &file_puckett_v1_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2046,7 +2449,7 @@ func (x *GetBoundsRequest) String() string {
 func (*GetBoundsRequest) ProtoMessage() {}
 
 func (x *GetBoundsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[20]
+	mi := &file_puckett_v1_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2059,7 +2462,7 @@ func (x *GetBoundsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBoundsRequest.ProtoReflect.Descriptor instead.
 func (*GetBoundsRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{20}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetBoundsRequest) GetKeys() []string {
@@ -2086,7 +2489,7 @@ type GetBoundsResponse struct {
 
 func (x *GetBoundsResponse) Reset() {
 	*x = GetBoundsResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[21]
+	mi := &file_puckett_v1_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2098,7 +2501,7 @@ func (x *GetBoundsResponse) String() string {
 func (*GetBoundsResponse) ProtoMessage() {}
 
 func (x *GetBoundsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[21]
+	mi := &file_puckett_v1_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2111,7 +2514,7 @@ func (x *GetBoundsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBoundsResponse.ProtoReflect.Descriptor instead.
 func (*GetBoundsResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{21}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetBoundsResponse) GetBounds() []*Bounds {
@@ -2138,7 +2541,7 @@ type Bounds struct {
 
 func (x *Bounds) Reset() {
 	*x = Bounds{}
-	mi := &file_puckett_v1_store_proto_msgTypes[22]
+	mi := &file_puckett_v1_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2150,7 +2553,7 @@ func (x *Bounds) String() string {
 func (*Bounds) ProtoMessage() {}
 
 func (x *Bounds) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[22]
+	mi := &file_puckett_v1_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2163,7 +2566,7 @@ func (x *Bounds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bounds.ProtoReflect.Descriptor instead.
 func (*Bounds) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{22}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Bounds) GetKey() string {
@@ -2216,7 +2619,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[23]
+	mi := &file_puckett_v1_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2228,7 +2631,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[23]
+	mi := &file_puckett_v1_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2241,7 +2644,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{23}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ScanRequest) GetPrefix() string {
@@ -2284,7 +2687,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[24]
+	mi := &file_puckett_v1_store_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2296,7 +2699,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[24]
+	mi := &file_puckett_v1_store_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2309,7 +2712,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{24}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ScanResponse) GetRows() []*Row {
@@ -2334,7 +2737,7 @@ type OpenSnapshotRequest struct {
 
 func (x *OpenSnapshotRequest) Reset() {
 	*x = OpenSnapshotRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[25]
+	mi := &file_puckett_v1_store_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2346,7 +2749,7 @@ func (x *OpenSnapshotRequest) String() string {
 func (*OpenSnapshotRequest) ProtoMessage() {}
 
 func (x *OpenSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[25]
+	mi := &file_puckett_v1_store_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2359,7 +2762,7 @@ func (x *OpenSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*OpenSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{25}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{29}
 }
 
 type OpenSnapshotResponse struct {
@@ -2373,7 +2776,7 @@ type OpenSnapshotResponse struct {
 
 func (x *OpenSnapshotResponse) Reset() {
 	*x = OpenSnapshotResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[26]
+	mi := &file_puckett_v1_store_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2385,7 +2788,7 @@ func (x *OpenSnapshotResponse) String() string {
 func (*OpenSnapshotResponse) ProtoMessage() {}
 
 func (x *OpenSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[26]
+	mi := &file_puckett_v1_store_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2398,7 +2801,7 @@ func (x *OpenSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*OpenSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{26}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *OpenSnapshotResponse) GetSnapshot() string {
@@ -2424,7 +2827,7 @@ type CloseSnapshotRequest struct {
 
 func (x *CloseSnapshotRequest) Reset() {
 	*x = CloseSnapshotRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[27]
+	mi := &file_puckett_v1_store_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2436,7 +2839,7 @@ func (x *CloseSnapshotRequest) String() string {
 func (*CloseSnapshotRequest) ProtoMessage() {}
 
 func (x *CloseSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[27]
+	mi := &file_puckett_v1_store_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2449,7 +2852,7 @@ func (x *CloseSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*CloseSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{27}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CloseSnapshotRequest) GetSnapshot() string {
@@ -2467,7 +2870,7 @@ type CloseSnapshotResponse struct {
 
 func (x *CloseSnapshotResponse) Reset() {
 	*x = CloseSnapshotResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[28]
+	mi := &file_puckett_v1_store_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2479,7 +2882,7 @@ func (x *CloseSnapshotResponse) String() string {
 func (*CloseSnapshotResponse) ProtoMessage() {}
 
 func (x *CloseSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[28]
+	mi := &file_puckett_v1_store_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2492,7 +2895,7 @@ func (x *CloseSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*CloseSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{28}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{32}
 }
 
 type ScanHoldsRequest struct {
@@ -2507,7 +2910,7 @@ type ScanHoldsRequest struct {
 
 func (x *ScanHoldsRequest) Reset() {
 	*x = ScanHoldsRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[29]
+	mi := &file_puckett_v1_store_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2519,7 +2922,7 @@ func (x *ScanHoldsRequest) String() string {
 func (*ScanHoldsRequest) ProtoMessage() {}
 
 func (x *ScanHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[29]
+	mi := &file_puckett_v1_store_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2532,7 +2935,7 @@ func (x *ScanHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ScanHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{29}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ScanHoldsRequest) GetSnapshot() string {
@@ -2561,7 +2964,7 @@ type ScanHoldsResponse struct {
 
 func (x *ScanHoldsResponse) Reset() {
 	*x = ScanHoldsResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[30]
+	mi := &file_puckett_v1_store_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2573,7 +2976,7 @@ func (x *ScanHoldsResponse) String() string {
 func (*ScanHoldsResponse) ProtoMessage() {}
 
 func (x *ScanHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[30]
+	mi := &file_puckett_v1_store_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2586,7 +2989,7 @@ func (x *ScanHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanHoldsResponse.ProtoReflect.Descriptor instead.
 func (*ScanHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{30}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ScanHoldsResponse) GetHolds() []*ActiveHold {
@@ -2608,14 +3011,16 @@ type ActiveHold struct {
 	TransactionId string                 `protobuf:"bytes,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
 	Deadline      *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	// What a release or expiry would add, with one element for each key.
-	Reversal      []*Add `protobuf:"bytes,3,rep,name=reversal,proto3" json:"reversal,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Reversal []*Add `protobuf:"bytes,3,rep,name=reversal,proto3" json:"reversal,omitempty"`
+	// The rest of the reversal: a release_bits for each claim_bits, and a delete for each held put.
+	OtherReversals []*Operation `protobuf:"bytes,4,rep,name=other_reversals,json=otherReversals,proto3" json:"other_reversals,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ActiveHold) Reset() {
 	*x = ActiveHold{}
-	mi := &file_puckett_v1_store_proto_msgTypes[31]
+	mi := &file_puckett_v1_store_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2627,7 +3032,7 @@ func (x *ActiveHold) String() string {
 func (*ActiveHold) ProtoMessage() {}
 
 func (x *ActiveHold) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[31]
+	mi := &file_puckett_v1_store_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2640,7 +3045,7 @@ func (x *ActiveHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActiveHold.ProtoReflect.Descriptor instead.
 func (*ActiveHold) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{31}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ActiveHold) GetTransactionId() string {
@@ -2664,6 +3069,13 @@ func (x *ActiveHold) GetReversal() []*Add {
 	return nil
 }
 
+func (x *ActiveHold) GetOtherReversals() []*Operation {
+	if x != nil {
+		return x.OtherReversals
+	}
+	return nil
+}
+
 type DeletePrefixRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Required.
@@ -2676,7 +3088,7 @@ type DeletePrefixRequest struct {
 
 func (x *DeletePrefixRequest) Reset() {
 	*x = DeletePrefixRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[32]
+	mi := &file_puckett_v1_store_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2688,7 +3100,7 @@ func (x *DeletePrefixRequest) String() string {
 func (*DeletePrefixRequest) ProtoMessage() {}
 
 func (x *DeletePrefixRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[32]
+	mi := &file_puckett_v1_store_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2701,7 +3113,7 @@ func (x *DeletePrefixRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletePrefixRequest.ProtoReflect.Descriptor instead.
 func (*DeletePrefixRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{32}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *DeletePrefixRequest) GetPrefix() string {
@@ -2730,7 +3142,7 @@ type DeletePrefixResponse struct {
 
 func (x *DeletePrefixResponse) Reset() {
 	*x = DeletePrefixResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[33]
+	mi := &file_puckett_v1_store_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2742,7 +3154,7 @@ func (x *DeletePrefixResponse) String() string {
 func (*DeletePrefixResponse) ProtoMessage() {}
 
 func (x *DeletePrefixResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[33]
+	mi := &file_puckett_v1_store_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2755,7 +3167,7 @@ func (x *DeletePrefixResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletePrefixResponse.ProtoReflect.Descriptor instead.
 func (*DeletePrefixResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{33}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *DeletePrefixResponse) GetDeletedCount() uint32 {
@@ -2783,7 +3195,7 @@ type OutcomeRequest struct {
 
 func (x *OutcomeRequest) Reset() {
 	*x = OutcomeRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[34]
+	mi := &file_puckett_v1_store_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2795,7 +3207,7 @@ func (x *OutcomeRequest) String() string {
 func (*OutcomeRequest) ProtoMessage() {}
 
 func (x *OutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[34]
+	mi := &file_puckett_v1_store_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2808,7 +3220,7 @@ func (x *OutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeRequest.ProtoReflect.Descriptor instead.
 func (*OutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{34}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *OutcomeRequest) GetTransactionId() string {
@@ -2842,7 +3254,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[35]
+	mi := &file_puckett_v1_store_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2854,7 +3266,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[35]
+	mi := &file_puckett_v1_store_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2867,7 +3279,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{35}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *FetchRequest) GetKeys() []string {
@@ -2906,7 +3318,7 @@ type FetchResponse struct {
 
 func (x *FetchResponse) Reset() {
 	*x = FetchResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[36]
+	mi := &file_puckett_v1_store_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2918,7 +3330,7 @@ func (x *FetchResponse) String() string {
 func (*FetchResponse) ProtoMessage() {}
 
 func (x *FetchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[36]
+	mi := &file_puckett_v1_store_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2931,7 +3343,7 @@ func (x *FetchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchResponse.ProtoReflect.Descriptor instead.
 func (*FetchResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{36}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *FetchResponse) GetRows() []*Row {
@@ -2972,7 +3384,7 @@ type ValidateRequest struct {
 
 func (x *ValidateRequest) Reset() {
 	*x = ValidateRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[37]
+	mi := &file_puckett_v1_store_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2984,7 +3396,7 @@ func (x *ValidateRequest) String() string {
 func (*ValidateRequest) ProtoMessage() {}
 
 func (x *ValidateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[37]
+	mi := &file_puckett_v1_store_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2997,7 +3409,7 @@ func (x *ValidateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidateRequest.ProtoReflect.Descriptor instead.
 func (*ValidateRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{37}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ValidateRequest) GetTransactionId() string {
@@ -3026,7 +3438,7 @@ type ValidateResponse struct {
 
 func (x *ValidateResponse) Reset() {
 	*x = ValidateResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[38]
+	mi := &file_puckett_v1_store_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3038,7 +3450,7 @@ func (x *ValidateResponse) String() string {
 func (*ValidateResponse) ProtoMessage() {}
 
 func (x *ValidateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[38]
+	mi := &file_puckett_v1_store_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3051,7 +3463,7 @@ func (x *ValidateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidateResponse.ProtoReflect.Descriptor instead.
 func (*ValidateResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{38}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ValidateResponse) GetValid() bool {
@@ -3077,7 +3489,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[39]
+	mi := &file_puckett_v1_store_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3089,7 +3501,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[39]
+	mi := &file_puckett_v1_store_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3102,7 +3514,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{39}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ReleaseRequest) GetToken() []byte {
@@ -3120,7 +3532,7 @@ type ReleaseResponse struct {
 
 func (x *ReleaseResponse) Reset() {
 	*x = ReleaseResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[40]
+	mi := &file_puckett_v1_store_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3132,7 +3544,7 @@ func (x *ReleaseResponse) String() string {
 func (*ReleaseResponse) ProtoMessage() {}
 
 func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[40]
+	mi := &file_puckett_v1_store_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3145,7 +3557,7 @@ func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{40}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{44}
 }
 
 type CommitBatchRequest struct {
@@ -3161,7 +3573,7 @@ type CommitBatchRequest struct {
 
 func (x *CommitBatchRequest) Reset() {
 	*x = CommitBatchRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[41]
+	mi := &file_puckett_v1_store_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3173,7 +3585,7 @@ func (x *CommitBatchRequest) String() string {
 func (*CommitBatchRequest) ProtoMessage() {}
 
 func (x *CommitBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[41]
+	mi := &file_puckett_v1_store_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3186,7 +3598,7 @@ func (x *CommitBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitBatchRequest.ProtoReflect.Descriptor instead.
 func (*CommitBatchRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{41}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *CommitBatchRequest) GetRequests() []*CommitRequest {
@@ -3213,7 +3625,7 @@ type CommitBatchResponse struct {
 
 func (x *CommitBatchResponse) Reset() {
 	*x = CommitBatchResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[42]
+	mi := &file_puckett_v1_store_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3225,7 +3637,7 @@ func (x *CommitBatchResponse) String() string {
 func (*CommitBatchResponse) ProtoMessage() {}
 
 func (x *CommitBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[42]
+	mi := &file_puckett_v1_store_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3238,7 +3650,7 @@ func (x *CommitBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitBatchResponse.ProtoReflect.Descriptor instead.
 func (*CommitBatchResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{42}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *CommitBatchResponse) GetResults() []*CommitResult {
@@ -3265,7 +3677,7 @@ type CommitResult struct {
 
 func (x *CommitResult) Reset() {
 	*x = CommitResult{}
-	mi := &file_puckett_v1_store_proto_msgTypes[43]
+	mi := &file_puckett_v1_store_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3277,7 +3689,7 @@ func (x *CommitResult) String() string {
 func (*CommitResult) ProtoMessage() {}
 
 func (x *CommitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[43]
+	mi := &file_puckett_v1_store_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3290,7 +3702,7 @@ func (x *CommitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResult.ProtoReflect.Descriptor instead.
 func (*CommitResult) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{43}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *CommitResult) GetIndex() uint64 {
@@ -3335,7 +3747,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_puckett_v1_store_proto_msgTypes[44]
+	mi := &file_puckett_v1_store_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3347,7 +3759,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[44]
+	mi := &file_puckett_v1_store_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3360,7 +3772,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{44}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Error) GetCode() string {
@@ -3396,7 +3808,7 @@ type GetBoundsBatchRequest struct {
 
 func (x *GetBoundsBatchRequest) Reset() {
 	*x = GetBoundsBatchRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[45]
+	mi := &file_puckett_v1_store_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3408,7 +3820,7 @@ func (x *GetBoundsBatchRequest) String() string {
 func (*GetBoundsBatchRequest) ProtoMessage() {}
 
 func (x *GetBoundsBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[45]
+	mi := &file_puckett_v1_store_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3421,7 +3833,7 @@ func (x *GetBoundsBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBoundsBatchRequest.ProtoReflect.Descriptor instead.
 func (*GetBoundsBatchRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{45}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *GetBoundsBatchRequest) GetRequests() []*GetBoundsRequest {
@@ -3448,7 +3860,7 @@ type GetBoundsBatchResponse struct {
 
 func (x *GetBoundsBatchResponse) Reset() {
 	*x = GetBoundsBatchResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[46]
+	mi := &file_puckett_v1_store_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3460,7 +3872,7 @@ func (x *GetBoundsBatchResponse) String() string {
 func (*GetBoundsBatchResponse) ProtoMessage() {}
 
 func (x *GetBoundsBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[46]
+	mi := &file_puckett_v1_store_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3473,7 +3885,7 @@ func (x *GetBoundsBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBoundsBatchResponse.ProtoReflect.Descriptor instead.
 func (*GetBoundsBatchResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{46}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *GetBoundsBatchResponse) GetResults() []*GetBoundsResult {
@@ -3498,7 +3910,7 @@ type GetBoundsResult struct {
 
 func (x *GetBoundsResult) Reset() {
 	*x = GetBoundsResult{}
-	mi := &file_puckett_v1_store_proto_msgTypes[47]
+	mi := &file_puckett_v1_store_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3510,7 +3922,7 @@ func (x *GetBoundsResult) String() string {
 func (*GetBoundsResult) ProtoMessage() {}
 
 func (x *GetBoundsResult) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[47]
+	mi := &file_puckett_v1_store_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3523,7 +3935,7 @@ func (x *GetBoundsResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBoundsResult.ProtoReflect.Descriptor instead.
 func (*GetBoundsResult) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{47}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *GetBoundsResult) GetIndex() uint64 {
@@ -3555,7 +3967,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[48]
+	mi := &file_puckett_v1_store_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3567,7 +3979,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[48]
+	mi := &file_puckett_v1_store_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3580,7 +3992,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{48}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{52}
 }
 
 type ListNodesResponse struct {
@@ -3600,7 +4012,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[49]
+	mi := &file_puckett_v1_store_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3612,7 +4024,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[49]
+	mi := &file_puckett_v1_store_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3625,7 +4037,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{49}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ListNodesResponse) GetNodes() []*Node {
@@ -3671,7 +4083,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_puckett_v1_store_proto_msgTypes[50]
+	mi := &file_puckett_v1_store_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3683,7 +4095,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[50]
+	mi := &file_puckett_v1_store_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3696,7 +4108,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{50}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Node) GetShard() uint32 {
@@ -3745,7 +4157,7 @@ type Feed struct {
 
 func (x *Feed) Reset() {
 	*x = Feed{}
-	mi := &file_puckett_v1_store_proto_msgTypes[51]
+	mi := &file_puckett_v1_store_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3757,7 +4169,7 @@ func (x *Feed) String() string {
 func (*Feed) ProtoMessage() {}
 
 func (x *Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[51]
+	mi := &file_puckett_v1_store_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3770,7 +4182,7 @@ func (x *Feed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feed.ProtoReflect.Descriptor instead.
 func (*Feed) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{51}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Feed) GetName() string {
@@ -3809,7 +4221,7 @@ type CreateFeedResponse struct {
 
 func (x *CreateFeedResponse) Reset() {
 	*x = CreateFeedResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[52]
+	mi := &file_puckett_v1_store_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3821,7 +4233,7 @@ func (x *CreateFeedResponse) String() string {
 func (*CreateFeedResponse) ProtoMessage() {}
 
 func (x *CreateFeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[52]
+	mi := &file_puckett_v1_store_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3834,7 +4246,7 @@ func (x *CreateFeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateFeedResponse.ProtoReflect.Descriptor instead.
 func (*CreateFeedResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{52}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{56}
 }
 
 type ListFeedsRequest struct {
@@ -3845,7 +4257,7 @@ type ListFeedsRequest struct {
 
 func (x *ListFeedsRequest) Reset() {
 	*x = ListFeedsRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[53]
+	mi := &file_puckett_v1_store_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3857,7 +4269,7 @@ func (x *ListFeedsRequest) String() string {
 func (*ListFeedsRequest) ProtoMessage() {}
 
 func (x *ListFeedsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[53]
+	mi := &file_puckett_v1_store_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3870,7 +4282,7 @@ func (x *ListFeedsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFeedsRequest.ProtoReflect.Descriptor instead.
 func (*ListFeedsRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{53}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{57}
 }
 
 type ListFeedsResponse struct {
@@ -3882,7 +4294,7 @@ type ListFeedsResponse struct {
 
 func (x *ListFeedsResponse) Reset() {
 	*x = ListFeedsResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[54]
+	mi := &file_puckett_v1_store_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3894,7 +4306,7 @@ func (x *ListFeedsResponse) String() string {
 func (*ListFeedsResponse) ProtoMessage() {}
 
 func (x *ListFeedsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[54]
+	mi := &file_puckett_v1_store_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3907,7 +4319,7 @@ func (x *ListFeedsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFeedsResponse.ProtoReflect.Descriptor instead.
 func (*ListFeedsResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{54}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ListFeedsResponse) GetFeeds() []*FeedStatus {
@@ -3931,7 +4343,7 @@ type FeedStatus struct {
 
 func (x *FeedStatus) Reset() {
 	*x = FeedStatus{}
-	mi := &file_puckett_v1_store_proto_msgTypes[55]
+	mi := &file_puckett_v1_store_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3943,7 +4355,7 @@ func (x *FeedStatus) String() string {
 func (*FeedStatus) ProtoMessage() {}
 
 func (x *FeedStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[55]
+	mi := &file_puckett_v1_store_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3956,7 +4368,7 @@ func (x *FeedStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedStatus.ProtoReflect.Descriptor instead.
 func (*FeedStatus) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{55}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *FeedStatus) GetFeed() *Feed {
@@ -3998,7 +4410,7 @@ type DeleteFeedRequest struct {
 
 func (x *DeleteFeedRequest) Reset() {
 	*x = DeleteFeedRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[56]
+	mi := &file_puckett_v1_store_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4010,7 +4422,7 @@ func (x *DeleteFeedRequest) String() string {
 func (*DeleteFeedRequest) ProtoMessage() {}
 
 func (x *DeleteFeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[56]
+	mi := &file_puckett_v1_store_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4023,7 +4435,7 @@ func (x *DeleteFeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteFeedRequest.ProtoReflect.Descriptor instead.
 func (*DeleteFeedRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{56}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *DeleteFeedRequest) GetName() string {
@@ -4048,7 +4460,7 @@ type DeleteFeedResponse struct {
 
 func (x *DeleteFeedResponse) Reset() {
 	*x = DeleteFeedResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[57]
+	mi := &file_puckett_v1_store_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4060,7 +4472,7 @@ func (x *DeleteFeedResponse) String() string {
 func (*DeleteFeedResponse) ProtoMessage() {}
 
 func (x *DeleteFeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[57]
+	mi := &file_puckett_v1_store_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4073,7 +4485,7 @@ func (x *DeleteFeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteFeedResponse.ProtoReflect.Descriptor instead.
 func (*DeleteFeedResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{57}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{61}
 }
 
 type SubscribeRequest struct {
@@ -4094,7 +4506,7 @@ type SubscribeRequest struct {
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[58]
+	mi := &file_puckett_v1_store_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4106,7 +4518,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[58]
+	mi := &file_puckett_v1_store_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4119,7 +4531,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{58}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *SubscribeRequest) GetName() string {
@@ -4173,7 +4585,7 @@ type ReadFeedRequest struct {
 
 func (x *ReadFeedRequest) Reset() {
 	*x = ReadFeedRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[59]
+	mi := &file_puckett_v1_store_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4185,7 +4597,7 @@ func (x *ReadFeedRequest) String() string {
 func (*ReadFeedRequest) ProtoMessage() {}
 
 func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[59]
+	mi := &file_puckett_v1_store_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4198,7 +4610,7 @@ func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFeedRequest.ProtoReflect.Descriptor instead.
 func (*ReadFeedRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{59}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ReadFeedRequest) GetName() string {
@@ -4254,7 +4666,7 @@ type FeedBatch struct {
 
 func (x *FeedBatch) Reset() {
 	*x = FeedBatch{}
-	mi := &file_puckett_v1_store_proto_msgTypes[60]
+	mi := &file_puckett_v1_store_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4266,7 +4678,7 @@ func (x *FeedBatch) String() string {
 func (*FeedBatch) ProtoMessage() {}
 
 func (x *FeedBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[60]
+	mi := &file_puckett_v1_store_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4279,7 +4691,7 @@ func (x *FeedBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedBatch.ProtoReflect.Descriptor instead.
 func (*FeedBatch) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{60}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *FeedBatch) GetTransactions() []*FeedTransaction {
@@ -4315,15 +4727,19 @@ type FeedTransaction struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TransactionId string                 `protobuf:"bytes,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
 	// As in its Outcome.
-	Timestamp     uint64       `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	Operations    []*Operation `protobuf:"bytes,3,rep,name=operations,proto3" json:"operations,omitempty"`
+	Timestamp uint64 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// A claim_bits has the chosen key and units, and an add_first appears as an add.
+	Operations []*Operation `protobuf:"bytes,3,rep,name=operations,proto3" json:"operations,omitempty"`
+	// These are as in its Outcome. An operation_index counts the operations of the request, without the reversals of holds.
+	Selections    []*Selection           `protobuf:"bytes,4,rep,name=selections,proto3" json:"selections,omitempty"`
+	CommitTime    *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeedTransaction) Reset() {
 	*x = FeedTransaction{}
-	mi := &file_puckett_v1_store_proto_msgTypes[61]
+	mi := &file_puckett_v1_store_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4335,7 +4751,7 @@ func (x *FeedTransaction) String() string {
 func (*FeedTransaction) ProtoMessage() {}
 
 func (x *FeedTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[61]
+	mi := &file_puckett_v1_store_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4348,7 +4764,7 @@ func (x *FeedTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedTransaction.ProtoReflect.Descriptor instead.
 func (*FeedTransaction) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{61}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *FeedTransaction) GetTransactionId() string {
@@ -4372,6 +4788,20 @@ func (x *FeedTransaction) GetOperations() []*Operation {
 	return nil
 }
 
+func (x *FeedTransaction) GetSelections() []*Selection {
+	if x != nil {
+		return x.Selections
+	}
+	return nil
+}
+
+func (x *FeedTransaction) GetCommitTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.CommitTime
+	}
+	return nil
+}
+
 type AcknowledgeFeedRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cursor        string                 `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
@@ -4381,7 +4811,7 @@ type AcknowledgeFeedRequest struct {
 
 func (x *AcknowledgeFeedRequest) Reset() {
 	*x = AcknowledgeFeedRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[62]
+	mi := &file_puckett_v1_store_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4393,7 +4823,7 @@ func (x *AcknowledgeFeedRequest) String() string {
 func (*AcknowledgeFeedRequest) ProtoMessage() {}
 
 func (x *AcknowledgeFeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[62]
+	mi := &file_puckett_v1_store_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4406,7 +4836,7 @@ func (x *AcknowledgeFeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeFeedRequest.ProtoReflect.Descriptor instead.
 func (*AcknowledgeFeedRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{62}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *AcknowledgeFeedRequest) GetCursor() string {
@@ -4424,7 +4854,7 @@ type AcknowledgeFeedResponse struct {
 
 func (x *AcknowledgeFeedResponse) Reset() {
 	*x = AcknowledgeFeedResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[63]
+	mi := &file_puckett_v1_store_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4436,7 +4866,7 @@ func (x *AcknowledgeFeedResponse) String() string {
 func (*AcknowledgeFeedResponse) ProtoMessage() {}
 
 func (x *AcknowledgeFeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[63]
+	mi := &file_puckett_v1_store_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4449,7 +4879,7 @@ func (x *AcknowledgeFeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeFeedResponse.ProtoReflect.Descriptor instead.
 func (*AcknowledgeFeedResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{63}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{67}
 }
 
 var File_puckett_v1_store_proto protoreflect.FileDescriptor
@@ -4465,7 +4895,7 @@ const file_puckett_v1_store_proto_rawDesc = "" +
 	"operations\x12\x14\n" +
 	"\x05token\x18\x03 \x01(\fR\x05token\x12#\n" +
 	"\rmin_timestamp\x18\x04 \x01(\x04R\fminTimestamp\x12$\n" +
-	"\x04hold\x18\x05 \x01(\v2\x10.puckett.v1.HoldR\x04hold\"\xbb\x04\n" +
+	"\x04hold\x18\x05 \x01(\v2\x10.puckett.v1.HoldR\x04hold\"\xe6\x05\n" +
 	"\tOperation\x12#\n" +
 	"\x03put\x18\x01 \x01(\v2\x0f.puckett.v1.PutH\x00R\x03put\x129\n" +
 	"\vput_counter\x18\x02 \x01(\v2\x16.puckett.v1.PutCounterH\x00R\n" +
@@ -4482,7 +4912,11 @@ const file_puckett_v1_store_proto_rawDesc = "" +
 	" \x01(\v2\x13.puckett.v1.HoldEndH\x00R\n" +
 	"expireHold\x12<\n" +
 	"\vextend_hold\x18\v \x01(\v2\x19.puckett.v1.HoldExtensionH\x00R\n" +
-	"extendHoldB\x06\n" +
+	"extendHold\x126\n" +
+	"\n" +
+	"claim_bits\x18\f \x01(\v2\x15.puckett.v1.ClaimBitsH\x00R\tclaimBits\x12<\n" +
+	"\frelease_bits\x18\r \x01(\v2\x17.puckett.v1.ReleaseBitsH\x00R\vreleaseBits\x123\n" +
+	"\tadd_first\x18\x0e \x01(\v2\x14.puckett.v1.AddFirstH\x00R\baddFirstB\x06\n" +
 	"\x04kind\"\x9d\x01\n" +
 	"\x04Hold\x123\n" +
 	"\atimeout\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\atimeout\"`\n" +
@@ -4504,15 +4938,17 @@ const file_puckett_v1_store_proto_rawDesc = "" +
 	"\bdeadline\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\x12;\n" +
 	"\vexpiry_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"expiryTime\x12E\n" +
-	"\x10failed_reversals\x18\x03 \x03(\v2\x1a.puckett.v1.FailedReversalR\x0ffailedReversals\"k\n" +
+	"\x10failed_reversals\x18\x03 \x03(\v2\x1a.puckett.v1.FailedReversalR\x0ffailedReversals\"\xa0\x01\n" +
 	"\x0eFailedReversal\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05delta\x18\x02 \x01(\x03R\x05delta\x121\n" +
-	"\x06reason\x18\x03 \x01(\x0e2\x19.puckett.v1.FailureReasonR\x06reason\"_\n" +
+	"\x06reason\x18\x03 \x01(\x0e2\x19.puckett.v1.FailureReasonR\x06reason\x123\n" +
+	"\toperation\x18\x04 \x01(\v2\x15.puckett.v1.OperationR\toperation\"s\n" +
 	"\x03Put\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
 	"\x05value\x18\x02 \x01(\tH\x00R\x05value\x12#\n" +
-	"\fbinary_value\x18\x03 \x01(\fH\x00R\vbinaryValueB\t\n" +
+	"\fbinary_value\x18\x03 \x01(\fH\x00R\vbinaryValue\x12\x12\n" +
+	"\x04held\x18\x04 \x01(\bR\x04heldB\t\n" +
 	"\acontent\"\x9b\x01\n" +
 	"\n" +
 	"PutCounter\x12\x10\n" +
@@ -4528,16 +4964,38 @@ const file_puckett_v1_store_proto_rawDesc = "" +
 	"\x03min\x18\x02 \x01(\x03H\x00R\x03min\x88\x01\x01\x12\x15\n" +
 	"\x03max\x18\x03 \x01(\x03H\x01R\x03max\x88\x01\x01B\x06\n" +
 	"\x04_minB\x06\n" +
-	"\x04_max\"\x92\x01\n" +
+	"\x04_max\"\xf8\x01\n" +
 	"\x03Add\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x19\n" +
 	"\x05delta\x18\x02 \x01(\x03H\x00R\x05delta\x88\x01\x01\x12\x16\n" +
 	"\x06create\x18\x03 \x01(\bR\x06create\x12\x15\n" +
 	"\x03min\x18\x04 \x01(\x03H\x01R\x03min\x88\x01\x01\x12\x15\n" +
-	"\x03max\x18\x05 \x01(\x03H\x02R\x03max\x88\x01\x01B\b\n" +
+	"\x03max\x18\x05 \x01(\x03H\x02R\x03max\x88\x01\x01\x12\"\n" +
+	"\n" +
+	"result_min\x18\x06 \x01(\x03H\x03R\tresultMin\x88\x01\x01\x12\"\n" +
+	"\n" +
+	"result_max\x18\a \x01(\x03H\x04R\tresultMax\x88\x01\x01B\b\n" +
 	"\x06_deltaB\x06\n" +
 	"\x04_minB\x06\n" +
-	"\x04_max\"\x1a\n" +
+	"\x04_maxB\r\n" +
+	"\v_result_minB\r\n" +
+	"\v_result_max\"4\n" +
+	"\bAddFirst\x12\x12\n" +
+	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x14\n" +
+	"\x05delta\x18\x02 \x01(\x03R\x05delta\"\x9b\x01\n" +
+	"\tClaimBits\x12\x12\n" +
+	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x1b\n" +
+	"\tunit_bits\x18\x02 \x01(\rR\bunitBits\x12\x12\n" +
+	"\x04mask\x18\x03 \x01(\x04R\x04mask\x12\x14\n" +
+	"\x05count\x18\x04 \x01(\rR\x05count\x12\x1d\n" +
+	"\n" +
+	"group_size\x18\x05 \x01(\rR\tgroupSize\x12\x14\n" +
+	"\x05units\x18\x06 \x03(\rR\x05units\"f\n" +
+	"\vReleaseBits\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
+	"\tunit_bits\x18\x02 \x01(\rR\bunitBits\x12\x12\n" +
+	"\x04mask\x18\x03 \x01(\x04R\x04mask\x12\x14\n" +
+	"\x05units\x18\x06 \x03(\rR\x05units\"\x1a\n" +
 	"\x06Delete\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\"\x8b\x01\n" +
 	"\x05Check\x12\x10\n" +
@@ -4551,7 +5009,7 @@ const file_puckett_v1_store_proto_rawDesc = "" +
 	"\vdelta_count\x18\x02 \x01(\x04R\n" +
 	"deltaCount\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"\xa2\x05\n" +
+	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"\x96\x06\n" +
 	"\aOutcome\x12*\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x12.puckett.v1.StatusR\x06status\x12\x1c\n" +
 	"\tduplicate\x18\x02 \x01(\bR\tduplicate\x12\x1c\n" +
@@ -4571,12 +5029,21 @@ const file_puckett_v1_store_proto_rawDesc = "" +
 	"hold_state\x18\f \x01(\x0e2\x16.puckett.v1.Hold.StateH\x02R\tholdState\x88\x01\x01\x12+\n" +
 	"\x04hold\x18\r \x01(\v2\x17.puckett.v1.HoldDetailsR\x04hold\x12\"\n" +
 	"\n" +
-	"id_checked\x18\x0e \x01(\bH\x03R\tidChecked\x88\x01\x01B\n" +
+	"id_checked\x18\x0e \x01(\bH\x03R\tidChecked\x88\x01\x01\x125\n" +
+	"\n" +
+	"selections\x18\x0f \x03(\v2\x15.puckett.v1.SelectionR\n" +
+	"selections\x12;\n" +
+	"\vcommit_time\x18\x10 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"commitTimeB\n" +
 	"\n" +
 	"\b_refusalB\x0e\n" +
 	"\f_retry_tokenB\r\n" +
 	"\v_hold_stateB\r\n" +
-	"\v_id_checked\"w\n" +
+	"\v_id_checked\"\\\n" +
+	"\tSelection\x12'\n" +
+	"\x0foperation_index\x18\x01 \x01(\rR\x0eoperationIndex\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +
+	"\x05units\x18\x03 \x03(\rR\x05units\"w\n" +
 	"\aFailure\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x121\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x19.puckett.v1.FailureReasonR\x06reason\x12'\n" +
@@ -4637,12 +5104,13 @@ const file_puckett_v1_store_proto_rawDesc = "" +
 	"page_token\x18\x02 \x01(\tR\tpageToken\"i\n" +
 	"\x11ScanHoldsResponse\x12,\n" +
 	"\x05holds\x18\x01 \x03(\v2\x16.puckett.v1.ActiveHoldR\x05holds\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x98\x01\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xd8\x01\n" +
 	"\n" +
 	"ActiveHold\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x126\n" +
 	"\bdeadline\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\x12+\n" +
-	"\breversal\x18\x03 \x03(\v2\x0f.puckett.v1.AddR\breversal\"L\n" +
+	"\breversal\x18\x03 \x03(\v2\x0f.puckett.v1.AddR\breversal\x12>\n" +
+	"\x0fother_reversals\x18\x04 \x03(\v2\x15.puckett.v1.OperationR\x0eotherReversals\"L\n" +
 	"\x13DeletePrefixRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1d\n" +
 	"\n" +
@@ -4745,13 +5213,18 @@ const file_puckett_v1_store_proto_rawDesc = "" +
 	"\ftransactions\x18\x01 \x03(\v2\x1b.puckett.v1.FeedTransactionR\ftransactions\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12'\n" +
 	"\x0freached_present\x18\x03 \x01(\bR\x0ereachedPresent\x12\"\n" +
-	"\fcontinuation\x18\x04 \x01(\tR\fcontinuation\"\x8d\x01\n" +
+	"\fcontinuation\x18\x04 \x01(\tR\fcontinuation\"\x81\x02\n" +
 	"\x0fFeedTransaction\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x125\n" +
 	"\n" +
 	"operations\x18\x03 \x03(\v2\x15.puckett.v1.OperationR\n" +
-	"operations\"0\n" +
+	"operations\x125\n" +
+	"\n" +
+	"selections\x18\x04 \x03(\v2\x15.puckett.v1.SelectionR\n" +
+	"selections\x12;\n" +
+	"\vcommit_time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"commitTime\"0\n" +
 	"\x16AcknowledgeFeedRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\"\x19\n" +
 	"\x17AcknowledgeFeedResponse*\x80\x01\n" +
@@ -4763,7 +5236,7 @@ const file_puckett_v1_store_proto_rawDesc = "" +
 	"\arefused\x10\x04\x12\v\n" +
 	"\aunknown\x10\x05\x12\r\n" +
 	"\tnot_found\x10\x06\x12\v\n" +
-	"\apending\x10\a*\xf8\x01\n" +
+	"\apending\x10\a*\xe7\x02\n" +
 	"\rFailureReason\x12\x17\n" +
 	"\x13failure_unspecified\x10\x00\x12\x11\n" +
 	"\rbelow_minimum\x10\x01\x12\x11\n" +
@@ -4779,7 +5252,13 @@ const file_puckett_v1_store_proto_rawDesc = "" +
 	"\rhold_released\x10\t\x12\x10\n" +
 	"\fhold_expired\x10\n" +
 	"\x12\x14\n" +
-	"\x10counter_replaced\x10\v*\x92\x01\n" +
+	"\x10counter_replaced\x10\v\x12\x10\n" +
+	"\fno_candidate\x10\f\x12\x10\n" +
+	"\fbits_not_set\x10\r\x12\r\n" +
+	"\tnot_bytes\x10\x0e\x12\x11\n" +
+	"\rrow_too_large\x10\x0f\x12\x15\n" +
+	"\x11unit_out_of_range\x10\x10\x12\x10\n" +
+	"\frow_replaced\x10\x11*\x92\x01\n" +
 	"\rRefusalReason\x12\x17\n" +
 	"\x13refusal_unspecified\x10\x00\x12\f\n" +
 	"\bconflict\x10\x01\x12\x0e\n" +
@@ -4838,7 +5317,7 @@ func file_puckett_v1_store_proto_rawDescGZIP() []byte {
 }
 
 var file_puckett_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_puckett_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
+var file_puckett_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 68)
 var file_puckett_v1_store_proto_goTypes = []any{
 	(Status)(0),                     // 0: puckett.v1.Status
 	(FailureReason)(0),              // 1: puckett.v1.FailureReason
@@ -4856,61 +5335,65 @@ var file_puckett_v1_store_proto_goTypes = []any{
 	(*PutCounter)(nil),              // 13: puckett.v1.PutCounter
 	(*SetBounds)(nil),               // 14: puckett.v1.SetBounds
 	(*Add)(nil),                     // 15: puckett.v1.Add
-	(*Delete)(nil),                  // 16: puckett.v1.Delete
-	(*Check)(nil),                   // 17: puckett.v1.Check
-	(*Version)(nil),                 // 18: puckett.v1.Version
-	(*Outcome)(nil),                 // 19: puckett.v1.Outcome
-	(*Failure)(nil),                 // 20: puckett.v1.Failure
-	(*Row)(nil),                     // 21: puckett.v1.Row
-	(*Counter)(nil),                 // 22: puckett.v1.Counter
-	(*ReadRequest)(nil),             // 23: puckett.v1.ReadRequest
-	(*ReadResponse)(nil),            // 24: puckett.v1.ReadResponse
-	(*GetBoundsRequest)(nil),        // 25: puckett.v1.GetBoundsRequest
-	(*GetBoundsResponse)(nil),       // 26: puckett.v1.GetBoundsResponse
-	(*Bounds)(nil),                  // 27: puckett.v1.Bounds
-	(*ScanRequest)(nil),             // 28: puckett.v1.ScanRequest
-	(*ScanResponse)(nil),            // 29: puckett.v1.ScanResponse
-	(*OpenSnapshotRequest)(nil),     // 30: puckett.v1.OpenSnapshotRequest
-	(*OpenSnapshotResponse)(nil),    // 31: puckett.v1.OpenSnapshotResponse
-	(*CloseSnapshotRequest)(nil),    // 32: puckett.v1.CloseSnapshotRequest
-	(*CloseSnapshotResponse)(nil),   // 33: puckett.v1.CloseSnapshotResponse
-	(*ScanHoldsRequest)(nil),        // 34: puckett.v1.ScanHoldsRequest
-	(*ScanHoldsResponse)(nil),       // 35: puckett.v1.ScanHoldsResponse
-	(*ActiveHold)(nil),              // 36: puckett.v1.ActiveHold
-	(*DeletePrefixRequest)(nil),     // 37: puckett.v1.DeletePrefixRequest
-	(*DeletePrefixResponse)(nil),    // 38: puckett.v1.DeletePrefixResponse
-	(*OutcomeRequest)(nil),          // 39: puckett.v1.OutcomeRequest
-	(*FetchRequest)(nil),            // 40: puckett.v1.FetchRequest
-	(*FetchResponse)(nil),           // 41: puckett.v1.FetchResponse
-	(*ValidateRequest)(nil),         // 42: puckett.v1.ValidateRequest
-	(*ValidateResponse)(nil),        // 43: puckett.v1.ValidateResponse
-	(*ReleaseRequest)(nil),          // 44: puckett.v1.ReleaseRequest
-	(*ReleaseResponse)(nil),         // 45: puckett.v1.ReleaseResponse
-	(*CommitBatchRequest)(nil),      // 46: puckett.v1.CommitBatchRequest
-	(*CommitBatchResponse)(nil),     // 47: puckett.v1.CommitBatchResponse
-	(*CommitResult)(nil),            // 48: puckett.v1.CommitResult
-	(*Error)(nil),                   // 49: puckett.v1.Error
-	(*GetBoundsBatchRequest)(nil),   // 50: puckett.v1.GetBoundsBatchRequest
-	(*GetBoundsBatchResponse)(nil),  // 51: puckett.v1.GetBoundsBatchResponse
-	(*GetBoundsResult)(nil),         // 52: puckett.v1.GetBoundsResult
-	(*ListNodesRequest)(nil),        // 53: puckett.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),       // 54: puckett.v1.ListNodesResponse
-	(*Node)(nil),                    // 55: puckett.v1.Node
-	(*Feed)(nil),                    // 56: puckett.v1.Feed
-	(*CreateFeedResponse)(nil),      // 57: puckett.v1.CreateFeedResponse
-	(*ListFeedsRequest)(nil),        // 58: puckett.v1.ListFeedsRequest
-	(*ListFeedsResponse)(nil),       // 59: puckett.v1.ListFeedsResponse
-	(*FeedStatus)(nil),              // 60: puckett.v1.FeedStatus
-	(*DeleteFeedRequest)(nil),       // 61: puckett.v1.DeleteFeedRequest
-	(*DeleteFeedResponse)(nil),      // 62: puckett.v1.DeleteFeedResponse
-	(*SubscribeRequest)(nil),        // 63: puckett.v1.SubscribeRequest
-	(*ReadFeedRequest)(nil),         // 64: puckett.v1.ReadFeedRequest
-	(*FeedBatch)(nil),               // 65: puckett.v1.FeedBatch
-	(*FeedTransaction)(nil),         // 66: puckett.v1.FeedTransaction
-	(*AcknowledgeFeedRequest)(nil),  // 67: puckett.v1.AcknowledgeFeedRequest
-	(*AcknowledgeFeedResponse)(nil), // 68: puckett.v1.AcknowledgeFeedResponse
-	(*durationpb.Duration)(nil),     // 69: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),   // 70: google.protobuf.Timestamp
+	(*AddFirst)(nil),                // 16: puckett.v1.AddFirst
+	(*ClaimBits)(nil),               // 17: puckett.v1.ClaimBits
+	(*ReleaseBits)(nil),             // 18: puckett.v1.ReleaseBits
+	(*Delete)(nil),                  // 19: puckett.v1.Delete
+	(*Check)(nil),                   // 20: puckett.v1.Check
+	(*Version)(nil),                 // 21: puckett.v1.Version
+	(*Outcome)(nil),                 // 22: puckett.v1.Outcome
+	(*Selection)(nil),               // 23: puckett.v1.Selection
+	(*Failure)(nil),                 // 24: puckett.v1.Failure
+	(*Row)(nil),                     // 25: puckett.v1.Row
+	(*Counter)(nil),                 // 26: puckett.v1.Counter
+	(*ReadRequest)(nil),             // 27: puckett.v1.ReadRequest
+	(*ReadResponse)(nil),            // 28: puckett.v1.ReadResponse
+	(*GetBoundsRequest)(nil),        // 29: puckett.v1.GetBoundsRequest
+	(*GetBoundsResponse)(nil),       // 30: puckett.v1.GetBoundsResponse
+	(*Bounds)(nil),                  // 31: puckett.v1.Bounds
+	(*ScanRequest)(nil),             // 32: puckett.v1.ScanRequest
+	(*ScanResponse)(nil),            // 33: puckett.v1.ScanResponse
+	(*OpenSnapshotRequest)(nil),     // 34: puckett.v1.OpenSnapshotRequest
+	(*OpenSnapshotResponse)(nil),    // 35: puckett.v1.OpenSnapshotResponse
+	(*CloseSnapshotRequest)(nil),    // 36: puckett.v1.CloseSnapshotRequest
+	(*CloseSnapshotResponse)(nil),   // 37: puckett.v1.CloseSnapshotResponse
+	(*ScanHoldsRequest)(nil),        // 38: puckett.v1.ScanHoldsRequest
+	(*ScanHoldsResponse)(nil),       // 39: puckett.v1.ScanHoldsResponse
+	(*ActiveHold)(nil),              // 40: puckett.v1.ActiveHold
+	(*DeletePrefixRequest)(nil),     // 41: puckett.v1.DeletePrefixRequest
+	(*DeletePrefixResponse)(nil),    // 42: puckett.v1.DeletePrefixResponse
+	(*OutcomeRequest)(nil),          // 43: puckett.v1.OutcomeRequest
+	(*FetchRequest)(nil),            // 44: puckett.v1.FetchRequest
+	(*FetchResponse)(nil),           // 45: puckett.v1.FetchResponse
+	(*ValidateRequest)(nil),         // 46: puckett.v1.ValidateRequest
+	(*ValidateResponse)(nil),        // 47: puckett.v1.ValidateResponse
+	(*ReleaseRequest)(nil),          // 48: puckett.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),         // 49: puckett.v1.ReleaseResponse
+	(*CommitBatchRequest)(nil),      // 50: puckett.v1.CommitBatchRequest
+	(*CommitBatchResponse)(nil),     // 51: puckett.v1.CommitBatchResponse
+	(*CommitResult)(nil),            // 52: puckett.v1.CommitResult
+	(*Error)(nil),                   // 53: puckett.v1.Error
+	(*GetBoundsBatchRequest)(nil),   // 54: puckett.v1.GetBoundsBatchRequest
+	(*GetBoundsBatchResponse)(nil),  // 55: puckett.v1.GetBoundsBatchResponse
+	(*GetBoundsResult)(nil),         // 56: puckett.v1.GetBoundsResult
+	(*ListNodesRequest)(nil),        // 57: puckett.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),       // 58: puckett.v1.ListNodesResponse
+	(*Node)(nil),                    // 59: puckett.v1.Node
+	(*Feed)(nil),                    // 60: puckett.v1.Feed
+	(*CreateFeedResponse)(nil),      // 61: puckett.v1.CreateFeedResponse
+	(*ListFeedsRequest)(nil),        // 62: puckett.v1.ListFeedsRequest
+	(*ListFeedsResponse)(nil),       // 63: puckett.v1.ListFeedsResponse
+	(*FeedStatus)(nil),              // 64: puckett.v1.FeedStatus
+	(*DeleteFeedRequest)(nil),       // 65: puckett.v1.DeleteFeedRequest
+	(*DeleteFeedResponse)(nil),      // 66: puckett.v1.DeleteFeedResponse
+	(*SubscribeRequest)(nil),        // 67: puckett.v1.SubscribeRequest
+	(*ReadFeedRequest)(nil),         // 68: puckett.v1.ReadFeedRequest
+	(*FeedBatch)(nil),               // 69: puckett.v1.FeedBatch
+	(*FeedTransaction)(nil),         // 70: puckett.v1.FeedTransaction
+	(*AcknowledgeFeedRequest)(nil),  // 71: puckett.v1.AcknowledgeFeedRequest
+	(*AcknowledgeFeedResponse)(nil), // 72: puckett.v1.AcknowledgeFeedResponse
+	(*durationpb.Duration)(nil),     // 73: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),   // 74: google.protobuf.Timestamp
 }
 var file_puckett_v1_store_proto_depIdxs = []int32{
 	6,  // 0: puckett.v1.CommitRequest.operations:type_name -> puckett.v1.Operation
@@ -4918,111 +5401,120 @@ var file_puckett_v1_store_proto_depIdxs = []int32{
 	12, // 2: puckett.v1.Operation.put:type_name -> puckett.v1.Put
 	13, // 3: puckett.v1.Operation.put_counter:type_name -> puckett.v1.PutCounter
 	15, // 4: puckett.v1.Operation.add:type_name -> puckett.v1.Add
-	16, // 5: puckett.v1.Operation.delete:type_name -> puckett.v1.Delete
-	17, // 6: puckett.v1.Operation.check:type_name -> puckett.v1.Check
+	19, // 5: puckett.v1.Operation.delete:type_name -> puckett.v1.Delete
+	20, // 6: puckett.v1.Operation.check:type_name -> puckett.v1.Check
 	14, // 7: puckett.v1.Operation.set_bounds:type_name -> puckett.v1.SetBounds
 	8,  // 8: puckett.v1.Operation.confirm_hold:type_name -> puckett.v1.HoldEnd
 	8,  // 9: puckett.v1.Operation.release_hold:type_name -> puckett.v1.HoldEnd
 	7,  // 10: puckett.v1.Operation.hold:type_name -> puckett.v1.Hold
 	8,  // 11: puckett.v1.Operation.expire_hold:type_name -> puckett.v1.HoldEnd
 	9,  // 12: puckett.v1.Operation.extend_hold:type_name -> puckett.v1.HoldExtension
-	69, // 13: puckett.v1.Hold.timeout:type_name -> google.protobuf.Duration
-	69, // 14: puckett.v1.HoldExtension.timeout:type_name -> google.protobuf.Duration
-	70, // 15: puckett.v1.HoldDetails.deadline:type_name -> google.protobuf.Timestamp
-	70, // 16: puckett.v1.HoldDetails.expiry_time:type_name -> google.protobuf.Timestamp
-	11, // 17: puckett.v1.HoldDetails.failed_reversals:type_name -> puckett.v1.FailedReversal
-	1,  // 18: puckett.v1.FailedReversal.reason:type_name -> puckett.v1.FailureReason
-	18, // 19: puckett.v1.Check.version:type_name -> puckett.v1.Version
-	0,  // 20: puckett.v1.Outcome.status:type_name -> puckett.v1.Status
-	20, // 21: puckett.v1.Outcome.failure:type_name -> puckett.v1.Failure
-	2,  // 22: puckett.v1.Outcome.refusal:type_name -> puckett.v1.RefusalReason
-	70, // 23: puckett.v1.Outcome.restore_point:type_name -> google.protobuf.Timestamp
-	69, // 24: puckett.v1.Outcome.retry_after:type_name -> google.protobuf.Duration
-	4,  // 25: puckett.v1.Outcome.hold_state:type_name -> puckett.v1.Hold.State
-	10, // 26: puckett.v1.Outcome.hold:type_name -> puckett.v1.HoldDetails
-	1,  // 27: puckett.v1.Failure.reason:type_name -> puckett.v1.FailureReason
-	22, // 28: puckett.v1.Row.counter:type_name -> puckett.v1.Counter
-	18, // 29: puckett.v1.Row.version:type_name -> puckett.v1.Version
-	21, // 30: puckett.v1.ReadResponse.rows:type_name -> puckett.v1.Row
-	27, // 31: puckett.v1.GetBoundsResponse.bounds:type_name -> puckett.v1.Bounds
-	21, // 32: puckett.v1.ScanResponse.rows:type_name -> puckett.v1.Row
-	36, // 33: puckett.v1.ScanHoldsResponse.holds:type_name -> puckett.v1.ActiveHold
-	70, // 34: puckett.v1.ActiveHold.deadline:type_name -> google.protobuf.Timestamp
-	15, // 35: puckett.v1.ActiveHold.reversal:type_name -> puckett.v1.Add
-	21, // 36: puckett.v1.FetchResponse.rows:type_name -> puckett.v1.Row
-	2,  // 37: puckett.v1.FetchResponse.refusal:type_name -> puckett.v1.RefusalReason
-	69, // 38: puckett.v1.FetchResponse.retry_after:type_name -> google.protobuf.Duration
-	19, // 39: puckett.v1.ValidateResponse.outcome:type_name -> puckett.v1.Outcome
-	5,  // 40: puckett.v1.CommitBatchRequest.requests:type_name -> puckett.v1.CommitRequest
-	69, // 41: puckett.v1.CommitBatchRequest.timeout:type_name -> google.protobuf.Duration
-	48, // 42: puckett.v1.CommitBatchResponse.results:type_name -> puckett.v1.CommitResult
-	19, // 43: puckett.v1.CommitResult.outcome:type_name -> puckett.v1.Outcome
-	49, // 44: puckett.v1.CommitResult.error:type_name -> puckett.v1.Error
-	69, // 45: puckett.v1.Error.retry_after:type_name -> google.protobuf.Duration
-	25, // 46: puckett.v1.GetBoundsBatchRequest.requests:type_name -> puckett.v1.GetBoundsRequest
-	69, // 47: puckett.v1.GetBoundsBatchRequest.timeout:type_name -> google.protobuf.Duration
-	52, // 48: puckett.v1.GetBoundsBatchResponse.results:type_name -> puckett.v1.GetBoundsResult
-	27, // 49: puckett.v1.GetBoundsResult.bounds:type_name -> puckett.v1.Bounds
-	49, // 50: puckett.v1.GetBoundsResult.error:type_name -> puckett.v1.Error
-	55, // 51: puckett.v1.ListNodesResponse.nodes:type_name -> puckett.v1.Node
-	60, // 52: puckett.v1.ListFeedsResponse.feeds:type_name -> puckett.v1.FeedStatus
-	56, // 53: puckett.v1.FeedStatus.feed:type_name -> puckett.v1.Feed
-	3,  // 54: puckett.v1.FeedStatus.state:type_name -> puckett.v1.FeedState
-	66, // 55: puckett.v1.FeedBatch.transactions:type_name -> puckett.v1.FeedTransaction
-	6,  // 56: puckett.v1.FeedTransaction.operations:type_name -> puckett.v1.Operation
-	5,  // 57: puckett.v1.StoreService.Commit:input_type -> puckett.v1.CommitRequest
-	23, // 58: puckett.v1.StoreService.Read:input_type -> puckett.v1.ReadRequest
-	25, // 59: puckett.v1.StoreService.GetBounds:input_type -> puckett.v1.GetBoundsRequest
-	28, // 60: puckett.v1.StoreService.Scan:input_type -> puckett.v1.ScanRequest
-	30, // 61: puckett.v1.StoreService.OpenSnapshot:input_type -> puckett.v1.OpenSnapshotRequest
-	32, // 62: puckett.v1.StoreService.CloseSnapshot:input_type -> puckett.v1.CloseSnapshotRequest
-	34, // 63: puckett.v1.StoreService.ScanHolds:input_type -> puckett.v1.ScanHoldsRequest
-	37, // 64: puckett.v1.StoreService.DeletePrefix:input_type -> puckett.v1.DeletePrefixRequest
-	39, // 65: puckett.v1.StoreService.GetOutcome:input_type -> puckett.v1.OutcomeRequest
-	39, // 66: puckett.v1.StoreService.ResolveOutcome:input_type -> puckett.v1.OutcomeRequest
-	40, // 67: puckett.v1.StoreService.Fetch:input_type -> puckett.v1.FetchRequest
-	42, // 68: puckett.v1.StoreService.Validate:input_type -> puckett.v1.ValidateRequest
-	44, // 69: puckett.v1.StoreService.Release:input_type -> puckett.v1.ReleaseRequest
-	46, // 70: puckett.v1.StoreService.CommitBatch:input_type -> puckett.v1.CommitBatchRequest
-	46, // 71: puckett.v1.StoreService.CommitStream:input_type -> puckett.v1.CommitBatchRequest
-	50, // 72: puckett.v1.StoreService.GetBoundsBatch:input_type -> puckett.v1.GetBoundsBatchRequest
-	50, // 73: puckett.v1.StoreService.GetBoundsStream:input_type -> puckett.v1.GetBoundsBatchRequest
-	56, // 74: puckett.v1.StoreService.CreateFeed:input_type -> puckett.v1.Feed
-	58, // 75: puckett.v1.StoreService.ListFeeds:input_type -> puckett.v1.ListFeedsRequest
-	61, // 76: puckett.v1.StoreService.DeleteFeed:input_type -> puckett.v1.DeleteFeedRequest
-	63, // 77: puckett.v1.StoreService.Subscribe:input_type -> puckett.v1.SubscribeRequest
-	64, // 78: puckett.v1.StoreService.ReadFeed:input_type -> puckett.v1.ReadFeedRequest
-	67, // 79: puckett.v1.StoreService.AcknowledgeFeed:input_type -> puckett.v1.AcknowledgeFeedRequest
-	53, // 80: puckett.v1.StoreService.ListNodes:input_type -> puckett.v1.ListNodesRequest
-	19, // 81: puckett.v1.StoreService.Commit:output_type -> puckett.v1.Outcome
-	24, // 82: puckett.v1.StoreService.Read:output_type -> puckett.v1.ReadResponse
-	26, // 83: puckett.v1.StoreService.GetBounds:output_type -> puckett.v1.GetBoundsResponse
-	29, // 84: puckett.v1.StoreService.Scan:output_type -> puckett.v1.ScanResponse
-	31, // 85: puckett.v1.StoreService.OpenSnapshot:output_type -> puckett.v1.OpenSnapshotResponse
-	33, // 86: puckett.v1.StoreService.CloseSnapshot:output_type -> puckett.v1.CloseSnapshotResponse
-	35, // 87: puckett.v1.StoreService.ScanHolds:output_type -> puckett.v1.ScanHoldsResponse
-	38, // 88: puckett.v1.StoreService.DeletePrefix:output_type -> puckett.v1.DeletePrefixResponse
-	19, // 89: puckett.v1.StoreService.GetOutcome:output_type -> puckett.v1.Outcome
-	19, // 90: puckett.v1.StoreService.ResolveOutcome:output_type -> puckett.v1.Outcome
-	41, // 91: puckett.v1.StoreService.Fetch:output_type -> puckett.v1.FetchResponse
-	43, // 92: puckett.v1.StoreService.Validate:output_type -> puckett.v1.ValidateResponse
-	45, // 93: puckett.v1.StoreService.Release:output_type -> puckett.v1.ReleaseResponse
-	47, // 94: puckett.v1.StoreService.CommitBatch:output_type -> puckett.v1.CommitBatchResponse
-	47, // 95: puckett.v1.StoreService.CommitStream:output_type -> puckett.v1.CommitBatchResponse
-	51, // 96: puckett.v1.StoreService.GetBoundsBatch:output_type -> puckett.v1.GetBoundsBatchResponse
-	51, // 97: puckett.v1.StoreService.GetBoundsStream:output_type -> puckett.v1.GetBoundsBatchResponse
-	57, // 98: puckett.v1.StoreService.CreateFeed:output_type -> puckett.v1.CreateFeedResponse
-	59, // 99: puckett.v1.StoreService.ListFeeds:output_type -> puckett.v1.ListFeedsResponse
-	62, // 100: puckett.v1.StoreService.DeleteFeed:output_type -> puckett.v1.DeleteFeedResponse
-	65, // 101: puckett.v1.StoreService.Subscribe:output_type -> puckett.v1.FeedBatch
-	65, // 102: puckett.v1.StoreService.ReadFeed:output_type -> puckett.v1.FeedBatch
-	68, // 103: puckett.v1.StoreService.AcknowledgeFeed:output_type -> puckett.v1.AcknowledgeFeedResponse
-	54, // 104: puckett.v1.StoreService.ListNodes:output_type -> puckett.v1.ListNodesResponse
-	81, // [81:105] is the sub-list for method output_type
-	57, // [57:81] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	17, // 13: puckett.v1.Operation.claim_bits:type_name -> puckett.v1.ClaimBits
+	18, // 14: puckett.v1.Operation.release_bits:type_name -> puckett.v1.ReleaseBits
+	16, // 15: puckett.v1.Operation.add_first:type_name -> puckett.v1.AddFirst
+	73, // 16: puckett.v1.Hold.timeout:type_name -> google.protobuf.Duration
+	73, // 17: puckett.v1.HoldExtension.timeout:type_name -> google.protobuf.Duration
+	74, // 18: puckett.v1.HoldDetails.deadline:type_name -> google.protobuf.Timestamp
+	74, // 19: puckett.v1.HoldDetails.expiry_time:type_name -> google.protobuf.Timestamp
+	11, // 20: puckett.v1.HoldDetails.failed_reversals:type_name -> puckett.v1.FailedReversal
+	1,  // 21: puckett.v1.FailedReversal.reason:type_name -> puckett.v1.FailureReason
+	6,  // 22: puckett.v1.FailedReversal.operation:type_name -> puckett.v1.Operation
+	21, // 23: puckett.v1.Check.version:type_name -> puckett.v1.Version
+	0,  // 24: puckett.v1.Outcome.status:type_name -> puckett.v1.Status
+	24, // 25: puckett.v1.Outcome.failure:type_name -> puckett.v1.Failure
+	2,  // 26: puckett.v1.Outcome.refusal:type_name -> puckett.v1.RefusalReason
+	74, // 27: puckett.v1.Outcome.restore_point:type_name -> google.protobuf.Timestamp
+	73, // 28: puckett.v1.Outcome.retry_after:type_name -> google.protobuf.Duration
+	4,  // 29: puckett.v1.Outcome.hold_state:type_name -> puckett.v1.Hold.State
+	10, // 30: puckett.v1.Outcome.hold:type_name -> puckett.v1.HoldDetails
+	23, // 31: puckett.v1.Outcome.selections:type_name -> puckett.v1.Selection
+	74, // 32: puckett.v1.Outcome.commit_time:type_name -> google.protobuf.Timestamp
+	1,  // 33: puckett.v1.Failure.reason:type_name -> puckett.v1.FailureReason
+	26, // 34: puckett.v1.Row.counter:type_name -> puckett.v1.Counter
+	21, // 35: puckett.v1.Row.version:type_name -> puckett.v1.Version
+	25, // 36: puckett.v1.ReadResponse.rows:type_name -> puckett.v1.Row
+	31, // 37: puckett.v1.GetBoundsResponse.bounds:type_name -> puckett.v1.Bounds
+	25, // 38: puckett.v1.ScanResponse.rows:type_name -> puckett.v1.Row
+	40, // 39: puckett.v1.ScanHoldsResponse.holds:type_name -> puckett.v1.ActiveHold
+	74, // 40: puckett.v1.ActiveHold.deadline:type_name -> google.protobuf.Timestamp
+	15, // 41: puckett.v1.ActiveHold.reversal:type_name -> puckett.v1.Add
+	6,  // 42: puckett.v1.ActiveHold.other_reversals:type_name -> puckett.v1.Operation
+	25, // 43: puckett.v1.FetchResponse.rows:type_name -> puckett.v1.Row
+	2,  // 44: puckett.v1.FetchResponse.refusal:type_name -> puckett.v1.RefusalReason
+	73, // 45: puckett.v1.FetchResponse.retry_after:type_name -> google.protobuf.Duration
+	22, // 46: puckett.v1.ValidateResponse.outcome:type_name -> puckett.v1.Outcome
+	5,  // 47: puckett.v1.CommitBatchRequest.requests:type_name -> puckett.v1.CommitRequest
+	73, // 48: puckett.v1.CommitBatchRequest.timeout:type_name -> google.protobuf.Duration
+	52, // 49: puckett.v1.CommitBatchResponse.results:type_name -> puckett.v1.CommitResult
+	22, // 50: puckett.v1.CommitResult.outcome:type_name -> puckett.v1.Outcome
+	53, // 51: puckett.v1.CommitResult.error:type_name -> puckett.v1.Error
+	73, // 52: puckett.v1.Error.retry_after:type_name -> google.protobuf.Duration
+	29, // 53: puckett.v1.GetBoundsBatchRequest.requests:type_name -> puckett.v1.GetBoundsRequest
+	73, // 54: puckett.v1.GetBoundsBatchRequest.timeout:type_name -> google.protobuf.Duration
+	56, // 55: puckett.v1.GetBoundsBatchResponse.results:type_name -> puckett.v1.GetBoundsResult
+	31, // 56: puckett.v1.GetBoundsResult.bounds:type_name -> puckett.v1.Bounds
+	53, // 57: puckett.v1.GetBoundsResult.error:type_name -> puckett.v1.Error
+	59, // 58: puckett.v1.ListNodesResponse.nodes:type_name -> puckett.v1.Node
+	64, // 59: puckett.v1.ListFeedsResponse.feeds:type_name -> puckett.v1.FeedStatus
+	60, // 60: puckett.v1.FeedStatus.feed:type_name -> puckett.v1.Feed
+	3,  // 61: puckett.v1.FeedStatus.state:type_name -> puckett.v1.FeedState
+	70, // 62: puckett.v1.FeedBatch.transactions:type_name -> puckett.v1.FeedTransaction
+	6,  // 63: puckett.v1.FeedTransaction.operations:type_name -> puckett.v1.Operation
+	23, // 64: puckett.v1.FeedTransaction.selections:type_name -> puckett.v1.Selection
+	74, // 65: puckett.v1.FeedTransaction.commit_time:type_name -> google.protobuf.Timestamp
+	5,  // 66: puckett.v1.StoreService.Commit:input_type -> puckett.v1.CommitRequest
+	27, // 67: puckett.v1.StoreService.Read:input_type -> puckett.v1.ReadRequest
+	29, // 68: puckett.v1.StoreService.GetBounds:input_type -> puckett.v1.GetBoundsRequest
+	32, // 69: puckett.v1.StoreService.Scan:input_type -> puckett.v1.ScanRequest
+	34, // 70: puckett.v1.StoreService.OpenSnapshot:input_type -> puckett.v1.OpenSnapshotRequest
+	36, // 71: puckett.v1.StoreService.CloseSnapshot:input_type -> puckett.v1.CloseSnapshotRequest
+	38, // 72: puckett.v1.StoreService.ScanHolds:input_type -> puckett.v1.ScanHoldsRequest
+	41, // 73: puckett.v1.StoreService.DeletePrefix:input_type -> puckett.v1.DeletePrefixRequest
+	43, // 74: puckett.v1.StoreService.GetOutcome:input_type -> puckett.v1.OutcomeRequest
+	43, // 75: puckett.v1.StoreService.ResolveOutcome:input_type -> puckett.v1.OutcomeRequest
+	44, // 76: puckett.v1.StoreService.Fetch:input_type -> puckett.v1.FetchRequest
+	46, // 77: puckett.v1.StoreService.Validate:input_type -> puckett.v1.ValidateRequest
+	48, // 78: puckett.v1.StoreService.Release:input_type -> puckett.v1.ReleaseRequest
+	50, // 79: puckett.v1.StoreService.CommitBatch:input_type -> puckett.v1.CommitBatchRequest
+	50, // 80: puckett.v1.StoreService.CommitStream:input_type -> puckett.v1.CommitBatchRequest
+	54, // 81: puckett.v1.StoreService.GetBoundsBatch:input_type -> puckett.v1.GetBoundsBatchRequest
+	54, // 82: puckett.v1.StoreService.GetBoundsStream:input_type -> puckett.v1.GetBoundsBatchRequest
+	60, // 83: puckett.v1.StoreService.CreateFeed:input_type -> puckett.v1.Feed
+	62, // 84: puckett.v1.StoreService.ListFeeds:input_type -> puckett.v1.ListFeedsRequest
+	65, // 85: puckett.v1.StoreService.DeleteFeed:input_type -> puckett.v1.DeleteFeedRequest
+	67, // 86: puckett.v1.StoreService.Subscribe:input_type -> puckett.v1.SubscribeRequest
+	68, // 87: puckett.v1.StoreService.ReadFeed:input_type -> puckett.v1.ReadFeedRequest
+	71, // 88: puckett.v1.StoreService.AcknowledgeFeed:input_type -> puckett.v1.AcknowledgeFeedRequest
+	57, // 89: puckett.v1.StoreService.ListNodes:input_type -> puckett.v1.ListNodesRequest
+	22, // 90: puckett.v1.StoreService.Commit:output_type -> puckett.v1.Outcome
+	28, // 91: puckett.v1.StoreService.Read:output_type -> puckett.v1.ReadResponse
+	30, // 92: puckett.v1.StoreService.GetBounds:output_type -> puckett.v1.GetBoundsResponse
+	33, // 93: puckett.v1.StoreService.Scan:output_type -> puckett.v1.ScanResponse
+	35, // 94: puckett.v1.StoreService.OpenSnapshot:output_type -> puckett.v1.OpenSnapshotResponse
+	37, // 95: puckett.v1.StoreService.CloseSnapshot:output_type -> puckett.v1.CloseSnapshotResponse
+	39, // 96: puckett.v1.StoreService.ScanHolds:output_type -> puckett.v1.ScanHoldsResponse
+	42, // 97: puckett.v1.StoreService.DeletePrefix:output_type -> puckett.v1.DeletePrefixResponse
+	22, // 98: puckett.v1.StoreService.GetOutcome:output_type -> puckett.v1.Outcome
+	22, // 99: puckett.v1.StoreService.ResolveOutcome:output_type -> puckett.v1.Outcome
+	45, // 100: puckett.v1.StoreService.Fetch:output_type -> puckett.v1.FetchResponse
+	47, // 101: puckett.v1.StoreService.Validate:output_type -> puckett.v1.ValidateResponse
+	49, // 102: puckett.v1.StoreService.Release:output_type -> puckett.v1.ReleaseResponse
+	51, // 103: puckett.v1.StoreService.CommitBatch:output_type -> puckett.v1.CommitBatchResponse
+	51, // 104: puckett.v1.StoreService.CommitStream:output_type -> puckett.v1.CommitBatchResponse
+	55, // 105: puckett.v1.StoreService.GetBoundsBatch:output_type -> puckett.v1.GetBoundsBatchResponse
+	55, // 106: puckett.v1.StoreService.GetBoundsStream:output_type -> puckett.v1.GetBoundsBatchResponse
+	61, // 107: puckett.v1.StoreService.CreateFeed:output_type -> puckett.v1.CreateFeedResponse
+	63, // 108: puckett.v1.StoreService.ListFeeds:output_type -> puckett.v1.ListFeedsResponse
+	66, // 109: puckett.v1.StoreService.DeleteFeed:output_type -> puckett.v1.DeleteFeedResponse
+	69, // 110: puckett.v1.StoreService.Subscribe:output_type -> puckett.v1.FeedBatch
+	69, // 111: puckett.v1.StoreService.ReadFeed:output_type -> puckett.v1.FeedBatch
+	72, // 112: puckett.v1.StoreService.AcknowledgeFeed:output_type -> puckett.v1.AcknowledgeFeedResponse
+	58, // 113: puckett.v1.StoreService.ListNodes:output_type -> puckett.v1.ListNodesResponse
+	90, // [90:114] is the sub-list for method output_type
+	66, // [66:90] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_puckett_v1_store_proto_init() }
@@ -5042,6 +5534,9 @@ func file_puckett_v1_store_proto_init() {
 		(*Operation_Hold)(nil),
 		(*Operation_ExpireHold)(nil),
 		(*Operation_ExtendHold)(nil),
+		(*Operation_ClaimBits)(nil),
+		(*Operation_ReleaseBits)(nil),
+		(*Operation_AddFirst)(nil),
 	}
 	file_puckett_v1_store_proto_msgTypes[7].OneofWrappers = []any{
 		(*Put_Value)(nil),
@@ -5050,27 +5545,27 @@ func file_puckett_v1_store_proto_init() {
 	file_puckett_v1_store_proto_msgTypes[8].OneofWrappers = []any{}
 	file_puckett_v1_store_proto_msgTypes[9].OneofWrappers = []any{}
 	file_puckett_v1_store_proto_msgTypes[10].OneofWrappers = []any{}
-	file_puckett_v1_store_proto_msgTypes[12].OneofWrappers = []any{
+	file_puckett_v1_store_proto_msgTypes[15].OneofWrappers = []any{
 		(*Check_Exists)(nil),
 		(*Check_Absent)(nil),
 		(*Check_Version)(nil),
 	}
-	file_puckett_v1_store_proto_msgTypes[14].OneofWrappers = []any{}
-	file_puckett_v1_store_proto_msgTypes[16].OneofWrappers = []any{
+	file_puckett_v1_store_proto_msgTypes[17].OneofWrappers = []any{}
+	file_puckett_v1_store_proto_msgTypes[20].OneofWrappers = []any{
 		(*Row_Value)(nil),
 		(*Row_BinaryValue)(nil),
 		(*Row_Counter)(nil),
 	}
-	file_puckett_v1_store_proto_msgTypes[17].OneofWrappers = []any{}
-	file_puckett_v1_store_proto_msgTypes[22].OneofWrappers = []any{}
-	file_puckett_v1_store_proto_msgTypes[36].OneofWrappers = []any{}
+	file_puckett_v1_store_proto_msgTypes[21].OneofWrappers = []any{}
+	file_puckett_v1_store_proto_msgTypes[26].OneofWrappers = []any{}
+	file_puckett_v1_store_proto_msgTypes[40].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_puckett_v1_store_proto_rawDesc), len(file_puckett_v1_store_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   64,
+			NumMessages:   68,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

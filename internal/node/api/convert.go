@@ -12,6 +12,7 @@ import (
 
 	puckettv1 "github.com/puckett-rail/puckett/api/puckett/v1"
 	"github.com/puckett-rail/puckett/internal/node/admission"
+	"github.com/puckett-rail/puckett/internal/node/apiwire"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -34,6 +35,8 @@ func fillOutcome(message *puckettv1.Outcome, outcome *kv.Outcome, retryToken []b
 		RetryAfter:   encodeRetryDelay(outcome.RetryAfter),
 	}
 	switch outcome.Status {
+	case kv.StatusCommitted:
+		message.Selections, message.CommitTime = apiwire.NewSelectionMessages(outcome.Selections), apiwire.NewTimeMessage(outcome.CommitTime)
 	case kv.StatusRejected:
 		message.Failure = &puckettv1.Failure{
 			Key:            outcome.Failure.Key,
@@ -43,9 +46,7 @@ func fillOutcome(message *puckettv1.Outcome, outcome *kv.Outcome, retryToken []b
 	case kv.StatusRefused:
 		message.Refusal, message.IdChecked = new(puckettv1.RefusalReason(outcome.Refusal)), new(outcome.IsIDChecked)
 	}
-	if !outcome.RestorePoint.IsZero() {
-		message.RestorePoint = timestamppb.New(outcome.RestorePoint)
-	}
+	message.RestorePoint = apiwire.NewTimeMessage(outcome.RestorePoint)
 	if !outcome.Status.IsFinal() {
 		message.RetryToken = retryToken
 	}
@@ -63,7 +64,11 @@ func encodeHoldDetails(hold *kv.HoldStatus) *puckettv1.HoldDetails {
 		details.ExpiryTime = timestamppb.New(hold.ExpiryTime)
 	}
 	for _, failed := range hold.FailedReversals {
-		details.FailedReversals = append(details.FailedReversals, &puckettv1.FailedReversal{Key: failed.Key, Delta: failed.Delta, Reason: puckettv1.FailureReason(failed.Reason)})
+		message := &puckettv1.FailedReversal{Key: failed.Key, Delta: failed.Delta, Reason: puckettv1.FailureReason(failed.Reason)}
+		if failed.Operation != nil {
+			message.Operation, _ = apiwire.NewOperationMessage(failed.Operation) // The key of a committed operation is UTF-8.
+		}
+		details.FailedReversals = append(details.FailedReversals, message)
 	}
 	return details
 }

@@ -7,6 +7,7 @@ import (
 
 	puckettv1 "github.com/puckett-rail/puckett/api/puckett/v1"
 	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/internal/node/apiwire"
 )
 
 func serveOpenSnapshot(ctx context.Context, store *client.Client, _ *puckettv1.OpenSnapshotRequest) (*puckettv1.OpenSnapshotResponse, error) {
@@ -39,8 +40,16 @@ func serveScanHolds(ctx context.Context, store *client.Client, request *puckettv
 	response := &puckettv1.ScanHoldsResponse{}
 	for _, hold := range page.Holds {
 		message := &puckettv1.ActiveHold{TransactionId: hold.TransactionID, Deadline: timestamppb.New(hold.Deadline)}
-		for _, addition := range hold.Reversal {
-			message.Reversal = append(message.Reversal, &puckettv1.Add{Key: addition.Key, Delta: &addition.Number})
+		for index := range hold.Reversal {
+			operation, err := apiwire.NewOperationMessage(&hold.Reversal[index])
+			if err != nil {
+				return nil, err
+			}
+			if addition := operation.GetAdd(); addition != nil {
+				message.Reversal = append(message.Reversal, addition)
+			} else {
+				message.OtherReversals = append(message.OtherReversals, operation)
+			}
 		}
 		response.Holds = append(response.Holds, message)
 	}

@@ -21,25 +21,32 @@ const unbounded = 1<<63 - 1
 
 // operationCases use every field of every operation.
 var operationCases = map[string]kv.Operation{
-	`{"put":{"key":"k","value":"é"}}`:                                                  kv.Put("k", []byte("é")),
-	`{"put":{"key":"k","binary_value":"/w=="}}`:                                        kv.Put("k", []byte{0xff}),
-	`{"put":{"key":"k","value":"` + strings.Repeat("x", 20000) + `"}}`:                 kv.Put("k", []byte(strings.Repeat("x", 20000))),
-	`{"put_counter":{"key":"k","value":-1,"min":-2,"max":0}}`:                          kv.PutCounter("k", -1, -2, 0),
-	`{"put_counter":{"key":"k","keep_min":true}}`:                                      {Kind: kv.OperationPutCounter, Key: "k", KeepsMin: true, Max: unbounded},
-	`{"put_counter":{"key":"k","value":3,"keep_min":true,"keep_max":true}}`:            kv.SetCounter("k", 3),
-	`{"set_bounds":{"key":"k","min":0}}`:                                               kv.SetMin("k", 0),
-	`{"set_bounds":{"key":"k","max":7}}`:                                               kv.SetMax("k", 7),
-	`{"add":{"key":"k","delta":0}}`:                                                    kv.Add("k", 0),
-	`{"add":{"key":"k","delta":-5,"create":true}}`:                                     kv.AddOrCreate("k", -5, 0, unbounded),
-	`{"add":{"key":"k","delta":1,"create":true,"min":-3,"max":4}}`:                     kv.AddOrCreate("k", 1, -3, 4),
-	`{"hold":{"timeout":"600.5s"}}`:                                                    kv.Hold(600500 * time.Millisecond),
-	`{"extend_hold":{"transaction_id":"h","timeout":"60s"}}`:                           kv.ExtendHold("h", time.Minute),
-	`{"confirm_hold":{"transaction_id":"h"}}`:                                          kv.ConfirmHold("h"),
-	`{"release_hold":{"transaction_id":"h"}}`:                                          kv.ReleaseHold("h"),
-	`{"delete":{"key":"k"}}`:                                                           kv.Delete("k"),
-	`{"check":{"key":"k","exists":true}}`:                                              kv.CheckExists("k"),
-	`{"check":{"key":"k","absent":true}}`:                                              kv.CheckAbsent("k"),
-	`{"check":{"key":"k","version":{"timestamp":1,"delta_count":2,"cluster_id":"3"}}}`: kv.CheckVersion("k", kv.Version{Timestamp: 1, DeltaCount: 2, ClusterID: 3}),
+	`{"put":{"key":"k","value":"é"}}`:                                                    kv.Put("k", []byte("é")),
+	`{"put":{"key":"k","binary_value":"/w=="}}`:                                          kv.Put("k", []byte{0xff}),
+	`{"put":{"key":"k","value":"` + strings.Repeat("x", 20000) + `"}}`:                   kv.Put("k", []byte(strings.Repeat("x", 20000))),
+	`{"put_counter":{"key":"k","value":-1,"min":-2,"max":0}}`:                            kv.PutCounter("k", -1, -2, 0),
+	`{"put_counter":{"key":"k","keep_min":true}}`:                                        {Kind: kv.OperationPutCounter, Key: "k", KeepsMin: true, Max: unbounded},
+	`{"put_counter":{"key":"k","value":3,"keep_min":true,"keep_max":true}}`:              kv.SetCounter("k", 3),
+	`{"set_bounds":{"key":"k","min":0}}`:                                                 kv.SetMin("k", 0),
+	`{"set_bounds":{"key":"k","max":7}}`:                                                 kv.SetMax("k", 7),
+	`{"add":{"key":"k","delta":0}}`:                                                      kv.Add("k", 0),
+	`{"add":{"key":"k","delta":-5,"create":true}}`:                                       kv.AddOrCreate("k", -5, 0, unbounded),
+	`{"add":{"key":"k","delta":1,"create":true,"min":-3,"max":4}}`:                       kv.AddOrCreate("k", 1, -3, 4),
+	`{"add":{"key":"k","delta":1,"result_min":0}}`:                                       kv.Add("k", 1).WithResultMin(0),
+	`{"add":{"key":"k","delta":1,"result_min":-2,"result_max":0}}`:                       kv.Add("k", 1).WithResultMin(-2).WithResultMax(0),
+	`{"put":{"key":"k","value":"v","held":true}}`:                                        kv.PutHeld("k", []byte("v")),
+	`{"add_first":{"keys":["{t}a","{t}b"],"delta":-2}}`:                                  kv.AddFirst([]string{"{t}a", "{t}b"}, -2),
+	`{"claim_bits":{"keys":["a","b"],"unit_bits":8,"mask":6,"count":2,"group_size":4}}`:  kv.ClaimBits([]string{"a", "b"}, 8, 6, 2, 4),
+	`{"claim_bits":{"keys":["k"],"unit_bits":16,"mask":1,"units":[300,0]}}`:              kv.ClaimUnits("k", 16, 1, []int{300, 0}),
+	`{"release_bits":{"key":"k","unit_bits":64,"mask":9223372036854775808,"units":[7]}}`: kv.ReleaseBits("k", 64, 1<<63, []int{7}),
+	`{"hold":{"timeout":"600.5s"}}`:                                                      kv.Hold(600500 * time.Millisecond),
+	`{"extend_hold":{"transaction_id":"h","timeout":"60s"}}`:                             kv.ExtendHold("h", time.Minute),
+	`{"confirm_hold":{"transaction_id":"h"}}`:                                            kv.ConfirmHold("h"),
+	`{"release_hold":{"transaction_id":"h"}}`:                                            kv.ReleaseHold("h"),
+	`{"delete":{"key":"k"}}`:                                                             kv.Delete("k"),
+	`{"check":{"key":"k","exists":true}}`:                                                kv.CheckExists("k"),
+	`{"check":{"key":"k","absent":true}}`:                                                kv.CheckAbsent("k"),
+	`{"check":{"key":"k","version":{"timestamp":1,"delta_count":2,"cluster_id":"3"}}}`:   kv.CheckVersion("k", kv.Version{Timestamp: 1, DeltaCount: 2, ClusterID: 3}),
 }
 
 func encodeJSON(tb testing.TB, message proto.Message, text string) []byte {
@@ -77,7 +84,7 @@ func TestCommitRequestMatchesGeneratedCode(t *testing.T) {
 }
 
 func TestEveryOperationKindHasItsGeneratedMessage(t *testing.T) {
-	missingKinds := slices.DeleteFunc(kv.ListOperationKinds(), func(kind kv.OperationKind) bool { return kind.HasField(kv.FieldBits | kv.FieldCandidates) })
+	missingKinds := kv.ListOperationKinds()
 	cases := map[string]kv.Operation{`{"expire_hold":{"transaction_id":"h"}}`: {Kind: kv.OperationExpireHold, Key: "h"}}
 	maps.Copy(cases, operationCases)
 	for text, operation := range cases {
@@ -99,9 +106,10 @@ func TestEveryOperationKindHasItsGeneratedMessage(t *testing.T) {
 // A new field of these messages would be skipped as unknown until this package decodes it.
 func TestSchemaHasNoUndecodedField(t *testing.T) {
 	for message, expectedCount := range map[proto.Message]int{
-		&puckettv1.CommitRequest{}: 5, &puckettv1.Operation{}: 11, &puckettv1.Put{}: 3, &puckettv1.PutCounter{}: 6, &puckettv1.SetBounds{}: 3,
-		&puckettv1.Add{}: 5, &puckettv1.Delete{}: 1, &puckettv1.Check{}: 4, &puckettv1.Version{}: 3, &puckettv1.GetBoundsRequest{}: 2,
+		&puckettv1.CommitRequest{}: 5, &puckettv1.Operation{}: 14, &puckettv1.Put{}: 4, &puckettv1.PutCounter{}: 6, &puckettv1.SetBounds{}: 3,
+		&puckettv1.Add{}: 7, &puckettv1.Delete{}: 1, &puckettv1.Check{}: 4, &puckettv1.Version{}: 3, &puckettv1.GetBoundsRequest{}: 2,
 		&puckettv1.CommitBatchRequest{}: 2, &puckettv1.GetBoundsBatchRequest{}: 2, &puckettv1.Hold{}: 1, &puckettv1.HoldEnd{}: 1, &puckettv1.HoldExtension{}: 2,
+		&puckettv1.ClaimBits{}: 6, &puckettv1.ReleaseBits{}: 4, &puckettv1.AddFirst{}: 2,
 	} {
 		if descriptor := message.ProtoReflect().Descriptor(); descriptor.Fields().Len() != expectedCount {
 			t.Errorf("%s has %d fields, but package apiwire decodes %d", descriptor.Name(), descriptor.Fields().Len(), expectedCount)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 	"unicode/utf8"
 
@@ -27,12 +28,16 @@ const (
 	tagHold        = 9*numberUnit + typeBytes
 	tagExpireHold  = 10*numberUnit + typeBytes
 	tagExtendHold  = 11*numberUnit + typeBytes
+	tagClaimBits   = 12*numberUnit + typeBytes
+	tagReleaseBits = 13*numberUnit + typeBytes
+	tagAddFirst    = 14*numberUnit + typeBytes
 
 	// tagKey is also that of the ID in a HoldEnd or HoldExtension.
 	tagKey = 1*numberUnit + typeBytes
 
 	tagPutText   = 2*numberUnit + typeBytes
 	tagPutBinary = 3*numberUnit + typeBytes
+	tagPutHeld   = 4*numberUnit + typeVarint
 
 	tagCounterValue   = 2*numberUnit + typeVarint
 	tagCounterMin     = 3*numberUnit + typeVarint
@@ -43,10 +48,12 @@ const (
 	tagBoundsMin = 2*numberUnit + typeVarint
 	tagBoundsMax = 3*numberUnit + typeVarint
 
-	tagAddDelta  = 2*numberUnit + typeVarint
-	tagAddCreate = 3*numberUnit + typeVarint
-	tagAddMin    = 4*numberUnit + typeVarint
-	tagAddMax    = 5*numberUnit + typeVarint
+	tagAddDelta     = 2*numberUnit + typeVarint
+	tagAddCreate    = 3*numberUnit + typeVarint
+	tagAddMin       = 4*numberUnit + typeVarint
+	tagAddMax       = 5*numberUnit + typeVarint
+	tagAddResultMin = 6*numberUnit + typeVarint
+	tagAddResultMax = 7*numberUnit + typeVarint
 
 	tagCheckExists  = 2*numberUnit + typeVarint
 	tagCheckAbsent  = 3*numberUnit + typeVarint
@@ -62,11 +69,12 @@ type operationFields struct {
 	// kindTag is the case of the Operation's oneof. caseTag is that of a Put's or a Check's.
 	kindTag, caseTag uint64
 	key              string
-	value            []byte
-	version          kv.Version
-	hold             holdFields
+	// value is that of a Put, or the whole of a message that decodeSelection reads.
+	value   []byte
+	version kv.Version
+	hold    holdFields
 	// integers has the varint fields by number, and presenceMask has a bit for each that is set.
-	integers     [tagCounterKeepMax/numberUnit + 1]uint64
+	integers     [tagAddResultMax/numberUnit + 1]uint64
 	presenceMask uint8
 }
 
@@ -80,6 +88,11 @@ func decodeOperation(data []byte) (kv.Operation, error) {
 				fields = operationFields{kindTag: reader.tag}
 			}
 			reader.err = fields.mergeKind(reader.content)
+		case tagClaimBits, tagReleaseBits, tagAddFirst:
+			if reader.tag != fields.kindTag {
+				fields = operationFields{kindTag: reader.tag}
+			}
+			fields.appendOccurrence(reader.content)
 		}
 	}
 	if reader.err != nil {
@@ -90,6 +103,15 @@ func decodeOperation(data []byte) (kv.Operation, error) {
 		return operation, fmt.Errorf("%w: %w", kv.ErrInvalid, err)
 	}
 	return operation, nil
+}
+
+// appendOccurrence merges content into value, as the concatenation of messages does. It copies value only at its second occurrence.
+func (f *operationFields) appendOccurrence(content []byte) {
+	if f.value == nil {
+		f.value = slices.Clip(content)
+	} else {
+		f.value = append(f.value, content...)
+	}
 }
 
 // mergeKind reads the message that f.kindTag selects.
@@ -158,7 +180,14 @@ func (f *operationFields) buildOperation() (operation kv.Operation, err error) {
 		operation = kv.SetBounds(f.key, f.getInteger(tagBoundsMin), f.getInteger(tagBoundsMax))
 		operation.KeepsMin, operation.KeepsMax = !f.hasField(tagBoundsMin), !f.hasField(tagBoundsMax)
 	case tagAdd:
-		return f.buildAdd()
+		if operation, err = f.buildAdd(); f.hasField(tagAddResultMin) {
+			operation = operation.WithResultMin(f.getInteger(tagAddResultMin))
+		}
+		if f.hasField(tagAddResultMax) {
+			operation = operation.WithResultMax(f.getInteger(tagAddResultMax))
+		}
+	case tagClaimBits, tagReleaseBits, tagAddFirst:
+		return decodeSelection(f.kindTag, f.value)
 	case tagDelete:
 		operation = kv.Delete(f.key)
 	case tagCheck:
@@ -172,7 +201,7 @@ func (f *operationFields) buildOperation() (operation kv.Operation, err error) {
 	case tagReleaseHold:
 		operation = kv.ReleaseHold(f.key)
 	default:
-		err = errors.New("expected one of put, put_counter, set_bounds, add, delete, check, hold, extend_hold, confirm_hold and release_hold")
+		err = errors.New("expected one of put, put_counter, set_bounds, add, add_first, claim_bits, release_bits, delete, check, hold, extend_hold, confirm_hold and release_hold")
 	}
 	return operation, err
 }
@@ -183,6 +212,8 @@ func (f *operationFields) buildPut() (kv.Operation, error) {
 		return kv.Operation{}, errors.New("put requires value or binary_value")
 	case f.caseTag == tagPutText && !utf8.Valid(f.value):
 		return kv.Operation{}, errors.New("the value of put is not valid UTF-8; use binary_value")
+	case f.getFlag(tagPutHeld):
+		return kv.PutHeld(f.key, f.value), nil
 	default:
 		return kv.Put(f.key, f.value), nil
 	}
@@ -222,7 +253,7 @@ var kindTags = [...]uint64{
 	kv.OperationPut: tagPut, kv.OperationPutCounter: tagPutCounter, kv.OperationAdd: tagAdd, kv.OperationDelete: tagDelete,
 	kv.OperationCheckExists: tagCheck, kv.OperationCheckAbsent: tagCheck, kv.OperationCheckVersion: tagCheck, kv.OperationSetBounds: tagSetBounds,
 	kv.OperationHold: tagHold, kv.OperationConfirmHold: tagConfirmHold, kv.OperationReleaseHold: tagReleaseHold, kv.OperationExpireHold: tagExpireHold,
-	kv.OperationExtendHold: tagExtendHold,
+	kv.OperationExtendHold: tagExtendHold, kv.OperationClaimBits: tagClaimBits, kv.OperationReleaseBits: tagReleaseBits, kv.OperationAddFirst: tagAddFirst,
 }
 
 // AppendOperation appends the fields of an Operation message. The kind of operation must be valid.
@@ -240,6 +271,7 @@ func AppendOperation(output []byte, operation *kv.Operation) []byte {
 		} else {
 			output = appendContent(output, tagPutBinary, operation.Value)
 		}
+		output = appendFlag(output, tagPutHeld, operation.IsHeld)
 	case kv.OperationPutCounter:
 		output = appendMaximum(appendInteger(appendInteger(output, tagCounterValue, number), tagCounterMin, minimum), tagCounterMax, maximum)
 		output = appendFlag(appendFlag(output, tagCounterKeepMin, operation.KeepsMin), tagCounterKeepMax, operation.KeepsMax)
@@ -254,11 +286,13 @@ func AppendOperation(output []byte, operation *kv.Operation) []byte {
 		if output = appendInteger(output, tagAddDelta, number); operation.Create {
 			output = appendMaximum(appendInteger(appendFlag(output, tagAddCreate, true), tagAddMin, minimum), tagAddMax, maximum)
 		}
+		output = appendResultBounds(output, operation)
 	case kv.OperationHold:
 		output = appendDuration(output, tagHoldTimeout, time.Duration(operation.Number))
 	case kv.OperationExtendHold:
 		output = appendDuration(output, tagExtensionTimeout, time.Duration(operation.Number))
-	case kv.OperationClaimBits, kv.OperationReleaseBits, kv.OperationAddFirst: // No node commits these yet.
+	case kv.OperationClaimBits, kv.OperationReleaseBits, kv.OperationAddFirst:
+		output = appendSelectionFields(output, operation)
 	case kv.OperationDelete, kv.OperationConfirmHold, kv.OperationReleaseHold, kv.OperationExpireHold:
 	case kv.OperationCheckExists:
 		output = appendFlag(output, tagCheckExists, true)
@@ -276,6 +310,14 @@ func appendMaximum(output []byte, tag, maximum uint64) []byte {
 		return output
 	}
 	return appendInteger(output, tag, maximum)
+}
+
+func appendResultBounds(output []byte, operation *kv.Operation) []byte {
+	minimum, maximum := operation.GetResultBounds()
+	if minimum != math.MinInt64 {
+		output = appendInteger(output, tagAddResultMin, uint64(minimum))
+	}
+	return appendMaximum(output, tagAddResultMax, uint64(maximum))
 }
 
 // NewOperationMessage returns the generated type for the message of AppendOperation. It fails for a key that is not UTF-8.

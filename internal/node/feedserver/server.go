@@ -108,7 +108,10 @@ func encodeTransactions(transactions []kv.FeedTransaction) (messages []*puckettv
 				return nil, fmt.Errorf("operation %d of transaction %q: %w", position, transaction.TransactionID, err)
 			}
 		}
-		messages[index] = &puckettv1.FeedTransaction{TransactionId: transaction.TransactionID, Timestamp: transaction.Timestamp, Operations: operations}
+		messages[index] = &puckettv1.FeedTransaction{
+			TransactionId: transaction.TransactionID, Timestamp: transaction.Timestamp, Operations: operations,
+			Selections: apiwire.NewSelectionMessages(transaction.Selections), CommitTime: apiwire.NewTimeMessage(transaction.CommitTime),
+		}
 	}
 	return messages, nil
 }

@@ -33,6 +33,12 @@ class FailureReason(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     hold_released: _ClassVar[FailureReason]
     hold_expired: _ClassVar[FailureReason]
     counter_replaced: _ClassVar[FailureReason]
+    no_candidate: _ClassVar[FailureReason]
+    bits_not_set: _ClassVar[FailureReason]
+    not_bytes: _ClassVar[FailureReason]
+    row_too_large: _ClassVar[FailureReason]
+    unit_out_of_range: _ClassVar[FailureReason]
+    row_replaced: _ClassVar[FailureReason]
 
 class RefusalReason(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     __slots__ = ()
@@ -71,6 +77,12 @@ hold_confirmed: FailureReason
 hold_released: FailureReason
 hold_expired: FailureReason
 counter_replaced: FailureReason
+no_candidate: FailureReason
+bits_not_set: FailureReason
+not_bytes: FailureReason
+row_too_large: FailureReason
+unit_out_of_range: FailureReason
+row_replaced: FailureReason
 refusal_unspecified: RefusalReason
 conflict: RefusalReason
 overloaded: RefusalReason
@@ -99,7 +111,7 @@ class CommitRequest(_message.Message):
     def __init__(self, transaction_id: _Optional[str] = ..., operations: _Optional[_Iterable[_Union[Operation, _Mapping]]] = ..., token: _Optional[bytes] = ..., min_timestamp: _Optional[int] = ..., hold: _Optional[_Union[Hold, _Mapping]] = ...) -> None: ...
 
 class Operation(_message.Message):
-    __slots__ = ("put", "put_counter", "add", "delete", "check", "set_bounds", "confirm_hold", "release_hold", "hold", "expire_hold", "extend_hold")
+    __slots__ = ("put", "put_counter", "add", "delete", "check", "set_bounds", "confirm_hold", "release_hold", "hold", "expire_hold", "extend_hold", "claim_bits", "release_bits", "add_first")
     PUT_FIELD_NUMBER: _ClassVar[int]
     PUT_COUNTER_FIELD_NUMBER: _ClassVar[int]
     ADD_FIELD_NUMBER: _ClassVar[int]
@@ -111,6 +123,9 @@ class Operation(_message.Message):
     HOLD_FIELD_NUMBER: _ClassVar[int]
     EXPIRE_HOLD_FIELD_NUMBER: _ClassVar[int]
     EXTEND_HOLD_FIELD_NUMBER: _ClassVar[int]
+    CLAIM_BITS_FIELD_NUMBER: _ClassVar[int]
+    RELEASE_BITS_FIELD_NUMBER: _ClassVar[int]
+    ADD_FIRST_FIELD_NUMBER: _ClassVar[int]
     put: Put
     put_counter: PutCounter
     add: Add
@@ -122,7 +137,10 @@ class Operation(_message.Message):
     hold: Hold
     expire_hold: HoldEnd
     extend_hold: HoldExtension
-    def __init__(self, put: _Optional[_Union[Put, _Mapping]] = ..., put_counter: _Optional[_Union[PutCounter, _Mapping]] = ..., add: _Optional[_Union[Add, _Mapping]] = ..., delete: _Optional[_Union[Delete, _Mapping]] = ..., check: _Optional[_Union[Check, _Mapping]] = ..., set_bounds: _Optional[_Union[SetBounds, _Mapping]] = ..., confirm_hold: _Optional[_Union[HoldEnd, _Mapping]] = ..., release_hold: _Optional[_Union[HoldEnd, _Mapping]] = ..., hold: _Optional[_Union[Hold, _Mapping]] = ..., expire_hold: _Optional[_Union[HoldEnd, _Mapping]] = ..., extend_hold: _Optional[_Union[HoldExtension, _Mapping]] = ...) -> None: ...
+    claim_bits: ClaimBits
+    release_bits: ReleaseBits
+    add_first: AddFirst
+    def __init__(self, put: _Optional[_Union[Put, _Mapping]] = ..., put_counter: _Optional[_Union[PutCounter, _Mapping]] = ..., add: _Optional[_Union[Add, _Mapping]] = ..., delete: _Optional[_Union[Delete, _Mapping]] = ..., check: _Optional[_Union[Check, _Mapping]] = ..., set_bounds: _Optional[_Union[SetBounds, _Mapping]] = ..., confirm_hold: _Optional[_Union[HoldEnd, _Mapping]] = ..., release_hold: _Optional[_Union[HoldEnd, _Mapping]] = ..., hold: _Optional[_Union[Hold, _Mapping]] = ..., expire_hold: _Optional[_Union[HoldEnd, _Mapping]] = ..., extend_hold: _Optional[_Union[HoldExtension, _Mapping]] = ..., claim_bits: _Optional[_Union[ClaimBits, _Mapping]] = ..., release_bits: _Optional[_Union[ReleaseBits, _Mapping]] = ..., add_first: _Optional[_Union[AddFirst, _Mapping]] = ...) -> None: ...
 
 class Hold(_message.Message):
     __slots__ = ("timeout",)
@@ -169,24 +187,28 @@ class HoldDetails(_message.Message):
     def __init__(self, deadline: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., expiry_time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., failed_reversals: _Optional[_Iterable[_Union[FailedReversal, _Mapping]]] = ...) -> None: ...
 
 class FailedReversal(_message.Message):
-    __slots__ = ("key", "delta", "reason")
+    __slots__ = ("key", "delta", "reason", "operation")
     KEY_FIELD_NUMBER: _ClassVar[int]
     DELTA_FIELD_NUMBER: _ClassVar[int]
     REASON_FIELD_NUMBER: _ClassVar[int]
+    OPERATION_FIELD_NUMBER: _ClassVar[int]
     key: str
     delta: int
     reason: FailureReason
-    def __init__(self, key: _Optional[str] = ..., delta: _Optional[int] = ..., reason: _Optional[_Union[FailureReason, str]] = ...) -> None: ...
+    operation: Operation
+    def __init__(self, key: _Optional[str] = ..., delta: _Optional[int] = ..., reason: _Optional[_Union[FailureReason, str]] = ..., operation: _Optional[_Union[Operation, _Mapping]] = ...) -> None: ...
 
 class Put(_message.Message):
-    __slots__ = ("key", "value", "binary_value")
+    __slots__ = ("key", "value", "binary_value", "held")
     KEY_FIELD_NUMBER: _ClassVar[int]
     VALUE_FIELD_NUMBER: _ClassVar[int]
     BINARY_VALUE_FIELD_NUMBER: _ClassVar[int]
+    HELD_FIELD_NUMBER: _ClassVar[int]
     key: str
     value: str
     binary_value: bytes
-    def __init__(self, key: _Optional[str] = ..., value: _Optional[str] = ..., binary_value: _Optional[bytes] = ...) -> None: ...
+    held: bool
+    def __init__(self, key: _Optional[str] = ..., value: _Optional[str] = ..., binary_value: _Optional[bytes] = ..., held: bool = ...) -> None: ...
 
 class PutCounter(_message.Message):
     __slots__ = ("key", "value", "min", "max", "keep_min", "keep_max")
@@ -215,18 +237,58 @@ class SetBounds(_message.Message):
     def __init__(self, key: _Optional[str] = ..., min: _Optional[int] = ..., max: _Optional[int] = ...) -> None: ...
 
 class Add(_message.Message):
-    __slots__ = ("key", "delta", "create", "min", "max")
+    __slots__ = ("key", "delta", "create", "min", "max", "result_min", "result_max")
     KEY_FIELD_NUMBER: _ClassVar[int]
     DELTA_FIELD_NUMBER: _ClassVar[int]
     CREATE_FIELD_NUMBER: _ClassVar[int]
     MIN_FIELD_NUMBER: _ClassVar[int]
     MAX_FIELD_NUMBER: _ClassVar[int]
+    RESULT_MIN_FIELD_NUMBER: _ClassVar[int]
+    RESULT_MAX_FIELD_NUMBER: _ClassVar[int]
     key: str
     delta: int
     create: bool
     min: int
     max: int
-    def __init__(self, key: _Optional[str] = ..., delta: _Optional[int] = ..., create: bool = ..., min: _Optional[int] = ..., max: _Optional[int] = ...) -> None: ...
+    result_min: int
+    result_max: int
+    def __init__(self, key: _Optional[str] = ..., delta: _Optional[int] = ..., create: bool = ..., min: _Optional[int] = ..., max: _Optional[int] = ..., result_min: _Optional[int] = ..., result_max: _Optional[int] = ...) -> None: ...
+
+class AddFirst(_message.Message):
+    __slots__ = ("keys", "delta")
+    KEYS_FIELD_NUMBER: _ClassVar[int]
+    DELTA_FIELD_NUMBER: _ClassVar[int]
+    keys: _containers.RepeatedScalarFieldContainer[str]
+    delta: int
+    def __init__(self, keys: _Optional[_Iterable[str]] = ..., delta: _Optional[int] = ...) -> None: ...
+
+class ClaimBits(_message.Message):
+    __slots__ = ("keys", "unit_bits", "mask", "count", "group_size", "units")
+    KEYS_FIELD_NUMBER: _ClassVar[int]
+    UNIT_BITS_FIELD_NUMBER: _ClassVar[int]
+    MASK_FIELD_NUMBER: _ClassVar[int]
+    COUNT_FIELD_NUMBER: _ClassVar[int]
+    GROUP_SIZE_FIELD_NUMBER: _ClassVar[int]
+    UNITS_FIELD_NUMBER: _ClassVar[int]
+    keys: _containers.RepeatedScalarFieldContainer[str]
+    unit_bits: int
+    mask: int
+    count: int
+    group_size: int
+    units: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, keys: _Optional[_Iterable[str]] = ..., unit_bits: _Optional[int] = ..., mask: _Optional[int] = ..., count: _Optional[int] = ..., group_size: _Optional[int] = ..., units: _Optional[_Iterable[int]] = ...) -> None: ...
+
+class ReleaseBits(_message.Message):
+    __slots__ = ("key", "unit_bits", "mask", "units")
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    UNIT_BITS_FIELD_NUMBER: _ClassVar[int]
+    MASK_FIELD_NUMBER: _ClassVar[int]
+    UNITS_FIELD_NUMBER: _ClassVar[int]
+    key: str
+    unit_bits: int
+    mask: int
+    units: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, key: _Optional[str] = ..., unit_bits: _Optional[int] = ..., mask: _Optional[int] = ..., units: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class Delete(_message.Message):
     __slots__ = ("key",)
@@ -257,7 +319,7 @@ class Version(_message.Message):
     def __init__(self, timestamp: _Optional[int] = ..., delta_count: _Optional[int] = ..., cluster_id: _Optional[int] = ...) -> None: ...
 
 class Outcome(_message.Message):
-    __slots__ = ("status", "duplicate", "timestamp", "failure", "refusal", "attempt_count", "request_hash", "retry_token", "restore_point", "rerun", "retry_after", "hold_state", "hold", "id_checked")
+    __slots__ = ("status", "duplicate", "timestamp", "failure", "refusal", "attempt_count", "request_hash", "retry_token", "restore_point", "rerun", "retry_after", "hold_state", "hold", "id_checked", "selections", "commit_time")
     STATUS_FIELD_NUMBER: _ClassVar[int]
     DUPLICATE_FIELD_NUMBER: _ClassVar[int]
     TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
@@ -272,6 +334,8 @@ class Outcome(_message.Message):
     HOLD_STATE_FIELD_NUMBER: _ClassVar[int]
     HOLD_FIELD_NUMBER: _ClassVar[int]
     ID_CHECKED_FIELD_NUMBER: _ClassVar[int]
+    SELECTIONS_FIELD_NUMBER: _ClassVar[int]
+    COMMIT_TIME_FIELD_NUMBER: _ClassVar[int]
     status: Status
     duplicate: bool
     timestamp: int
@@ -286,7 +350,19 @@ class Outcome(_message.Message):
     hold_state: Hold.State
     hold: HoldDetails
     id_checked: bool
-    def __init__(self, status: _Optional[_Union[Status, str]] = ..., duplicate: bool = ..., timestamp: _Optional[int] = ..., failure: _Optional[_Union[Failure, _Mapping]] = ..., refusal: _Optional[_Union[RefusalReason, str]] = ..., attempt_count: _Optional[int] = ..., request_hash: _Optional[int] = ..., retry_token: _Optional[bytes] = ..., restore_point: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., rerun: bool = ..., retry_after: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., hold_state: _Optional[_Union[Hold.State, str]] = ..., hold: _Optional[_Union[HoldDetails, _Mapping]] = ..., id_checked: bool = ...) -> None: ...
+    selections: _containers.RepeatedCompositeFieldContainer[Selection]
+    commit_time: _timestamp_pb2.Timestamp
+    def __init__(self, status: _Optional[_Union[Status, str]] = ..., duplicate: bool = ..., timestamp: _Optional[int] = ..., failure: _Optional[_Union[Failure, _Mapping]] = ..., refusal: _Optional[_Union[RefusalReason, str]] = ..., attempt_count: _Optional[int] = ..., request_hash: _Optional[int] = ..., retry_token: _Optional[bytes] = ..., restore_point: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., rerun: bool = ..., retry_after: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., hold_state: _Optional[_Union[Hold.State, str]] = ..., hold: _Optional[_Union[HoldDetails, _Mapping]] = ..., id_checked: bool = ..., selections: _Optional[_Iterable[_Union[Selection, _Mapping]]] = ..., commit_time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ...) -> None: ...
+
+class Selection(_message.Message):
+    __slots__ = ("operation_index", "key", "units")
+    OPERATION_INDEX_FIELD_NUMBER: _ClassVar[int]
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    UNITS_FIELD_NUMBER: _ClassVar[int]
+    operation_index: int
+    key: str
+    units: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, operation_index: _Optional[int] = ..., key: _Optional[str] = ..., units: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class Failure(_message.Message):
     __slots__ = ("key", "reason", "operation_index")
@@ -429,14 +505,16 @@ class ScanHoldsResponse(_message.Message):
     def __init__(self, holds: _Optional[_Iterable[_Union[ActiveHold, _Mapping]]] = ..., next_page_token: _Optional[str] = ...) -> None: ...
 
 class ActiveHold(_message.Message):
-    __slots__ = ("transaction_id", "deadline", "reversal")
+    __slots__ = ("transaction_id", "deadline", "reversal", "other_reversals")
     TRANSACTION_ID_FIELD_NUMBER: _ClassVar[int]
     DEADLINE_FIELD_NUMBER: _ClassVar[int]
     REVERSAL_FIELD_NUMBER: _ClassVar[int]
+    OTHER_REVERSALS_FIELD_NUMBER: _ClassVar[int]
     transaction_id: str
     deadline: _timestamp_pb2.Timestamp
     reversal: _containers.RepeatedCompositeFieldContainer[Add]
-    def __init__(self, transaction_id: _Optional[str] = ..., deadline: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., reversal: _Optional[_Iterable[_Union[Add, _Mapping]]] = ...) -> None: ...
+    other_reversals: _containers.RepeatedCompositeFieldContainer[Operation]
+    def __init__(self, transaction_id: _Optional[str] = ..., deadline: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., reversal: _Optional[_Iterable[_Union[Add, _Mapping]]] = ..., other_reversals: _Optional[_Iterable[_Union[Operation, _Mapping]]] = ...) -> None: ...
 
 class DeletePrefixRequest(_message.Message):
     __slots__ = ("prefix", "page_token")
@@ -689,14 +767,18 @@ class FeedBatch(_message.Message):
     def __init__(self, transactions: _Optional[_Iterable[_Union[FeedTransaction, _Mapping]]] = ..., cursor: _Optional[str] = ..., reached_present: bool = ..., continuation: _Optional[str] = ...) -> None: ...
 
 class FeedTransaction(_message.Message):
-    __slots__ = ("transaction_id", "timestamp", "operations")
+    __slots__ = ("transaction_id", "timestamp", "operations", "selections", "commit_time")
     TRANSACTION_ID_FIELD_NUMBER: _ClassVar[int]
     TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     OPERATIONS_FIELD_NUMBER: _ClassVar[int]
+    SELECTIONS_FIELD_NUMBER: _ClassVar[int]
+    COMMIT_TIME_FIELD_NUMBER: _ClassVar[int]
     transaction_id: str
     timestamp: int
     operations: _containers.RepeatedCompositeFieldContainer[Operation]
-    def __init__(self, transaction_id: _Optional[str] = ..., timestamp: _Optional[int] = ..., operations: _Optional[_Iterable[_Union[Operation, _Mapping]]] = ...) -> None: ...
+    selections: _containers.RepeatedCompositeFieldContainer[Selection]
+    commit_time: _timestamp_pb2.Timestamp
+    def __init__(self, transaction_id: _Optional[str] = ..., timestamp: _Optional[int] = ..., operations: _Optional[_Iterable[_Union[Operation, _Mapping]]] = ..., selections: _Optional[_Iterable[_Union[Selection, _Mapping]]] = ..., commit_time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ...) -> None: ...
 
 class AcknowledgeFeedRequest(_message.Message):
     __slots__ = ("cursor",)
