@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/puckett-rail/puckett/internal/core/forward"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
@@ -20,7 +21,7 @@ func TestLoopSumsTheValidReportsOfWriters(t *testing.T) {
 		return wire.ShardCalls{Shard: shard, CallStatistics: wire.CallStatistics{RefusedCount: refusedCount}}
 	}
 	encodeReport := func(shards ...wire.ShardCalls) []byte { return (&wire.CallReport{Shards: shards}).Append(nil) }
-	l := &Loop{transport: roleTransport{}, calls: callTotals{shardCount: 3}}
+	l := &Loop{network: forward.NewNode(0, 3, roleTransport{}, nil, 0), calls: callTotals{shardCount: 3}}
 	reader, writer := wire.FirstClientAddress+wire.Address(wire.RoleRead), wire.FirstClientAddress+wire.Address(wire.RoleWrite)
 	l.HandleMessage(writer, encodeReport(newCalls(2, 1), newCalls(3, 100)))
 	l.HandleMessage(writer, encodeReport(newCalls(0, 5), newCalls(2, 2)))

@@ -20,6 +20,9 @@ type Address uint32
 // FirstClientAddress is the lowest address of a client connection. Lower addresses are nodes.
 const FirstClientAddress Address = 1 << 31
 
+// FirstForwardedAddress is the lowest address of a client whose messages another replica forwards to the local node.
+const FirstForwardedAddress Address = 3 << 30
+
 // GetNodeAddress returns the address of a replica of shard.
 func GetNodeAddress(shard keyspace.ShardID, replica int) Address {
 	return Address(int(shard)*keyspace.ReplicaCount + replica)
@@ -65,13 +68,26 @@ const (
 	FirstGroupKind Kind = 1
 	// FirstShardKind starts the kinds that package txn defines for messages between shards.
 	FirstShardKind Kind = 32
+	// KindPathProbe tests a path to a node. Between nodes, it and the next two travel like messages between shards.
+	KindPathProbe Kind = 61
+	// KindPathAnswer answers a KindPathProbe over the same path.
+	KindPathAnswer Kind = 62
+	// KindEnvelope carries a message to or from a forwarder. See package forward.
+	KindEnvelope Kind = 63
 	// KindRequest is a Request from a client.
 	KindRequest Kind = 64
 	// KindResponse is a Response to a client.
 	KindResponse Kind = 65
 	// KindCallReport is a CallReport from a client.
 	KindCallReport Kind = 66
+	// KindClientEnvelope carries a client's message between two nodes, and is never duplicated.
+	KindClientEnvelope Kind = 67
 )
+
+// IsForwarding reports whether package forward defines the kind.
+func (k Kind) IsForwarding() bool {
+	return k >= KindPathProbe && k <= KindEnvelope || k == KindClientEnvelope
+}
 
 // NoLeader is the replica number that stands for an unknown leader.
 const NoLeader = -1

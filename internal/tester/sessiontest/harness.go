@@ -68,6 +68,9 @@ func (h *Harness) Send(to wire.Address, payload []byte) {
 		h.Reports[to] = append(h.Reports[to], report)
 		return
 	}
+	if wire.Kind(payload[0]).IsForwarding() {
+		return // No replica forwards.
+	}
 	sent := SentRequest{To: to}
 	if err := sent.Decode(bytes.Clone(payload)); err != nil {
 		h.T.Fatalf("request to %v: %v", to, err)

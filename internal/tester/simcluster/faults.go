@@ -15,7 +15,7 @@ var faultKinds = []faultKind{
 	(*faultInjector).crashNode, (*faultInjector).crashAtMessage, (*faultInjector).crashAtMessage,
 	(*faultInjector).crashZone, (*faultInjector).crashGroup, (*faultInjector).transferLeadership,
 	(*faultInjector).pauseNode, (*faultInjector).jumpClock,
-	(*faultInjector).isolateNode, (*faultInjector).isolateFromGroup, (*faultInjector).isolateFromShards,
+	(*faultInjector).isolateNode, (*faultInjector).isolateFromGroup, (*faultInjector).isolateFromShards, (*faultInjector).isolateFromClients,
 	(*faultInjector).partitionOneWay, (*faultInjector).partitionNodes, (*faultInjector).partitionShards,
 	(*faultInjector).deferMessages, (*faultInjector).dropMessageName, (*faultInjector).addNoise,
 	(*faultInjector).stallDisk, (*faultInjector).delaySyncs, (*faultInjector).loseData, (*faultInjector).loseData,
@@ -236,6 +236,14 @@ func (f *faultInjector) isolateFromGroup() func() { return f.partitionNode(true)
 
 func (f *faultInjector) isolateFromShards() func() { return f.partitionNode(false) }
 
+// isolateFromClients leaves the clients only the other replicas of a node's shard, in one direction or both.
+func (f *faultInjector) isolateFromClients() func() {
+	address, directions := f.drawNode().Address, 1+f.random.IntN(3)
+	return f.DropMessages(func(m *Message) bool {
+		return directions&1 != 0 && m.From == address && m.To.IsClient() || directions&2 != 0 && m.To == address && m.From.IsClient()
+	}).Remove
+}
+
 func (f *faultInjector) partitionOneWay() func() {
 	if f.random.IntN(2) == 0 {
 		return f.DropMessages(MatchFrom(f.drawNode().Address)).Remove
@@ -271,7 +279,7 @@ func (f *faultInjector) deferMessages() func() {
 
 // replayMessages delivers a copy of a whole exchange again, in order, after it has ended.
 func (f *faultInjector) replayMessages() func() {
-	rule := f.ObserveMessages(MatchTo(f.drawNode().Address), func(m *Message) bool { return !m.From.IsClient() })
+	rule := f.ObserveMessages(MatchTo(f.drawNode().Address), (*Message).mayBeDuplicated)
 	return rule.Release
 }
 

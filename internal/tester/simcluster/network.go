@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/core/forward"
 	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
@@ -21,17 +22,26 @@ func (m *Message) GetName() string {
 	if wire.Kind(m.Payload[0]) < wire.FirstShardKind {
 		return replica.DescribeMessage(m.Payload).Name
 	}
+	payload := forward.PeekMessage(m.Payload)
+	if wire.Kind(payload[0]).IsForwarding() {
+		return "forwarding"
+	}
 	if m.cluster.config.NameMessage == nil {
 		return "unnamed"
 	}
-	return m.cluster.config.NameMessage(m.Payload)
+	return m.cluster.config.NameMessage(payload)
+}
+
+// mayBeDuplicated is false for the messages of clients, also forwarded ones. A client relies on at-most-once
+// delivery to know that a refused request had no effect.
+func (m *Message) mayBeDuplicated() bool {
+	return !m.From.IsClient() && !m.To.IsClient() && wire.Kind(m.Payload[0]) != wire.KindClientEnvelope
 }
 
 // Noise is the probability of each random fault of a message. Without it, links deliver in order.
 type Noise struct {
 	Loss float64
-	// Duplication applies between nodes only: a client relies on at-most-once delivery to know
-	// that a refused request had no effect.
+	// Duplication spares the messages of clients.
 	Duplication float64
 	// Delay takes a message out of order, by up to MaxDelay. So does Duplication for the copy.
 	Delay    float64
@@ -178,7 +188,7 @@ func (c *Cluster) transmitMessage(message *Message) {
 func (c *Cluster) applyNoise(message *Message, arrivalTime time.Duration) bool {
 	noise, draw := &c.Noise, c.random.Float64()
 	isDelayed := draw < noise.Delay
-	isDuplicated := !isDelayed && draw < noise.Delay+noise.Duplication && !message.From.IsClient() && !message.To.IsClient()
+	isDuplicated := !isDelayed && draw < noise.Delay+noise.Duplication && message.mayBeDuplicated()
 	switch {
 	case isDelayed || isDuplicated:
 		// Every order of magnitude of delay is likely.

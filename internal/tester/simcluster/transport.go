@@ -30,6 +30,8 @@ func (t *simulatedTransport) GetRole(client wire.Address) wire.Role {
 	return t.sender.cluster.clients[client-wire.FirstClientAddress].Role
 }
 
+func (*simulatedTransport) GetClientName(client wire.Address) string { return client.String() }
+
 func (t *simulatedTransport) Flush() {
 	t.pace.EndPause()
 	t.FlushPaced()

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/kv"
@@ -17,6 +18,8 @@ const (
 	// transfer, to maxProbeInterval.
 	minProbeInterval = 3 * time.Millisecond
 	maxProbeInterval = 50 * time.Millisecond
+	// silentProbeCount is the number of a leader's unanswered probes from which a forwarder is sought.
+	silentProbeCount = 3
 	// suspectRoundCount is the number of rounds that a leader may leave unanswered before new
 	// requests are queued. A queued commit can be refused, whereas a sent one becomes unknown.
 	suspectRoundCount = 6
@@ -99,6 +102,14 @@ func (r *Router) recordResponse(route *route, replica int) {
 	}
 }
 
+// probeAfterSilence follows a response that ends a leader's silence before any probe is answered. Without one more
+// probe, whose answer shows whether the earlier ones were lost, the requests of that time would wait for Config.ResendDelay.
+func (r *Router) probeAfterSilence(route *route, replica int) {
+	if route.leaderMissedRoundCount > 0 && route.isServing && replica == route.leader && !mutation.IsActive("end-of-silence-hides-loss") {
+		r.sendProbe(route, replica)
+	}
+}
+
 // startDiscovery starts probing, unless it is running. The first round goes only to the probable
 // leader, so that a client of a healthy cluster opens one connection per shard.
 func (r *Router) startDiscovery(route *route) {
@@ -155,11 +166,13 @@ func (r *Router) HandleDisconnect(peer wire.Address) {
 		return
 	}
 	route := &r.routes[peer.GetShard()]
-	route.fullReplicas &^= 1 << peer.GetReplica()
-	route.disconnectCounts[peer.GetReplica()]++
-	r.handleLeaderLoss(route, peer.GetReplica())
-	if peer.GetReplica() == route.leader {
-		r.requeueInFlight(route)
+	for _, node := range r.paths.HandleDisconnect(peer) {
+		route.fullReplicas &^= 1 << node.GetReplica()
+		route.disconnectCounts[node.GetReplica()]++
+		r.handleLeaderLoss(route, node.GetReplica())
+		if node.GetReplica() == route.leader {
+			r.requeueInFlight(route)
+		}
 	}
 }
 
@@ -203,6 +216,7 @@ func (r *Router) handleProbeResponse(route *route, replica int, response *wire.R
 	switch {
 	case response.Code != wire.CodeOK:
 		r.handleLeaderLoss(route, replica)
+		r.checkNamedLeader(route, replica, response)
 	case response.Term >= route.term:
 		if hasLostMessages || response.Term != route.term || replica != route.leader {
 			route.isServing = false
@@ -214,6 +228,14 @@ func (r *Router) handleProbeResponse(route *route, replica int, response *wire.R
 		route.leader, route.term, route.isServing = replica, response.Term, true
 		route.probeInterval = maxProbeInterval
 		r.recordResponse(route, replica)
+	}
+}
+
+// checkNamedLeader searches for another path to the leader that a follower names, if that leader leaves probes unanswered.
+func (r *Router) checkNamedLeader(route *route, follower int, response *wire.Response) {
+	if leader := response.Leader; response.Code == wire.CodeNotLeader && leader != wire.NoLeader && leader != follower &&
+		route.lastProbeIDs[leader] >= route.lastResponseIDs[leader]+silentProbeCount && !mutation.IsActive("client-uses-no-forwarder") {
+		r.paths.ReportSilence(wire.GetNodeAddress(route.shard, leader))
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/forward"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/wire"
@@ -65,7 +66,9 @@ type Config struct {
 
 // Router runs the exchanges of one client with one cluster.
 type Router struct {
+	// config.Sender is paths.
 	config   Config
+	paths    *forward.Paths
 	random   *rand.Rand
 	nonce    uint64
 	isClosed bool
@@ -90,8 +93,11 @@ type Router struct {
 func NewRouter(config Config) *Router {
 	config.MaxQueuedBytes = cmp.Or(config.MaxQueuedBytes, DefaultMaxQueuedBytes)
 	config.ResendDelay = cmp.Or(config.ResendDelay, DefaultResendDelay)
+	paths := forward.NewPaths(config.Sender, config.Keyspace.ShardCount, config.Clock)
+	config.Sender = paths
 	r := &Router{
 		config:        config,
+		paths:         paths,
 		random:        rand.New(rand.NewPCG(config.Seed, 0)),
 		routes:        make([]route, config.Keyspace.ShardCount),
 		routesDueTime: Never,
@@ -109,6 +115,7 @@ func NewRouter(config Config) *Router {
 // HandleMessage processes a message from a node. It ignores malformed and obsolete messages, and
 // does not retain payload.
 func (r *Router) HandleMessage(from wire.Address, payload []byte) {
+	from, payload = r.paths.Receive(from, payload)
 	if from.IsClient() || int(from.GetShard()) >= len(r.routes) || r.response.Decode(payload) != nil {
 		return
 	}
@@ -119,6 +126,9 @@ func (r *Router) HandleMessage(from wire.Address, payload []byte) {
 	r.tagVersions(&r.response)
 	r.reporter.responder = min(r.reporter.responder, from)
 	route := &r.routes[from.GetShard()]
+	if r.response.Method != wire.MethodProbe {
+		r.probeAfterSilence(route, from.GetReplica())
+	}
 	r.recordResponse(route, from.GetReplica())
 	if r.response.Method == wire.MethodProbe {
 		r.handleProbeResponse(route, from.GetReplica(), &r.response)

@@ -34,7 +34,9 @@ type voter struct {
 	hasGuards bool
 	// hasQueried is true if the participant has asked for the result.
 	hasQueried bool
-	sendTime   time.Duration
+	// isResent is true once the prepare has been repeated.
+	isResent bool
+	sendTime time.Duration
 }
 
 func (p *voter) isPending() bool {
@@ -158,7 +160,7 @@ func (t *transaction) countVote(p *voter, v *protocol.Vote) {
 		return
 	}
 	if p.state == voterAsked && t.ticket.GetClass() != admission.ClassBulk {
-		t.coordinator.peers.RecordVoteDelay(p.shard, t.coordinator.Now-p.sendTime, t.coordinator.admission.GetTarget())
+		t.coordinator.peers.RecordVoteDelay(p.shard, t.coordinator.Now-p.sendTime, t.coordinator.admission.GetTarget(), p.isResent)
 	}
 	t.setVoterState(p, voterFinished)
 	t.ticket.RecordVote(t.coordinator.Now)
@@ -223,6 +225,7 @@ func (t *transaction) checkVoters() kv.RefusalReason {
 			return reason
 		}
 		if c.peers.IsResendDue(p.shard, p.sendTime) {
+			p.isResent = true
 			c.Counters.Resends++
 			t.sendPrepare(p)
 		}

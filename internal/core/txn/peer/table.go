@@ -217,8 +217,12 @@ func (t *Table) getAllowance(p *peer) time.Duration {
 }
 
 // RecordVoteDelay records the time from a prepare to its vote. The vote limit of shard aims for target.
-func (t *Table) RecordVoteDelay(shard keyspace.ShardID, delay, target time.Duration) {
-	t.peers[shard].voteLimit.RecordLatency(delay, target)
+//
+// The vote on a resent prepare may answer an earlier copy, so delay is only a lower bound. The limit would take it for the delay without queueing.
+func (t *Table) RecordVoteDelay(shard keyspace.ShardID, delay, target time.Duration, isResent bool) {
+	if !isResent {
+		t.peers[shard].voteLimit.RecordLatency(delay, target)
+	}
 	t.Stages.OneVote.RecordDuration(delay)
 	t.voteDelayExpiry = t.Now + 2*maxRoundTrip
 	t.voteDelay += (min(delay, maxRoundTrip) - t.voteDelay) / voteDelayWeight
