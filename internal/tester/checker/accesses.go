@@ -21,9 +21,9 @@ const (
 	accessExclusive accessKind = iota
 	// accessShared depends on the exact row.
 	accessShared
-	// accessDelta is additions to an existing counter. If they have both signs, no partial sum may overflow.
+	// accessDelta is additions to an existing counter, or bit operations. If they have both signs, no partial sum may overflow.
 	accessDelta
-	// accessRejectedDelta is such additions in a transaction that they caused to be rejected, or a failed check of a counter.
+	// accessRejectedDelta is such operations that caused a rejection or were skipped, or a failed check of an existing row.
 	accessRejectedDelta
 	accessBounds
 	accessKindCount
@@ -42,14 +42,16 @@ var conflicts = [accessKindCount][accessKindCount]bool{
 // count as far from the limit.
 const headroomFactor = 64
 
-// counterState is a row as far as bounds and additions can distinguish it.
-type counterState struct {
+// rowState is a row as far as bounds, additions and bit operations can distinguish it.
+type rowState struct {
 	value     int64
 	isCounter bool
+	// content is maintained only in a queue with details.
+	content history.Content
 }
 
-func getCounterState(row *history.Row) counterState {
-	return counterState{value: row.Counter, isCounter: row.Kind == kv.RowCounter}
+func getRowState(row *history.Row) rowState {
+	return rowState{value: row.Counter, isCounter: row.Kind == kv.RowCounter, content: row.Value.Content}
 }
 
 // access is what one node requires of one key, and what it does to it.
@@ -73,6 +75,7 @@ const (
 	flagMixed
 	flagNearLimit
 	flagScheduled
+	flagModelled
 )
 
 func (a *access) hasFlag(flag accessFlags) bool { return a.flags&flag != 0 }
@@ -85,22 +88,11 @@ func (a *access) setFlag(flag accessFlags, isSet bool) {
 
 func (a *access) isWrite() bool { return a.kind == accessExclusive || a.kind == accessDelta }
 
-func (a *access) acceptsState(state counterState) bool {
+func (a *access) acceptsCounter(state rowState) bool {
 	if !state.isCounter {
 		return a.hasFlag(flagAcceptsNonCounter)
 	}
 	return a.lowest <= state.value && state.value <= a.highest
-}
-
-func (a *access) getNextState(state counterState) counterState {
-	switch a.kind {
-	case accessExclusive:
-		return counterState{value: a.number, isCounter: a.hasFlag(flagLeavesCounter)}
-	case accessDelta:
-		state.value += a.number
-	default:
-	}
-	return state
 }
 
 // keyQueue has the accesses of one key in the order of their timestamps.
@@ -109,9 +101,11 @@ func (a *access) getNextState(state counterState) counterState {
 type keyQueue struct {
 	key      string
 	accesses []access
+	// details is nil, or has one element for each access.
+	details []accessDetail
 	// head is the index of the first unscheduled access. No access from end on has ever been scheduled.
 	head, end uint32
-	state     counterState
+	state     rowState
 }
 
 // accessReference locates the access of an item. It is zero if the item has none.
@@ -133,6 +127,10 @@ type queueBuilder struct {
 	key          string
 	initial, row history.Row
 	accesses     []access
+	details      []accessDetail
+	// template is that of the modelled accesses since the last exclusive one.
+	template          *history.Row
+	hasModelledAccess bool
 	// locations has the item of each of accesses, whose nodes are looked up only if the queue is kept.
 	locations []location
 	// isSequential is true while each access was invoked after the previous one had completed.
@@ -167,23 +165,29 @@ func (w *worker) emitProposedEvents(emit emitter) {
 	}
 }
 
-// getDirection returns directionNone unless the item is a committed addition that requires only the counter's bounds.
+// getDirection returns directionNone unless the item is an operation of a commit.
 func (s step) getDirection(item int) direction {
 	if s.request == nil || item < len(s.request.Reads) || s.Outcome.Status != kv.StatusCommitted {
 		return directionNone
 	}
-	switch operation := &s.request.Operations[item-len(s.request.Reads)]; {
-	case operation.Kind != kv.OperationAdd || operation.Create:
-		return directionNone
-	case operation.Number < 0:
+	return getOperationDirection(&s.request.Operations[item-len(s.request.Reads)])
+}
+
+// getOperationDirection counts a claim as a decrease of the free bits.
+func getOperationDirection(operation *history.Operation) direction {
+	isPlainAddition := operation.Kind == kv.OperationAdd && !operation.Create && !operation.HasResultBounds
+	switch {
+	case isPlainAddition && operation.Number < 0, operation.Kind == kv.OperationClaimBits:
 		return directionDecrease
+	case isPlainAddition, operation.Kind == kv.OperationReleaseBits:
+		return directionIncrease
 	}
-	return directionIncrease
+	return directionNone
 }
 
 func (w *worker) beginQueue(key string) {
 	b := &w.builder
-	*b = queueBuilder{key: key, accesses: b.accesses[:0], locations: b.locations[:0], isSequential: true}
+	*b = queueBuilder{key: key, accesses: b.accesses[:0], details: b.details[:0], locations: b.locations[:0], isSequential: true}
 	if initial := w.findInitialRange(key); initial != nil {
 		b.initial, b.row = initial.row, initial.row
 	}
@@ -214,6 +218,7 @@ func (w *worker) addAccess(s step, e event) {
 		b.isSequential = false
 	}
 	b.previous = getCompletion(s.Record)
+	b.addDetail(&a, &before)
 	b.accesses, b.locations = append(b.accesses, a), append(b.locations, e.location)
 }
 
@@ -230,9 +235,9 @@ func (a *access) setBounds(bounds *kv.Bounds) {
 	a.setFlag(flagAcceptsNonCounter, bounds.MayBeMissing)
 }
 
-// isFailedCheckOfCounter reports whether the last of operations is the first on its key, and is a failed check
+// isFailedCheck reports whether the last of operations is the first on its key, and is a failed check
 // of absence or of a version. The store may reject it while additions continue.
-func isFailedCheckOfCounter(operations []history.Operation, reason kv.FailureReason) bool {
+func isFailedCheck(operations []history.Operation, reason kv.FailureReason) bool {
 	lastIndex := len(operations) - 1
 	return (reason == kv.FailureRowExists || reason == kv.FailureVersionMismatch) &&
 		slices.IndexFunc(operations, func(operation history.Operation) bool { return operation.Key == operations[lastIndex].Key }) == lastIndex
@@ -243,19 +248,21 @@ func isFailedCheckOfCounter(operations []history.Operation, reason kv.FailureRea
 func (a *access) setTransaction(s step, key string, before, after *history.Row) bool {
 	operations, isCommitted := s.request.Operations, s.Outcome.Status == kv.StatusCommitted
 	if !isCommitted {
-		if !isValidFailure(&s.Outcome.Failure, s.request) || s.Outcome.Failure.Key != key {
+		if operations = operations[:s.findFailedOperation(key)+1]; len(operations) == 0 {
 			return true
 		}
-		operations = operations[:findFailedOperation(&s.Outcome.Failure, s.request)+1]
 	}
 	isRead := slices.ContainsFunc(s.request.Reads, func(read history.Entry) bool { return read.Key == key })
+	if !isRead && a.setModelled(operations, key, before, after) {
+		return true
+	}
 	summary := summarizeOperations(operations, key)
 	isDelta := summary.isAddition && summary.isWrite && !isRead && before.Kind == kv.RowCounter && (!summary.isMixed() || summary.magnitude <= math.MaxInt64)
 	switch {
 	case isDelta && isCommitted:
 		a.setDelta(&summary, before, after)
 	case isDelta && s.Outcome.Failure.Reason == kv.FailureCounterReplaced,
-		!isCommitted && !isRead && before.Kind == kv.RowCounter && isFailedCheckOfCounter(operations, s.Outcome.Failure.Reason):
+		!isCommitted && !isRead && before.Kind != kv.RowAbsent && isFailedCheck(operations, s.Outcome.Failure.Reason):
 		a.kind = accessRejectedDelta
 	case isDelta && summary.isMixed():
 		a.setRejectedMixedDelta(summarizeOperations(operations[:len(operations)-1], key), summary.sum, before)
@@ -303,8 +310,10 @@ func (a *access) setRejectedMixedDelta(passed operationSummary, sum int64, row *
 
 // operationSummary describes the operations of one request on one key.
 type operationSummary struct {
-	// isAddition is true if all are additions, and hasOtherWrite if one is any other write.
+	// isAddition is true if all are additions, and hasOtherWrite if one is a write other than an addition or a bit operation.
 	isWrite, isAddition, hasOtherWrite bool
+	// isSkipped is true if an add_first has skipped the key.
+	isSkipped bool
 	// isBlind is true if the result of the first is independent of the row.
 	isBlind                  bool
 	hasIncrease, hasDecrease bool
@@ -324,17 +333,17 @@ func summarizeOperations(operations []history.Operation, key string) operationSu
 			continue
 		}
 		kind := operation.Kind
-		if kind == kv.OperationExtendHold {
-			// The row that stands for a hold has no deadline.
-			kind = kv.OperationCheckExists
+		// The row that stands for a hold has no deadline.
+		if kind == kv.OperationExtendHold || operation.IsSkipped {
+			kind, summary.isSkipped = kv.OperationCheckExists, summary.isSkipped || operation.IsSkipped
 		}
 		if isFirst {
 			isReplacement := kind == kv.OperationPut || kind == kv.OperationPutCounter || kind == kv.OperationDelete
-			summary.isBlind, isFirst = isReplacement && !operation.KeepsMin && !operation.KeepsMax, false
+			summary.isBlind, isFirst = isReplacement && !operation.KeepsMin && !operation.KeepsMax && !operation.IsHeld && !operation.IsReversal, false
 		}
 		summary.isWrite = summary.isWrite || kind.IsWrite()
 		if kind != kv.OperationAdd {
-			summary.isAddition, summary.hasOtherWrite = false, summary.hasOtherWrite || kind.IsWrite()
+			summary.isAddition, summary.hasOtherWrite = false, summary.hasOtherWrite || kind.IsWrite() && !isBitOperation(kind)
 			continue
 		}
 		summary.sum += operation.Number
@@ -367,7 +376,10 @@ func (b *queueBuilder) dependsOnOrder() bool {
 
 func (w *worker) addQueue(t *accessTable) {
 	b := &w.builder
-	queue := keyQueue{key: strings.Clone(b.key), accesses: slices.Clone(b.accesses), state: getCounterState(&b.initial)}
+	queue := keyQueue{key: strings.Clone(b.key), accesses: slices.Clone(b.accesses), state: getRowState(&b.initial)}
+	if b.hasModelledAccess {
+		queue.details = slices.Clone(b.details)
+	}
 	t.mutex.Lock()
 	t.queues = append(t.queues, queue)
 	queueNumber := uint32(len(t.queues))

@@ -373,7 +373,7 @@ func getViolatedProperties(result *Result) []Property {
 
 func TestEveryAnomalyIsReported(t *testing.T) {
 	isCovered := [propertyCount]bool{PropertyNodeSurvival: true}
-	for _, c := range slices.Concat(serializabilityAnomalies, stateAnomalies, holdAnomalies, outcomeAnomalies) {
+	for _, c := range slices.Concat(serializabilityAnomalies, stateAnomalies, holdAnomalies, selectionAnomalies, outcomeAnomalies) {
 		t.Run(c.name, func(t *testing.T) {
 			b := newBuilder()
 			c.build(b)

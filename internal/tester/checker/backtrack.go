@@ -87,7 +87,9 @@ func (s *scheduler) unscheduleLastNode() {
 		case accessExclusive:
 			queue.state, s.overwrittenStates = s.overwrittenStates[last], s.overwrittenStates[:last]
 		case accessDelta:
-			queue.state.value -= a.number
+			// A second application undoes a change of bits.
+			queue.state = queue.getNextState(reference.index, queue.state)
+			queue.state.value -= 2 * a.number
 		default:
 		}
 	}

@@ -86,7 +86,7 @@ func (t *transactionCalls) checkBackupOutcomes(outcomeRows []history.Record) {
 			if t.final.Outcome.Status == kv.StatusCommitted && t.final.Outcome.Timestamp <= b.Timestamp {
 				problem = "committed earlier, but is missing from"
 			}
-		case !isSameOutcome(&outcomeRows[index].Outcome, &t.final.Outcome):
+		case !isSameOutcome(&outcomeRows[index], t.final):
 			problem = "has another outcome in"
 		case t.final.Outcome.Timestamp > b.Timestamp:
 			problem = "was decided later, but is in"

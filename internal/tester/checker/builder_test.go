@@ -23,7 +23,7 @@ type builder struct {
 }
 
 func newBuilder() *builder {
-	b := &builder{History: history.New(history.Config{ListPrefix: "list/", GetAssets: getTestAssets}), finalRows: map[string]kv.Row{
+	b := &builder{History: history.New(history.Config{ListPrefix: "list/", GetAssets: getTestAssets, KeepsValue: hasTestTag}), finalRows: map[string]kv.Row{
 		"seat": newCounter(1, 0, 0), "wallet/0": newCounter(100, 0, 0), "wallet/1": newCounter(100, 0, 0), "unrelated": newBytes("", 1),
 	}}
 	b.recorder, b.outcomes = b.NewRecorder(), map[string]kv.Outcome{}
@@ -34,6 +34,8 @@ func newBuilder() *builder {
 	b.addCommit(0, 0, "unrelated", newCommitted(1), kv.Put("unrelated", nil))
 	return b
 }
+
+func hasTestTag(key string) bool { return strings.HasPrefix(key, "{t}") }
 
 func getTestAssets(key string, row kv.Row) history.Assets {
 	switch {

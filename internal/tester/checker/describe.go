@@ -2,11 +2,12 @@ package checker
 
 import (
 	"cmp"
-	"encoding/binary"
 	"fmt"
 	"math"
 	"slices"
 	"strings"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/tester/history"
@@ -105,6 +106,9 @@ func describeAnswer(call *history.Record) string {
 		text += fmt.Sprintf(" (%v on %q, operation %d)", outcome.Failure.Reason, outcome.Failure.Key, outcome.Failure.OperationIndex)
 	default:
 	}
+	if call.Selections != "" {
+		text += " with " + describeSelections(call.Selections)
+	}
 	if outcome.Status.IsFinal() {
 		text += fmt.Sprintf(" at timestamp %d", outcome.Timestamp)
 	}
@@ -117,23 +121,57 @@ func describeAnswer(call *history.Record) string {
 	return text
 }
 
+func describeSelections(selections history.Selections) string {
+	return describeList(slices.Collect(selections.List()), func(selection history.Selection) string {
+		return fmt.Sprintf("operation %d: %s%s", selection.OperationIndex, selection.Key, describeUnits(selection.Units))
+	})
+}
+
+func describeUnits(units history.Units) string {
+	if units == "" {
+		return ""
+	}
+	return fmt.Sprint(" units ", slices.Collect(units.List()))
+}
+
 func describeOperation(operation history.Operation) string {
-	text := fmt.Sprintf("%v %s", operation.Kind, keyspace.DescribeKey(operation.Key))
+	words := []string{operation.Kind.String()}
+	for key := range operation.ListKeys() {
+		words = append(words, keyspace.DescribeKey(key))
+	}
+	text := strings.Join(words, " ") + describeArguments(operation)
 	switch {
-	case operation.Kind == kv.OperationPut:
-		return text + " " + describeValue(operation.Value)
-	case operation.Kind == kv.OperationPutCounter:
-		return fmt.Sprintf("%s %d%s", text, operation.Number, describeNewLimits(operation))
-	case operation.Kind == kv.OperationSetBounds:
-		return text + cmp.Or(describeNewLimits(operation), " to the defaults")
-	case operation.Create:
-		return fmt.Sprintf("%s %+d or create%s", text, operation.Number, describeLimits(operation.Min, operation.Max))
-	case operation.Kind == kv.OperationAdd:
-		return fmt.Sprintf("%s %+d", text, operation.Number)
-	case operation.Kind == kv.OperationCheckVersion:
-		return text + " " + describeVersion(operation.Version)
+	case operation.HasResultBounds:
+		return fmt.Sprintf("%s with a result in %d..%d", text, operation.ResultMin, operation.ResultMax)
+	case operation.IsHeld:
+		return text + " (held)"
+	case operation.IsSkipped:
+		return text + " (skipped)"
+	case operation.IsOptional:
+		return text + " (possibly)"
 	}
 	return text
+}
+
+func describeArguments(operation history.Operation) string {
+	switch {
+	case operation.Kind == kv.OperationPut:
+		return " " + describeValue(operation.Value)
+	case operation.Kind == kv.OperationPutCounter:
+		return fmt.Sprintf(" %d%s", operation.Number, describeNewLimits(operation))
+	case operation.Kind == kv.OperationSetBounds:
+		return cmp.Or(describeNewLimits(operation), " to the defaults")
+	case operation.Create:
+		return fmt.Sprintf(" %+d or create%s", operation.Number, describeLimits(operation.Min, operation.Max))
+	case operation.Kind == kv.OperationAdd, operation.Kind == kv.OperationAddFirst:
+		return fmt.Sprintf(" %+d", operation.Number)
+	case isBitOperation(operation.Kind):
+		units := cmp.Or(describeUnits(operation.Units), fmt.Sprintf(" count %d group_size %d", operation.Count, operation.GroupSize))
+		return fmt.Sprintf(" mask %#x of %d bits%s", operation.Mask, operation.UnitBits, units)
+	case operation.Kind == kv.OperationCheckVersion:
+		return " " + describeVersion(operation.Version)
+	}
+	return ""
 }
 
 func describeEntry(entry history.Entry) string { return entry.Key + " = " + describeRow(entry.Row) }
@@ -175,10 +213,16 @@ func describeNewLimits(operation history.Operation) string {
 }
 
 func describeValue(value history.Value) string {
-	if value.Length > history.MaxVerbatimBytes {
-		return fmt.Sprintf("<%d bytes, hash %016x>", value.Length, value.Digest)
+	const maxTextBytes, maxDescribedBytes = 8, 256
+	switch {
+	case !value.HasContent():
+		return fmt.Sprintf("<%d bytes, hash %016x>", value.Length, value.Hash)
+	case value.Length > maxDescribedBytes:
+		return fmt.Sprintf("<%d bytes, hash %016x>", value.Length, xxhash.Sum64String(string(value.Content)))
+	case value.Length > maxTextBytes && strings.ContainsFunc(string(value.Content), func(r rune) bool { return r < ' ' || r > '~' }):
+		return fmt.Sprintf("0x%x", string(value.Content))
 	}
-	return fmt.Sprintf("%q", binary.LittleEndian.AppendUint64(nil, value.Digest)[:value.Length])
+	return fmt.Sprintf("%q", string(value.Content))
 }
 
 func describeBounds(bounds history.KeyBounds) string {

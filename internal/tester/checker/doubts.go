@@ -132,5 +132,5 @@ func (doubts keyDoubts) explainsRefusal(call *history.Record) (isExplained bool)
 
 // needsLock is false for an operation that needs only units of an existing counter. operation is nil for a read.
 func needsLock(operation *history.Operation) bool {
-	return operation == nil || operation.Kind != kv.OperationAdd || operation.Create
+	return operation == nil || operation.Kind != kv.OperationAdd || operation.Create || operation.HasResultBounds
 }

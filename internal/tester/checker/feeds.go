@@ -30,10 +30,15 @@ func (t *transactionCalls) checkFeeds(deliveries []history.Position) {
 	}
 }
 
-// findCommittedRequest returns nil unless the ID has committed.
+// findCommittedRequest returns the request as a feed has it, or nil unless the ID has committed.
 func (t *transactionCalls) findCommittedRequest() *history.Request {
 	for index := 0; t.final != nil && t.final.Outcome.Status == kv.StatusCommitted && index < len(t.calls); index++ {
-		if request := findRequest(&t.calls[index], t.final.Outcome.RequestHash); request != nil {
+		if request := findRequest(&t.calls[index], t.final.Outcome.RequestHash); request != nil && t.final.Selections != "" {
+			resolved := &history.Request{Operations: slices.Clone(request.Operations)}
+			resolveCommit(resolved, t.final.Selections)
+			resolved.Operations = slices.DeleteFunc(resolved.Operations, func(operation history.Operation) bool { return operation.IsSkipped })
+			return resolved
+		} else if request != nil {
 			return request
 		}
 	}
@@ -68,6 +73,8 @@ func (t *transactionCalls) checkDelivery(feed *history.Feed, request *history.Re
 		problem = "is between more than one pair of checkpoints of"
 	case delivered.Timestamp != t.final.Outcome.Timestamp:
 		problem = fmt.Sprintf("has timestamp %d in", delivered.Timestamp)
+	case delivered.Selections != t.final.Selections:
+		problem = fmt.Sprintf("has the selections %s in", describeSelections(delivered.Selections))
 	case !slices.EqualFunc(delivered.Requests[0].Operations, request.Operations, isDeliveryOf):
 		problem = fmt.Sprintf("has the operations %s in", describeList(delivered.Requests[0].Operations, describeOperation))
 	case delivered.Timestamp < delivered.Delivery.MinTimestamp || delivered.Timestamp > delivered.Delivery.Checkpoint:
@@ -80,7 +87,7 @@ func (t *transactionCalls) checkDelivery(feed *history.Feed, request *history.Re
 	}
 }
 
-// isDeliveryOf allows for a feed, in which a reversal is ordinary additions.
+// isDeliveryOf allows for a feed, in which a reversal is ordinary operations.
 func isDeliveryOf(delivered, requested history.Operation) bool {
 	requested.IsReversal = false
 	return delivered == requested

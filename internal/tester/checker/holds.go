@@ -12,7 +12,7 @@ import (
 var (
 	repeatedHoldEnd = &discrepancy{PropertyHolds, "a transaction extended or ended a hold that is not active in the serial order"}
 	secondReversal  = &discrepancy{PropertyTrueRejections, "a transaction was rejected on the reversal of a hold that is not active in the serial order"}
-	foreignReversal = &discrepancy{PropertyHolds, "a reversal changed a counter that was created or replaced after the hold"}
+	foreignReversal = &discrepancy{PropertyHolds, "a reversal changed a row that was created or replaced after the hold"}
 	unendedHold     = &discrepancy{PropertyHolds, "the hold was never confirmed, released or expired"}
 	wrongHoldEnd    = &discrepancy{PropertyHolds, "the hold's last state differs from the result of the committed transactions"}
 )
@@ -65,31 +65,15 @@ func (w *worker) checkHoldEnd(observed history.Row) {
 	})
 }
 
-// findFailedOperation returns the index in request of the operation that failure names, or -1. The
-// additions of a reversal have the operation index of their release.
-func findFailedOperation(failure *kv.Failure, request *history.Request) int {
-	operationIndex := -1
-	for index := range request.Operations {
-		operation := &request.Operations[index]
-		if !operation.IsReversal {
-			operationIndex++
-		}
-		if operationIndex == failure.OperationIndex && operation.Key == failure.Key {
-			return index
-		}
-	}
-	return -1
-}
-
-// listReversingOperations yields the index of each release or expiry whose reversal of the failed key is not after
-// the operation at failedIndex. The failure is true only while their holds are active.
-func listReversingOperations(operations []history.Operation, failedIndex int) iter.Seq[int] {
+// listReversingOperations yields the index of each release or expiry whose reversal of a failed key is not after
+// the failed operation. The failure is true only while their holds are active.
+func (s step) listReversingOperations() iter.Seq[int] {
 	return func(yield func(int) bool) {
 		endIndex := 0
-		for index := range operations[:failedIndex+1] {
-			if !operations[index].IsReversal {
+		for index := range s.failure.end {
+			if operation := &s.request.Operations[index]; !operation.IsReversal {
 				endIndex = index
-			} else if operations[index].Key == operations[failedIndex].Key && !yield(endIndex) {
+			} else if s.findFailedOperation(operation.Key) >= 0 && !yield(endIndex) {
 				return
 			}
 		}

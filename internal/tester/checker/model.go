@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/puckett-rail/puckett/internal/tester/history"
@@ -25,7 +26,7 @@ var (
 	wrongBounds     = &discrepancy{PropertySerializability, "the bounds exclude the row in the serial order"}
 	inexactBounds   = &discrepancy{PropertyLockRelease, "the bounds are not exact although the cluster is idle"}
 	ignoredGuard    = &discrepancy{PropertySerializability, "a transaction committed although its guard fails in the serial order"}
-	exceededBound   = &discrepancy{PropertyCounterBounds, "a transaction committed although it takes the counter outside its bounds"}
+	exceededBound   = &discrepancy{PropertyCounterBounds, "a transaction committed although it takes the counter outside its bounds or result bounds"}
 	falseRejection  = &discrepancy{PropertyTrueRejections, "a transaction was rejected although its guard holds in the serial order"}
 	wrongRejection  = &discrepancy{PropertyTrueRejections, "a transaction was rejected for a reason other than the true one"}
 	wrongFinalRow   = &discrepancy{PropertyAtomicity, "the final row differs from the result of the committed transactions"}
@@ -67,38 +68,38 @@ func (s step) applyToKey(key string, item int, row *history.Row) *discrepancy {
 		return exceededBound
 	case kv.FailureHoldNotFound, kv.FailureHoldConfirmed, kv.FailureHoldReleased, kv.FailureHoldExpired:
 		return repeatedHoldEnd
-	case kv.FailureCounterReplaced:
+	case kv.FailureCounterReplaced, kv.FailureRowReplaced:
 		return foreignReversal
+	case kv.FailureNoCandidate:
+		return repeatedClaim
+	case kv.FailureBitsNotSet:
+		return repeatedRelease
+	case kv.FailureUnitOutOfRange:
+		return missingUnit
+	case failureFittingCandidate:
+		return skippedCandidate
+	case failureUnknownContent:
+		return unknownContent
 	default:
 		return ignoredGuard
 	}
 }
 
-// checkRejection requires that the named operation fails for the named reason, or that an earlier one
-// on its key fails: escrow can prove a failure without knowing which of them is the first.
+// checkRejection checks the part of a rejection that concerns key.
 func (s step) checkRejection(key string, row history.Row, isRead bool) *discrepancy {
-	failure := &s.Outcome.Failure
-	failedIndex := findFailedOperation(failure, s.request)
-	for index := range listReversingOperations(s.request.Operations, failedIndex) {
+	for index := range s.listReversingOperations() {
 		if s.request.Operations[index].Key == key && row.Value != history.GetHoldValue(kv.HoldActive) {
 			return secondReversal
 		}
 	}
-	if failedIndex < 0 || failure.Key != key {
-		return nil
-	}
-	index, reason := s.applyOperations(&row, key, s.request.Operations[:failedIndex+1], isRead)
-	switch {
-	case reason == kv.FailureNone:
-		return falseRejection
-	case index == failedIndex && reason != failure.Reason:
-		return wrongRejection
+	if failedIndex := s.findFailedOperation(key); failedIndex >= 0 {
+		return s.checkFailure(key, row, failedIndex, isRead)
 	}
 	return nil
 }
 
 func isValidFailure(failure *kv.Failure, request *history.Request) bool {
-	return findFailedOperation(failure, request) >= 0
+	return findFailure(failure, request).end > 0
 }
 
 // applyOperations executes those operations that name key, up to the first that fails. isObserved says that the
@@ -121,7 +122,7 @@ func (s step) applyOperations(row *history.Row, key string, operations []history
 		if reason := applyOperation(row, operation, s.Outcome.Timestamp, isObserved); reason != kv.FailureNone {
 			return index, reason
 		}
-		isWritten = isWritten || operation.Kind.IsWrite()
+		isWritten = isWritten || operation.Kind.IsWrite() && !operation.IsSkipped
 	}
 	return len(operations), kv.FailureNone
 }
@@ -131,26 +132,77 @@ func applyOperation(row *history.Row, operation *history.Operation, timestamp ui
 	switch kind := operation.Kind; {
 	case kind.IsHoldKind():
 		return applyHoldOperation(row, kind, created)
+	case operation.IsSkipped:
+		return checkSkippedCounter(*row, operation.Number)
 	case kind == kv.OperationPut:
-		*row = history.Row{Kind: kv.RowBytes, Value: operation.Value, Version: created}
+		return storeBytes(row, operation, created, isObserved)
 	case kind == kv.OperationDelete:
-		*row = history.Row{}
-	case kind == kv.OperationPutCounter, operation.Create && !exists:
+		return deleteRow(row, operation)
+	case kind == kv.OperationPutCounter:
 		return replaceCounter(row, operation, operation.Number, created, isObserved)
+	case operation.Create && !exists:
+		return cmp.Or(replaceCounter(row, operation, operation.Number, created, isObserved), checkResultBounds(row, operation))
 	case kind == kv.OperationCheckAbsent:
 		if exists {
 			return kv.FailureRowExists
 		}
 	case !exists:
 		return kv.FailureRowAbsent
-	case (kind == kv.OperationAdd || kind == kv.OperationSetBounds) && row.Kind != kv.RowCounter:
+	case isBitOperation(kind):
+		return applyBitOperation(row, operation)
+	case kind.IsWrite() && row.Kind != kv.RowCounter:
 		return kv.FailureNotCounter
 	case operation.IsReversal && row.CreationTimestamp > operation.Version.Timestamp:
 		return kv.FailureCounterReplaced
 	case kind == kv.OperationAdd:
-		return addDelta(row, operation.Number)
+		return cmp.Or(addDelta(row, operation.Number), checkResultBounds(row, operation))
+	case kind == kv.OperationAddFirst && addDelta(row, operation.Number) != kv.FailureNone:
+		return kv.FailureNoCandidate
 	case kind == kv.OperationSetBounds:
 		return replaceCounter(row, operation, row.Counter, created, true)
+	}
+	return kv.FailureNone
+}
+
+// storeBytes executes a put. With isUpdate, the result is the same bytes row to earlier holds.
+func storeBytes(row *history.Row, operation *history.Operation, version kv.Version, isUpdate bool) kv.FailureReason {
+	if operation.IsHeld && row.Kind != kv.RowAbsent {
+		return kv.FailureRowExists
+	}
+	stored := history.Row{Kind: kv.RowBytes, Value: operation.Value, Version: version, CreationTimestamp: version.Timestamp}
+	if row.Kind == kv.RowBytes && isUpdate {
+		stored.CreationTimestamp = row.CreationTimestamp
+	}
+	*row = stored
+	return kv.FailureNone
+}
+
+func deleteRow(row *history.Row, operation *history.Operation) kv.FailureReason {
+	switch {
+	case operation.IsReversal && row.Kind == kv.RowAbsent:
+		return kv.FailureRowAbsent
+	case operation.IsReversal && row.Version != operation.Version:
+		return kv.FailureRowReplaced
+	}
+	*row = history.Row{}
+	return kv.FailureNone
+}
+
+// checkSkippedCounter requires that the search of an add_first continues after row.
+func checkSkippedCounter(row history.Row, delta int64) kv.FailureReason {
+	if row.Kind != kv.RowCounter || addDelta(&row, delta) == kv.FailureNone {
+		return failureFittingCandidate
+	}
+	return kv.FailureNone
+}
+
+// checkResultBounds takes the row after an addition.
+func checkResultBounds(row *history.Row, addition *history.Operation) kv.FailureReason {
+	switch {
+	case addition.HasResultBounds && row.Counter < addition.ResultMin:
+		return kv.FailureBelowMinimum
+	case addition.HasResultBounds && row.Counter > addition.ResultMax:
+		return kv.FailureAboveMaximum
 	}
 	return kv.FailureNone
 }

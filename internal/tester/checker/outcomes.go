@@ -117,8 +117,9 @@ func (t *transactionCalls) findCall(matches func(*history.Record) bool) *history
 	return nil
 }
 
-func isSameOutcome(a, b *kv.Outcome) bool {
-	return a.Status == b.Status && a.Timestamp == b.Timestamp && a.RequestHash == b.RequestHash && a.Failure == b.Failure
+func isSameOutcome(first, second *history.Record) bool {
+	a, b := &first.Outcome, &second.Outcome
+	return first.Selections == second.Selections && a.Status == b.Status && a.Timestamp == b.Timestamp && a.RequestHash == b.RequestHash && a.Failure == b.Failure
 }
 
 func (t *transactionCalls) checkAnswersAgree() {
@@ -130,7 +131,7 @@ func (t *transactionCalls) checkAnswersAgree() {
 		if isExecution(call) {
 			executionCount++
 		}
-		hasChanged = hasChanged || call.Outcome.Status.IsFinal() && !isSameOutcome(&call.Outcome, &t.final.Outcome)
+		hasChanged = hasChanged || call.Outcome.Status.IsFinal() && !isSameOutcome(call, t.final)
 		isLater := call.Generator == t.final.Generator && call.Invoked > t.final.Completed
 		isForgotten = isForgotten || isLater && (call.Outcome.Status == kv.StatusNotFound || call.Outcome.Status == kv.StatusPending)
 	}
@@ -146,11 +147,11 @@ func (t *transactionCalls) checkAnswersAgree() {
 
 // checkDecision finds the request that was committed or rejected, and makes it a step.
 func (t *transactionCalls) checkDecision() {
-	decider, outcome := t.findCall(isExecution), &t.final.Outcome
+	decider, outcome, selections := t.findCall(isExecution), &t.final.Outcome, t.final.Selections
 	if decider == nil {
 		decider = t.inferDecider()
 	} else {
-		outcome = &decider.Outcome
+		outcome, selections = &decider.Outcome, decider.Selections
 	}
 	if decider == nil {
 		return
@@ -161,9 +162,14 @@ func (t *transactionCalls) checkDecision() {
 		t.reportCalls(PropertyAtMostOnce, "was decided by a request that this call never sent")
 	case outcome.Status == kv.StatusCommitted:
 		t.committedCount++
+		if problem := findSelectionError(request, selections); problem != "" {
+			t.reportCalls(PropertySelections, problem)
+		}
 		t.recordCommittedHold(request, outcome.Timestamp)
 		t.inflowAssets.Add(decider.Assets, 1)
 		t.addSnapshotInflow(decider.Assets, t.final.Outcome.Timestamp)
+	case selections != "":
+		t.reportCalls(PropertySelections, "was rejected, but has selections")
 	case isValidFailure(&outcome.Failure, request):
 		t.rejectedCount++
 	default:
@@ -212,7 +218,7 @@ func (t *transactionCalls) inferDecider() *history.Record {
 		interval.Completed = endOfTime
 	}
 	t.final.RetainStrings()
-	t.newInferredSteps = append(t.newInferredSteps, inferredStep{position: decider.Position, interval: interval, outcome: outcome})
+	t.newInferredSteps = append(t.newInferredSteps, inferredStep{position: decider.Position, interval: interval, outcome: outcome, selections: t.final.Selections})
 	return decider
 }
 

@@ -19,6 +19,7 @@ const (
 	PropertyNodeSurvival
 	PropertyAtomicity
 	PropertyCounterBounds
+	PropertySelections
 	PropertyConservation
 	PropertyHolds
 	PropertyMajorities
@@ -48,6 +49,7 @@ var propertyDefinitions = [propertyCount]struct {
 	PropertyNodeSurvival:     {"node_survival", 1, "No node exits without a fault"},
 	PropertyAtomicity:        {"atomicity", 2, "The final state holds each commit whole, and nothing else"},
 	PropertyCounterBounds:    {"counter_bounds", 2, "No commit takes a counter outside its bounds"},
+	PropertySelections:       {"selections", 2, "No bit is claimed twice, and each choice follows its request"},
 	PropertyConservation:     {"conservation", 2, "Seats and money are neither created nor lost"},
 	PropertyHolds:            {"holds", 2, "Exactly one of confirmation, release and expiry ends each hold"},
 	PropertyMajorities:       {"majorities", 3, "No transaction commits without a majority of each of its shards"},

@@ -146,7 +146,11 @@ func (w *worker) replayStep(s step, item int) {
 		return
 	}
 	r.row.IsUnobserved = r.row.IsUnobserved && w.metadata.HasAcceptedLoss
-	if summary := summarizeOperations(s.request.Operations, r.key); summary.isWrite {
+	summary := summarizeOperations(s.request.Operations, r.key)
+	if summary.isSkipped {
+		w.checkedCounts[PropertySelections]++
+	}
+	if summary.isWrite {
 		r.recentWrites[r.writeCount%recentWriteCount] = s.Position
 		r.writeCount++
 		if summary.hasOtherWrite || before.Kind == kv.RowAbsent {
@@ -155,11 +159,13 @@ func (w *worker) replayStep(s step, item int) {
 		}
 		if r.row.Kind == kv.RowCounter {
 			w.checkedCounts[PropertyCounterBounds]++
+		} else if r.row.Version.DeltaCount > 0 {
+			w.checkedCounts[PropertySelections]++
 		}
 		if len(w.scanPages) > 0 {
 			r.changes = append(r.changes, rowChange{
 				Interval: s.Interval, generator: s.Generator, before: before, after: r.row,
-				isAddition: !summary.hasOtherWrite && before.Kind == kv.RowCounter,
+				isAddition: !summary.hasOtherWrite && before.Kind != kv.RowAbsent,
 			})
 		}
 	}
@@ -179,7 +185,7 @@ func (w *worker) countStep(s step, item int) {
 	switch {
 	case s.Kind == history.KindBounds && s.IsIdle:
 		w.countComparison(PropertyLockRelease)
-	case s.request != nil && s.Outcome.Status == kv.StatusRejected && s.Outcome.Failure.Key == s.getItemKey(item):
+	case s.request != nil && s.findFailedOperation(s.getItemKey(item)) >= 0:
 		w.countComparison(PropertyTrueRejections)
 	}
 }

@@ -27,7 +27,9 @@ func visitKeys(call *history.Record, visit func(key string, operation *history.O
 			visit(read.Key, nil)
 		}
 		for index := range request.Operations {
-			visit(request.Operations[index].Key, &request.Operations[index])
+			for key := range request.Operations[index].ListKeys() {
+				visit(key, &request.Operations[index])
+			}
 		}
 	}
 }

@@ -22,7 +22,7 @@ type rowChange struct {
 	history.Interval
 	generator     int
 	before, after history.Row
-	// isAddition is true if the change commutes with its neighbours of the same kind.
+	// isAddition is true if the change is additions or bit operations, which commute with their neighbours.
 	isAddition bool
 }
 
@@ -97,17 +97,23 @@ type epoch struct {
 	// saturates.
 	optionalCount, magnitudeSum uint64
 	optionalSum, negativeSum    int64
+	// optionalBits has the changes of the bit operations that it may see.
+	optionalBits []bitChange
 }
 
 func (e *epoch) includeAddition(change rowChange, isRequired bool) {
 	delta, deltaCount := change.after.Counter-change.before.Counter, countAdditions(change.before, change.after)
+	bits := computeBitChange(change.before.Value.Content, change.after.Value.Content)
 	if isRequired {
 		e.required.Counter += delta
+		e.required.Value.Content = bits.toggleBits(e.required.Value.Content)
 		e.required.Version.DeltaCount += deltaCount
 		e.required.IsUnobserved = true
 		return
 	}
-	e.optionalCount += deltaCount
+	if e.optionalCount += deltaCount; bits != "" {
+		e.optionalBits = append(e.optionalBits, bits)
+	}
 	e.optionalSum += delta
 	magnitude := uint64(delta)
 	if change.after.Counter < change.before.Counter {
@@ -128,12 +134,30 @@ func (e *epoch) allowsRow(observed history.Row) bool {
 	case extraCount == 0:
 	case extraCount == e.optionalCount:
 		expected.Counter += e.optionalSum
-	case extraCount < e.optionalCount && uint64(difference-e.negativeSum) <= e.magnitudeSum:
-		expected.Counter = observed.Counter
+		for _, bits := range e.optionalBits {
+			expected.Value.Content = bits.toggleBits(expected.Value.Content)
+		}
+	case extraCount < e.optionalCount && uint64(difference-e.negativeSum) <= e.magnitudeSum && e.allowsContent(observed.Value.Content):
+		expected.Counter, expected.Value.Content = observed.Counter, observed.Value.Content
 	default:
 		return false
 	}
 	expected.Version.DeltaCount += extraCount
 	expected.IsUnobserved = expected.IsUnobserved || extraCount > 0
 	return e.isVisible && matchRow(&expected, observed)
+}
+
+// allowsContent reports whether observed differs from the required content only in bits of the optional changes.
+func (e *epoch) allowsContent(observed history.Content) bool {
+	required := e.required.Value.Content
+	if len(observed) != len(required) {
+		return false
+	}
+	masked := []byte(observed)
+	for _, bits := range e.optionalBits {
+		bits.visitBytes(func(offset int, difference byte) {
+			masked[offset] = masked[offset]&^difference | required[offset]&difference
+		})
+	}
+	return history.Content(masked) == required
 }

@@ -58,7 +58,7 @@ type scheduler struct {
 	searches []nodeSearch
 	// order has the scheduled nodes, and overwrittenStates what their exclusive accesses replaced.
 	order             []nodeIndex
-	overwrittenStates []counterState
+	overwrittenStates []rowState
 	// cursors has the index of each generator's first deadline whose node is unscheduled, and times its time.
 	cursors []int
 	times   []time.Duration
@@ -67,6 +67,9 @@ type scheduler struct {
 	epoch                    uint32
 	// attemptedNodes are those that the current speculation has tried.
 	attemptedNodes map[nodeIndex]bool
+
+	// record is that of the latest modelled access.
+	record history.Record
 
 	random *rand.Rand
 	// backtrackCount counts the attempts to schedule more than furthestCount nodes, and undoneCount the
@@ -299,7 +302,7 @@ func (s *scheduler) assessAccess(reference accessReference) (move, dependency) {
 	queue := s.getQueue(reference)
 	moved := &queue.accesses[reference.index]
 	worst, d := moveSafe, dependency{node: queue.accesses[queue.head].node, reference: reference}
-	isAccepted, state := moved.acceptsState(queue.state), moved.getNextState(queue.state)
+	isAccepted, state := s.acceptsState(queue, reference.index, queue.state), queue.getNextState(reference.index, queue.state)
 	for position := queue.head; position < reference.index; position++ {
 		a := &queue.accesses[position]
 		m := moveSafe
@@ -308,7 +311,7 @@ func (s *scheduler) assessAccess(reference accessReference) (move, dependency) {
 			continue
 		case conflicts[moved.kind][a.kind]:
 			return moveInvalid, dependency{node: a.node, reference: reference, isRequired: true}
-		case !isAccepted && a.isWrite(), isAccepted && moved.isWrite() && !a.acceptsState(state):
+		case !isAccepted && a.isWrite(), isAccepted && moved.isWrite() && !s.acceptsState(queue, position, state):
 			m = moveInvalid
 		case !isSensitive(a, moved):
 		case s.isInvoked(a.node):
@@ -319,7 +322,7 @@ func (s *scheduler) assessAccess(reference accessReference) (move, dependency) {
 		if m > worst {
 			worst, d.node = m, a.node
 		}
-		state = a.getNextState(state)
+		state = queue.getNextState(position, state)
 	}
 	return worst, d
 }
@@ -327,7 +330,8 @@ func (s *scheduler) assessAccess(reference accessReference) (move, dependency) {
 // isSensitive reports whether overtaking a can leave too little of a range for a later move.
 func isSensitive(a, moved *access) bool {
 	if a.kind == accessDelta {
-		return moved.hasFlag(flagNearLimit) && a.hasFlag(flagDecrease) != moved.hasFlag(flagDecrease)
+		isConditional := func(x *access) bool { return x.hasFlag(flagModelled) && x.hasFlag(flagMixed) }
+		return moved.isWrite() && (isConditional(a) || isConditional(moved)) || moved.hasFlag(flagNearLimit) && a.hasFlag(flagDecrease) != moved.hasFlag(flagDecrease)
 	}
 	return moved.isWrite()
 }
@@ -348,7 +352,7 @@ func (s *scheduler) scheduleNode(index nodeIndex) {
 			s.overwrittenStates = append(s.overwrittenStates, queue.state)
 		}
 		a.setFlag(flagScheduled, true)
-		queue.state, queue.end = a.getNextState(queue.state), max(queue.end, reference.index+1)
+		queue.state, queue.end = queue.getNextState(reference.index, queue.state), max(queue.end, reference.index+1)
 		for queue.head < queue.end && queue.accesses[queue.head].hasFlag(flagScheduled) {
 			queue.head++
 		}

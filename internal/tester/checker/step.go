@@ -23,13 +23,15 @@ type step struct {
 	*history.Record
 	// request is set for a transaction.
 	request *history.Request
+	failure failureRange
 }
 
 // inferredStep replaces the answer and the interval of the call at position with those of its ID.
 type inferredStep struct {
-	position history.Position
-	interval history.Interval
-	outcome  kv.Outcome
+	position   history.Position
+	interval   history.Interval
+	outcome    kv.Outcome
+	selections history.Selections
 }
 
 // isDecided reports whether outcome is the result of executing a request.
@@ -62,13 +64,20 @@ func (c *check) getStep(record *history.Record) (s step, isStep bool) {
 		if !found {
 			return step{}, false
 		}
-		record.Interval, record.Outcome, record.IsMismatch = inferred.interval, inferred.outcome, false
+		record.Interval, record.Outcome, record.Selections, record.IsMismatch = inferred.interval, inferred.outcome, inferred.selections, false
 	}
-	request := findRequest(record, record.Outcome.RequestHash)
-	if request != nil {
-		c.setHoldTimestamps(request)
+	s = step{Record: record, request: findRequest(record, record.Outcome.RequestHash)}
+	if s.request == nil {
+		return s, false
 	}
-	return step{Record: record, request: request}, request != nil
+	c.setHoldTimestamps(s.request)
+	if record.Outcome.Status != kv.StatusCommitted {
+		s.failure = findFailure(&record.Outcome.Failure, s.request)
+		s.resolveRejection()
+	} else if record.Selections != "" {
+		resolveCommit(s.request, record.Selections)
+	}
+	return s, true
 }
 
 // readStep returns the step at position, in newly allocated memory.
@@ -94,15 +103,11 @@ func (s step) visitItems(visit func(key string, timestamp uint64, item int)) {
 	for item := range s.request.Reads {
 		visit(s.request.Reads[item].Key, s.Outcome.Timestamp, item)
 	}
-	failedIndex := -1
-	if s.Outcome.Status != kv.StatusCommitted {
-		failedIndex = findFailedOperation(&s.Outcome.Failure, s.request)
-	}
-	for index := range listReversingOperations(s.request.Operations, failedIndex) {
+	for index := range s.listReversingOperations() {
 		visit(s.request.Operations[index].Key, s.Outcome.Timestamp, len(s.request.Reads)+index)
 	}
 	for index := range s.request.Operations {
-		if s.Outcome.Status == kv.StatusCommitted || index == failedIndex {
+		if s.Outcome.Status == kv.StatusCommitted || s.isFailedOperation(index) {
 			visit(s.request.Operations[index].Key, s.Outcome.Timestamp, len(s.request.Reads)+index)
 		}
 	}

@@ -4,6 +4,9 @@ import (
 	"math"
 	"slices"
 	"time"
+	"unsafe"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/core/format"
@@ -13,13 +16,14 @@ import (
 // MaxItemCount limits the keys of a read or scan, and the reads and the operations of a request.
 const MaxItemCount = 1<<15 - 1
 
-// These flags share the kind byte of an operation.
+// These flags follow the kind of an operation in a varint. The first two fit in its first byte.
 const (
-	createFlag     = 0x80
-	keepsMinFlag   = 0x40
-	keepsMaxFlag   = 0x20
-	reversalFlag   = 0x10
-	operationFlags = createFlag | keepsMinFlag | keepsMaxFlag | reversalFlag
+	createFlag = 1 << (5 + iota)
+	reversalFlag
+	keepsMinFlag
+	keepsMaxFlag
+	heldFlag
+	resultBoundsFlag
 )
 
 // resizeUncleared returns length elements with unspecified contents, reusing those of elements.
@@ -82,8 +86,11 @@ func appendAnswer(buffer []byte, transactionID string, outcome *kv.Outcome, isMi
 	if !outcome.Status.IsFinal() {
 		return append(buffer, byte(outcome.Refusal))
 	}
-	buffer = codec.AppendFlags(buffer, outcome.IsDuplicate, isMismatch)
+	buffer = codec.AppendFlags(buffer, outcome.IsDuplicate, isMismatch, len(outcome.Selections) > 0)
 	buffer = codec.AppendFixed(codec.AppendUint(buffer, outcome.Timestamp), outcome.RequestHash)
+	if len(outcome.Selections) > 0 {
+		buffer = appendSelections(buffer, outcome.Selections)
+	}
 	if outcome.Status != kv.StatusRejected {
 		return buffer
 	}
@@ -95,15 +102,18 @@ func appendAnswer(buffer []byte, transactionID string, outcome *kv.Outcome, isMi
 }
 
 func (record *Record) readAnswer(r *codec.Reader) {
-	record.TransactionID, record.IsMismatch = record.readName(r), false
+	record.TransactionID, record.IsMismatch, record.Selections = record.readName(r), false, ""
 	outcome := &record.Outcome
 	*outcome = kv.Outcome{Status: kv.Status(r.ReadUint8())}
 	if !outcome.Status.IsFinal() {
 		outcome.Refusal = kv.RefusalReason(r.ReadUint8())
 		return
 	}
-	r.ReadFlags(&outcome.IsDuplicate, &record.IsMismatch)
-	outcome.Timestamp, outcome.RequestHash = r.ReadUint(), r.ReadFixed()
+	var hasSelections bool
+	r.ReadFlags(&outcome.IsDuplicate, &record.IsMismatch, &hasSelections)
+	if outcome.Timestamp, outcome.RequestHash = r.ReadUint(), r.ReadFixed(); hasSelections {
+		record.Selections = Selections(r.ReadString())
+	}
 	if outcome.Status == kv.StatusRejected {
 		outcome.Failure = kv.Failure{Reason: kv.FailureReason(r.ReadUint8()), OperationIndex: int(r.ReadInt()), Key: record.readName(r)}
 	}
@@ -115,7 +125,7 @@ func (r *Recorder) appendAttempt(buffer []byte, transactionID string, attempt *A
 	if answer.Status.IsFinal() {
 		hash ^= answer.RequestHash
 	}
-	buffer = appendEntries(codec.AppendUint(buffer, hash), attempt.Reads)
+	buffer = r.history.appendEntries(codec.AppendUint(buffer, hash), attempt.Reads)
 	return r.appendOperations(buffer, transactionID, attempt.Operations)
 }
 
@@ -137,23 +147,38 @@ func (record *Record) readTransaction(r *codec.Reader) {
 	}
 }
 
-func appendOperation(buffer []byte, transactionID string, operation *kv.Operation, flags byte) []byte {
-	tag, create := byte(operation.Kind)|flags, operation.Kind == kv.OperationAdd && operation.Create
-	if create {
-		tag |= createFlag
+func getOperationTag(operation *kv.Operation) uint64 {
+	tag := uint64(operation.Kind)
+	setFlag := func(flag uint64, isSet bool) {
+		if isSet {
+			tag |= flag
+		}
 	}
 	setsBounds := operation.Kind == kv.OperationPutCounter || operation.Kind == kv.OperationSetBounds
-	if setsBounds && operation.KeepsMin {
-		tag |= keepsMinFlag
+	setFlag(createFlag, operation.Kind == kv.OperationAdd && operation.Create)
+	setFlag(keepsMinFlag, setsBounds && operation.KeepsMin)
+	setFlag(keepsMaxFlag, setsBounds && operation.KeepsMax)
+	setFlag(heldFlag, operation.IsHeld)
+	setFlag(resultBoundsFlag, operation.HasResultBounds())
+	return tag
+}
+
+func (h *History) appendOperation(buffer []byte, transactionID string, operation *kv.Operation, flags uint64) []byte {
+	tag := getOperationTag(operation) | flags
+	if buffer = appendName(codec.AppendUint(buffer, tag), operation.Key, transactionID); tag&resultBoundsFlag != 0 {
+		minimum, maximum := operation.GetResultBounds()
+		buffer = codec.AppendInt(codec.AppendInt(buffer, minimum), maximum)
 	}
-	if setsBounds && operation.KeepsMax {
-		tag |= keepsMaxFlag
-	}
-	buffer = appendName(append(buffer, tag), operation.Key, transactionID)
 	switch {
 	case operation.Kind == kv.OperationPut:
-		return appendValue(buffer, operation.Value)
-	case operation.Kind == kv.OperationPutCounter || create:
+		return h.appendValue(buffer, operation.Key, operation.Value)
+	case operation.Kind == kv.OperationClaimBits:
+		return appendOtherKeys(appendBits(buffer, operation), operation)
+	case operation.Kind == kv.OperationReleaseBits:
+		return appendBits(buffer, operation)
+	case operation.Kind == kv.OperationAddFirst:
+		return appendOtherKeys(codec.AppendInt(buffer, operation.Number), operation)
+	case operation.Kind == kv.OperationPutCounter || tag&createFlag != 0:
 		return format.AppendLimits(codec.AppendInt(buffer, operation.Number), operation.Min, operation.Max)
 	case operation.Kind == kv.OperationSetBounds:
 		return format.AppendLimits(buffer, operation.Min, operation.Max)
@@ -166,12 +191,23 @@ func appendOperation(buffer []byte, transactionID string, operation *kv.Operatio
 }
 
 func (record *Record) readOperation(r *codec.Reader, operation *Operation) {
-	tag := r.ReadUint8()
-	*operation = Operation{
-		Kind: kv.OperationKind(tag &^ operationFlags), Key: record.readName(r),
-		Create: tag&createFlag != 0, KeepsMin: tag&keepsMinFlag != 0, KeepsMax: tag&keepsMaxFlag != 0, IsReversal: tag&reversalFlag != 0,
+	tag := r.ReadUint()
+	*operation = Operation{}
+	if operation.Kind, operation.Key = kv.OperationKind(tag%createFlag), record.readName(r); tag >= createFlag {
+		operation.Create, operation.KeepsMin, operation.KeepsMax = tag&createFlag != 0, tag&keepsMinFlag != 0, tag&keepsMaxFlag != 0
+		operation.IsReversal, operation.IsHeld, operation.HasResultBounds = tag&reversalFlag != 0, tag&heldFlag != 0, tag&resultBoundsFlag != 0
+	}
+	if operation.HasResultBounds {
+		operation.ResultMin, operation.ResultMax = r.ReadInt(), r.ReadInt()
 	}
 	switch {
+	case operation.Kind == kv.OperationClaimBits:
+		operation.readBits(r)
+		operation.OtherKeys = OtherKeys(r.ReadString())
+	case operation.Kind == kv.OperationReleaseBits:
+		operation.readBits(r)
+	case operation.Kind == kv.OperationAddFirst:
+		operation.Number, operation.OtherKeys = r.ReadInt(), OtherKeys(r.ReadString())
 	case operation.Kind == kv.OperationPut:
 		operation.Value = readValue(r)
 	case operation.Kind == kv.OperationPutCounter || operation.Create:
@@ -186,19 +222,19 @@ func (record *Record) readOperation(r *codec.Reader, operation *Operation) {
 	}
 }
 
-func appendEntries(buffer []byte, entries []kv.Entry) []byte {
+func (h *History) appendEntries(buffer []byte, entries []kv.Entry) []byte {
 	buffer = codec.AppendCount(buffer, len(entries))
 	for index := range entries {
-		buffer = appendEntry(buffer, entries[index].Key, &entries[index].Row)
+		buffer = h.appendEntry(buffer, entries[index].Key, &entries[index].Row)
 	}
 	return buffer
 }
 
-func appendEntry(buffer []byte, key string, row *kv.Row) []byte {
+func (h *History) appendEntry(buffer []byte, key string, row *kv.Row) []byte {
 	buffer = append(appendName(buffer, key, ""), byte(row.Kind))
 	switch row.Kind {
 	case kv.RowBytes:
-		return appendValue(format.AppendVersion(buffer, row.Version), row.Value)
+		return h.appendValue(format.AppendVersion(buffer, row.Version), key, row.Value)
 	case kv.RowCounter:
 		return format.AppendLimits(codec.AppendInt(format.AppendVersion(buffer, row.Version), row.Counter), row.Min, row.Max)
 	default:
@@ -242,13 +278,21 @@ func (record *Record) readBounds(r *codec.Reader) {
 	}
 }
 
-func appendValue(buffer, content []byte) []byte {
-	value := digestValue(content)
-	return codec.AppendFixed(codec.AppendCount(buffer, value.Length), value.Digest)
+// appendValue appends twice the length and the content, or one more than that and the hash.
+func (h *History) appendValue(buffer []byte, key string, content []byte) []byte {
+	if len(content) <= maxVerbatimBytes || h.keepsValue != nil && h.keepsValue(key) {
+		return append(codec.AppendCount(buffer, 2*len(content)), content...)
+	}
+	return codec.AppendFixed(codec.AppendCount(buffer, 2*len(content)+1), xxhash.Sum64(content))
 }
 
 func readValue(r *codec.Reader) Value {
-	return Value{Length: r.ReadBounded(math.MaxInt32), Digest: r.ReadFixed()}
+	header := r.ReadBounded(math.MaxInt32)
+	if header%2 == 1 {
+		return Value{Length: header / 2, Hash: r.ReadFixed()}
+	}
+	content := r.ReadFixedBytes(header / 2)
+	return Value{Length: len(content), Content: Content(unsafe.String(unsafe.SliceData(content), len(content)))}
 }
 
 func appendAssets(buffer []byte, assets Assets) []byte {

@@ -46,8 +46,9 @@ func (r *Recorder) RecordFeedBatch(name string, previousCheckpoint uint64, batch
 		buffer := appendName(codec.AppendBytes(r.beginRecord(KindFeedTransaction), name), transaction.TransactionID, "")
 		buffer = codec.AppendUint(buffer, transaction.Timestamp)
 		buffer = codec.AppendInt(codec.AppendInt(buffer, int64(transaction.Timestamp-minTimestamp)), int64(maxTimestamp-transaction.Timestamp))
+		buffer = appendSelections(buffer, transaction.Selections)
 		r.storeRecord(codec.AppendList(buffer, transaction.Operations, func(buffer []byte, operation *kv.Operation) []byte {
-			return appendRequestedOperation(buffer, transaction.TransactionID, operation)
+			return r.appendRequestedOperation(buffer, transaction.TransactionID, operation)
 		}))
 		minTimestamp = max(minTimestamp, transaction.Timestamp)
 	}
@@ -56,7 +57,7 @@ func (r *Recorder) RecordFeedBatch(name string, previousCheckpoint uint64, batch
 func (record *Record) readFeedTransaction(r *codec.Reader) {
 	record.Delivery.Name, record.TransactionID, record.Timestamp = r.ReadString(), record.readName(r), r.ReadUint()
 	record.Delivery.MinTimestamp, record.Delivery.Checkpoint = record.Timestamp-uint64(r.ReadInt()), record.Timestamp+uint64(r.ReadInt())
-	record.Requests = resizeUncleared(record.Requests, 1)
+	record.Selections, record.Requests = Selections(r.ReadString()), resizeUncleared(record.Requests, 1)
 	request := &record.Requests[0]
 	request.Hash, request.Reads, request.Operations = 0, request.Reads[:0], resizeUncleared(request.Operations, readItemCount(r))
 	for index := range request.Operations {

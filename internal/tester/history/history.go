@@ -38,6 +38,9 @@ type Config struct {
 	// GetAssets returns the assets that an existing row holds. It is called concurrently, for
 	// initial and final rows. If it is nil, conservation is not checked.
 	GetAssets func(key string, row kv.Row) Assets
+	// KeepsValue selects the keys whose values are recorded whole, which a bit operation requires. It is called
+	// concurrently, and may be nil.
+	KeepsValue func(key string) bool
 }
 
 // ExternalFaultKind is the Fault.Kind of a period in which faults may have come from outside the run.
@@ -128,9 +131,10 @@ type Metadata struct {
 type History struct {
 	Metadata Metadata
 
-	getAssets func(key string, row kv.Row) Assets
-	mutex     sync.Mutex
-	chunks    []*chunk
+	getAssets  func(key string, row kv.Row) Assets
+	keepsValue func(key string) bool
+	mutex      sync.Mutex
+	chunks     []*chunk
 }
 
 // New returns an empty history.
@@ -142,7 +146,7 @@ func New(config Config) *History {
 			HasAssets:      config.GetAssets != nil,
 			GeneratorCount: 1,
 		},
-		getAssets: config.GetAssets,
+		getAssets: config.GetAssets, keepsValue: config.KeepsValue,
 	}
 }
 

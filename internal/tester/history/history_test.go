@@ -83,7 +83,7 @@ func TestRecordsKeepTheirFields(t *testing.T) {
 	expected := Record{
 		Kind: KindTransact, Position: records[1].Position, Interval: sampleInterval, TransactionID: "t", Outcome: sampleOutcome, Assets: Assets{Seats: 1, Money: -2},
 		Requests: []Request{{Hash: 5, Reads: []Entry{{Key: "a", Row: counter}, {Key: "b"}}, Operations: []Operation{
-			{Kind: kv.OperationPut, Key: "a", Value: Value{Length: 1, Digest: 'v'}},
+			{Kind: kv.OperationPut, Key: "a", Value: Value{Length: 1, Content: "v"}},
 			{Kind: kv.OperationAdd, Create: true, Key: "b", Number: -1, Min: -2, Max: 3},
 			{Kind: kv.OperationCheckVersion, Key: "c", Version: kv.Version{Timestamp: 1, DeltaCount: 2}},
 			{Kind: kv.OperationDelete, Key: "d"},

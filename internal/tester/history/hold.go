@@ -1,6 +1,7 @@
 package history
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -13,7 +14,7 @@ import (
 )
 
 // In a history a hold is one row, whose value is its state. Each hold operation has the key of that row,
-// and a release is followed by its reversal. Those additions come from the hold's request, not from the store.
+// and a release is followed by its reversal. Those operations come from the hold's request, not from the store.
 
 // GetHoldKey returns the key of the row that stands for a hold.
 func GetHoldKey(holdID string) string { return keyspace.ActiveHoldPrefix + holdID }
@@ -22,32 +23,50 @@ func GetHoldKey(holdID string) string { return keyspace.ActiveHoldPrefix + holdI
 func IsHoldKey(key string) bool { return strings.HasPrefix(key, keyspace.HoldPrefix) }
 
 // GetHoldValue returns the value of the row of a hold in state.
-func GetHoldValue(state kv.HoldState) Value { return digestValue([]byte{byte(state)}) }
+func GetHoldValue(state kv.HoldState) Value {
+	return Value{Length: 1, Content: Content([]byte{byte(state)})}
+}
 
 func newHoldRow(state kv.HoldState, timestamp uint64) kv.Row {
 	return kv.Row{Kind: kv.RowBytes, Value: []byte{byte(state)}, Version: kv.Version{Timestamp: timestamp}}
 }
 
-// listReversal returns one addition for each key that the hold changed.
+// listReversal returns one addition for each counter that the hold changed, and the inverse of each claim and held put.
 func (r *Recorder) listReversal(holdID string) (reversal []kv.Operation) {
 	for _, operation := range r.GetHoldOperations(holdID) {
-		if operation.Kind != kv.OperationAdd {
-			continue
-		}
-		if index := slices.IndexFunc(reversal, func(other kv.Operation) bool { return other.Key == operation.Key }); index >= 0 {
-			reversal[index].Number -= operation.Number
-		} else {
-			reversal = append(reversal, kv.Add(operation.Key, -operation.Number))
+		switch {
+		case operation.IsHeld:
+			reversal = append(reversal, kv.Delete(operation.Key))
+		case operation.Kind == kv.OperationClaimBits:
+			// A hold that has not committed has no units.
+			if bits := operation.GetBits(); bits.HasUnits() {
+				reversal = append(reversal, kv.ReleaseBits(operation.Key, bits.UnitBits, bits.Mask, bits.GetUnits()))
+			}
+		case operation.Kind == kv.OperationAdd:
+			isSameCounter := func(other kv.Operation) bool { return other.Kind == kv.OperationAdd && other.Key == operation.Key }
+			if index := slices.IndexFunc(reversal, isSameCounter); index >= 0 {
+				reversal[index].Number -= operation.Number
+			} else {
+				reversal = append(reversal, kv.Add(operation.Key, -operation.Number))
+			}
 		}
 	}
-	return slices.DeleteFunc(reversal, func(addition kv.Operation) bool { return addition.Number == 0 })
+	return slices.DeleteFunc(reversal, func(operation kv.Operation) bool { return operation.Kind == kv.OperationAdd && operation.Number == 0 })
 }
 
-func appendRequestedOperation(buffer []byte, transactionID string, operation *kv.Operation) []byte {
+// isFailureOf reports whether failed names an operation of a reversal.
+func isFailureOf(failed *kv.FailedReversal, operation *kv.Operation) bool {
+	if failed.Key != operation.Key || failed.Delta != operation.Number {
+		return false
+	}
+	return operation.Kind == kv.OperationAdd || failed.Operation != nil && failed.Operation.Kind == operation.Kind && bytes.Equal(failed.Operation.Value, operation.Value)
+}
+
+func (r *Recorder) appendRequestedOperation(buffer []byte, transactionID string, operation *kv.Operation) []byte {
 	if operation.Kind.IsHoldKind() {
 		operation = &kv.Operation{Kind: operation.Kind, Key: GetHoldKey(cmp.Or(operation.Key, transactionID)), Number: operation.Number}
 	}
-	return appendOperation(buffer, transactionID, operation, 0)
+	return r.history.appendOperation(buffer, transactionID, operation, 0)
 }
 
 func (r *Recorder) appendOperations(buffer []byte, transactionID string, operations []kv.Operation) []byte {
@@ -60,10 +79,10 @@ func (r *Recorder) appendOperations(buffer []byte, transactionID string, operati
 	buffer = codec.AppendCount(buffer, count)
 	for index := range operations {
 		if index > 0 && operations[0].Kind == kv.OperationExpireHold {
-			buffer = appendOperation(buffer, transactionID, &operations[index], reversalFlag)
-		} else if buffer = appendRequestedOperation(buffer, transactionID, &operations[index]); operations[index].Kind == kv.OperationReleaseHold {
-			for _, addition := range r.listReversal(operations[index].Key) {
-				buffer = appendOperation(buffer, transactionID, &addition, reversalFlag)
+			buffer = r.history.appendOperation(buffer, transactionID, &operations[index], reversalFlag)
+		} else if buffer = r.appendRequestedOperation(buffer, transactionID, &operations[index]); operations[index].Kind == kv.OperationReleaseHold {
+			for _, reversed := range r.listReversal(operations[index].Key) {
+				buffer = r.history.appendOperation(buffer, transactionID, &reversed, reversalFlag)
 			}
 		}
 	}
@@ -92,17 +111,15 @@ func (r *Recorder) RecordHoldEnd(call *OutcomeQuery, earliestExpiry time.Duratio
 		Interval: Interval{Invoked: earliestExpiry, Completed: call.Completed}, TransactionID: kv.GetExpiryID(holdID), Inflow: inflow,
 		Operations: []kv.Operation{{Kind: kv.OperationExpireHold, Key: holdID}}, Outcome: kv.Outcome{Status: kv.StatusCommitted, Timestamp: hold.EndTimestamp},
 	}
-	for _, addition := range r.listReversal(holdID) {
-		index := slices.IndexFunc(hold.FailedReversals, func(failed kv.FailedReversal) bool {
-			return failed.Key == addition.Key && failed.Delta == addition.Number
-		})
+	for _, reversed := range r.listReversal(holdID) {
+		index := slices.IndexFunc(hold.FailedReversals, func(failed kv.FailedReversal) bool { return isFailureOf(&failed, &reversed) })
 		if index < 0 {
-			expiry.Operations = append(expiry.Operations, addition)
+			expiry.Operations = append(expiry.Operations, reversed)
 			continue
 		}
 		failed := &hold.FailedReversals[index]
 		r.RecordCommit(&Commit{
-			Interval: expiry.Interval, TransactionID: fmt.Sprint(expiry.TransactionID, " reversal ", index), Operations: []kv.Operation{expiry.Operations[0], addition},
+			Interval: expiry.Interval, TransactionID: fmt.Sprint(expiry.TransactionID, " reversal ", index), Operations: []kv.Operation{expiry.Operations[0], reversed},
 			Outcome: kv.Outcome{Status: kv.StatusRejected, Timestamp: failed.Timestamp, Failure: kv.Failure{Reason: failed.Reason, Key: failed.Key}},
 		})
 	}

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -33,7 +34,8 @@ func (h *History) AddInitialRange(row kv.Row, keyFormat string, counts ...int) e
 	initial := InitialRange{KeyFormat: keyFormat, Counts: counts, Assets: h.getRowAssets(pattern.FormatKey(0), row)}
 	switch row.Kind {
 	case kv.RowBytes:
-		initial.Row = Row{Kind: row.Kind, Value: digestValue(row.Value)}
+		r := codec.NewReader(h.appendValue(nil, pattern.FormatKey(0), row.Value))
+		initial.Row = Row{Kind: row.Kind, Value: readValue(&r)}
 	case kv.RowCounter:
 		initial.Row = Row{Kind: row.Kind, Counter: row.Counter, Min: row.Min, Max: row.Max}
 	default:

@@ -1,10 +1,8 @@
 package history
 
 import (
-	"encoding/binary"
+	"encoding/hex"
 	"math"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -44,30 +42,38 @@ const (
 // Contains reports whether kind is in the set.
 func (s KindSet) Contains(kind Kind) bool { return s&(1<<kind) != 0 }
 
-// MaxVerbatimBytes is the length up to which a Value holds the bytes themselves.
-const MaxVerbatimBytes = 8
+// maxVerbatimBytes is the length up to which a Value always has its Content.
+const maxVerbatimBytes = 8
 
-// Value stands for the content of a bytes row. The checker only compares values, so a history keeps
-// a 64-bit hash of a long one.
+// Value stands for the content of a bytes row. The checker only compares most values, so a history keeps
+// a 64-bit hash of a long one unless Config.KeepsValue selects its key.
 type Value struct {
 	Length int `json:"length"`
-	// Digest is the content in little-endian order, or its hash if Length exceeds MaxVerbatimBytes.
-	Digest uint64 `json:"digest"`
+	// Only one of Hash and Content is set.
+	Hash    uint64  `json:"hash"`
+	Content Content `json:"content"`
 }
 
-func digestValue(content []byte) Value {
-	if len(content) > MaxVerbatimBytes {
-		return Value{Length: len(content), Digest: xxhash.Sum64(content)}
-	}
-	var padded [MaxVerbatimBytes]byte
-	copy(padded[:], content)
-	return Value{Length: len(content), Digest: binary.LittleEndian.Uint64(padded[:])}
+// HasContent is false for a value that the history has only as a hash.
+func (v *Value) HasContent() bool { return len(v.Content) == v.Length }
+
+// Content is any bytes.
+type Content string
+
+// MarshalText returns the content in hexadecimal, because JSON has only valid UTF-8.
+func (c Content) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, []byte(c)), nil }
+
+// UnmarshalText reverses MarshalText.
+func (c *Content) UnmarshalText(text []byte) error {
+	decoded, err := hex.AppendDecode(nil, text)
+	*c = Content(decoded)
+	return err
 }
 
 // Row is a kv.Row in comparable form. The fields that its Kind does not use are zero.
 type Row struct {
 	Kind kv.RowKind `json:"kind"`
-	// IsUnobserved is not recorded. In the checker's model it is true from a write of a counter until its version is observed.
+	// IsUnobserved is not recorded. In the checker's model it is true from a write of a counter or a bit operation until its version is observed.
 	IsUnobserved bool       `json:"-"`
 	Value        Value      `json:"value"`
 	Counter      int64      `json:"counter"`
@@ -75,7 +81,7 @@ type Row struct {
 	Max          int64      `json:"max"`
 	Version      kv.Version `json:"-"`
 	// CreationTimestamp is not recorded. In the checker's model it is the timestamp of the transaction that
-	// created or last replaced a counter, and 0 for an initial one.
+	// created or last replaced the row, and 0 for an initial one.
 	CreationTimestamp uint64 `json:"-"`
 }
 
@@ -87,16 +93,27 @@ type Entry struct {
 
 // Operation is a kv.Operation in comparable form. The fields that its Kind does not use are zero.
 type Operation struct {
-	Kind               kv.OperationKind
-	Create             bool
-	KeepsMin, KeepsMax bool
-	// IsReversal marks an addition that the preceding release_hold or expire_hold implies. The checker sets its
+	Kind                    kv.OperationKind
+	Create                  bool
+	KeepsMin, KeepsMax      bool
+	IsHeld, HasResultBounds bool
+	// IsReversal marks an operation that the preceding release_hold or expire_hold implies. The checker sets its
 	// Version to the timestamp of the hold.
-	IsReversal       bool
-	Key              string
-	Value            Value
-	Number, Min, Max int64
-	Version          kv.Version
+	IsReversal bool
+	// These are not recorded. The checker sets them when it divides an operation with OtherKeys by key.
+	IsSkipped, IsOptional, IsPreferred bool
+
+	UnitBits         uint8
+	Count, GroupSize uint16
+	Mask             uint64
+	Units            Units
+
+	Key                  string
+	OtherKeys            OtherKeys
+	Value                Value
+	Number, Min, Max     int64
+	ResultMin, ResultMax int64
+	Version              kv.Version
 }
 
 // Request is the content of a Commit call, or of one Attempt.
@@ -123,8 +140,10 @@ type Record struct {
 	// These belong to transactions, outcome queries and backup outcomes.
 	TransactionID string
 	Outcome       kv.Outcome
-	IsMismatch    bool
-	Requests      []Request
+	// Selections replaces that of Outcome.
+	Selections Selections
+	IsMismatch bool
+	Requests   []Request
 
 	// Timestamp is that of a read or of a backup.
 	Timestamp uint64
@@ -134,7 +153,7 @@ type Record struct {
 	// Assets are the inflow of a transaction, or what an initial or final row holds.
 	Assets Assets
 
-	// Delivery belongs to a transaction of a feed, which also has a TransactionID, a Timestamp and one request.
+	// Delivery belongs to a transaction of a feed, which also has a TransactionID, a Timestamp, Selections and one request.
 	Delivery FeedDelivery
 
 	Bounds []KeyBounds

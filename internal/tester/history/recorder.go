@@ -92,7 +92,8 @@ type Scan struct {
 // Recorder appends records to a History. It is not safe for concurrent use. Its methods copy their
 // arguments, and allocate only when a chunk is full.
 type Recorder struct {
-	// GetHoldOperations returns the request of a hold that a recorded call releases or finds expired.
+	// GetHoldOperations returns the request of a hold that a recorded call releases or finds expired, after
+	// ResolveOperations with its selections.
 	GetHoldOperations func(holdID string) []kv.Operation
 
 	history     *History
@@ -151,7 +152,7 @@ func (r *Recorder) RecordRead(call *Read) {
 	buffer := codec.AppendUint(r.beginCall(KindRead, call.Interval), call.Timestamp)
 	buffer = codec.AppendCount(codec.AppendFlags(buffer, call.OmitsVersions), len(call.Keys))
 	for index, key := range call.Keys {
-		buffer = appendEntry(buffer, key, &call.Rows[index])
+		buffer = r.history.appendEntry(buffer, key, &call.Rows[index])
 	}
 	r.storeRecord(buffer)
 }
@@ -170,24 +171,24 @@ func (r *Recorder) RecordBounds(call *BoundsRead) {
 func (r *Recorder) RecordScan(call *Scan) {
 	buffer := codec.AppendFlags(r.beginCall(KindScan, call.Interval), call.HasMore)
 	buffer = codec.AppendBytes(codec.AppendBytes(buffer, call.Prefix), call.StartAfter)
-	r.storeRecord(appendEntries(buffer, call.Entries))
+	r.storeRecord(r.history.appendEntries(buffer, call.Entries))
 }
 
 // RecordInitialRow records a row that exists before the run. It overrides an initial range. Its
 // version is taken to have an unknown timestamp and no deltas.
 func (r *Recorder) RecordInitialRow(key string, row kv.Row) {
 	row.Version = kv.Version{}
-	r.storeRecord(appendAssets(appendEntry(r.beginRecord(KindInitialRow), key, &row), r.history.getRowAssets(key, row)))
+	r.storeRecord(appendAssets(r.history.appendEntry(r.beginRecord(KindInitialRow), key, &row), r.history.getRowAssets(key, row)))
 }
 
 // RecordFinalRow records a row that was read after every outcome was final.
 func (r *Recorder) RecordFinalRow(key string, row kv.Row) {
-	r.storeRecord(appendAssets(appendEntry(r.beginRecord(KindFinalRow), key, &row), r.history.getRowAssets(key, row)))
+	r.storeRecord(appendAssets(r.history.appendEntry(r.beginRecord(KindFinalRow), key, &row), r.history.getRowAssets(key, row)))
 }
 
 // RecordBackupRow records a row of the backup at timestamp.
 func (r *Recorder) RecordBackupRow(timestamp uint64, key string, row kv.Row) {
-	r.storeRecord(appendEntry(codec.AppendUint(r.beginRecord(KindBackupRow), timestamp), key, &row))
+	r.storeRecord(r.history.appendEntry(codec.AppendUint(r.beginRecord(KindBackupRow), timestamp), key, &row))
 }
 
 // RecordSnapshotHold records a hold that is active in the snapshot at timestamp.

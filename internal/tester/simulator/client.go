@@ -44,6 +44,8 @@ type Call struct {
 	// isDeclined is true if the last attempt of a Transact declined.
 	isDeclined bool
 	isAborting bool
+	// hasRelease is true if a request of the call has a release_hold.
+	hasRelease bool
 	interval   history.Interval
 	// record adds the finished call to the history.
 	record func()
@@ -133,7 +135,9 @@ func (c *Client) beginOutcomeCall(method, transactionID string) (*Call, session.
 		if mismatch, isMismatch := errors.AsType[*session.MismatchError](err); isMismatch {
 			outcome = mismatch.Outcome
 		}
-		call.Outcome = outcome
+		if call.Outcome = outcome; s.selections[transactionID] == nil {
+			s.selections[transactionID] = outcome.Selections
+		}
 		if !s.statuses[transactionID].IsFinal() && (outcome.Status.IsFinal() || outcome.Status == kv.StatusUnknown) {
 			s.statuses[transactionID] = outcome.Status
 		}
@@ -152,6 +156,7 @@ func (c *Client) Commit(transactionID string, operations ...kv.Operation) *Call 
 	call, options, done := c.beginOutcomeCall("commit", transactionID)
 	inflow := c.Inflow
 	c.scenario.registerHold(transactionID, operations)
+	call.hasRelease = hasRelease(operations)
 	call.record = func() {
 		c.scenario.recorder.RecordCommit(&history.Commit{
 			Interval: call.interval, TransactionID: transactionID, Operations: operations,
@@ -200,6 +205,7 @@ func (c *Client) Transact(transactionID string, transaction Transaction) *Call {
 			c.runRounds(attempt, call, transaction)
 		},
 		Observe: func(attempt *session.AttemptRecord) {
+			call.hasRelease = call.hasRelease || hasRelease(attempt.Operations)
 			record.Attempts = append(record.Attempts, history.Attempt{Hash: attempt.RequestHash, Reads: attempt.Reads, Operations: attempt.Operations})
 		},
 		ObserveAbort: call.markAborting,

@@ -47,6 +47,9 @@ func (s *Scenario) checkHistory() error {
 		s.history.AddAudit(audit)
 	}
 	s.archive.recordUnknownCalls()
+	for _, call := range s.releases {
+		call.record()
+	}
 	return checker.Check(s.history, checker.Options{WorkerCount: 1, CrossCheck: s.config.CrossCheck}).Err()
 }
 

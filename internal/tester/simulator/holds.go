@@ -62,6 +62,10 @@ func (s *Scenario) findDeadline(client *Client, holdID string) time.Duration {
 	return min(deadline, uncertainDeadline) - time.Microsecond
 }
 
+func hasRelease(operations []kv.Operation) bool {
+	return slices.ContainsFunc(operations, func(operation kv.Operation) bool { return operation.Kind == kv.OperationReleaseHold })
+}
+
 // registerHold records the hold and the extensions among operations.
 func (s *Scenario) registerHold(transactionID string, operations []kv.Operation) {
 	hasExtension := false
@@ -92,6 +96,7 @@ func (s *Scenario) awaitHoldEnds() {
 			call := client.GetOutcome(holdID)
 			if s.AwaitCalls(call); errors.Is(call.Err, session.ErrIDExpired) {
 				call.Outcome = s.archive.getOutcome(holdID)
+				s.selections[holdID] = call.Outcome.Selections
 			}
 			// Another request may have committed with the ID.
 			if !s.expectAnswers(call) || call.Outcome.Hold == nil {
@@ -144,6 +149,17 @@ func (w *workload) startWithOperations(client *Client, operations []kv.Operation
 
 // drawHold returns the operations of a hold with the next ID. Other calls delete and replace the mixed rows.
 func (w *workload) drawHold() (operations []kv.Operation) {
+	if w.drawHeldOperations != nil && w.random.IntN(4) > 0 {
+		operations = w.drawHeldOperations()
+	} else {
+		operations = w.drawHeldAdditions()
+	}
+	operations = slices.Insert(operations, w.random.IntN(len(operations)+1), kv.Hold(w.drawHoldTimeout()))
+	w.holdIDs = append(w.holdIDs, w.getNextTransactionID())
+	return operations
+}
+
+func (w *workload) drawHeldAdditions() (operations []kv.Operation) {
 	for range 1 + w.random.IntN(3) {
 		addition := kv.Add(w.drawKey(stockPrefix), w.drawDelta())
 		operations = append(operations, simcluster.DrawOne(w.random, addition, addition, kv.AddOrCreate(w.drawKey(mixedPrefix), w.drawDelta(), -3, 6)))
@@ -151,8 +167,6 @@ func (w *workload) drawHold() (operations []kv.Operation) {
 	if w.random.IntN(3) == 0 {
 		operations = append(operations, kv.Put(w.drawKey(mixedPrefix), w.newMixedValue()))
 	}
-	operations = slices.Insert(operations, w.random.IntN(len(operations)+1), kv.Hold(w.drawHoldTimeout()))
-	w.holdIDs = append(w.holdIDs, w.getNextTransactionID())
 	return operations
 }
 

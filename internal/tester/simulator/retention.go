@@ -103,7 +103,11 @@ func (a *outcomeArchive) recordCall(call *Call) {
 	if isExpired {
 		call.Outcome.Status = kv.StatusRefused
 	}
-	call.record()
+	if call.hasRelease {
+		a.scenario.releases = append(a.scenario.releases, call)
+	} else {
+		call.record()
+	}
 }
 
 // verifyHoldIsInactive requires that the ID of a HoldIDExpiredError can expire, and has not committed a hold without an end.

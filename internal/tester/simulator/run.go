@@ -76,6 +76,8 @@ type run struct {
 	// activeClients has a running client in each element.
 	activeClients []*Client
 	totals        Totals
+	// seats is nil in a run without their operations.
+	seats *seatWorkload
 	// backupFeed is nil in a run without restore points.
 	backupFeed *Feed
 	// isHealing is true once sequences may start no further call.
@@ -109,6 +111,9 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 	}
 	if config.Transaction.OutcomeRetention > 0 {
 		r.enableRetention()
+	}
+	if supportedSeatFeatures != 0 && seed%7 < 3 {
+		r.enableSeats()
 	}
 	result.Err = r.executePhases()
 	r.totals.RunCount, r.totals.EventCount, r.totals.SimulatedTime = 1, r.GetEventCount(), r.GetTime()
@@ -158,6 +163,9 @@ func (r *run) executePhases() error {
 	}
 	r.startContinuousBackup()
 	r.expectAnswers(r.workload.loadRows(r.AddClient(0)))
+	if r.seats != nil {
+		r.expectAnswers(r.seats.loadRows(r.AddClient(0)))
+	}
 	for range 1 + r.random.IntN(4) {
 		r.activeClients = append(r.activeClients, r.addSkewedClient())
 	}
@@ -178,6 +186,9 @@ func (r *run) executePhases() error {
 	}
 	if !r.config.CrossCheck && r.shards.ShardCount > 2 && r.random.IntN(4) > 0 {
 		r.ScheduleAction(r.drawDuration(duration), r.startScarceSale)
+	}
+	if r.seats != nil && !r.config.CrossCheck {
+		r.seats.scheduleSales(duration)
 	}
 	r.scheduleFeeds(duration)
 	runWithFaults := r.RunWithFaults

@@ -42,7 +42,11 @@ type Scenario struct {
 	// else kv.StatusUnknown if any call ended so.
 	transactionIDs []string
 	statuses       map[string]kv.Status
-	holds          map[string]requestedHold
+	// selections has those of the first answer for each ID.
+	selections map[string][]kv.Selection
+	// releases are recorded at the end, when the selections of their holds are known.
+	releases []*Call
+	holds    map[string]requestedHold
 	// extensions has the requests that would extend each hold.
 	extensions map[string][]requestedExtension
 	// hasOtherRequest is true for an ID that was sent without an extension.
@@ -63,13 +67,16 @@ func NewScenario(config Config) *Scenario {
 
 // attachScenario returns a scenario with an empty history on cluster.
 func attachScenario(cluster *simcluster.Cluster, config Config) *Scenario {
+	config.History.KeepsValue = func(string) bool { return true }
 	recorded := history.New(config.History)
 	s := &Scenario{
 		Cluster: cluster, config: config, shards: keyspace.Map{ShardCount: config.Cluster.ShardCount},
 		history: recorded, recorder: recorded.NewRecorder(), statuses: map[string]kv.Status{}, holds: map[string]requestedHold{},
-		extensions: map[string][]requestedExtension{}, hasOtherRequest: map[string]bool{},
+		extensions: map[string][]requestedExtension{}, hasOtherRequest: map[string]bool{}, selections: map[string][]kv.Selection{},
 	}
-	s.recorder.GetHoldOperations = func(holdID string) []kv.Operation { return s.holds[holdID].operations }
+	s.recorder.GetHoldOperations = func(holdID string) []kv.Operation {
+		return history.ResolveOperations(s.holds[holdID].operations, s.selections[holdID])
+	}
 	s.archive = newOutcomeArchive(s)
 	return s
 }

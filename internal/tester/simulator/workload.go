@@ -67,6 +67,8 @@ type workload struct {
 	reads      []pastRead
 	holdIDs    []string
 	valueCount int
+	// drawHeldOperations is nil in a run without seats.
+	drawHeldOperations func() []kv.Operation
 }
 
 type pastTransaction struct {
@@ -328,9 +330,11 @@ func (w *workload) readBounds(client *Client) *Call {
 }
 
 func (w *workload) scanPrefix(client *Client) *Call {
-	request := session.ScanRequest{
-		Prefix: simcluster.DrawOne(w.random, "", "order/", stockPrefix, mixedPrefix), Limit: simcluster.DrawOne(w.random, 1, 3, 100),
-	}
+	return w.startScan(client, simcluster.DrawOne(w.random, "", "order/", stockPrefix, mixedPrefix))
+}
+
+func (w *workload) startScan(client *Client, prefix string) *Call {
+	request := session.ScanRequest{Prefix: prefix, Limit: simcluster.DrawOne(w.random, 1, 3, 100)}
 	if w.random.IntN(3) == 0 {
 		request.StartAfter = w.getKey(request.Prefix, 0)
 	}
