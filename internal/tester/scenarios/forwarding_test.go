@@ -99,3 +99,15 @@ func TestForwardingIgnoresStalledLeader(t *testing.T) {
 		l.stopCalls()
 	})
 }
+
+// The participant has nothing to wait for, so only the coordinator notices the failure.
+func TestForwardingCarriesRepliesOfIdleParticipant(t *testing.T) {
+	runScenario(t, newDefaultConfig(2), func(f *fixture) {
+		leaders := getAddresses(f.FindLeader(0), f.FindLeader(1))
+		f.DropMessages(simcluster.MatchBetween(leaders[:1], leaders[1:]))
+		f.client.Timeout = time.Second
+		f.commitOperations(0, kv.Put(f.NewKey("row/", 1), nil))
+		actual := getAddresses(f.FindLeader(0), f.FindLeader(1))
+		f.requireTrue(slices.Equal(actual, leaders), "the leaders are %v, expected %v", actual, leaders)
+	})
+}
