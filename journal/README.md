@@ -91,6 +91,7 @@ The [manual](../docs/architecture.md) describes the present.
 | [relays](relays.md) | Merging the messages between shards |
 | [pacing](pacing.md) | The one batching rule, which replaced the pacing of the entries around it; failover under load |
 | [one-machine](one-machine.md) | The pace and the checkpoint interval of 144 nodes on one disk |
+| [forwarding](forwarding.md) | Reaching a leader through its followers |
 | [client-relays](client-relays.md) | Sending a client's purchases through the relays |
 | [cluster-size](cluster-size.md) | Batching that follows the size of the cluster |
 | [overload](overload.md) | Admission, windows and early refusals |
