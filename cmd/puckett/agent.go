@@ -20,6 +20,7 @@ import (
 func newAgentCommand() *cobra.Command {
 	var config agent.Config
 	var logOptions logfile.Options
+	var attachesNodes bool
 	command := &cobra.Command{
 		Use:   "agent DIR",
 		Short: "Keep this host's nodes running, and let the cluster repair itself",
@@ -30,7 +31,7 @@ running when it exits. Before 'cluster adopt' it only reports its files.`,
 		Example: "  puckett agent /var/lib/puckett",
 		Args:    requireArguments,
 		RunE: func(command *cobra.Command, arguments []string) error {
-			config.Directory = arguments[0]
+			config.Directory, config.NodeOptions.IsDetached = arguments[0], !attachesNodes
 			return runAgent(command.Context(), config, logOptions)
 		},
 	}
@@ -40,6 +41,8 @@ running when it exits. Before 'cluster adopt' it only reports its files.`,
 	flags.StringVar(&config.Invitation, "join", os.Getenv("PUCKETT_JOIN"), "the `INVITATION` of 'cluster invite', for an empty DIR; ignored once it has joined (default $PUCKETT_JOIN)")
 	// The help must not print the secret.
 	flags.Lookup("join").DefValue = ""
+	flags.BoolVar(&attachesNodes, "attach-nodes", false, "kill the nodes that the agent has started when it ends (test clusters only)")
+	flags.StringToStringVar(&config.NodeOptions.TestOptions, "test-option", nil, "that of 'puckett node', for every node (test clusters only)")
 	flags.StringVar(&logOptions.Path, "log-file", "", "append standard error to `FILE` and the audit log to FILE.audit*, and rotate them")
 	flags.BoolVar(&logOptions.IsJSON, "log-json", false, logJSONUsage)
 	return command

@@ -152,6 +152,11 @@ func (d directory) listCatalogDirectories() (paths []string) {
 	return paths
 }
 
+// ListClusterDirectories returns the cluster directories of a host's catalogs, and then path, which is that of the host.
+func ListClusterDirectories(path string) []string {
+	return append(directory(path).listCatalogDirectories(), path)
+}
+
 // StopHostNodes stops all nodes in the cluster directory at path, those of the catalog included. It fails while an agent would restart them.
 func StopHostNodes(path string) (stoppedCount int, _ error) {
 	d, err := newDirectory(path)
@@ -166,7 +171,7 @@ func StopHostNodes(path string) (stoppedCount int, _ error) {
 		return 0, fmt.Errorf("%w; stop it first, or it restarts the nodes", err)
 	}
 	defer unlock()
-	for _, clusterDirectory := range append(d.listCatalogDirectories(), string(d)) {
+	for _, clusterDirectory := range ListClusterDirectories(string(d)) {
 		count, stopErr := cluster.StopAllInstances(clusterDirectory)
 		stoppedCount, err = stoppedCount+count, errors.Join(err, stopErr)
 	}

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/ops/agent"
 	"github.com/puckett-rail/puckett/internal/ops/cluster"
 )
 
@@ -103,7 +104,7 @@ func TestOperatorRecoversFromADeadHostBesideARebootedOne(t *testing.T) {
 // signalProcesses sends signal to the agent and to all nodes.
 func (m *machine) signalProcesses(signal syscall.Signal) {
 	requireNoError(m.t, m.agent.Process.Signal(signal))
-	for _, directory := range listClusterDirectories(m.directory) {
+	for _, directory := range agent.ListClusterDirectories(m.directory) {
 		for _, name := range cluster.ListRunningInstances(directory) {
 			requireNoError(m.t, syscall.Kill(readPID(directory, name), signal))
 		}

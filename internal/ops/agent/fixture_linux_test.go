@@ -32,7 +32,7 @@ const testTimeout = 2 * time.Minute
 
 func TestMain(m *testing.M) {
 	clustertest.RunWithWatchdog(m, func(directory string) {
-		if killNodes(listClusterDirectories(directory)...) == nil {
+		if cluster.KillAllInstances(agent.ListClusterDirectories(directory)...) == nil {
 			_ = os.RemoveAll(directory) // No process is left to receive an error.
 		}
 	})
@@ -48,34 +48,6 @@ func requireNoError(t *testing.T, err error) {
 func listCatalogDirectories(directory string) []string {
 	paths, _ := filepath.Glob(filepath.Join(directory, catalog.DirectoryName, "*")) // A bad pattern matches nothing.
 	return paths
-}
-
-func listClusterDirectories(directory string) []string {
-	return append(listCatalogDirectories(directory), directory)
-}
-
-// killNodes is a power loss of the nodes in directories: it also removes their restart markers.
-func killNodes(directories ...string) (err error) {
-	for _, directory := range directories {
-		config, loadErr := clusterfile.Load(directory)
-		if loadErr != nil {
-			continue
-		}
-		for names := cluster.ListRunningInstances(directory); len(names) > 0; names = cluster.ListRunningInstances(directory) {
-			for _, name := range names {
-				if pid := readPID(directory, name); pid > 1 {
-					_ = syscall.Kill(pid, syscall.SIGKILL) // It may just have exited.
-				}
-			}
-			time.Sleep(10 * time.Millisecond)
-		}
-		paths, _ := filepath.Glob(filepath.Join(directory, cluster.RunDirectoryName, "*.pid")) // A bad pattern matches nothing.
-		for _, path := range paths {
-			address, generation, parseErr := config.ParseInstanceName(strings.TrimSuffix(filepath.Base(path), ".pid"))
-			err = errors.Join(err, parseErr, cluster.RemoveInstanceFiles(config, address, generation))
-		}
-	}
-	return err
 }
 
 func readPID(directory, name string) int {
@@ -127,7 +99,7 @@ func (m *machine) killAgent() {
 
 func (m *machine) losePower() {
 	m.killAgent()
-	requireNoError(m.t, killNodes(listClusterDirectories(m.directory)...))
+	requireNoError(m.t, cluster.KillAllInstances(agent.ListClusterDirectories(m.directory)...))
 }
 
 func (m *machine) listPIDs() (pids []int) {

@@ -15,6 +15,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/ops/agent"
 	"github.com/puckett-rail/puckett/internal/ops/catalog"
+	"github.com/puckett-rail/puckett/internal/ops/cluster"
 )
 
 // copyDirectory returns c as an operator with a copy of its directory sees it.
@@ -56,7 +57,7 @@ func TestCopyFromBeforeTheAdoptionCannotBypassTheCatalog(t *testing.T) {
 	outdated.expectFailure(expectedText, "force-rejoin", "0.0", "--accept-data-loss")
 	outdated.expectFailure(expectedText, "restart", "--host", "127.0.0.3")
 	c.machines[2].losePower()
-	t.Cleanup(func() { requireNoError(t, killNodes(outdated.directory)) })
+	t.Cleanup(func() { requireNoError(t, cluster.KillAllInstances(outdated.directory)) })
 	outdated.expectFailure(expectedText, "up", "--host", "127.0.0.3")
 	outdated.expectFailure(expectedText, "replace-host", "127.0.0.3", "127.0.0.4", "--accept-data-loss")
 	c.machines[0].startAgent()

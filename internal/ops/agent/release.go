@@ -23,7 +23,7 @@ func (a *agent) openBuildStore() (err error) {
 
 // reapInheritedNodes waits for the nodes that this process has started before it executed the present build.
 func (a *agent) reapInheritedNodes() {
-	for _, clusterDirectory := range append(a.directory.listCatalogDirectories(), string(a.directory)) {
+	for _, clusterDirectory := range ListClusterDirectories(string(a.directory)) {
 		for _, name := range cluster.ListRunningInstances(clusterDirectory) {
 			if pid := cluster.GetInstancePID(clusterDirectory, name); pid > 0 {
 				go func() { _, _ = syscall.Wait4(pid, nil, 0, nil) }() // It fails at once for another process's child.

@@ -55,7 +55,7 @@ func (c *testCluster) waitUntilInstalled(path string, machines ...*machine) stri
 // expectFormats checks every node of the data and of the catalog.
 func (c *testCluster) expectFormats(supportedFormat, activeFormat format.Version) {
 	c.t.Helper()
-	for _, directory := range listClusterDirectories(c.machines[0].directory) {
+	for _, directory := range agent.ListClusterDirectories(c.machines[0].directory) {
 		config, err := clusterfile.Load(directory)
 		requireNoError(c.t, err)
 		credentials, err := config.LoadClientCredentials()

@@ -21,6 +21,9 @@ type Settings struct {
 	IsPaused bool `json:"is_paused,omitempty"`
 }
 
+// SettingNames are the names that Document.SetValue does not take for tuning switches.
+var SettingNames = []string{"replace_after", "copies_per_host", "bytes_per_second", "is_paused"}
+
 // DefaultSettings are those of a new document.
 var DefaultSettings = Settings{ReplaceAfter: 5 * time.Minute, CopiesPerHost: 2, BytesPerSecond: 24 << 20}
 

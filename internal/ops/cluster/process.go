@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"syscall"
 	"time"
 
@@ -62,6 +63,14 @@ func (s *Supervisor) GetLogPath(node wire.Address) string {
 	return getLogPath(s.config, &s.config.Nodes[node])
 }
 
+// ListLogPaths returns the result of GetLogPath for each node.
+func (s *Supervisor) ListLogPaths() (paths []string) {
+	for _, node := range s.config.GetAllNodes() {
+		paths = append(paths, s.GetLogPath(node))
+	}
+	return paths
+}
+
 func getLogPath(config *clusterfile.Config, instance *clusterfile.Node) string {
 	return filepath.Join(config.GetDirectory(), "logs", instance.GetName()+".log")
 }
@@ -107,13 +116,7 @@ func (o *Options) startProcess(config *clusterfile.Config, instance *clusterfile
 
 	command := exec.Command(o.Executable, "node", "--cluster", config.Path, "--id", instance.Address.String(), "--host", instance.Host,
 		"--log-file", logFile.Name())
-	command.Args = append(command.Args, flags...)
-	if o.EnableFaultInjection {
-		command.Args = append(command.Args, "--enable-fault-injection")
-	}
-	for name, value := range o.TestOptions {
-		command.Args = append(command.Args, "--test-option", name+"="+value)
-	}
+	command.Args = slices.Concat(command.Args, flags, o.listTestFlags())
 	command.Env = append(append([]string(nil), nodeEnvironment...), os.Environ()...)
 	command.Env = append(command.Env, pidFileVariable+"="+pidPath)
 	command.Dir = config.GetDirectory()
@@ -127,6 +130,17 @@ func (o *Options) startProcess(config *clusterfile.Config, instance *clusterfile
 		return process, errors.Join(err, command.Process.Kill())
 	}
 	return process, nil
+}
+
+// listTestFlags returns the flags of a node or an agent for EnableFaultInjection and TestOptions.
+func (o *Options) listTestFlags() (flags []string) {
+	if o.EnableFaultInjection {
+		flags = append(flags, "--enable-fault-injection")
+	}
+	for name, value := range o.TestOptions {
+		flags = append(flags, "--test-option", name+"="+value)
+	}
+	return flags
 }
 
 // startChild starts command, and reaps its process in the background.
@@ -154,7 +168,7 @@ func (c *child) getUsage() Usage {
 	if c.hasExited() {
 		return Usage{CPUTime: c.state.UserTime() + c.state.SystemTime()}
 	}
-	return readProcessUsage(c.pid)
+	return ReadProcessUsage(c.pid)
 }
 
 func (s *Supervisor) replaceChild(node wire.Address, process *child) {
@@ -178,12 +192,20 @@ func computeNiceValue(nodeCount, coreCount int) int {
 func (s *Supervisor) LowerPriority() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	niceValue := computeNiceValue(len(s.children), runtime.NumCPU())
+	var pids []int
 	for _, process := range s.children {
 		if !process.hasExited() {
-			// A node leads its process group, which covers all its threads. It may just have exited.
-			_ = syscall.Setpriority(syscall.PRIO_PGRP, process.pid, niceValue)
+			pids = append(pids, process.pid)
 		}
+	}
+	LowerProcessPriority(len(s.children), pids)
+}
+
+// LowerProcessPriority is Supervisor.LowerPriority for the processes with pids, on a machine with nodeCount nodes.
+func LowerProcessPriority(nodeCount int, pids []int) {
+	for _, pid := range pids {
+		// A node leads its process group, which covers all its threads. It may just have exited.
+		_ = syscall.Setpriority(syscall.PRIO_PGRP, pid, computeNiceValue(nodeCount, runtime.NumCPU()))
 	}
 }
 

@@ -19,8 +19,8 @@ func newProcessAttributes(isDetached bool) *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 }
 
-// readProcessUsage returns zero for a process that has just ended.
-func readProcessUsage(pid int) Usage {
+// ReadProcessUsage returns zero for a process that has just ended.
+func ReadProcessUsage(pid int) Usage {
 	process, err := procfs.NewProc(pid)
 	if err != nil {
 		return Usage{}

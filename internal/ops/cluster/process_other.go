@@ -10,6 +10,7 @@ func newProcessAttributes(isDetached bool) *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setsid: isDetached, Setpgid: !isDetached}
 }
 
-func readProcessUsage(int) Usage { return Usage{} }
+// ReadProcessUsage needs Linux.
+func ReadProcessUsage(int) Usage { return Usage{} }
 
 func hasProcessStopped(int) bool { return true }

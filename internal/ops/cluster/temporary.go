@@ -24,6 +24,12 @@ type Temporary struct {
 // It first removes the clusters that killed processes have left there. The test options in
 // layout.Tuning replace options.TestOptions, and stay out of the cluster file.
 func CreateTemporary(parentDirectory string, layout clusterfile.Layout, options Options) (*Temporary, error) {
+	hostCount := max(len(layout.Hosts), 1)
+	return createTemporary(parentDirectory, layout, options, 0, (layout.ShardCount*keyspace.ReplicaCount+hostCount-1)/hostCount)
+}
+
+// createTemporary reserves lowPortCount ports below the base port, and those of nodesPerHost nodes from it.
+func createTemporary(parentDirectory string, layout clusterfile.Layout, options Options, lowPortCount, nodesPerHost int) (*Temporary, error) {
 	layout.Tuning, options.TestOptions = node.SplitTuning(layout.Tuning)
 	if _, err := node.ParseTuning(nil, options.TestOptions); err != nil {
 		return nil, err
@@ -33,12 +39,11 @@ func CreateTemporary(parentDirectory string, layout clusterfile.Layout, options 
 	if len(layout.Hosts) == 0 {
 		layout.Hosts = []string{clusterfile.DefaultHost}
 	}
-	nodesPerHost := (layout.ShardCount*keyspace.ReplicaCount + len(layout.Hosts) - 1) / len(layout.Hosts)
-	ports, err := ReservePorts(nodesPerHost * clusterfile.PortsPerNode)
+	ports, err := ReservePorts(lowPortCount + nodesPerHost*clusterfile.PortsPerNode)
 	if err != nil {
 		return nil, err
 	}
-	layout.BasePort = ports.BasePort
+	layout.BasePort = ports.BasePort + lowPortCount
 	temporary := &Temporary{ports: ports}
 	if err := temporary.initializeSubdirectory(parentDirectory, layout, options); err != nil {
 		ports.Release()

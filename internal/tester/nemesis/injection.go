@@ -49,16 +49,16 @@ type targetNode struct {
 func (i *injection) runInjection(ctx context.Context) (history.Fault, error) {
 	n := i.nemesis
 	record := history.Fault{Kind: string(i.Kind), Target: i.Target.String(), Start: i.scheduledStart, End: i.scheduledStart}
-	i.setNodes(n.drawTarget(ctx, i.Target, i.random))
-	for _, node := range i.nodes {
-		record.Nodes = append(record.Nodes, node.address.String())
+	var err error
+	if i.Kind == workload.FaultDestroyHost {
+		err = i.destroyHost(ctx, &record)
+	} else if i.setNodes(n.drawTarget(ctx, i.Target, i.random)); len(i.nodes) > 0 {
+		record.Nodes = i.listNodeNames()
+		err = i.runOnTarget(ctx, &record)
 	}
-	if len(i.nodes) == 0 {
-		record.Error = "no running node matches the target"
-		return record, nil
-	}
-	err := i.runOnTarget(ctx, &record)
 	switch {
+	case err == nil && len(i.nodes) == 0:
+		record.Error = "no running node matches the target"
 	case err != nil:
 		err = fmt.Errorf("fault %s on %s at %v: %w", i.Kind, i.Target, i.scheduledStart, err)
 		record.Error = err.Error()
@@ -66,6 +66,13 @@ func (i *injection) runInjection(ctx context.Context) (history.Fault, error) {
 		record.Error = "no node of the target showed its effect"
 	}
 	return record, err
+}
+
+func (i *injection) listNodeNames() (names []string) {
+	for _, node := range i.nodes {
+		names = append(names, node.address.String())
+	}
+	return names
 }
 
 func (i *injection) setNodes(nodes []*nodeController) {

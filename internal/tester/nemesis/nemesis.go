@@ -18,6 +18,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/base/retry"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/ops/cluster"
+	"github.com/puckett-rail/puckett/internal/tester/agenthosts"
 	"github.com/puckett-rail/puckett/internal/tester/history"
 	"github.com/puckett-rail/puckett/internal/tester/workload"
 )
@@ -30,6 +31,8 @@ const recoveryTimeout = 3 * time.Minute
 type Config struct {
 	Plan       *workload.Plan
 	Supervisor *cluster.Supervisor
+	// Hosts is nil unless agents run the nodes.
+	Hosts *agenthosts.Cluster
 	// History receives every injection, and every fault that did not take effect.
 	History *history.History
 	// Logger receives one line when an injection begins, and one when it ends.
@@ -53,7 +56,7 @@ type Nemesis struct {
 func New(config Config) *Nemesis {
 	n := &Nemesis{Config: config, Timeline: NewTimeline(config.Plan.Keyspace.ShardCount)}
 	for _, address := range config.Supervisor.GetConfig().GetAllNodes() {
-		n.nodes = append(n.nodes, &nodeController{address: address, supervisor: config.Supervisor})
+		n.nodes = append(n.nodes, &nodeController{address: address, supervisor: config.Supervisor, hasAgent: config.Hosts != nil})
 	}
 	for range config.Plan.Keyspace.ShardCount {
 		n.recoverySlots = append(n.recoverySlots, make(chan struct{}, 1))
@@ -71,6 +74,11 @@ func (n *Nemesis) SetNetwork(ctx context.Context, network workload.Network) erro
 // FindUnexpectedExit returns an error with the log excerpt of a node that is not running although
 // no fault has stopped it. It requires that all nodes are local.
 func (n *Nemesis) FindUnexpectedExit() error {
+	if n.Hosts != nil {
+		if err := n.Hosts.FindUnexpectedExit(); err != nil {
+			return fmt.Errorf("%w: %w", ErrNodeExited, err)
+		}
+	}
 	for _, node := range n.nodes {
 		if err := node.findUnexpectedExit(); err != nil {
 			return err
@@ -96,6 +104,9 @@ func (n *Nemesis) Run(ctx context.Context, origin time.Time) error {
 	scheduleEnd := n.Plan.GetDuration()
 	for _, fault := range n.Plan.Faults {
 		scheduleEnd = max(scheduleEnd, max(fault.Start, n.Plan.GetDuration())+fault.Duration)
+		if fault.Kind == workload.FaultDestroyHost {
+			scheduleEnd += n.Hosts.ReplaceAfter
+		}
 	}
 	ctx, cancel := context.WithDeadline(ctx, origin.Add(scheduleEnd+recoveryTimeout))
 	defer cancel()

@@ -27,6 +27,8 @@ const (
 type nodeController struct {
 	address    wire.Address
 	supervisor *cluster.Supervisor
+	// hasAgent is true if an agent controls the process. isStopped then lasts from the destruction of its host until a successor answers.
+	hasAgent bool
 
 	// mutex is held during a whole transition. isStopped and isPaused change only under it.
 	mutex               sync.Mutex
@@ -65,7 +67,7 @@ func (c *nodeController) findUnexpectedExit() error {
 }
 
 func (c *nodeController) checkProcess() error {
-	if c.isStopped.Load() {
+	if c.isStopped.Load() || c.hasAgent {
 		return nil
 	}
 	if !c.supervisor.IsRunning(c.address) {
@@ -130,6 +132,9 @@ func (c *nodeController) reconcileState(ctx context.Context) error {
 	}
 	if err := c.checkProcess(); err != nil {
 		return err
+	}
+	if c.hasAgent && c.isStopped.Load() {
+		return nil
 	}
 	if c.hasInjection(workload.FaultKind.IsKill) {
 		return c.stopProcess(ctx)

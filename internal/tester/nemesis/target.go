@@ -52,7 +52,7 @@ func (n *Nemesis) selectNodes(ctx context.Context, target workload.Target, rando
 		return filterElements(n.nodes, func(node *nodeController) bool { return node.address.GetReplica() == target.Replica })
 	case workload.TargetHost:
 		config := n.Supervisor.GetConfig()
-		host := config.GetHosts()[target.Host]
+		host := n.getHostAddress(target.Host)
 		return filterElements(n.nodes, func(node *nodeController) bool { return config.Nodes[node.address].Host == host })
 	case workload.TargetRandomNodes:
 		var candidates []*nodeController
@@ -68,6 +68,14 @@ func (n *Nemesis) selectNodes(ctx context.Context, target workload.Target, rando
 		return findLeaders(ctx, n.nodes)
 	}
 	return n.nodes
+}
+
+// getHostAddress uses the initial order of the hosts, because a cluster file omits one that has lost its nodes.
+func (n *Nemesis) getHostAddress(index int) string {
+	if n.Hosts != nil {
+		return n.Hosts.GetAddress(index)
+	}
+	return n.Supervisor.GetConfig().GetHosts()[index]
 }
 
 func (n *Nemesis) getReplicas(shard keyspace.ShardID) []*nodeController {

@@ -106,6 +106,7 @@ func (r *Report) getFigures() [][]string {
 	addFigure(r.PeakMemoryBytes > 0, "Peak node memory", fmt.Sprintf("%.2f GiB", float64(r.PeakMemoryBytes)/(1<<30)))
 	addFigure(r.HotWriteFraction > 0, "Writes to the hottest 0.01% of keys", fmt.Sprintf("%.1f%%", 100*r.HotWriteFraction))
 	addFigure(r.FaultsInjected > 0, "Faults injected", strconv.Itoa(r.FaultsInjected))
+	addFigure(r.MaxTimeToFullRedundancyMS > 0, "Longest time to full redundancy", fmt.Sprintf("%.1f s", r.MaxTimeToFullRedundancyMS/1000))
 	if resolutionMS := r.MaxResolveAfterHealMS; resolutionMS != nil {
 		addFigure(*resolutionMS > 0, "Longest resolution after healing", fmt.Sprintf("%.0f ms", *resolutionMS))
 	}

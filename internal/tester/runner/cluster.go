@@ -17,6 +17,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/node/admin"
 	"github.com/puckett-rail/puckett/internal/ops/cluster"
+	"github.com/puckett-rail/puckett/internal/tester/agenthosts"
 	"github.com/puckett-rail/puckett/internal/tester/checker"
 	"github.com/puckett-rail/puckett/internal/tester/workload"
 )
@@ -62,17 +63,43 @@ func (r *run) openCluster(ctx context.Context, specification *workload.Workload)
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	start := time.Now()
-	temporary, err := cluster.StartTemporary(ctx, r.Temporary.ParentDirectory, layout, options)
+	closeTemporary, err := r.startTemporary(ctx, layout, options)
 	if err != nil {
 		return nil, fmt.Errorf("start the cluster: %w", err)
 	}
-	r.supervisor = temporary.Supervisor
 	config := r.supervisor.GetConfig()
 	r.logger.Printf("started %d nodes in %.1f s; cluster file %s, dashboard %s/", len(config.Nodes), time.Since(start).Seconds(), config.Path, config.GetURL(0))
-	return func() error { return errors.Join(r.saveLogs(), temporary.Close()) }, nil
+	return func() error { return errors.Join(r.saveLogs(), closeTemporary()) }, nil
+}
+
+// nodeProcesses are those of a temporary cluster.
+type nodeProcesses interface {
+	GetUsage() cluster.Usage
+	LowerPriority()
+	ListLogPaths() []string
+}
+
+// startTemporary sets r.supervisor and r.processes, and for a workload that needs agents, r.hosts.
+func (r *run) startTemporary(ctx context.Context, layout clusterfile.Layout, options cluster.Options) (closeTemporary func() error, err error) {
+	if r.plan.NeedsAgents() {
+		if r.hosts, err = agenthosts.Start(ctx, r.Temporary.ParentDirectory, layout, options); err != nil {
+			return nil, err
+		}
+		r.supervisor, r.processes = r.hosts.Supervisor, r.hosts
+		return r.hosts.Close, nil
+	}
+	temporary, err := cluster.StartTemporary(ctx, r.Temporary.ParentDirectory, layout, options)
+	if err != nil {
+		return nil, err
+	}
+	r.supervisor, r.processes = temporary.Supervisor, temporary
+	return temporary.Close, nil
 }
 
 func (r *run) attachToCluster(ctx context.Context, specification *workload.Workload, options cluster.Options) error {
+	if specification.NeedsAgents() {
+		return fmt.Errorf("%s deletes a host's data, so it needs a cluster that the run starts: omit --cluster", workload.FaultDestroyHost)
+	}
 	config, err := clusterfile.Load(r.ClusterFile)
 	if err != nil {
 		return err
@@ -122,8 +149,7 @@ func (r *run) saveLogs() error {
 	if err := os.MkdirAll(r.Temporary.LogDirectory, 0o750); err != nil {
 		return fmt.Errorf("save node logs: %w", err)
 	}
-	for _, node := range r.supervisor.GetConfig().GetAllNodes() {
-		path := r.supervisor.GetLogPath(node)
+	for _, path := range r.processes.ListLogPaths() {
 		content, err := os.ReadFile(path)
 		if err == nil {
 			err = os.WriteFile(filepath.Join(r.Temporary.LogDirectory, filepath.Base(path)), content, 0o600)
@@ -176,7 +202,7 @@ func (r *run) watchNodes(ctx context.Context, phases func(context.Context) error
 		phaseErr = phases(phaseContext)
 	}()
 	for {
-		r.report.PeakMemoryBytes = max(r.report.PeakMemoryBytes, int64(r.supervisor.GetUsage().MemoryBytes))
+		r.report.PeakMemoryBytes = max(r.report.PeakMemoryBytes, int64(r.processes.GetUsage().MemoryBytes))
 		select {
 		case <-finished:
 			return cmp.Or(r.nemesis.FindUnexpectedExit(), phaseErr)

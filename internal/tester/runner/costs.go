@@ -24,7 +24,7 @@ func (r *run) measureUsage(ctx context.Context) usage {
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &self) // It fails only for invalid arguments.
 	measured := usage{generatorCPUTime: time.Duration(self.Utime.Nano() + self.Stime.Nano())}
 	if r.ClusterFile == "" {
-		measured.supervisedCPUTime = r.supervisor.GetUsage().CPUTime
+		measured.supervisedCPUTime = r.processes.GetUsage().CPUTime
 	}
 	// A request from every generator to every node would overload the cluster in the first and last second of the streams.
 	if r.Generator.Index == 0 {

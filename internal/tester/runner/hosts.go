@@ -32,7 +32,7 @@ func (o *TemporaryOptions) getLayout(specification *workload.Workload) (clusterf
 
 func checkHostCount(specification *workload.Workload, hostCount int) error {
 	if minCount := specification.GetMinHostCount(); hostCount < minCount {
-		return fmt.Errorf("the workload's host targets or network.zone_round_trip need %d hosts, but the cluster has %d", minCount, hostCount)
+		return fmt.Errorf("the workload's faults or network.zone_round_trip need %d hosts, but the cluster has %d", minCount, hostCount)
 	}
 	return nil
 }

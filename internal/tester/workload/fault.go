@@ -20,6 +20,7 @@ const (
 	FaultWipeDisk         FaultKind = "wipe_disk"
 	FaultRestoreOldDisk   FaultKind = "restore_old_disk"
 	FaultCorruptDisk      FaultKind = "corrupt_disk"
+	FaultDestroyHost      FaultKind = "destroy_host"
 	FaultSlowDisk         FaultKind = "slow_disk"
 	FaultSlowCPU          FaultKind = "slow_cpu"
 	FaultFullDisk         FaultKind = "full_disk"
@@ -34,7 +35,7 @@ const (
 // IsDataLoss reports whether the fault destroys synced data. The fault model allows that on one
 // replica of a shard at a time.
 func (k FaultKind) IsDataLoss() bool {
-	return k == FaultWipeDisk || k == FaultRestoreOldDisk || k == FaultCorruptDisk
+	return k == FaultWipeDisk || k == FaultRestoreOldDisk || k == FaultCorruptDisk || k == FaultDestroyHost
 }
 
 // IsKill reports whether the fault ends the target's process.

@@ -60,7 +60,11 @@ func (w *Workload) validateFields() error {
 		}
 	}
 	for index := range w.Faults {
-		if err := w.Faults[index].validateFields(); err != nil {
+		err := w.Faults[index].validateFields()
+		if err == nil && w.NeedsAgents() {
+			err = w.Faults[index].validateWithAgents(w.Faults[:index])
+		}
+		if err != nil {
 			return fmt.Errorf("faults[%d] (%s): %w", index, w.Faults[index].Kind, err)
 		}
 	}
@@ -217,7 +221,7 @@ func (f *Fault) validateFields() error {
 	}
 	return cmp.Or(
 		checkChoice("kind", f.Kind, FaultKill, FaultPause, FaultPowerLoss, FaultWipeDisk, FaultRestoreOldDisk,
-			FaultCorruptDisk, FaultSlowDisk, FaultSlowCPU, FaultFullDisk, FaultPartition, FaultDelay, FaultPacketLoss, FaultBandwidth,
+			FaultCorruptDisk, FaultDestroyHost, FaultSlowDisk, FaultSlowCPU, FaultFullDisk, FaultPartition, FaultDelay, FaultPacketLoss, FaultBandwidth,
 			FaultResetConnections, FaultClockSkew),
 		checkRange("start", f.Start, 0, maxDuration),
 		checkRange("duration", f.Duration, 0, maxDuration),

@@ -112,7 +112,7 @@ func (w *Workload) GetMinHostCount() int {
 			hostCount = max(hostCount, (target.Host/keyspace.ReplicaCount+1)*keyspace.ReplicaCount)
 		}
 	}
-	return hostCount
+	return max(hostCount, w.countSurvivableHosts())
 }
 
 // GetRowCount returns the number of loaded rows.
