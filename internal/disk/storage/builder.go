@@ -25,7 +25,7 @@ func NewBuilder(config Config) (*Builder, error) {
 		store.cancel()
 		return nil, store.describeError("create", err)
 	}
-	return &Builder{store: store, tables: store.newTableWriter(newWritebackPacer(store.ctx))}, nil
+	return &Builder{store: store, tables: store.newTableWriter(store.newWritebackPacer(store.ctx))}, nil
 }
 
 // WriteRow copies a row. It fails unless key is above the previous one.

@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/puckett-rail/puckett/internal/disk/tablefile"
 )
 
 const (
@@ -25,7 +27,7 @@ type checkedFS struct {
 
 func (c checkedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	file, err := c.FS.Open(name, options...)
-	if err != nil || !IsTable(name) {
+	if err != nil || !tablefile.IsTable(name) {
 		return file, err
 	}
 	info, err := file.Stat()

@@ -53,7 +53,7 @@ func TestPacedFileMeasuresTheWriteback(t *testing.T) {
 	file, err := vfs.NewMem().Create("table", vfs.WriteCategoryUnspecified)
 	requireNoError(t, err)
 	var writeTimes []time.Duration
-	pacer := newWritebackPacer(t.Context())
+	pacer := new(DiskStore).newWritebackPacer(t.Context())
 	pacer.getMinDelay = func(writeTime time.Duration) time.Duration {
 		writeTimes = append(writeTimes, writeTime)
 		return 0

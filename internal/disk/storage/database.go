@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -15,6 +16,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/puckett-rail/puckett/internal/disk/tablefile"
 )
 
 // Every checkpoint adds one sublevel to Pebble's level 0, and a compaction merges many of them at
@@ -38,12 +41,19 @@ const (
 	pebbleFormat = pebble.FormatFlushableIngestExcises
 	// memtableBytes is small because all writes are ingested.
 	memtableBytes = 64 << 10
-	blockBytes    = 4 << 10
+	// This size and the following ones are those before compression, which leaves a quarter to two thirds.
+	blockBytes = 8 << 10
 	// seldomReadBlockBytes is for the checkpoints of a store that fits in memory. Larger blocks take less CPU time to write.
-	seldomReadBlockBytes = 16 << 10
-	targetFileBytes      = 32 << 20
+	seldomReadBlockBytes = 32 << 10
+	targetFileBytes      = 64 << 20
 	baseLevelBytes       = 256 << 20
 )
+
+// indexCompression leaves the data blocks to package tablefile.
+var indexCompression = sstable.CompressionProfile{
+	Name: "SnappyIndex", DataBlocks: sstable.NoCompression.DataBlocks, ValueBlocks: sstable.NoCompression.ValueBlocks,
+	OtherBlocks: sstable.SnappyCompression.OtherBlocks, MinReductionPercent: sstable.SnappyCompression.MinReductionPercent,
+}
 
 // tableFilterPolicy lets a lookup skip the checkpoints that lack its key. Only stores that exceed
 // their memory write these filters. Compacted tables have none, because a filter is read whole, and
@@ -79,7 +89,7 @@ func (s *DiskStore) openDatabase() error {
 	options := s.getDatabaseOptions(scheduler)
 	// Without its manifest marker, Pebble would create a new database and delete the tables.
 	names, _ := s.config.FS.List(s.getDatabaseDirectory()) // Pebble reports any error but that of an absent directory.
-	options.ErrorIfNotExists = slices.ContainsFunc(names, IsTable)
+	options.ErrorIfNotExists = slices.ContainsFunc(names, tablefile.IsTable)
 	s.abandoned, s.markAbandoned = context.WithCancelCause(context.Background())
 	var database *pebble.DB
 	err := s.runUnlessAbandoned(func() (err error) {
@@ -151,16 +161,18 @@ func classifyOpenError(err error) error {
 
 func (s *DiskStore) getDatabaseOptions(scheduler pebble.CompactionScheduler) *pebble.Options {
 	compactionSublevelCount := minCompactionSublevelCount + rand.IntN(maxCompactionSublevelCount-minCompactionSublevelCount+1)
-	pacer := writePacer{ctx: s.ctx, chunkBytes: chunkBytes, maxDelay: maxWriteDelay, getBacklogPercent: s.getCompactionBacklogPercent, credits: s.compactionCredits}
+	pacer := writePacer{ctx: s.ctx, chunkBytes: chunkBytes, maxDelay: maxWriteDelay, getBacklogPercent: s.getCompactionBacklogPercent, credits: s.compactionCredits, byteCount: &s.compactionBytes}
 	options := &pebble.Options{
-		FS:                 &pacedFS{FS: checkedFS{FS: s.config.FS, abandonDatabase: s.abandonDatabase}, pacer: pacer},
+		FS:                 &checkedFS{FS: tablefile.FS{FS: &pacedFS{FS: s.config.FS, pacer: pacer}}, abandonDatabase: s.abandonDatabase},
 		FormatMajorVersion: pebbleFormat,
 		DisableWAL:         true,
 		DisableTableStats:  true,
 		CacheSize:          int64(s.memory.blockCacheBytes),
 		MaxOpenFiles:       s.config.MaxOpenTableCount,
 		Filters:            map[string]pebble.FilterPolicy{tableFilterPolicy.Name(): tableFilterPolicy},
-		MemTableSize:       memtableBytes,
+		// The pacer starts the writeback, and a sync would complete a table.
+		BytesPerSync: math.MaxInt,
+		MemTableSize: memtableBytes,
 		// Pebble compares this threshold with twice the sublevel count.
 		L0CompactionThreshold:     2 * compactionSublevelCount,
 		L0CompactionFileThreshold: maxLevel0TableCount,
@@ -188,7 +200,8 @@ func (s *DiskStore) getDatabaseOptions(scheduler pebble.CompactionScheduler) *pe
 	for level := range options.Levels {
 		options.TargetFileSizes[level] = targetFileBytes
 		options.Levels[level].BlockSize = blockBytes
-		options.Levels[level].Compression = func() *sstable.CompressionProfile { return sstable.SnappyCompression }
+		options.Levels[level].BlockRestartInterval = tablefile.RestartInterval
+		options.Levels[level].Compression = func() *sstable.CompressionProfile { return &indexCompression }
 	}
 	// A flushable ingestion is not durable without Pebble's own log.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }

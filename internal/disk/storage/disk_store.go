@@ -58,12 +58,14 @@ type DiskStore struct {
 	config                Config
 	memory                memoryBudget
 	database              *pebble.DB
-	tableMetrics          atomic.Pointer[pebble.Metrics]
+	tableMetrics          atomic.Pointer[tableMetrics]
 	tableMetricsRequests  chan struct{}
 	compactionCredits     chan struct{}
 	consolidationRequests chan struct{}
 	tableOptions          sstable.WriterOptions
 	tableWriterCount      atomic.Uint64
+	// checkpointBytes and compactionBytes are those of Statistics.
+	checkpointBytes, compactionBytes atomic.Uint64
 	// readWorkerCount sums the workers of all read queues.
 	readWorkerCount atomic.Int32
 	// checkpointDuePercent is the part of the checkpoint in progress that must have been written by now, given the
@@ -112,7 +114,7 @@ func Open(config Config) (*DiskStore, error) {
 	store.outcomeGets = readQueue{store: store, action: "read outcome", maxWorkerCount: maxGetWorkerCount}
 	store.chunks = readQueue{store: store, action: "read state transfer", maxWorkerCount: 1}
 	store.scans = readQueue{store: store, action: "scan", maxWorkerCount: 1}
-	metrics := store.database.Metrics()
+	metrics := store.readTableMetrics(&tableMetrics{Metrics: &pebble.Metrics{}})
 	store.tableMetrics.Store(metrics)
 	store.jobs.Go(store.serveTableMetrics)
 	store.startJob("consolidate tables", store.consolidateTables)

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
+	"github.com/puckett-rail/puckett/internal/disk/tablefile"
 )
 
 func listTablePaths(t *testing.T, fs vfs.FS, storeDirectory string) (paths []string) {
@@ -21,7 +22,7 @@ func listTablePaths(t *testing.T, fs vfs.FS, storeDirectory string) (paths []str
 	names, err := fs.List(directory)
 	requireNoError(t, err)
 	for _, name := range names {
-		if IsTable(name) {
+		if tablefile.IsTable(name) {
 			paths = append(paths, fs.PathJoin(directory, name))
 		}
 	}

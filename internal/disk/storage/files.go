@@ -17,6 +17,3 @@ func ListFiles(directory string) (paths []string, err error) {
 	}
 	return paths, err
 }
-
-// IsTable reports whether path is that of a table, which is only appended to and ends with its index.
-func IsTable(path string) bool { return filepath.Ext(path) == ".sst" }

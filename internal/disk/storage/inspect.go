@@ -7,12 +7,14 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/puckett-rail/puckett/internal/disk/tablefile"
 )
 
 // HasTables reports whether the store in directory has any checkpoint. It does not open the store.
 func HasTables(directory string) bool {
 	entries, _ := os.ReadDir(GetTableDirectory(directory)) // An absent store has no tables.
-	return slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return filepath.Ext(entry.Name()) == ".sst" })
+	return slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return tablefile.IsTable(entry.Name()) })
 }
 
 // GetTableDirectory returns the subdirectory with the tables and the manifest of the store in directory.

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/puckett-rail/puckett/internal/disk/tablefile"
 )
 
 func TestManifestMarkerIsDurableBeforeItsPredecessorIsRemoved(t *testing.T) {
@@ -40,6 +42,6 @@ func TestMissingManifestMarkerIsCorruptionAndKeepsTheTables(t *testing.T) {
 	if _, err := Open(getTestConfig(fs)); !errors.Is(err, ErrCorrupt) {
 		t.Errorf("Open returned %v, expected ErrCorrupt", err)
 	}
-	_, err = fs.Stat(fs.PathJoin(directory, names[slices.IndexFunc(names, IsTable)]))
+	_, err = fs.Stat(fs.PathJoin(directory, names[slices.IndexFunc(names, tablefile.IsTable)]))
 	requireNoError(t, err)
 }

@@ -80,7 +80,7 @@ func (s *DiskStore) StageStateTransfer(checkpoint rowstore.Checkpoint) rowstore.
 	writer.tables = s.newTableWriter(writePacer{})
 	writer.job = s.startJob("stage state transfer", func(ctx context.Context) error {
 		// The sender sets the pace, and a replica that catches up is urgent.
-		writer.tables.pacer = newWritebackPacer(ctx)
+		writer.tables.pacer = s.newWritebackPacer(ctx)
 		return writer.stageChunks(ctx)
 	})
 	return writer

@@ -35,7 +35,6 @@ type Statistics struct {
 func (s *DiskStore) GetStatistics() Statistics {
 	metrics := s.tableMetrics.Load()
 	s.requestTableMetrics()
-	total := metrics.Total()
 	statistics := s.counts
 	statistics.CheckpointIndex = s.checkpoint.Index
 	statistics.BufferedBytes = uint64(len(s.queue.records) + len(s.active.records) + len(s.immutable.records))
@@ -46,23 +45,8 @@ func (s *DiskStore) GetStatistics() Statistics {
 		uint64(s.filters[clientFilter].getByteCount()+s.filters[outcomeFilter].getByteCount())
 	statistics.HitRate = 1 - min(float64(statistics.DiskGetCount)/float64(max(statistics.GetCount, 1)), 1)
 	statistics.IsWarm = s.IsWarm()
-	statistics.DiskBytes = uint64(total.TablesSize)
-	statistics.CheckpointBytes, statistics.CompactionBytes = total.TableBytesIngested, total.TableBytesCompacted
+	statistics.DiskBytes = metrics.diskBytes
+	statistics.CheckpointBytes, statistics.CompactionBytes = s.checkpointBytes.Load(), s.compactionBytes.Load()
 	statistics.ReadAmplification = uint64(metrics.ReadAmp())
 	return statistics
-}
-
-// requestTableMetrics may be called on any goroutine. It does not block.
-func (s *DiskStore) requestTableMetrics() { sendSignal(s.tableMetricsRequests) }
-
-// serveTableMetrics refreshes tableMetrics on request, until the store closes.
-func (s *DiskStore) serveTableMetrics() {
-	for {
-		select {
-		case <-s.tableMetricsRequests:
-			s.tableMetrics.Store(s.database.Metrics())
-		case <-s.ctx.Done():
-			return
-		}
-	}
 }

@@ -11,13 +11,14 @@ import (
 	"strings"
 
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
+	"github.com/puckett-rail/puckett/internal/disk/tablefile"
 )
 
 const maxKeyBytes = math.MaxUint16
 
 var (
 	// ErrCorrupt is wrapped by every error that reports damaged or missing files.
-	ErrCorrupt = errors.New("store is corrupt")
+	ErrCorrupt = tablefile.ErrCorrupt
 	// ErrIncompatible is wrapped by errors that report another identity or format version.
 	ErrIncompatible = errors.New("store is incompatible")
 	// ErrManifestFailure is wrapped by the error of a failed update of Pebble's manifest. Any later call but Close may

@@ -8,6 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/puckett-rail/puckett/internal/disk/tablefile"
 )
 
 // maxSpillDelay is the pause after each chunk of a spill, for 25 MB/s.
@@ -57,7 +59,7 @@ func (p *viewSpill) writeTable(ctx context.Context, records *recordIterator) err
 	if err := errors.Join(p.writer.writeRecords(records), p.writer.closeTable()); err != nil {
 		return err
 	}
-	file, err := p.writer.fs.Open(p.writer.paths[0])
+	file, err := tablefile.FS{FS: p.writer.fs}.Open(p.writer.paths[0])
 	if err != nil {
 		return err
 	}

@@ -21,7 +21,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/puckett-rail/puckett/internal/base/fileutil"
-	"github.com/puckett-rail/puckett/internal/disk/storage"
+	"github.com/puckett-rail/puckett/internal/disk/tablefile"
 )
 
 // ChunkBytes is the size of one read, and of the writes between two syncs of a paced copy.
@@ -72,7 +72,7 @@ func (d *Describer) DescribeFile(directory, path string) (File, error) {
 		return File{}, err
 	}
 	described := File{Path: path, Size: info.Size(), Checksum: digest.Sum64()}
-	if storage.IsTable(path) {
+	if tablefile.IsTable(path) {
 		if d.tables == nil {
 			d.tables = map[string]describedTable{}
 		}
