@@ -41,7 +41,7 @@ linters:
           list-mode: strict
           files:
             - "${base-path}/internal/core/**"
-            - "${base-path}/internal/base/{codec,hashtable,histogram,pool,prefetch}/**"
+            - "${base-path}/internal/base/{codec,compress,hashtable,histogram,pool,prefetch}/**"
             - "${base-path}/kv/**"
             - "!$test"
           allow:
@@ -72,6 +72,7 @@ linters:
             - github.com/klauspost/compress/s2$
             - go.etcd.io/raft/v3
             - github.com/puckett-rail/puckett/internal/base/codec$
+            - github.com/puckett-rail/puckett/internal/base/compress$
             - github.com/puckett-rail/puckett/internal/base/hashtable$
             - github.com/puckett-rail/puckett/internal/base/histogram$
             - github.com/puckett-rail/puckett/internal/base/mutation$
@@ -191,7 +192,7 @@ linters:
         source: '^\s*defer .*\.Close\(\)'
       # forbidigo applies to the files of the depguard rule "deterministic".
       - linters: [forbidigo]
-        path-except: ^(internal/core|internal/base/(codec|hashtable|histogram|pool|prefetch)|kv)/
+        path-except: ^(internal/core|internal/base/(codec|compress|hashtable|histogram|pool|prefetch)|kv)/
       - linters: [forbidigo]
         path: _test\.go$
 

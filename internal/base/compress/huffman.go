@@ -13,31 +13,35 @@ import (
 )
 
 const (
-	// minHuffmanBytes is the smallest column that pays for a Huffman table.
-	minHuffmanBytes = 192
+	// MinHuffmanBytes is the smallest column that pays for a Huffman table.
+	MinHuffmanBytes = 192
 	// Huffman coding must save 1/2^minHuffmanGainLog of the column.
 	minHuffmanGainLog = 4
 	// A table is built again after maxTableReuseCount columns, or once a byte costs 1/maxCostRiseDivisor more than it did at first.
-	maxTableReuseCount, maxCostRiseDivisor = 31, 16
-	// huffmanRetryCount columns stay as they are after one that Huffman coding did not shrink.
-	huffmanRetryCount = 3
+	maxTableReuseCount, maxCostRiseDivisor = 255, 8
+	// A table is built from a column of up to maxSampledBytes together with the symbols of earlier ones. The column is repeated
+	// up to minWeightedBytes, so that those get the longest codes.
+	minWeightedBytes, maxSampledBytes = 2 << 10, 64 << 10
 )
 
-// HuffmanEncoder codes successive columns with similar content. Building a table costs as much as coding 3 KiB, so it repeats
-// its last table while that fits. Each code still starts with its table. The zero value is ready for use.
+// HuffmanEncoder codes successive columns with similar content. Building a table and reading it each cost as much as 3 KiB of a
+// column, so it repeats its last table while that fits. Each code still starts with its table. The zero value is ready for use.
 type HuffmanEncoder struct {
 	scratch *huff0.Scratch
 	// table is the description of the table in scratch. It coded firstDataBytes as firstStreamBytes.
 	table                            []byte
 	firstDataBytes, firstStreamBytes int
-	remainingReuseCount, skipCount   int
+	// remainingReuseCount is 0 if the next column needs a new table, without the earlier symbols.
+	remainingReuseCount int
+	hasSymbol           [256]bool
+	sample              []byte
 }
 
 // AppendColumn appends the length of data, and then its length-prefixed code, which is a Huff0 table and four streams. If data is
 // too small, too large or too random for that, it appends what AppendPlainColumn does.
 func (e *HuffmanEncoder) AppendColumn(buffer, data []byte) []byte {
 	streams := e.encodeStreams(data)
-	if streams == nil {
+	if streams == nil || len(e.table)+len(streams) >= len(data) {
 		return AppendPlainColumn(buffer, data)
 	}
 	buffer = codec.AppendCount(codec.AppendCount(buffer, len(data)), len(e.table)+len(streams))
@@ -51,34 +55,66 @@ func AppendPlainColumn(buffer, data []byte) []byte {
 
 // encodeStreams returns the streams that follow e.table, or nil.
 func (e *HuffmanEncoder) encodeStreams(data []byte) []byte {
-	if len(data) < minHuffmanBytes {
-		return nil
-	}
-	if e.skipCount > 0 {
-		e.skipCount--
+	if len(data) < MinHuffmanBytes {
 		return nil
 	}
 	if e.scratch == nil {
 		e.scratch = &huff0.Scratch{WantLogLess: minHuffmanGainLog}
 	}
-	if e.scratch.Reuse = huff0.ReusePolicyNone; e.remainingReuseCount > 0 {
-		e.scratch.Reuse = huff0.ReusePolicyPrefer
+	if e.remainingReuseCount == 0 {
+		e.hasSymbol, e.remainingReuseCount = [256]bool{}, maxTableReuseCount
+		return e.encodeWithNewTable(data, data)
 	}
-	code, isReused, err := huff0.Compress4X(data, e.scratch)
+	e.remainingReuseCount--
+	streams := e.compressData(data, huff0.ReusePolicyMust)
 	switch {
-	case err != nil:
-		e.remainingReuseCount, e.skipCount = 0, huffmanRetryCount
-		return nil
-	case !isReused:
-		tableBytes := len(e.scratch.OutTable)
-		e.table, code = append(e.table[:0], code[:tableBytes]...), code[tableBytes:]
-		e.firstDataBytes, e.firstStreamBytes, e.remainingReuseCount = len(data), len(code), maxTableReuseCount
-	case len(code)*e.firstDataBytes > (e.firstStreamBytes+e.firstStreamBytes/maxCostRiseDivisor)*len(data):
+	case streams == nil:
+		return e.encodeWithNewTable(data, e.buildSample(data))
+	case len(streams)*e.firstDataBytes > (e.firstStreamBytes+e.firstStreamBytes/maxCostRiseDivisor)*len(data):
 		e.remainingReuseCount = 0
-	default:
-		e.remainingReuseCount--
 	}
-	if len(e.table)+len(code) >= len(data) {
+	return streams
+}
+
+// buildSample adds the earlier symbols to data, or a table would often lack a rare symbol of the next column.
+func (e *HuffmanEncoder) buildSample(data []byte) []byte {
+	if len(data) > maxSampledBytes {
+		return data
+	}
+	for e.sample = e.sample[:0]; len(e.sample) < minWeightedBytes; {
+		e.sample = append(e.sample, data...)
+	}
+	for symbol, isUsed := range &e.hasSymbol {
+		if isUsed {
+			e.sample = append(e.sample, byte(symbol))
+		}
+	}
+	return e.sample
+}
+
+// encodeWithNewTable builds the table from sample, which is data or starts with it.
+func (e *HuffmanEncoder) encodeWithNewTable(data, sample []byte) (streams []byte) {
+	if code := e.compressData(sample, huff0.ReusePolicyNone); code != nil {
+		e.table, streams = append(e.table[:0], e.scratch.OutTable...), code[len(e.scratch.OutTable):]
+		if len(sample) > len(data) {
+			streams = e.compressData(data, huff0.ReusePolicyMust)
+		}
+	}
+	if e.firstDataBytes, e.firstStreamBytes = len(data), len(streams); streams == nil {
+		e.remainingReuseCount = 0
+		return nil
+	}
+	for _, symbol := range data {
+		e.hasSymbol[symbol] = true
+	}
+	return streams
+}
+
+// compressData returns nil if data is too large or too random, or has a symbol that the table which it must reuse lacks.
+func (e *HuffmanEncoder) compressData(data []byte, policy huff0.ReusePolicy) []byte {
+	e.scratch.Reuse = policy
+	code, _, err := huff0.Compress4X(data, e.scratch)
+	if err != nil {
 		return nil
 	}
 	return code
@@ -104,8 +140,8 @@ func (d *HuffmanDecoder) ReadColumn(r *codec.Reader, maxBytes int) ([]byte, erro
 
 // DecodeCode returns the byteCount bytes of a Huff0 table and four streams. They are valid until the next call.
 func (d *HuffmanDecoder) DecodeCode(code []byte, byteCount int) (data []byte, err error) {
-	if byteCount < minHuffmanBytes || byteCount > huff0.BlockSizeMax {
-		return nil, fmt.Errorf("the Huffman code of %d bytes has %d decoded bytes, expected %d to %d", len(code), byteCount, minHuffmanBytes, huff0.BlockSizeMax)
+	if byteCount < MinHuffmanBytes || byteCount > huff0.BlockSizeMax {
+		return nil, fmt.Errorf("the Huffman code of %d bytes has %d decoded bytes, expected %d to %d", len(code), byteCount, MinHuffmanBytes, huff0.BlockSizeMax)
 	}
 	// A description starts with its length, so none is a prefix of another.
 	streams, isRepeated := bytes.CutPrefix(code, d.table)

@@ -48,7 +48,7 @@ func TestTableIsRepeatedOnlyWhileItFits(t *testing.T) {
 	if actual := len(encoder.AppendColumn(nil, drawColumn(random, length, 2))); actual < length/2 {
 		t.Errorf("the second column has %d bytes, expected the first one's table and at least %d", actual, length/2)
 	}
-	for range maxTableReuseCount {
+	for range maxTableReuseCount - 1 {
 		encoder.AppendColumn(nil, drawColumn(random, length, 2))
 	}
 	if actual := len(encoder.AppendColumn(nil, drawColumn(random, length, 2))); actual > length/7 {

@@ -10,9 +10,10 @@ import (
 const (
 	// Snappy makes the Huffman code of random text longer. So it must save 1/minSnappyGainDivisor of a column.
 	minSnappyGainDivisor = 5
-	// After a column of minSampleBytes or more in which it did not, it is not tried for the next snappyRetryCount
-	// columns of up to maxSkippedBytes. A longer one may hold other data than the recent ones.
-	minSampleBytes, snappyRetryCount, maxSkippedBytes = 512, 15, 32 << 10
+	// SnappyRetryCount columns of up to maxSkippedBytes stay as they are after one of at least minSampleBytes in which
+	// it did not. A longer one may hold other data than the recent ones.
+	SnappyRetryCount                = 15
+	minSampleBytes, maxSkippedBytes = 512, 32 << 10
 )
 
 // SnappyEncoder removes the repetitions from successive columns. The zero value is ready for use.
@@ -34,7 +35,7 @@ func (e *SnappyEncoder) EncodeBlock(data []byte) []byte {
 		return block
 	}
 	if len(data) >= minSampleBytes {
-		e.skipCount = snappyRetryCount
+		e.skipCount = SnappyRetryCount
 	}
 	return nil
 }

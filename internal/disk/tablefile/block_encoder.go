@@ -134,7 +134,8 @@ func (e *blockEncoder) addKey(sharedLength int, suffix []byte, valueLength int) 
 	if valueLength != e.valueLength {
 		code |= flagNewValueLength
 	}
-	codes := append(e.columns[columnCodes], code)
+	codes := e.columns[columnCodes]
+	codes = append(codes, code)
 	if len(suffix) >= suffixLengthMask {
 		codes = codec.AppendCount(codes, len(suffix)-suffixLengthMask)
 	}

@@ -24,10 +24,10 @@ const tableName = "1.sst"
 
 var shouldWriteFixture = flag.Bool("write-fixture", false, "write the files in testdata")
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
+func requireNoError(tb testing.TB, err error) {
+	tb.Helper()
 	if err != nil {
-		t.Fatal(err)
+		tb.Fatal(err)
 	}
 }
 
@@ -76,27 +76,27 @@ var rowShapes = map[string]rowShape{
 }
 
 // buildTable returns Pebble's uncompressed table of up to rowCount rows.
-func buildTable(t testing.TB, shape rowShape, rowCount, blockBytes int) []byte {
+func buildTable(tb testing.TB, shape rowShape, rowCount, blockBytes int) []byte {
 	random, rows, fs := rand.New(rand.NewPCG(1, uint64(rowCount))), map[string][]byte{}, vfs.NewMem()
 	for number := range rowCount {
 		key, value := shape.drawRow(random, number)
 		rows[key] = value
 	}
 	file, err := fs.Create(tableName, vfs.WriteCategoryUnspecified)
-	requireNoError(t, err)
+	requireNoError(tb, err)
 	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), sstable.WriterOptions{
 		BlockSize: blockBytes, BlockRestartInterval: RestartInterval, Compression: sstable.NoCompression, TableFormat: sstable.TableFormatPebblev4,
 	})
 	for _, key := range slices.Sorted(maps.Keys(rows)) {
 		if rows[key] == nil {
-			requireNoError(t, table.Delete([]byte(key)))
+			requireNoError(tb, table.Delete([]byte(key)))
 		} else {
-			requireNoError(t, table.Set([]byte(key), rows[key]))
+			requireNoError(tb, table.Set([]byte(key), rows[key]))
 		}
 	}
-	requireNoError(t, table.Close())
+	requireNoError(tb, table.Close())
 	content, err := readFile(fs)
-	requireNoError(t, err)
+	requireNoError(tb, err)
 	return content
 }
 
@@ -112,36 +112,36 @@ func readFile(fs vfs.FS) ([]byte, error) {
 	return content.Bytes(), err
 }
 
-func writeFile(t testing.TB, fs vfs.FS, content []byte, writeBytes int) {
+func writeFile(tb testing.TB, fs vfs.FS, content []byte, writeBytes int) {
 	file, err := fs.Create(tableName, vfs.WriteCategoryUnspecified)
-	requireNoError(t, err)
+	requireNoError(tb, err)
 	// A file may modify the argument of Write.
 	for part := range slices.Chunk(bytes.Clone(content), writeBytes) {
 		_, err := file.Write(part)
-		requireNoError(t, err)
+		requireNoError(tb, err)
 	}
-	requireNoError(t, errors.Join(file.SyncData(), file.Sync(), file.Close()))
+	requireNoError(tb, errors.Join(file.SyncData(), file.Sync(), file.Close()))
 }
 
 // compressTable returns the file of table, after it has verified the round trip.
-func compressTable(t testing.TB, table []byte, writeBytes int) []byte {
-	t.Helper()
+func compressTable(tb testing.TB, table []byte, writeBytes int) []byte {
+	tb.Helper()
 	fs := vfs.NewMem()
-	writeFile(t, FS{fs}, table, writeBytes)
+	writeFile(tb, FS{fs}, table, writeBytes)
 	if actual, err := readFile(FS{fs}); err != nil || !bytes.Equal(actual, table) {
-		t.Fatalf("a table of %d bytes reads back as %d other bytes, with error %v", len(table), len(actual), err)
+		tb.Fatalf("a table of %d bytes reads back as %d other bytes, with error %v", len(table), len(actual), err)
 	}
 	if info, err := (FS{fs}).Stat(tableName); err != nil || info.Size() != int64(len(table)) {
-		t.Fatalf("Stat returned %+v and error %v, expected %d bytes", info, err, len(table))
+		tb.Fatalf("Stat returned %+v and error %v, expected %d bytes", info, err, len(table))
 	}
 	file, err := readFile(fs)
-	requireNoError(t, err)
+	requireNoError(tb, err)
 	return file
 }
 
-func decompressFile(t testing.TB, file []byte) ([]byte, error) {
+func decompressFile(tb testing.TB, file []byte) ([]byte, error) {
 	fs := vfs.NewMem()
-	writeFile(t, fs, file, len(file)+1)
+	writeFile(tb, fs, file, len(file)+1)
 	return readFile(FS{fs})
 }
 
@@ -226,6 +226,7 @@ func TestFixtureReads(t *testing.T) {
 
 // addSampleBlocks adds the start of a table of each shape.
 func addSampleBlocks(f *testing.F, add func(data []byte)) {
+	f.Helper()
 	for _, name := range slices.Sorted(maps.Keys(rowShapes)) {
 		if table := buildTable(f, rowShapes[name], 40, 2048); len(table) < 64<<10 {
 			add(table)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
+	"github.com/puckett-rail/puckett/internal/base/compress"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
 )
 
@@ -42,7 +43,7 @@ func TestCompressionAppliesOnlyWhereItSavesBytes(t *testing.T) {
 		{"large and highly compressible", make([]byte, largeBatchBytes), 100},
 		{"too large", append(drawBytes(largestRecordBytes/2, 256), make([]byte, largestRecordBytes/2+2)...), 100},
 		{"large and random", append(drawBytes(largestRecordBytes-64, 256), make([]byte, 64)...), 100},
-		{"few symbols in a small column", drawBytes(minHuffmanBytes*3/4, 64), 100},
+		{"few symbols in a small column", drawBytes(compress.MinHuffmanBytes*3/4, 64), 100},
 		{"random", drawBytes(8<<10, 256), 100},
 		{"few symbols after other tables", drawBytes(8<<10, 64), 80},
 		{"large and repetitive after random batches", bytes.Repeat([]byte("order/1 "), 10000), 10},
@@ -67,7 +68,7 @@ func TestSnappyResumesAfterRandomValues(t *testing.T) {
 	var compressor Compressor
 	compressor.CompressBatch(newTestBatch(drawBytes(8<<10, 256)))
 	batch := newTestBatch(bytes.Repeat(drawBytes(256, 256), 32))
-	for range snappyRetryBatchCount {
+	for range compress.SnappyRetryCount {
 		compressor.CompressBatch(batch)
 	}
 	if entry := compressor.CompressBatch(batch); len(entry) > len(batch)/10 {
@@ -91,8 +92,8 @@ func TestEarlierEncodingsAreDecoded(t *testing.T) {
 func FuzzBatchCompression(f *testing.F) {
 	f.Add(bytes.Repeat([]byte("order/1 "), 100))
 	f.Add([]byte{0xff, 0xff, 0xff, 0xff, 0x0f})
-	f.Add(drawBytes(2*minHuffmanBytes, 16))
-	f.Add(new(Compressor).CompressBatch(newTestBatch(drawBytes(2*minHuffmanBytes, 16)))[batchHeaderBytes+1:])
+	f.Add(drawBytes(2*compress.MinHuffmanBytes, 16))
+	f.Add(new(Compressor).CompressBatch(newTestBatch(drawBytes(2*compress.MinHuffmanBytes, 16)))[batchHeaderBytes+1:])
 	f.Fuzz(func(t *testing.T, records []byte) {
 		batch, compressor := newTestBatch(records), new(Compressor)
 		if restored, err := compressor.DecompressBatch(compressor.CompressBatch(batch)); err != nil || !bytes.Equal(restored, batch) {
