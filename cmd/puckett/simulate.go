@@ -84,7 +84,7 @@ func runSimulations(command *cobra.Command, batch simulator.Batch) error {
 	fmt.Fprintf(&summary, "%d runs from seed %d in %v: %d calls, %d faults, %d events, %v of simulated time\n",
 		totals.RunCount, batch.FirstSeed, time.Since(startTime).Round(100*time.Millisecond),
 		totals.CallCount, totals.FaultCount, totals.EventCount, totals.SimulatedTime.Round(time.Second))
-	fmt.Fprintf(&summary, "%d commits, %d of them in one round, and %d recoveries\n", totals.CommitCount, totals.OneRoundCount, totals.RecoveryCount)
+	fmt.Fprintf(&summary, "%d commits, %d of them in one round, %d recoveries, and %d members of groups\n", totals.CommitCount, totals.OneRoundCount, totals.RecoveryCount, totals.MemberCount)
 	blocks := totals.Blocks
 	fmt.Fprintf(&summary, "escrow blocks: %d grants, %d additions, %d recalls, %d recovered additions, %d failovers\n",
 		blocks.GrantCount, blocks.AdditionCount, blocks.RecallCount, blocks.RecoveredAdditionCount, blocks.FailoverCount)

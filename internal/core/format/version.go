@@ -56,6 +56,7 @@ const (
 	FeatureRecoveryEpochs = Feature(Version4)
 
 	FeatureHoldClock = Feature(Version5)
+	FeatureGroups    = Feature(Version5)
 )
 
 // GetOperationFeature returns the feature that operations of kind need.

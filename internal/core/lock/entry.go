@@ -113,7 +113,7 @@ func (e *Entry) getHolderMode() Mode {
 	switch {
 	case len(e.holders) > 0:
 		return e.holders[0].mode
-	case e.reservationCount > 0:
+	case e.reservationCount > 0 && !mutation.IsActive("exclusive-lock-ignores-members"):
 		return ModeDelta
 	default:
 		return ModeNone

@@ -52,7 +52,7 @@ type leader struct {
 }
 
 // newLeader builds each component from earlier ones. The only calls in the other direction go through
-// commit.Features, commit.Manager.SetWriteObserver and batchlog.Trailer.
+// commit.Features, commit.Manager.SetWriteObserver, batchlog.Sealer and batchlog.Trailer.
 func newLeader(engine *Engine) *leader {
 	e, peers, rows, state := &engine.env, engine.peers, engine.rows, &engine.state
 	l := &leader{Environment: e, peers: peers, loader: batchlog.NewRowLoader(e, rows)}
@@ -110,7 +110,9 @@ func (l *leader) advanceTime() time.Duration {
 		l.nextWound = l.Now + lock.WoundGrace
 		// A vote and a decision each take a sync and a round trip.
 		l.locks.SetCommitTime(2 * l.peers.GetVoteDelay())
-		l.locks.WoundHolders(l.Now)
+		if l.locks.WoundHolders(l.Now) {
+			l.commits.WoundMembers()
+		}
 	}
 	l.reader.AdvanceLargeReads()
 	l.locks.DispatchLongQueues()
@@ -131,6 +133,7 @@ func (l *leader) advanceTime() time.Duration {
 	l.expirer.AdvanceExpiries()
 	l.locks.DispatchEvents()
 	l.holdLookups.AdvanceLookups()
+	l.commits.FlushLists()
 	return l.getNextDeadline()
 }
 

@@ -87,6 +87,15 @@ func TestShardMessagesMatchTheirGoldenFiles(t *testing.T) {
 	for _, kind := range []wire.Kind{protocol.KindAcknowledge, protocol.KindQuery, protocol.KindWound, protocol.KindOffer} {
 		addMessages(protocol.GetMessageName([]byte{byte(kind)}), encodeMessage(kind, ownID))
 	}
+	addition, memberHeader := kv.Add(stockKey, -2), protocol.BranchHeader{Owner: owner}.AppendTo(codec.AppendUint(nil, 600))
+	member := protocol.AppendMemberPrepare(encodeMessage(protocol.KindMemberPrepares, id, 1<<20), 0, memberHeader, protocol.AppendStep(nil, 2, &addition))
+	commit := protocol.MemberCommit{MemberAddress: protocol.MemberAddress{Group: 1<<20 + 1}, Timestamp: 1 << 22}
+	addMessages("member", member)
+	addMessages("member-commit", member, protocol.AppendMemberCommits(encodeMessage(protocol.KindGroupCommits, protocol.NewAttemptID(0, 1, 9), 1<<21), []protocol.MemberCommit{commit}, 1<<21))
+	addMessages("member-abort", member, protocol.AppendGroupMask([]byte{byte(protocol.KindGroupAborts)}, commit.Group, 1))
+	groupVote := codec.AppendInt((&protocol.GroupVote{Origin: ownID.Origin, Timestamp: 12, Undecided: 2, Wounded: 2}).AppendTo(nil), int64(ownID.Sequence))
+	addMessages("group-vote", append([]byte{byte(protocol.KindGroupVote)}, groupVote...))
+	addMessages("group-query", append([]byte{byte(protocol.KindGroupQuery)}, groupVote...))
 	addMessages("announcements", codec.AppendFlags(codec.AppendBytes(encodeMessage(protocol.KindAnnouncement, id), getKey("a", 1)), true),
 		encodeMessage(protocol.KindAnnouncementEnd, id), encodeMessage(protocol.KindAnnouncementRequest, id))
 	addMessages("feed-expiry", append([]byte{byte(protocol.KindFeedExpiry)}, feedIdentity...), append([]byte{byte(protocol.KindFeedExpiryAcknowledge)}, feedIdentity...))

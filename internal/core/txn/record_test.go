@@ -50,6 +50,11 @@ func getSampleRecords() map[protocol.RecordKind][]byte {
 	intent, decision := newSampleIntent(), protocol.DecisionResult{Timestamp: 3, IsCommitted: true}
 	prepare := build(protocol.RecordPrepare, 0, append(protocol.AppendPrepareHeader(nil, sampleAttemptID, 3, &kv.Failure{}), newSampleBranch()...))
 	intentRecord, value := build(protocol.RecordIntent, 0, intent.AppendTo(nil)), build(protocol.RecordValue, 0, "value")
+	var builder protocol.GroupBuilder
+	builder.AddMember(sampleAttemptID, []protocol.MemberStep{{Key: "stock", Delta: -1}, {Key: "a key of more than 12 bytes", Delta: 200}})
+	builder.AddMember(protocol.AttemptID{Origin: 1, Sequence: 1}, []protocol.MemberStep{{Key: "wallet", Delta: -100}})
+	group := build(protocol.RecordGroup, 0, builder.FinishRecord(nil, 3))
+	commits := protocol.AppendMemberCommits(nil, []protocol.MemberCommit{{MemberAddress: protocol.MemberAddress{Group: 3, Index: 1}, Timestamp: 5}}, 7)
 	cutOpen, chunk := build(protocol.RecordCutOpen, 1<<14, 0), build(protocol.RecordFeedChunk, 1, 9, "chunk")
 	return map[protocol.RecordKind][]byte{
 		protocol.RecordPutRow:             build(protocol.RecordPutRow, "key", "stored value"),
@@ -74,6 +79,9 @@ func getSampleRecords() map[protocol.RecordKind][]byte {
 		protocol.RecordHighestCutoff:      protocol.AppendTimeRecord(nil, protocol.RecordHighestCutoff, 2000),
 		protocol.RecordRecoveryEpochStart: protocol.RecoveryEpochStart{RecoveryEpoch: 1, Timestamp: 2}.AppendRecord(nil),
 		protocol.RecordHoldClock:          protocol.AppendTimeRecord(nil, protocol.RecordHoldClock, 3000),
+		protocol.RecordGroup:              group,
+		protocol.RecordGroupProgress:      protocol.AppendGroupProgress(slices.Clone(group), 0, 2),
+		protocol.RecordGroupCommits:       build(protocol.RecordGroupCommits, 0, codec.AppendBytes([]byte{7, 1}, commits)),
 	}
 }
 

@@ -29,7 +29,7 @@ type Status struct {
 	CommitLatency histogram.Latency  `json:"commit_latency"`
 	Stages        env.StageLatencies `json:"stages,omitzero"`
 	// PreparedCount and DecisionCount are the applied records that have not been forgotten. The first
-	// includes staged values, and the second intents.
+	// includes staged values and each member of a group, and the second intents.
 	PreparedCount int `json:"prepared_count"`
 	DecisionCount int `json:"decision_count"`
 	// ActiveCount and QueuedCount are the transactions that this leader runs and has yet to admit.
@@ -58,8 +58,8 @@ func (e *Engine) GetCounters() env.Counters { return e.env.Counters }
 func (e *Engine) GetStatus(now time.Duration) Status {
 	state := &e.state.log
 	status := Status{
-		Counters: e.env.Counters, Clock: state.GetClock(), FormatVersion: e.GetFormatVersion(), PreparedCount: state.CountRecords(protocol.RecordPrepare) + state.CountRecords(protocol.RecordValue),
-		DecisionCount: state.CountRecords(protocol.RecordDecision) + state.CountRecords(protocol.RecordIntent),
+		Counters: e.env.Counters, Clock: state.GetClock(), FormatVersion: e.GetFormatVersion(), PreparedCount: state.CountRecords(protocol.RecordPrepare) + state.CountRecords(protocol.RecordValue) + state.CountMembers(),
+		DecisionCount: state.CountRecords(protocol.RecordDecision) + state.CountRecords(protocol.RecordIntent) + state.CountRecords(protocol.RecordGroupCommits),
 		CommitLatency: e.env.CommitLatency, Stages: e.env.Stages, NextFormatState: state.GetNextFormatState(),
 	}
 	l := e.leader

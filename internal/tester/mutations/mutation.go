@@ -22,6 +22,7 @@ var allMutations = slices.Concat(
 	feedMutations,
 	flowMutations,
 	forwardingMutations,
+	groupMutations,
 	holdMutations,
 	lockMutations,
 	lossMutations,

@@ -110,7 +110,7 @@ func TestRuleDeposedLeaderAnswersNoBarrierReadAfterAnAbort(t *testing.T) {
 		counter, reader, leader := f.createCounter("counter/", 0, 0), f.addBarrierClient(), f.FindLeader(0)
 		f.DropMessages(matchDecisions, simcluster.MatchTo(leader.Address))
 		f.commitOperations(1, kv.Add(counter, 1))
-		queries := f.DeferMessages(simcluster.MatchName("query"), simcluster.MatchFrom(leader.Address))
+		queries := f.DeferMessages(matchQueries, simcluster.MatchFrom(leader.Address))
 		f.waitForMessage(queries)
 		confirmations := f.ObserveMessages(simcluster.MatchName("barrier-release-response"), simcluster.MatchFrom(leader.Address))
 		read := reader.Read(counter)

@@ -96,7 +96,7 @@ func TestRuleDeposedCoordinatorIgnoresLaterAttempts(t *testing.T) {
 		seat, wallet := f.createStock(1, 1), f.createWallet(0)
 		deposed, successor := f.deposeLeader(0)
 		f.DropMessages(matchDecisions)
-		queries := f.ObserveMessages(simcluster.MatchName("query"))
+		queries := f.ObserveMessages(matchQueries)
 		f.requireStatus(newPurchase(f.NewTransactionID(0), wallet, seat).startCommit(f.addClientOf(successor)), kv.StatusCommitted)
 		f.deliverTo(f.waitForMessage(queries), deposed)
 		f.RunFor(100 * time.Millisecond)

@@ -1,6 +1,7 @@
 package scenarios
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -17,7 +18,7 @@ import (
 
 const (
 	// seedCount is the number of seeds of a short scenario. They vary latencies, not the script.
-	seedCount = 6
+	seedCount, defaultSeedCount = 6, 2
 	// waitTimeout limits each wait for a condition, in simulated time.
 	waitTimeout = 10 * time.Second
 
@@ -42,17 +43,25 @@ type fixture struct {
 	isFinishing bool
 }
 
-// newConfig allows intents and escrow blocks. Attempts that use neither take the path of the default options.
+// newConfig allows intents and escrow blocks. Attempts that use neither take two rounds, with branches.
 func newConfig(shardCount int) config {
 	c := config{Cluster: simcluster.Config{ShardCount: shardCount}}
 	c.Transaction.CommitRounds, c.Transaction.AllowsEscrowBlocks = 1, true
 	return c
 }
 
-// runScenario runs script once for each seed, in parallel.
+// runScenario runs script with seedCount seeds. If c allows intents, it adds defaultSeedCount with the default commit path, which has members.
 func runScenario(t *testing.T, c config, script func(f *fixture)) {
-	for seed := range uint64(seedCount) {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+	if runSeeds(t, c, seedCount, script); c.Transaction.CommitRounds == 1 && c.Transaction.BlockHolderCount == 0 {
+		c.Transaction.CommitRounds, c.Transaction.AllowsEscrowBlocks = 2, false
+		runSeeds(t, c, defaultSeedCount, script)
+	}
+}
+
+// runSeeds runs script with the options of c once for each seed, in parallel.
+func runSeeds(t *testing.T, c config, count uint64, script func(f *fixture)) {
+	for seed := range count {
+		t.Run(fmt.Sprintf("seed %d with commit_rounds=%d", seed, cmp.Or(c.Transaction.CommitRounds, 2)), func(t *testing.T) {
 			t.Parallel()
 			seeded := c
 			seeded.Cluster.Seed = seed

@@ -18,7 +18,7 @@ type intentFixture struct {
 }
 
 func runIntentScenario(t *testing.T, c config, script func(f *intentFixture)) {
-	runScenario(t, c, func(base *fixture) {
+	runSeeds(t, c, seedCount, func(base *fixture) {
 		f := &intentFixture{fixture: base, transactionID: base.NewTransactionID(0)}
 		for shard := range keyspace.ShardID(3) {
 			f.keys = append(f.keys, f.createCounter("counter/", shard, 5))

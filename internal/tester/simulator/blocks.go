@@ -39,7 +39,7 @@ func (s *Scenario) GetBlockTotals() (totals BlockTotals) {
 // scheduleAdditions runs until blocks are in use, and schedules more additions within duration from then.
 func (r *run) scheduleAdditions(duration time.Duration) {
 	r.startAdditions()
-	r.RunUntil(500*time.Millisecond, func() bool { return r.GetBlockTotals().AdditionCount > 0 })
+	r.RunUntil(500*time.Millisecond, func() bool { return !r.config.Transaction.AllowsEscrowBlocks || r.GetBlockTotals().AdditionCount > 0 })
 	for range r.random.IntN(4) {
 		r.ScheduleAction(r.drawDuration(duration), r.startAdditions)
 	}

@@ -31,6 +31,8 @@ type Totals struct {
 	CommitCount   uint64 `json:"commit_count"`
 	OneRoundCount uint64 `json:"one_round_count"`
 	RecoveryCount uint64 `json:"recovery_count"`
+	// MemberCount is the number of prepares that were granted without a branch.
+	MemberCount uint64 `json:"member_count"`
 	// EarlyCommitCount is the number of branches that were applied before their commit record was durable.
 	EarlyCommitCount uint64 `json:"early_commit_count"`
 	// PassedDryRunCount is the number of dry runs in which no guard failed.
@@ -50,6 +52,7 @@ func (t *Totals) addTotals(other Totals) {
 	t.CommitCount += other.CommitCount
 	t.OneRoundCount += other.OneRoundCount
 	t.RecoveryCount += other.RecoveryCount
+	t.MemberCount += other.MemberCount
 	t.EarlyCommitCount += other.EarlyCommitCount
 	t.PassedDryRunCount += other.PassedDryRunCount
 	t.DeferredPrepareCount += other.DeferredPrepareCount
@@ -120,7 +123,7 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 	for _, engine := range r.StartedEngines {
 		c := engine.GetCounters()
 		r.totals.addTotals(Totals{CommitCount: c.Committed, OneRoundCount: c.OneRoundCommits, RecoveryCount: c.RecoveredCommits + c.RecoveredAborts})
-		r.totals.addTotals(Totals{EarlyCommitCount: c.EarlyCommits, PassedDryRunCount: c.PassedDryRuns, DeferredPrepareCount: c.DeferredPrepares})
+		r.totals.addTotals(Totals{MemberCount: c.Members, EarlyCommitCount: c.EarlyCommits, PassedDryRunCount: c.PassedDryRuns, DeferredPrepareCount: c.DeferredPrepares})
 		r.totals.Holds.addTotals(HoldTotals{c.ExtendedHolds, c.ConfirmedHolds, c.ReleasedHolds, c.ExpiredHolds, c.FailedReversals})
 	}
 	r.totals.Blocks = r.GetBlockTotals()
@@ -140,13 +143,13 @@ func drawConfig(seed uint64, random *rand.Rand) Config {
 			DisableBarrierReads:   random.IntN(8) == 0,
 			DeferAllReads:         random.IntN(3) == 0,
 			StagedChunkBytes:      simcluster.DrawOne(random, 0, 0, 0, 32),
-			CommitRounds:          simcluster.DrawOne(random, 1, 1, 1, 2),
+			CommitRounds:          simcluster.DrawOne(random, 1, 1, 2, 2),
 			BlockHolderCount:      simcluster.DrawOne(random, 0, 0, 0, 1, 1, 2),
 		},
 		History:    history.Config{Name: fmt.Sprint("simulation ", seed), ListPrefix: listPrefix, GetAssets: getAssets},
 		CrossCheck: random.IntN(6) == 0,
 	}
-	config.Transaction.AllowsEscrowBlocks = config.Transaction.BlockHolderCount > 0 || config.Transaction.CommitRounds == 1
+	config.Transaction.AllowsEscrowBlocks = config.Transaction.BlockHolderCount > 0 && (config.Transaction.CommitRounds == 1 || seed%5 == 1)
 	config.Cluster.ShardCount = simcluster.DrawOne(random, 1, 2, 2, 3, 3, 4)
 	config.Transaction.FeedPageBytes = simcluster.DrawOne(random, 0, 1, 40, 300)
 	config.Transaction.ErasureTime = simcluster.DrawOne(random, 0, 0, time.Minute)
@@ -175,7 +178,9 @@ func (r *run) executePhases() error {
 	}
 	duration := simcluster.DrawOne(r.random, 200*time.Millisecond, time.Second, 3*time.Second)
 	if r.config.Transaction.BlockHolderCount > 0 && !r.config.CrossCheck && r.shards.ShardCount > 1 {
-		r.scheduleAdditions(duration)
+		if r.scheduleAdditions(duration); !r.config.Transaction.AllowsEscrowBlocks {
+			r.scheduleMembers(duration)
+		}
 	}
 	for range burstCount {
 		r.ScheduleAction(r.drawDuration(duration), func() { r.startBurst(maxBurstSize) })

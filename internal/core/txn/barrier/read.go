@@ -136,9 +136,7 @@ func (r *Reader) HandleRead(request *env.Request) {
 		return
 	}
 	read.isReading, read.replyTo, read.deadline = true, request.ReplyTo, r.Now+min(request.Timeout, maxBarrierReadLifetime)
-	for _, entry := range read.entries {
-		read.writers = r.manager.AppendRowWriters(read.writers, entry, read.barrier.timestamp)
-	}
+	read.writers = r.manager.ListRowWriters(read.entries, read.barrier.timestamp)
 }
 
 // DiscardOwnedRead discards the read of the request's owner, if it has one.

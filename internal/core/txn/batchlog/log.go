@@ -78,6 +78,7 @@ type Log struct {
 	clock uint64
 	// formatVersion includes the open batch. It is at least format.MinPeerVersion.
 	formatVersion format.Version
+	sealer        Sealer
 	trailer       Trailer
 	open          *batch
 	// sealed is in order, and its first takenCount batches have been proposed.
@@ -180,7 +181,7 @@ func (log *Log) ScheduleBatch(delay time.Duration) {
 	log.open.dueTime = min(log.open.dueTime, log.Now+delay)
 }
 
-// AddRecord adds a prepare, intent, decision or value record to the open batch.
+// AddRecord adds a record that has a protocol.RecordIndex to the open batch.
 func (log *Log) AddRecord(kind protocol.RecordKind, body []byte) protocol.RecordIndex {
 	index := log.indexCount
 	if last := len(log.freeIndexes) - 1; last >= 0 {
@@ -268,6 +269,7 @@ func (log *Log) SealIfFull() {
 
 // SealBatch adds the rows to the open batch, and opens the next one.
 func (log *Log) SealBatch() {
+	log.sealer.AddFinalRecords()
 	b := log.open
 	if b.rowBytes > sealBytes {
 		// Repeated growth would allocate several times the size of a large batch.

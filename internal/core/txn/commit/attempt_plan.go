@@ -18,6 +18,8 @@ type attemptPlan struct {
 	hasTimeouts bool
 	// allowsIntent is true if the attempt may commit in one round.
 	allowsIntent bool
+	// allowsMembers is true if a participant may grant the attempt without a branch.
+	allowsMembers bool
 }
 
 // planAttempt fills the lock request for the coordinator's own keys, and returns the plan of the attempt with that number.
@@ -39,6 +41,7 @@ func (t *transaction) planAttempt(number int32) attemptPlan {
 		plan.onFailure = lock.FailureListsAll
 	}
 	plan.allowsIntent = c.Options.CommitRounds == 1 && t.canUseIntent(&plan)
+	plan.allowsMembers = t.canUseMembers(&plan)
 	locks.Purpose = plan.purpose
 	locks.Policy = lock.Policy{OnFailure: plan.onFailure, Deferral: t.selectDeferral(number), AllowsHandoff: !c.Options.DisableEarlyHandoff && !prefersDryRun}
 	return plan

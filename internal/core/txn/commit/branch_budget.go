@@ -1,7 +1,9 @@
 package commit
 
 import (
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/flow"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -15,9 +17,13 @@ const reservedBranchBytes = MaxBranchBytes / 2
 // maxReplacedBytes is the part of MaxBranchBytes that in-doubt branches can have without reducing what is left for others.
 const maxReplacedBytes = MaxBranchBytes / 2
 
-// branchBudget counts the bytes of a participant's branches. Only a new prepare is refused, before it has a lock, and
+// branchBudget counts the bytes of a participant's branches and groups. Only a new prepare is refused, before it has a lock, and
 // nothing waits for the budget, so it cannot cause a deadlock.
 type branchBudget struct{ small, bulk branchBytes }
+
+func newBranchBudget(shardCount int) branchBudget {
+	return branchBudget{small: branchBytes{byCoordinator: make([]int, shardCount)}, bulk: branchBytes{byCoordinator: make([]int, shardCount)}}
+}
 
 // branchTotals sums branchPlan.budgetBytes. waiting is the part of total in branchWaiting, and inDoubt the part that is
 // prepared for a silent coordinator.
@@ -42,12 +48,17 @@ func (u *branchBudget) selectCounter(b *branch) *branchBytes {
 
 // countBranch adds b to the total with a sign of 1, and removes it with -1.
 func (u *branchBudget) countBranch(b *branch, sign int) {
-	counter, byteCount := u.selectCounter(b), sign*int(b.budgetBytes)
-	if counter.byCoordinator == nil {
-		counter.byCoordinator = make([]int, b.participant.Shards.ShardCount)
-	}
+	u.selectCounter(b).countBytes(b.id.GetShard(), sign*int(b.budgetBytes))
+}
+
+func (counter *branchBytes) countBytes(coordinator keyspace.ShardID, byteCount int) {
 	counter.total += byteCount
-	counter.byCoordinator[b.id.GetShard()] += byteCount
+	counter.byCoordinator[coordinator] += byteCount
+}
+
+// allowsMember reports whether a prepare of byteCount fits without an exception of isExceededBy, which only a branch can use.
+func (u *branchBudget) allowsMember(byteCount int) bool {
+	return u.small.total+byteCount <= MaxBranchBytes || mutation.IsActive("member-exceeds-the-budget")
 }
 
 func (u *branchBudget) countWaiter(b *branch, sign int) {

@@ -8,10 +8,14 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
 )
 
+func (t *transaction) getBranchHeader(owner lock.Owner) protocol.BranchHeader {
+	return protocol.BranchHeader{Owner: owner, Purpose: t.purpose, OnFailure: t.onFailure, AllowsDeferral: t.deferral != deferralOff, IsPinned: t.isPinned}
+}
+
 // appendBranchRequest appends what shard must lock: the owner, flags, and a list of elements that runs to
 // the end of the message. protocol.ReadBranchRequest decodes it.
 func (t *transaction) appendBranchRequest(buffer []byte, shard keyspace.ShardID, owner lock.Owner) []byte {
-	buffer = protocol.BranchHeader{Owner: owner, Purpose: t.purpose, OnFailure: t.onFailure, AllowsDeferral: t.deferral != deferralOff, IsPinned: t.isPinned}.AppendTo(buffer)
+	buffer = t.getBranchHeader(owner).AppendTo(buffer)
 	if shard == t.outcomeShard {
 		buffer = codec.AppendBytes(append(buffer, protocol.ElementOutcomeRow), t.outcomeKey)
 	}

@@ -10,11 +10,11 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-// CheckInvariants verifies that the phase of each attempt and branch agrees with what it holds, and that the counts equal
+// CheckInvariants verifies the lock table, that the phase of each attempt and branch agrees with what it holds, and that the counts equal
 // what they count. It is valid between two inputs of a serving leader, and takes time in proportion to the unfinished work.
 func (m *Manager) CheckInvariants() error {
 	owners := recordOwners{}
-	return errors.Join(m.coordinator.checkInvariants(owners), m.coordinator.decisions.checkInvariants(owners), m.participant.checkInvariants(owners))
+	return errors.Join(m.locks.CheckInvariants(m.participant.listReservations()...), m.coordinator.checkInvariants(owners), m.coordinator.decisions.checkInvariants(owners), m.participant.checkInvariants(owners))
 }
 
 // recordOwners has the record indexes in use.
@@ -92,6 +92,8 @@ func (t *transaction) checkVotes() error {
 			return fmt.Errorf("shard %d has voter state %d before the prepares", p.shard, p.state)
 		case p.state == voterIdle && t.hasSentPrepares() && t.needsVote(p):
 			return fmt.Errorf("shard %d was not asked for its vote", p.shard)
+		case p.hasMember() && (p.state != voterPrepared || !t.allowsMembers):
+			return fmt.Errorf("shard %d has voter state %d with the member %+v and the plan %+v", p.shard, p.state, p.getAddress(), t.attemptPlan)
 		case t.coordinator.decisions.findDelivery(p.shard, t.id) != nil:
 			return fmt.Errorf("shard %d is being sent a decision", p.shard)
 		}
@@ -145,6 +147,14 @@ func (p *participant) checkInvariants(owners recordOwners) error {
 			expected.countDoubt(b, 1)
 		}
 	}
+	for _, g := range p.listGroups() {
+		if err := p.checkGroup(g, owners); err != nil {
+			return fmt.Errorf("group %d of origin %d: %w", g.timestamp, g.origin, err)
+		}
+		if expected.small.total += int(g.budgetBytes); g.doubt != kv.RefusalNone {
+			expected.small.inDoubt += int(g.budgetBytes)
+		}
+	}
 	if actual := &p.budget; actual.small.branchTotals != expected.small.branchTotals || actual.bulk.branchTotals != expected.bulk.branchTotals {
 		return fmt.Errorf("the branch budget has %+v and %+v, expected %+v and %+v",
 			actual.small.branchTotals, actual.bulk.branchTotals, expected.small.branchTotals, expected.bulk.branchTotals)
@@ -167,4 +177,30 @@ func (b *branch) checkInvariants(owners recordOwners) error {
 		return fmt.Errorf("voteTimestamp is %d, expected at most the clock %d", b.voteTimestamp, clock)
 	}
 	return owners.addOwner(b.recordIndex, b.id)
+}
+
+func (p *participant) checkGroup(g *memberGroup, owners recordOwners) error {
+	switch {
+	case g.undecided == 0 || len(g.members) > protocol.MaxMemberCount || g.undecided>>len(g.members) != 0:
+		return fmt.Errorf("it has %d members and the undecided ones %b", len(g.members), g.undecided)
+	case g == p.open[g.getShard()].group:
+		if !slices.Contains(p.openShards, g.getShard()) || p.log.GetDueTime() > p.Now {
+			return errors.New("it is open, and no due batch would close it")
+		}
+		return nil
+	case g.timestamp > p.log.GetClock():
+		return fmt.Errorf("its timestamp is above the clock %d", p.log.GetClock())
+	case !p.log.IsApplied(g.batch) && !slices.Contains(p.unsentVotes, g.timestamp):
+		return fmt.Errorf("its batch %d is not applied, and would send no vote", g.batch)
+	}
+	return owners.addOwner(g.recordIndex, g.getAttemptID(0))
+}
+
+func (p *participant) listReservations() (all []lock.Reservation) {
+	for _, g := range p.listGroups() {
+		for _, reservations := range g.listUndecided() {
+			all = append(all, reservations...)
+		}
+	}
+	return all
 }

@@ -36,7 +36,10 @@ type voter struct {
 	hasQueried bool
 	// isResent is true once the prepare has been repeated.
 	isResent bool
-	sendTime time.Duration
+	// memberGroup and memberIndex are the address of the counted member in voterPrepared, and otherwise 0.
+	memberIndex uint8
+	memberGroup uint64
+	sendTime    time.Duration
 }
 
 func (p *voter) isPending() bool {
@@ -111,14 +114,18 @@ func (t *transaction) sendPrepares() bool {
 	if t.countOpenGuards() > 1 || t.locks.NeedsUnits() {
 		t.deferral = deferralAllowed
 	}
+	if t.allowsMembers {
+		t.encodeMemberHeader()
+	}
 	for index := range t.voters {
 		switch p := &t.voters[index]; {
 		case !t.needsVote(p):
 		case t.reserveBlocks(p.shard):
 			p.state = voterFinished
 		default:
-			t.setVoterState(p, voterAsked)
-			t.sendPrepare(p)
+			if t.setVoterState(p, voterAsked); !t.allowsMembers || !t.listPrepare(p) {
+				t.sendPrepare(p)
+			}
 		}
 	}
 	if t.allowsIntent {
@@ -135,7 +142,11 @@ func (t *transaction) sendPrepare(p *voter) {
 
 // beginPrepare starts a prepare, up to its branch request.
 func (c *coordinator) beginPrepare(id protocol.AttemptID, deadline time.Duration) []byte {
-	return codec.AppendUint(codec.AppendUint(c.BeginMessage(protocol.KindPrepare, id), c.log.GetClock()), uint64(max(deadline-c.Now, 0)>>protocol.TimeoutShift))
+	return c.appendTimeout(codec.AppendUint(c.BeginMessage(protocol.KindPrepare, id), c.log.GetClock()), deadline)
+}
+
+func (c *coordinator) appendTimeout(message []byte, deadline time.Duration) []byte {
+	return codec.AppendUint(message, uint64(max(deadline-c.Now, 0)>>protocol.TimeoutShift))
 }
 
 func (t *transaction) countVote(p *voter, v *protocol.Vote) {
@@ -204,11 +215,15 @@ func (t *transaction) abortVoter(p *voter, end attemptEnd) {
 	if p.state == voterPrepared {
 		event = locksReleased
 	}
+	switch {
 	// An abort that names the owner ends its advisory locks. A participant that has declined has done so itself.
-	if end == endAbort && p.state != voterFinished && event.endsAdvisoryLocks(t.purpose) && t.hasReadsOn(p.shard) {
+	case end == endAbort && p.state != voterFinished && event.endsAdvisoryLocks(t.purpose) && t.hasReadsOn(p.shard):
 		c.SendMessage(c.peers.GetLeader(p.shard), format.AppendOwner(c.BeginMessage(protocol.KindAbort, t.id), t.owner))
-	} else if p.state != voterIdle && p.state != voterFinished && p.state != voterDeferred {
-		c.SendMessage(c.peers.GetLeader(p.shard), c.BeginMessage(protocol.KindAbort, t.id))
+	case p.hasMember():
+		c.abortMember(c.peers.GetLeader(p.shard), p.getAddress())
+		p.memberGroup, p.memberIndex = 0, 0
+	case p.state != voterIdle && p.state != voterFinished && p.state != voterDeferred:
+		t.sendAbort(p)
 	}
 	t.setVoterState(p, voterIdle)
 }

@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"math"
 	"slices"
 	"strings"
 
@@ -12,15 +13,21 @@ import (
 
 // This file answers the questions of readers that take no locks: which undecided attempts could change their result.
 
-// WriterList is a set of prepared branches, and of own attempts, that a request waits for.
-type WriterList []protocol.AttemptID
+// WriterList is a set of prepared branches, members and own attempts that a request waits for.
+type WriterList []writer
+
+// writer has an address if it is a member, and otherwise an ID.
+type writer struct {
+	id      protocol.AttemptID
+	address protocol.MemberAddress
+}
 
 func (p *participant) listWriters(isSelected func(*branch) bool) (writers WriterList) {
 	for _, b := range p.branches.Select(func(b *branch) bool { return b.isPrepared() && isSelected(b) }) {
 		if mutation.IsActive("scan-ignores-blocks") && b.isBlock() {
 			continue
 		}
-		writers = append(writers, b.id)
+		writers = append(writers, writer{id: b.id})
 	}
 	return writers
 }
@@ -32,32 +39,54 @@ func (m *Manager) ListWritersUpTo(timestamp uint64) WriterList {
 	})
 	for _, t := range m.coordinator.transactions.Select(func(t *transaction) bool { return t.mayCommitBy(timestamp) }) {
 		if !mutation.IsActive("cut-ignores-intent") {
-			writers = append(writers, t.id)
+			writers = append(writers, writer{id: t.id})
 		}
 	}
-	return writers
+	return m.participant.appendMemberWriters(writers, timestamp, func(*lock.Entry) bool { return !mutation.IsActive("cut-ignores-members") })
 }
 
-// AppendRowWriters appends the writers of entry that may still commit at or below timestamp, and recalls the escrow blocks among them.
-func (m *Manager) AppendRowWriters(writers WriterList, entry *lock.Entry, timestamp uint64) WriterList {
-	for writer := range entry.ListWriters() {
-		if b, isBranch := writer.Handler.(*branch); isBranch && b.voteTimestamp <= timestamp && !mutation.IsActive("barrier-read-ignores-prepared-writer") {
-			writers = append(writers, b.id)
+// ListRowWriters returns the writers of entries that may still commit at or below timestamp, and recalls the escrow blocks
+// among them. Each entry must have a lock.Entry.BarrierReadCount.
+func (m *Manager) ListRowWriters(entries []*lock.Entry, timestamp uint64) (writers WriterList) {
+	for _, entry := range entries {
+		writers = appendRequestWriters(writers, entry, timestamp)
+	}
+	return m.participant.appendRowMembers(writers, entries, timestamp)
+}
+
+func appendRequestWriters(writers WriterList, entry *lock.Entry, timestamp uint64) WriterList {
+	for request := range entry.ListWriters() {
+		if b, isBranch := request.Handler.(*branch); isBranch && b.voteTimestamp <= timestamp && !mutation.IsActive("barrier-read-ignores-prepared-writer") {
+			writers = append(writers, writer{id: b.id})
 			b.recallBlock()
-		} else if own, isOwn := writer.Handler.(*transaction); isOwn && own.mayCommitBy(timestamp) && !mutation.IsActive("barrier-read-ignores-intent") {
-			writers = append(writers, own.id)
+		} else if own, isOwn := request.Handler.(*transaction); isOwn && own.mayCommitBy(timestamp) && !mutation.IsActive("barrier-read-ignores-intent") {
+			writers = append(writers, writer{id: own.id})
 		}
 	}
 	return writers
 }
 
-// ListPreparedWriters returns the prepared branches that write a key from startKey up to endKey, and recalls the escrow blocks among them.
+// ListPreparedWriters returns the prepared branches and members that write a key from startKey up to endKey, and recalls the escrow blocks among them.
 func (m *Manager) ListPreparedWriters(startKey, endKey string) WriterList {
 	writers := m.participant.listWriters(func(b *branch) bool { return b.findFirstWrite(startKey, endKey) < endKey })
-	for _, id := range writers {
-		m.participant.findBranch(id).recallBlock()
+	for _, w := range writers {
+		m.participant.findBranch(w.id).recallBlock()
 	}
-	return writers
+	return m.participant.appendMemberWriters(writers, math.MaxUint64, func(entry *lock.Entry) bool {
+		return entry.Key >= startKey && entry.Key < endKey && !mutation.IsActive("scan-ignores-members")
+	})
+}
+
+// inspectWriter returns the doubt of a branch or member, and the lowest key from startKey that it writes, or endKey if that is lower.
+func (p *participant) inspectWriter(w writer, startKey, endKey string) (doubt kv.RefusalReason, firstKey string) {
+	if w.address.Group == 0 {
+		if b := p.findBranch(w.id); b != nil {
+			return b.locks.GetDoubt(), b.findFirstWrite(startKey, endKey)
+		}
+	} else if g := p.findMember(w.address); g != nil {
+		return g.doubt, g.findFirstWrite(int(w.address.Index), startKey, endKey)
+	}
+	return kv.RefusalNone, endKey
 }
 
 // findFirstWrite returns the lowest key from startKey that the branch writes, or endKey if that is lower.
@@ -73,14 +102,14 @@ func (b *branch) findFirstWrite(startKey, endKey string) string {
 // ExcludeInDoubtWriters returns the end of the longest range from startKey in which none of writers is in doubt, up to
 // endKey. It removes the writers that have no key in that range. writers must be from ListPreparedWriters.
 func (m *Manager) ExcludeInDoubtWriters(writers *WriterList, startKey, endKey string) string {
-	for _, id := range *writers {
-		if b := m.participant.findBranch(id); b != nil && b.locks.GetDoubt() != kv.RefusalNone {
-			endKey = b.findFirstWrite(startKey, endKey)
+	for _, w := range *writers {
+		if doubt, firstKey := m.participant.inspectWriter(w, startKey, endKey); doubt != kv.RefusalNone {
+			endKey = firstKey
 		}
 	}
-	*writers = slices.DeleteFunc(*writers, func(id protocol.AttemptID) bool {
-		b := m.participant.findBranch(id)
-		return b == nil || b.findFirstWrite(startKey, endKey) == endKey
+	*writers = slices.DeleteFunc(*writers, func(w writer) bool {
+		_, firstKey := m.participant.inspectWriter(w, startKey, endKey)
+		return firstKey == endKey
 	})
 	return strings.Clone(endKey)
 }
@@ -88,17 +117,20 @@ func (m *Manager) ExcludeInDoubtWriters(writers *WriterList, startKey, endKey st
 // RemoveFinished shortens writers up to one that has not finished, and returns the refusal that this one causes if it is in doubt.
 func (m *Manager) RemoveFinished(writers *WriterList) kv.RefusalReason {
 	for ; len(*writers) > 0; *writers = (*writers)[1:] {
-		if b := m.participant.findBranch((*writers)[0]); b != nil {
+		if w := (*writers)[0]; w.address.Group != 0 {
+			if g := m.participant.findMember(w.address); g != nil {
+				return g.doubt
+			}
+		} else if b := m.participant.findBranch(w.id); b != nil {
 			return b.locks.GetDoubt()
-		}
-		if m.coordinator.findTransaction((*writers)[0]) != nil {
+		} else if m.coordinator.findTransaction(w.id) != nil {
 			break
 		}
 	}
 	return kv.RefusalNone
 }
 
-// AreAbortsDurable reports whether the abort of every prepared branch so far is applied.
+// AreAbortsDurable reports whether the abort of every prepared branch and member so far is applied.
 func (m *Manager) AreAbortsDurable() bool { return m.log.IsApplied(m.participant.lastAbortBatch) }
 
 // ResumeDecision continues an attempt that the DecisionGate has deferred. It does nothing if that has been aborted.

@@ -27,8 +27,11 @@ type Counters struct {
 	// DeferredPrepares counts the prepares that a participant deferred because they needed scarce units.
 	DeferredPrepares uint64 `json:"deferred_prepares"`
 	Prepares         uint64 `json:"prepares"`
-	Reads            uint64 `json:"reads"`
-	Batches          uint64 `json:"batches"`
+	// Members is the part of Prepares without a branch. DeclinedMembers counts the prepares that could have been one, and needed a branch.
+	Members         uint64 `json:"members"`
+	DeclinedMembers uint64 `json:"declined_members"`
+	Reads           uint64 `json:"reads"`
+	Batches         uint64 `json:"batches"`
 	// BarrierReads counts the barriers that read rows of this shard, each for one or more reads.
 	BarrierReads uint64 `json:"barrier_reads"`
 	// DeferredDecisions counts the times that a barrier made a decision wait.

@@ -50,6 +50,10 @@ func (j *Joiner) appendRecord(buffer []byte) []byte {
 		return j.appendIntent(buffer, code)
 	case code&^parameterMask == codeDecision:
 		return j.appendDecision(buffer, code)
+	case code&^parameterMask == codeGroup:
+		return j.appendGroup(buffer, code)
+	case code == codeGroupCommits:
+		return j.appendGroupCommits(buffer)
 	case code == codePutRow:
 		buffer = j.appendKey(append(buffer, byte(RecordPutRow)))
 		return codec.AppendBytes(buffer, j.readSpan())

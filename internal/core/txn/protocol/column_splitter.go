@@ -78,6 +78,17 @@ func (s *Splitter) splitRecord(r *codec.Reader) (isAdded bool) {
 		default:
 			return s.splitDecision(index, body)
 		}
+	case RecordGroup:
+		index, body := readMinimalUint(r), readMinimalBytes(r)
+		return s.splitGroup(index, body)
+	case RecordGroupCommits:
+		if index, body := readMinimalUint(r), readMinimalBytes(r); !r.HasFailed() {
+			s.splitGroupCommits(index, body)
+			return true
+		}
+	case RecordGroupProgress:
+		r.ReadUint()
+		r.ReadUint()
 	case RecordDeleteRow:
 		r.ReadBytes()
 	case RecordHoldClock:

@@ -33,6 +33,8 @@ const (
 	codeCommit
 	// codePutRow has a key and a span.
 	codePutRow
+	// codeGroupCommits has a record index, and a length-prefixed body in ColumnCodes.
+	codeGroupCommits
 
 	// The codes from codeCounterRow on have a parameter in these bits.
 	parameterMask = 0x1f
@@ -42,6 +44,7 @@ const (
 	codePrepare  = 2 << 5
 	codeIntent   = 3 << 5
 	codeDecision = 4 << 5
+	codeGroup    = 5 << 5
 )
 
 // Each flag says that a field is omitted, because it has the predicted value.
@@ -56,6 +59,8 @@ const (
 	flagSameBranchHeader
 	// flagRepeatedTimestamp says that the outcome of a decision starts with its timestamp, as that of an escrow block often does.
 	flagRepeatedTimestamp = flagSameBranchHeader
+	// flagShortKeys says that no key of a group is above maxShortKeyBytes. The total length of its keys then replaces their number.
+	flagShortKeys = flagSameBranchHeader
 )
 
 // Each element of a branch request starts with one of these codes. A step has its index in the bits of stepIndexMask,
@@ -98,8 +103,8 @@ type recordRecoveryEpoch struct {
 
 // batchRecoveryEpoch predicts fields from the earlier records of a batch. Its slices share the input, except for the longKeys of a Joiner.
 type batchRecoveryEpoch struct {
-	prepare, intent, decision recordRecoveryEpoch
-	// voteTimestamp belongs to prepares and intents, and commitTimestamp to commits and decisions.
+	prepare, intent, decision, group recordRecoveryEpoch
+	// voteTimestamp belongs to prepares, groups and intents, and commitTimestamp to commits and decisions.
 	voteTimestamp, commitTimestamp uint64
 	longKeys                       [keyClassCount][]byte
 	// keyPrefix and keySuffix surround the transaction ID in the last key that contained it.

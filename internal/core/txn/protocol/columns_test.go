@@ -56,7 +56,7 @@ func encodeMixedRecords() []byte {
 	}
 	records = codec.AppendBytes(append(AppendRecord(records, RecordValue, 3, make([]byte, 50)), byte(RecordDeleteRow)), "cart/1")
 	records = codec.AppendBytes(codec.AppendBytes(append(records, byte(RecordPutRow)), "order/{a long key}"), make([]byte, 130))
-	return AppendTimeRecord(records, RecordMinIDTime, 77)
+	return AppendTimeRecord(appendGroupRecords(records), RecordMinIDTime, 77)
 }
 
 func requireColumnRoundTrip(t *testing.T, splitter *Splitter, joiner *Joiner, records []byte) Columns {

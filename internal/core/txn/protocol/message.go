@@ -12,7 +12,7 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-// The messages between shards. All but ping, pong, vote and those of feeds start with an AttemptID. Any of them may be
+// The messages between shards. All but ping, pong, the votes, KindGroupAborts and those of feeds start with an AttemptID. Any of them may be
 // lost, duplicated or delayed without harm to safety.
 const (
 	// KindPing has the sender's time.
@@ -50,6 +50,15 @@ const (
 	// KindFeedExpiryAcknowledge repeats both, once the receiver has durably stopped to record that feed.
 	KindFeedExpiry
 	KindFeedExpiryAcknowledge
+	// KindMemberPrepares has the coordinator's clock, and the first prepares of attempts that may become members.
+	KindMemberPrepares
+	// KindGroupVote has a GroupVote that is durable. KindGroupQuery repeats it, and so asks for the results of its members.
+	KindGroupVote
+	KindGroupQuery
+	// KindGroupCommits has the ID of a delivery, a base timestamp, and a list of MemberCommit that is durable in the coordinator's group.
+	KindGroupCommits
+	// KindGroupAborts has a list of groups, each with the members that can never commit.
+	KindGroupAborts
 	// KindDeliveryEnd is never sent. In the inbox, it follows the decisions of one delivery.
 	KindDeliveryEnd
 )
@@ -203,6 +212,8 @@ var messageNames = map[wire.Kind]string{
 	KindAbort: "abort", KindAcknowledge: "acknowledge", KindQuery: "query", KindWound: "wound", KindInquiry: "inquiry", KindAnnouncement: "announcement",
 	KindOffer: "offer", KindEarlyCommit: "early-commit", KindAnnouncementRequest: "announcement-request", KindAnnouncementEnd: "announcement-end",
 	KindFeedExpiry: "feed-expiry", KindFeedExpiryAcknowledge: "feed-expiry-acknowledge",
+	// The messages of members have the names of those that they replace, so that a test which selects one selects both.
+	KindMemberPrepares: "prepare", KindGroupVote: "vote", KindGroupQuery: "vote", KindGroupCommits: "decision", KindGroupAborts: "abort",
 }
 
 // GetMessageName names a message between shards, for traces and scripted tests.

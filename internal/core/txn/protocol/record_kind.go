@@ -56,6 +56,12 @@ const (
 	RecordRecoveryEpochStart RecordKind = 30
 	// RecordHoldClock has a leader's reading of the hold clock, in milliseconds.
 	RecordHoldClock RecordKind = 31
+	// RecordGroup has a RecordIndex and a GroupRecord. RecordGroupProgress has that index and the MemberMask of its finished members.
+	RecordGroup         RecordKind = 32
+	RecordGroupProgress RecordKind = 33
+	// RecordGroupCommits has a RecordIndex, and a body with a base timestamp and, for each participant, its shard and a
+	// length-prefixed list of MemberCommit.
+	RecordGroupCommits RecordKind = 34
 )
 
 // Component is the part of a shard's replicated state that applies a record.
@@ -105,6 +111,9 @@ var recordDescriptors = [0x80]RecordDescriptor{
 	RecordHighestCutoff:      {"highest-cutoff", ComponentLog, format.FeatureRetentionCutoff, true},
 	RecordRecoveryEpochStart: {"recovery-epoch-start", ComponentLog, format.FeatureRecoveryEpochs, true},
 	RecordHoldClock:          {"hold-clock", ComponentHoldClock, format.FeatureHoldClock, true},
+	RecordGroup:              {"group", ComponentLog, format.FeatureGroups, true},
+	RecordGroupProgress:      {"group-progress", ComponentLog, format.FeatureGroups, true},
+	RecordGroupCommits:       {"group-commits", ComponentLog, format.FeatureGroups, true},
 }
 
 // GetDescriptor returns the kind's row of the table, which is zero for an unknown kind. The caller must not change it.

@@ -1,0 +1,56 @@
+package commit
+
+import (
+	"slices"
+
+	"github.com/puckett-rail/puckett/internal/base/mutation"
+	"github.com/puckett-rail/puckett/internal/core/lock"
+	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
+)
+
+// A reader waits for single members, or one blocked member would delay the readers of the other rows in its group. It ignores
+// the open groups: their votes are not sent, and will be above the clock.
+
+// appendMemberWriters appends the undecided members with a vote up to timestamp, and a reservation whose entry isSelected.
+func (p *participant) appendMemberWriters(writers WriterList, timestamp uint64, isSelected func(*lock.Entry) bool) WriterList {
+	for _, g := range p.groups.Select(func(g *memberGroup) bool { return g.timestamp <= timestamp }) {
+		for index, reservations := range g.listUndecided() {
+			if slices.ContainsFunc(reservations, func(r lock.Reservation) bool { return isSelected(r.GetEntry()) }) {
+				writers = append(writers, writer{address: protocol.MemberAddress{Group: g.timestamp, Index: uint8(index)}})
+			}
+		}
+	}
+	return writers
+}
+
+// appendRowMembers appends the members that write one of entries, and may still commit at or below timestamp.
+func (p *participant) appendRowMembers(writers WriterList, entries []*lock.Entry, timestamp uint64) WriterList {
+	isReserved := map[*lock.Entry]bool{}
+	for _, entry := range entries {
+		if entry.HasReservations() && !mutation.IsActive("barrier-read-ignores-members") {
+			isReserved[entry] = true
+		}
+	}
+	if len(isReserved) == 0 {
+		return writers
+	}
+	return p.appendMemberWriters(writers, timestamp, func(entry *lock.Entry) bool { return entry.BarrierReadCount > 0 && isReserved[entry] })
+}
+
+// findMember returns the group of an undecided member, or nil.
+func (p *participant) findMember(address protocol.MemberAddress) *memberGroup {
+	if g := p.findGroup(address.Group); g != nil && g.undecided.Contains(int(address.Index)) {
+		return g
+	}
+	return nil
+}
+
+// findFirstWrite returns the lowest key from startKey that the member at index writes, or endKey if that is lower.
+func (g *memberGroup) findFirstWrite(index int, startKey, endKey string) string {
+	for _, reservation := range g.getReservations(index) {
+		if key := reservation.GetEntry().Key; key >= startKey {
+			endKey = min(endKey, key)
+		}
+	}
+	return endKey
+}

@@ -1,0 +1,78 @@
+package protocol
+
+import (
+	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// The body of a RecordGroup has the attempt ID of its first member, its timestamp, the length-prefixed keys of all steps behind
+// their total length, and the members. Each member is the difference of its attempt's sequence, and for each step its
+// kv.OperationKind and its arguments. lastStepFlag marks the kind of its last step.
+const lastStepFlag = 0x80
+
+// GroupBuilder encodes the body of a RecordGroup. The zero value has no members.
+type GroupBuilder struct {
+	firstID       AttemptID
+	lastSequence  uint64
+	keys, members []byte
+}
+
+// AddMember adds an attempt with at least one step. All attempts of a group have one origin.
+func (b *GroupBuilder) AddMember(id AttemptID, steps []MemberStep) {
+	if len(b.members) == 0 {
+		b.firstID, b.lastSequence = id, id.Sequence
+	}
+	b.members, b.lastSequence = codec.AppendInt(b.members, int64(id.Sequence-b.lastSequence)), id.Sequence
+	for index := range steps {
+		step, tag := &steps[index], byte(kv.OperationAdd)
+		if index == len(steps)-1 {
+			tag |= lastStepFlag
+		}
+		b.keys, b.members = codec.AppendBytes(b.keys, step.Key), codec.AppendInt(append(b.members, tag), step.Delta)
+	}
+}
+
+// FinishRecord appends the body, and removes all members from the builder.
+func (b *GroupBuilder) FinishRecord(buffer []byte, timestamp uint64) []byte {
+	buffer = append(codec.AppendBytes(codec.AppendUint(b.firstID.AppendTo(buffer), timestamp), b.keys), b.members...)
+	b.keys, b.members = b.keys[:0], b.members[:0]
+	return buffer
+}
+
+// GroupRecord is the decoded body of a RecordGroup.
+type GroupRecord struct {
+	Origin, Timestamp uint64
+	Members           []LoggedMember
+}
+
+// LoggedMember is one member of a GroupRecord.
+type LoggedMember struct {
+	Sequence uint64
+	Steps    []MemberStep
+}
+
+// ReadFrom decodes the result of GroupBuilder.FinishRecord, whose memory it retains.
+func (g *GroupRecord) ReadFrom(r *codec.Reader) {
+	id := ReadAttemptID(r)
+	*g = GroupRecord{Origin: id.Origin, Timestamp: r.ReadUint()}
+	keys := codec.NewReader(r.ReadBytes())
+	for r.HasMore() {
+		id.Sequence += uint64(r.ReadInt())
+		member := LoggedMember{Sequence: id.Sequence}
+		for tag := byte(0); tag&lastStepFlag == 0 && !r.HasFailed(); {
+			if tag = r.ReadUint8(); kv.OperationKind(tag&^lastStepFlag) != kv.OperationAdd {
+				r.Fail()
+			}
+			member.Steps = append(member.Steps, MemberStep{Key: keys.ReadString(), Delta: r.ReadInt()})
+		}
+		g.Members = append(g.Members, member)
+	}
+	if keys.Finish() != nil || len(g.Members) == 0 || len(g.Members) > MaxMemberCount {
+		r.Fail()
+	}
+}
+
+// AppendGroupProgress appends a RecordGroupProgress.
+func AppendGroupProgress(buffer []byte, index RecordIndex, finished MemberMask) []byte {
+	return codec.AppendUint(codec.AppendUint(append(buffer, byte(RecordGroupProgress)), uint64(index)), uint64(finished))
+}
