@@ -15,10 +15,11 @@ import (
 type (
 	// ReadResult holds the Rows of a Read in the order of its keys, its Timestamp and its AttemptCount.
 	ReadResult = session.ReadResult
-	// ScanRequest selects up to Limit rows (default 1,000) with Prefix and a key above StartAfter.
+	// ScanRequest selects up to Limit rows (default 1,000) with Prefix and a key above StartAfter and below EndBefore.
+	// IsReverse returns the highest keys first, and does not swap those bounds.
 	ScanRequest = session.ScanRequest
-	// ScanPage holds Entries in key order, and the NextStartAfter that continues the scan, which is
-	// empty on the last page.
+	// ScanPage holds Entries in the order of the scan. request.ContinueAfter(page.GetLastKey()) returns the next request, and
+	// false after the last page. That key is in NextStartAfter, or for a reverse scan in NextEndBefore.
 	ScanPage = session.ScanPage
 )
 

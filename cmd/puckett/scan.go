@@ -29,7 +29,9 @@ func newScanCommand() *cobra.Command {
 		})
 	command.Flags().IntVar(&limit, "limit", 100, "highest number of rows, or 0 for all")
 	command.Flags().StringVar(&request.StartAfter, "start-after", "", "list only keys above this one")
-	allowEmptyValues(command, "start-after")
+	command.Flags().StringVar(&request.EndBefore, "end-before", "", "list only keys below this one")
+	command.Flags().BoolVar(&request.IsReverse, "reverse", false, "list the highest keys first")
+	allowEmptyValues(command, "start-after", "end-before")
 	addSnapshotFlag(command)
 	return command
 }
@@ -49,12 +51,16 @@ func scanRows(command *cobra.Command, c client.Reader, request client.ScanReques
 		if err == nil {
 			_, err = lines.WriteTo(output)
 		}
-		if err != nil || page.NextStartAfter == "" {
+		var hasMore bool
+		if request, hasMore = request.ContinueAfter(page.GetLastKey()); err != nil || !hasMore {
 			return err
 		}
-		request.StartAfter = page.NextStartAfter
 		if rowCount += len(page.Entries); rowCount == limit {
-			fmt.Fprintf(command.ErrOrStderr(), "Stopped at --limit %d. Continue with --start-after %s\n", limit, quoteIfNeeded(request.StartAfter))
+			flagName := "--start-after"
+			if request.IsReverse {
+				flagName = "--end-before"
+			}
+			fmt.Fprintf(command.ErrOrStderr(), "Stopped at --limit %d. Continue with %s %s\n", limit, flagName, quoteIfNeeded(page.GetLastKey()))
 			return nil
 		}
 	}

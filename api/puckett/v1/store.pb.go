@@ -2607,12 +2607,17 @@ func (x *Bounds) GetTimestamp() uint64 {
 type ScanRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Prefix string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	// The next_page_token of the previous page. It is valid only with the same prefix, snapshot and cluster.
+	// The next_page_token of the previous page. It is valid only with the same prefix, direction, snapshot and cluster.
 	PageToken string `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	// The highest number of rows: 1,000 by default, and at most 10,000.
 	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	// As in ReadRequest.
-	Snapshot      string `protobuf:"bytes,4,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Snapshot string `protobuf:"bytes,4,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// The exclusive lower and upper bound of the keys, in either direction. An empty one does not apply.
+	StartAfter string `protobuf:"bytes,5,opt,name=start_after,json=startAfter,proto3" json:"start_after,omitempty"`
+	EndBefore  string `protobuf:"bytes,6,opt,name=end_before,json=endBefore,proto3" json:"end_before,omitempty"`
+	// Returns the highest keys first.
+	Reverse       bool `protobuf:"varint,7,opt,name=reverse,proto3" json:"reverse,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2675,9 +2680,30 @@ func (x *ScanRequest) GetSnapshot() string {
 	return ""
 }
 
+func (x *ScanRequest) GetStartAfter() string {
+	if x != nil {
+		return x.StartAfter
+	}
+	return ""
+}
+
+func (x *ScanRequest) GetEndBefore() string {
+	if x != nil {
+		return x.EndBefore
+	}
+	return ""
+}
+
+func (x *ScanRequest) GetReverse() bool {
+	if x != nil {
+		return x.Reverse
+	}
+	return false
+}
+
 type ScanResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// In ascending key order. A page can be short or empty before the end.
+	// In the byte order of their keys. A page can be short or empty before the end.
 	Rows []*Row `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
 	// Empty on the last page.
 	NextPageToken string `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
@@ -5081,13 +5107,18 @@ const file_puckett_v1_store_proto_rawDesc = "" +
 	"\ttimestamp\x18\x05 \x01(\x04R\ttimestampB\t\n" +
 	"\a_lowestB\n" +
 	"\n" +
-	"\b_highest\"v\n" +
+	"\b_highest\"\xd0\x01\n" +
 	"\vScanRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x02 \x01(\tR\tpageToken\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1a\n" +
-	"\bsnapshot\x18\x04 \x01(\tR\bsnapshot\"[\n" +
+	"\bsnapshot\x18\x04 \x01(\tR\bsnapshot\x12\x1f\n" +
+	"\vstart_after\x18\x05 \x01(\tR\n" +
+	"startAfter\x12\x1d\n" +
+	"\n" +
+	"end_before\x18\x06 \x01(\tR\tendBefore\x12\x18\n" +
+	"\areverse\x18\a \x01(\bR\areverse\"[\n" +
 	"\fScanResponse\x12#\n" +
 	"\x04rows\x18\x01 \x03(\v2\x0f.puckett.v1.RowR\x04rows\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x15\n" +

@@ -23,6 +23,8 @@ type Range struct {
 	StartKey, EndKey string
 	// The page ends at RowLimit rows, or with the row that takes its keys and values to ByteLimit.
 	RowLimit, ByteLimit int
+	// IsReverse makes the page descend from EndKey.
+	IsReverse bool
 }
 
 // Page has all rows from the start of a Range up to NextKey, in ascending order. The work for one
@@ -30,6 +32,7 @@ type Range struct {
 type Page struct {
 	Rows []Row
 	// NextKey is above StartKey and starts the next page. It is empty if the range has no more rows.
+	// A reverse page has all rows from NextKey up to the range's end, in descending order, and NextKey is the EndKey of the next.
 	NextKey string
 }
 

@@ -112,10 +112,13 @@ func readKeys(r *codec.Reader, keys []string) []string {
 }
 
 // ScanRequest returns up to Limit StoredRows with Prefix from StartKey, in key order, and NextKey.
-// A page may be shorter than Limit, or empty.
+// A page may be shorter than Limit, or empty. The order and NextKey are those of rowstore.Page.
 type ScanRequest struct {
 	Prefix, StartKey string
-	Limit            int
+	// EndKey is exclusive, or empty for none.
+	EndKey    string
+	Limit     int
+	IsReverse bool
 }
 
 // GetMethod implements Body.
@@ -124,5 +127,7 @@ func (*ScanRequest) GetMethod() Method { return MethodScan }
 func (q *ScanRequest) codeFields(c *coder) {
 	c.codeString(&q.Prefix)
 	c.codeString(&q.StartKey)
+	c.codeString(&q.EndKey)
+	c.codeFlags(&q.IsReverse)
 	codeBounded(c, &q.Limit, math.MaxInt32)
 }

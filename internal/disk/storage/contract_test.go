@@ -123,17 +123,23 @@ func (r *contractRun) writeRows(count int) {
 }
 
 func (r *contractRun) checkScan(scanner rowstore.Scanner, model modelState, startKey, endKey string) {
-	var expected, actual []string
+	var expected []string
 	for _, key := range slices.Sorted(maps.Keys(model.rows)) {
 		if key >= startKey && key < endKey {
 			expected = append(expected, key+"="+model.rows[key])
 		}
 	}
-	for _, row := range scanRows(r.t, r.subject.getStore(), scanner, startKey, endKey, 1+len(expected)/(1+r.random.IntN(5))) {
-		actual = append(actual, row.Key+"="+string(row.Value))
-	}
-	if !slices.Equal(actual, expected) {
-		r.t.Fatalf("rows from %q to %q are %q, expected %q", startKey, endKey, actual, expected)
+	store, rowLimit := r.subject.getStore(), 1+len(expected)/(1+r.random.IntN(5))
+	for direction, rows := range map[string][]rowstore.Row{
+		"forward": scanRows(r.t, store, scanner, startKey, endKey, rowLimit), "reverse": scanRowsInReverse(r.t, store, scanner, startKey, endKey, rowLimit),
+	} {
+		var actual []string
+		for _, row := range rows {
+			actual = append(actual, row.Key+"="+string(row.Value))
+		}
+		if !slices.Equal(actual, expected) {
+			r.t.Fatalf("%s rows from %q to %q are %q, expected %q", direction, startKey, endKey, actual, expected)
+		}
 	}
 }
 

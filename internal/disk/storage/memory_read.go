@@ -82,9 +82,15 @@ func (v memoryView) BeginScan(selection rowstore.Range, onDone func(rowstore.Pag
 		selection.RowLimit = min(selection.RowLimit, limit)
 	}
 	builder := pageBuilder{selection: selection}
-	v.rows.AscendRange(memoryRow{key: selection.StartKey}, memoryRow{key: selection.EndKey}, func(row memoryRow) bool {
-		return builder.addRow(row.key, row.value)
-	})
+	if selection.IsReverse {
+		v.rows.DescendLessOrEqual(memoryRow{key: selection.EndKey}, func(row memoryRow) bool {
+			return row.key == selection.EndKey || row.key >= selection.StartKey && builder.addRow(row.key, row.value)
+		})
+	} else {
+		v.rows.AscendRange(memoryRow{key: selection.StartKey}, memoryRow{key: selection.EndKey}, func(row memoryRow) bool {
+			return builder.addRow(row.key, row.value)
+		})
+	}
 	v.store.beginRead(func() { onDone(builder.page) })
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -37,7 +38,9 @@ type pageBuilder struct {
 // addRow returns false, and ends the page before key, if the page is full.
 func (b *pageBuilder) addRow(key string, value []byte) bool {
 	if len(b.page.Rows) >= b.selection.RowLimit || b.keys.Len()+len(b.values) >= b.selection.ByteLimit {
-		b.page.NextKey = strings.Clone(key)
+		if b.page.NextKey = strings.Clone(key); b.selection.IsReverse {
+			b.page.NextKey += "\x00"
+		}
 		return false
 	}
 	if len(b.page.Rows) == sampledRowCount {
@@ -66,40 +69,54 @@ type pageReader struct {
 	// buffered is complete below bufferedEndKey.
 	buffered       sharedRecords
 	bufferedEndKey string
+	// A reverse page reads descending instead, which is complete from bufferedStartKey.
+	descending       sortedRecords
+	bufferedStartKey string
 	// table, unless it is nil, has the records that readPage copies to buffered.
 	table *sstable.Reader
 	// tombstoneCount is the number of deletions that copyRecord copied.
 	tombstoneCount int
 
 	// Pebble passes deleted keys inside one call, and compares each with the limit of that call.
-	// countKey ends the call by lowering that limit, after lastKey.
+	// countKey ends the call by moving that limit, after lastKey.
 	limit    []byte
 	keyCount int
 	lastKey  string
 }
 
 func newPageReader(selection rowstore.Range) *pageReader {
-	return &pageReader{pageBuilder: pageBuilder{selection: selection}, bufferedEndKey: selection.EndKey, limit: []byte(rowstore.KeyLimit)}
+	r := &pageReader{pageBuilder: pageBuilder{selection: selection}, bufferedStartKey: selection.StartKey, bufferedEndKey: selection.EndKey, limit: []byte(rowstore.KeyLimit)}
+	if selection.IsReverse {
+		r.limit = []byte{0}
+	}
+	return r
 }
 
 func (r *pageReader) getIteratorOptions() *pebble.IterOptions {
-	lowerBound := max(r.selection.StartKey, minKey)
+	lowerBound := max(r.bufferedStartKey, minKey)
 	return &pebble.IterOptions{LowerBound: []byte(lowerBound), UpperBound: []byte(max(lowerBound, r.bufferedEndKey)), SkipPoint: r.countKey}
 }
 
 // countKey never skips a key.
 func (r *pageReader) countKey(key []byte) bool {
 	if r.keyCount++; r.keyCount == maxPageKeyCount {
-		r.lastKey = string(key)
-		clear(r.limit)
+		if r.lastKey = string(key); r.selection.IsReverse {
+			r.limit[0] = math.MaxUint8
+		} else {
+			clear(r.limit)
+		}
 	}
 	return false
 }
 
 // copyBufferedRecords copies as much of the write buffers as the page can need.
-func (r *pageReader) copyBufferedRecords(buffered *recordIterator) {
+func (r *pageReader) copyBufferedRecords(buffers ...sortedRecords) {
+	if r.selection.IsReverse {
+		visitRecordsInReverse(buffers, r.selection.EndKey, r.copyLowerRecord)
+		return
+	}
 	r.buffered.buffers = make([]sortedRecords, 1)
-	for ; buffered.isValid(); buffered.advanceKey() {
+	for buffered := newRecordIterator(r.selection.StartKey, buffers...); buffered.isValid(); buffered.advanceKey() {
 		if value, isDeleted := buffered.getValue(); !r.copyRecord(buffered.getKey(), value, isDeleted) {
 			break
 		}
@@ -112,7 +129,7 @@ func (r *pageReader) copyRecord(key string, value []byte, isDeleted bool) bool {
 	if key >= r.selection.EndKey {
 		return false
 	}
-	if len(copied.offsets)-r.tombstoneCount >= r.selection.RowLimit || len(copied.records) >= r.selection.ByteLimit || r.tombstoneCount >= maxCopiedTombstoneCount {
+	if r.hasCopiedEnough(copied) {
 		r.bufferedEndKey = strings.Clone(key)
 		return false
 	}
@@ -122,8 +139,15 @@ func (r *pageReader) copyRecord(key string, value []byte, isDeleted bool) bool {
 	return true
 }
 
+func (r *pageReader) hasCopiedEnough(copied *sortedRecords) bool {
+	return len(copied.offsets)-r.tombstoneCount >= r.selection.RowLimit || len(copied.records) >= r.selection.ByteLimit || r.tombstoneCount >= maxCopiedTombstoneCount
+}
+
 // readPage closes stored, which has the options of getIteratorOptions.
 func (r *pageReader) readPage(stored *pebble.Iterator) (rowstore.Page, error) {
+	if r.selection.IsReverse {
+		return r.readReversePage(stored)
+	}
 	if r.table != nil {
 		r.buffered.buffers = make([]sortedRecords, 1)
 		if err := visitTableRecords(r.table, r.selection.StartKey, r.copyRecord); err != nil {
@@ -148,6 +172,9 @@ func (r *pageReader) readPage(stored *pebble.Iterator) (rowstore.Page, error) {
 
 // getVisitedRange returns the bounds of a completed page that has visited a key.
 func (r *pageReader) getVisitedRange() (startKey, endKey string) {
+	if r.selection.IsReverse {
+		return max(r.selection.StartKey, minKey, r.page.NextKey), r.selection.EndKey
+	}
 	return max(r.selection.StartKey, minKey), cmp.Or(r.page.NextKey, r.selection.EndKey)
 }
 
@@ -155,7 +182,7 @@ func (r *pageReader) getVisitedRange() (startKey, endKey string) {
 func (s *DiskStore) BeginScan(selection rowstore.Range, onDone func(rowstore.Page)) {
 	s.drainWrites()
 	reader := newPageReader(selection)
-	reader.copyBufferedRecords(newRecordIterator(selection.StartKey, s.active.getSortedRecords(), s.immutable.getSortedRecords()))
+	reader.copyBufferedRecords(s.active.getSortedRecords(), s.immutable.getSortedRecords())
 	stored, err := s.database.NewIter(reader.getIteratorOptions())
 	s.requireSuccess("open iterator", err)
 	s.submitPage(reader, stored, func(page rowstore.Page) {

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -163,6 +164,20 @@ func scanRows(tb testing.TB, store rowstore.Store, scanner rowstore.Scanner, sta
 			tb.Fatalf("page from %q has %d rows and the next key %q, expected at most %d and a higher key", startKey, len(page.Rows), page.NextKey, rowLimit)
 		}
 		if rows, startKey = append(rows, page.Rows...), page.NextKey; startKey == "" {
+			return rows
+		}
+	}
+}
+
+// scanRowsInReverse is scanRows with reverse pages. It returns the rows in ascending order too.
+func scanRowsInReverse(tb testing.TB, store rowstore.Store, scanner rowstore.Scanner, startKey, endKey string, rowLimit int) (rows []rowstore.Row) {
+	for {
+		page := readPage(tb, store, scanner, rowstore.Range{StartKey: startKey, EndKey: endKey, RowLimit: rowLimit, ByteLimit: 100 * rowLimit, IsReverse: true})
+		if len(page.Rows) > rowLimit || page.NextKey != "" && page.NextKey >= endKey {
+			tb.Fatalf("page below %q has %d rows and the next key %q, expected at most %d and a lower key", endKey, len(page.Rows), page.NextKey, rowLimit)
+		}
+		if rows, endKey = append(rows, page.Rows...), page.NextKey; endKey == "" {
+			slices.Reverse(rows)
 			return rows
 		}
 	}

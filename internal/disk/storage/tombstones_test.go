@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
@@ -59,5 +60,32 @@ func TestScansThatPassBufferedTombstonesMakeACheckpointDue(t *testing.T) {
 	}
 	if !store.NeedsCheckpoint() {
 		t.Errorf("NeedsCheckpoint is false after scans passed %d deleted keys", maxSkippedBufferedKeyCount)
+	}
+}
+
+func TestReversePageAmongDeletedRowsVisitsABoundedNumberOfKeys(t *testing.T) {
+	subject := newSubjectWithDeletedRows(t)
+	store := subject.store
+	// These have an older deletion in the tables, which a reverse iterator meets first.
+	var expectedKeys []string
+	for _, location := range []string{"write buffer", "tables", "two tables"} {
+		page := readPage(t, store, store, rowstore.Range{EndKey: getTestKey(deletedRowCount), RowLimit: 10, ByteLimit: 1 << 20, IsReverse: true})
+		if page.NextKey < getTestKey(deletedRowCount-maxPageKeyCount) {
+			t.Errorf("deletions in the %s: first page is %+v, expected a next key among the last %d", location, page, maxPageKeyCount)
+		}
+		var keys []string
+		for _, row := range scanRowsInReverse(t, store, store, "", getTestKey(deletedRowCount), 10) {
+			keys = append(keys, row.Key)
+		}
+		if !slices.Equal(keys, expectedKeys) {
+			t.Errorf("deletions in the %s: keys are %q, expected %q", location, keys, expectedKeys)
+		}
+		if location == "tables" {
+			for _, index := range []int{0, deletedRowCount - maxPageKeyCount - 1, deletedRowCount - maxPageKeyCount, deletedRowCount - maxPageKeyCount/2} {
+				store.Put(getTestKey(index), []byte("again"))
+				expectedKeys = append(expectedKeys, getTestKey(index))
+			}
+		}
+		writeCheckpoint(subject, 2)
 	}
 }

@@ -13,9 +13,10 @@ import (
 func checkViewRows(t *testing.T, store *DiskStore, view rowstore.View, keyCount int, expected []rowstore.Row) {
 	t.Helper()
 	for _, rowLimit := range []int{97, 100_000} {
-		actual := scanRows(t, store, view, "", rowstore.KeyLimit, rowLimit)
-		if !slices.EqualFunc(actual, expected, func(a, b rowstore.Row) bool { return a.Key == b.Key && bytes.Equal(a.Value, b.Value) }) {
-			t.Fatalf("the %d rows of a scan with rowLimit %d differ from the %d expected ones", len(actual), rowLimit, len(expected))
+		for _, actual := range [][]rowstore.Row{scanRows(t, store, view, "", rowstore.KeyLimit, rowLimit), scanRowsInReverse(t, store, view, "", rowstore.KeyLimit, rowLimit)} {
+			if !slices.EqualFunc(actual, expected, func(a, b rowstore.Row) bool { return a.Key == b.Key && bytes.Equal(a.Value, b.Value) }) {
+				t.Fatalf("the %d rows of a scan with rowLimit %d differ from the %d expected ones", len(actual), rowLimit, len(expected))
+			}
 		}
 	}
 	expectedValues := map[string][]byte{}

@@ -15,6 +15,7 @@ type scanIdentity struct {
 	prefix    string
 	// snapshotID is empty for a scan of the current rows.
 	snapshotID string
+	isReverse  bool
 }
 
 // encodePageToken returns the token that continues the scan after lastKey, which begins with the
@@ -24,7 +25,7 @@ func (s scanIdentity) encodePageToken(lastKey string) string {
 		return ""
 	}
 	token := codec.AppendBytes(codec.AppendFixed(nil, s.clusterID), s.prefix)
-	token = codec.AppendBytes(token, s.snapshotID)
+	token = codec.AppendFlags(codec.AppendBytes(token, s.snapshotID), s.isReverse)
 	return base64.RawURLEncoding.EncodeToString(codec.AppendBytes(token, strings.TrimPrefix(lastKey, s.prefix)))
 }
 
@@ -35,8 +36,9 @@ func (s scanIdentity) decodePageToken(token string) (lastKey string, err error) 
 	}
 	data, err := base64.RawURLEncoding.DecodeString(token)
 	r := codec.NewReader(data)
-	clusterID, prefix, snapshotID, suffix := r.ReadFixed(), r.ReadString(), r.ReadString(), r.ReadString()
-	switch {
+	clusterID, prefix, snapshotID, isReverse := r.ReadFixed(), r.ReadString(), r.ReadString(), false
+	r.ReadFlags(&isReverse)
+	switch suffix := r.ReadString(); {
 	case err != nil || r.Finish() != nil:
 		return "", fmt.Errorf("%w: page_token is malformed, expected the next_page_token of the previous page", kv.ErrInvalid)
 	case clusterID != s.clusterID:
@@ -45,6 +47,9 @@ func (s scanIdentity) decodePageToken(token string) (lastKey string, err error) 
 		return "", fmt.Errorf("%w: page_token belongs to a scan of the prefix %.40q, but prefix is %.40q", kv.ErrInvalid, prefix, s.prefix)
 	case snapshotID != s.snapshotID:
 		return "", fmt.Errorf("%w: page_token belongs to a scan with the snapshot %.40q, but snapshot is %.40q", kv.ErrInvalid, snapshotID, s.snapshotID)
+	case isReverse != s.isReverse:
+		return "", fmt.Errorf("%w: page_token belongs to a scan with reverse = %t, but reverse is %t", kv.ErrInvalid, isReverse, s.isReverse)
+	default:
+		return prefix + suffix, nil
 	}
-	return prefix + suffix, nil
 }

@@ -53,18 +53,20 @@ func serveScan(ctx context.Context, store *client.Client, request *puckettv1.Sca
 	if err != nil {
 		return nil, err
 	}
-	scan := scanIdentity{clusterID: store.GetClusterID(), prefix: request.Prefix, snapshotID: request.Snapshot}
-	startAfter, err := scan.decodePageToken(request.PageToken)
+	scan := scanIdentity{clusterID: store.GetClusterID(), prefix: request.Prefix, snapshotID: request.Snapshot, isReverse: request.Reverse}
+	lastKey, err := scan.decodePageToken(request.PageToken)
 	if err != nil {
 		return nil, err
 	}
-	page, err := reader.Scan(ctx, client.ScanRequest{Prefix: request.Prefix, StartAfter: startAfter, Limit: int(request.Limit)})
+	selection := client.ScanRequest{Prefix: request.Prefix, StartAfter: request.StartAfter, EndBefore: request.EndBefore, IsReverse: request.Reverse, Limit: int(request.Limit)}
+	selection, _ = selection.ContinueAfter(lastKey)
+	page, err := reader.Scan(ctx, selection)
 	response := &puckettv1.ScanResponse{Rows: make([]*puckettv1.Row, len(page.Entries))}
 	for index := range page.Entries {
 		response.Rows[index] = encodeRow(page.Entries[index].Key, &page.Entries[index].Row)
 	}
-	response.Rows, startAfter = truncatePage(response.Rows, page.NextStartAfter, (*puckettv1.Row).GetKey)
-	response.NextPageToken = scan.encodePageToken(startAfter)
+	response.Rows, lastKey = truncatePage(response.Rows, page.GetLastKey(), (*puckettv1.Row).GetKey)
+	response.NextPageToken = scan.encodePageToken(lastKey)
 	return response, err
 }
 

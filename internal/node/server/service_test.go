@@ -50,6 +50,11 @@ func testOperationsAndReads(t *testing.T, config *clusterfile.Config) {
 	e.expectCall("GetBounds", `{"keys":["r/zero","r/text"]}`, 200, `"lowest":"0","highest":"0"`, `{"key":"r/text","may_be_missing":true`)
 	pageToken := extractField(t, e.expectCall("Scan", `{"prefix":"r/","limit":4}`, 200, `"r/binary"`, `"r/text"`), "next_page_token")
 	e.expectCall("Scan", `{"prefix":"r/","page_token":`+pageToken+`}`, 200, `{"rows":[{"key":"r/zero"`, `"next_page_token":""`)
+	const descending = `{"prefix":"r/","start_after":"r/binary","end_before":"r/zero","reverse":true,"limit":2`
+	reverseToken := extractField(t, e.expectCall("Scan", descending+`}`, 200, `{"rows":[{"key":"r/text"`, `"r/empty"`), "next_page_token")
+	e.expectCall("Scan", descending+`,"page_token":`+reverseToken+`}`, 200, `{"rows":[{"key":"r/created"`, `}}],"next_page_token":""`)
+	e.expectCall("Scan", `{"prefix":"r/","page_token":`+reverseToken+`}`, 400, "reverse = true")
+	e.expectCall("Scan", `{"start_after":"b","end_before":"a","reverse":true}`, 400, "lower bound")
 	for operation, expectedReason := range map[string]string{
 		`{"add":{"key":"r/zero","delta":-1}}`:                      "below_minimum",
 		`{"add":{"key":"r/created","delta":3}}`:                    "above_maximum",

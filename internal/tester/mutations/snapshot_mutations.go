@@ -1,5 +1,7 @@
 package main
 
+var scanRangeDetector = newTestDetector("range scenarios", scenarioPackage, "-test.run", "TestRangeScan")
+
 var snapshotMutations = []definition{
 	{name: "lagging-replica-has-lost-the-cut", promise: 1, detectors: []*detector{scenarioDetector, simulatorDetector}},
 	{name: "snapshot-key-read-ignores-preserved-row", promise: 1, detectors: []*detector{simulatorDetector}},
@@ -9,5 +11,7 @@ var snapshotMutations = []definition{
 	{name: "follower-reports-no-expired-snapshot", promise: 1, detectors: []*detector{scenarioDetector, simulatorDetector}},
 	{name: "moved-cut-keeps-its-timestamp", promise: 1, detectors: []*detector{scenarioDetector, simulatorDetector}},
 	{name: "snapshot-omits-active-holds", promise: 2, detectors: []*detector{simulatorDetector}},
+	{name: "reverse-snapshot-scan-reads-current-rows", promise: 2, detectors: []*detector{scanRangeDetector}},
+	{name: "reverse-scan-skips-in-doubt-rows", promise: 1, detectors: []*detector{scanRangeDetector}},
 	{name: "snapshot-page-exceeds-its-prefix", promise: 1, detectors: []*detector{simulatorDetector}},
 }

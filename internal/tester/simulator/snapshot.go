@@ -46,11 +46,12 @@ func (c *Client) AuditSnapshot(prefix string, keys ...string) *Call {
 
 func (a *auditCall) scanRows(request session.ScanRequest, entries []kv.Entry, done func([]kv.Entry)) {
 	a.client.session.Scan(a.options, request, func(page session.ScanPage, err error) {
-		switch request.StartAfter, entries = page.NextStartAfter, append(entries, page.Entries...); {
+		next, hasMore := request.ContinueAfter(page.GetLastKey())
+		switch entries = append(entries, page.Entries...); {
 		case err != nil:
 			a.closeSnapshot(err)
-		case request.StartAfter != "":
-			a.scanRows(request, entries, done)
+		case hasMore:
+			a.scanRows(next, entries, done)
 		default:
 			done(entries)
 		}
@@ -59,10 +60,20 @@ func (a *auditCall) scanRows(request session.ScanRequest, entries []kv.Entry, do
 
 func (a *auditCall) scanPrefix(allEntries []kv.Entry) {
 	a.entries = allEntries
-	a.scanRows(session.ScanRequest{Prefix: a.prefix, Limit: 2}, nil, func(entries []kv.Entry) {
-		expected := slices.DeleteFunc(slices.Clone(allEntries), func(entry kv.Entry) bool { return !strings.HasPrefix(entry.Key, a.prefix) })
+	// The number of rows varies the direction and the bound without a random draw.
+	request := session.ScanRequest{Prefix: a.prefix, Limit: 2, IsReverse: len(allEntries)%2 == 1}
+	if len(allEntries)%3 == 1 {
+		request.EndBefore = a.prefix + "2"
+	}
+	a.scanRows(request, nil, func(entries []kv.Entry) {
+		expected := slices.DeleteFunc(slices.Clone(allEntries), func(entry kv.Entry) bool {
+			return !strings.HasPrefix(entry.Key, a.prefix) || request.EndBefore != "" && entry.Key >= request.EndBefore
+		})
+		if request.IsReverse {
+			slices.Reverse(expected)
+		}
 		if !slices.EqualFunc(entries, expected, func(a, b kv.Entry) bool { return reflect.DeepEqual(a, b) }) {
-			a.client.scenario.Fail(fmt.Errorf("the snapshot's rows with prefix %q are %v, expected %v", a.prefix, entries, expected))
+			a.client.scenario.Fail(fmt.Errorf("the snapshot's rows for %+v are %v, expected %v", request, entries, expected))
 		}
 		a.client.session.Read(a.options, a.keys, a.compareRead)
 	})

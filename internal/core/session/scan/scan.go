@@ -24,17 +24,34 @@ const DefaultLimit = 1000
 type Request struct {
 	// Prefix may be empty. If it contains a complete {tag}, only one shard is read.
 	Prefix string
-	// StartAfter is an exclusive lower bound: empty, or the NextStartAfter of the previous page.
-	StartAfter string
+	// StartAfter and EndBefore are the exclusive lower and upper bound of the keys, in either direction. An empty one does not apply.
+	StartAfter, EndBefore string
+	// IsReverse returns the highest keys first.
+	IsReverse bool
 	// Limit is the maximum number of rows, up to kv.MaxScanRowCount. A page may have fewer.
 	Limit int
 }
 
-// Page is one page of rows in ascending byte order of their keys.
+// Page is one page of rows in byte order of their keys, which is descending for a reverse scan.
 type Page struct {
 	Entries []kv.Entry
-	// NextStartAfter continues the scan. It is empty on the last page.
-	NextStartAfter string
+	// NextStartAfter continues a forward scan, and NextEndBefore a reverse one. Both are empty on the last page.
+	NextStartAfter, NextEndBefore string
+}
+
+// GetLastKey returns the one of NextStartAfter and NextEndBefore that is set.
+func (p Page) GetLastKey() string { return p.NextStartAfter + p.NextEndBefore }
+
+// ContinueAfter returns the request for the rows that follow lastKey in its direction. If lastKey is empty, it returns r and false.
+func (r Request) ContinueAfter(lastKey string) (next Request, hasMore bool) {
+	switch {
+	case lastKey == "":
+	case r.IsReverse:
+		r.EndBefore = min(lastKey, cmp.Or(r.EndBefore, lastKey))
+	default:
+		r.StartAfter = max(lastKey, r.StartAfter)
+	}
+	return r, lastKey != ""
 }
 
 // Callback receives the result of Scan or ScanShard.
@@ -45,10 +62,13 @@ func (r Request) Validate() error {
 	if r.Limit < 0 || r.Limit > kv.MaxScanRowCount {
 		return fmt.Errorf("%w: limit is %d, expected 0 to %d", kv.ErrInvalid, r.Limit, kv.MaxScanRowCount)
 	}
-	for _, text := range []string{r.Prefix, r.StartAfter} {
+	for _, text := range []string{r.Prefix, r.StartAfter, r.EndBefore} {
 		if len(text) > kv.MaxKeyBytes || !utf8.ValidString(text) {
-			return fmt.Errorf("%w: prefix or start key %.40q must be UTF-8 of at most %d bytes", kv.ErrInvalid, text, kv.MaxKeyBytes)
+			return fmt.Errorf("%w: prefix or bound %.40q must be UTF-8 of at most %d bytes", kv.ErrInvalid, text, kv.MaxKeyBytes)
 		}
+	}
+	if r.IsReverse && r.EndBefore != "" && r.StartAfter > r.EndBefore {
+		return fmt.Errorf("%w: start_after %.40q is above end_before %.40q; start_after is the lower bound in a reverse scan too", kv.ErrInvalid, r.StartAfter, r.EndBefore)
 	}
 	return nil
 }
@@ -76,10 +96,10 @@ type scanCall struct {
 	entries           []kv.Entry
 	// needsSort is false while entries has the rows of one shard.
 	needsSort bool
-	// lastCompleteKey is the lowest last key of the shards that have more rows, or empty. Rows above
-	// it cannot be returned, because such a shard may have rows below them.
+	// lastCompleteKey is the earliest last key of the shards that have more rows, or empty. Rows after
+	// it cannot be returned, because such a shard may have rows before them.
 	lastCompleteKey string
-	// refusedKey is the lowest key from which a shard has refused to continue after an empty page, with the error refusal.
+	// refusedKey is the earliest NextKey from which a shard has refused to continue after an empty page, with the error refusal.
 	refusedKey string
 	refusal    error
 	done       Callback
@@ -104,27 +124,34 @@ func (s *Scanner) scanShards(options exchange.Options, firstShard keyspace.Shard
 	// Keys hash evenly, so twice the mean row count per shard, plus 8, nearly always fills the page.
 	shardLimit := min(call.limit, 2*call.limit/shardCount+8)
 	call.scanner, call.scope = s, s.router.NewScope(options)
-	call.page, call.snapshotTimestamp = wire.ScanRequest{Prefix: request.Prefix, Limit: shardLimit}, exchange.GetSnapshotTimestamp(options)
+	call.page = wire.ScanRequest{Prefix: request.Prefix, StartKey: request.StartAfter + "\x00", EndKey: request.EndBefore, Limit: shardLimit, IsReverse: request.IsReverse}
+	call.snapshotTimestamp = exchange.GetSnapshotTimestamp(options)
 	for offset := range keyspace.ShardID(shardCount) {
-		call.requestPage(firstShard+offset, request.StartAfter+"\x00", call)
+		call.requestPage(firstShard+offset, call.page, call)
 	}
 }
 
-func (c *scanCall) requestPage(shard keyspace.ShardID, startKey string, handler exchange.Handler) {
-	if c.page.StartKey = startKey; c.snapshotTimestamp != 0 && !mutation.IsActive("snapshot-scan-reads-current-rows") {
-		request := &wire.CutScanRequest{CutTimestamp: c.snapshotTimestamp, Page: c.page}
+func (c *scanCall) requestPage(shard keyspace.ShardID, page wire.ScanRequest, handler exchange.Handler) {
+	if c.snapshotTimestamp != 0 && !mutation.IsActive("snapshot-scan-reads-current-rows") {
+		request := &wire.CutScanRequest{CutTimestamp: c.snapshotTimestamp, Page: page}
 		c.scanner.snapshots.CallSnapshot(c.scope, shard, request, func(response *wire.Response) { handler.HandleResponse(int(shard), response, false) })
 		return
 	}
-	c.scanner.router.StartExchange(exchange.Spec{Scope: c.scope, Shard: shard, GroupIndex: int32(shard), Handler: handler}, &wire.Request{Body: &c.page})
+	c.scanner.router.StartExchange(exchange.Spec{Scope: c.scope, Shard: shard, GroupIndex: int32(shard), Handler: handler}, &wire.Request{Body: &page})
 }
 
-// continueShard follows an empty page. shard has no rows below startKey, so its refusal does not affect those of other shards.
-func (c *scanCall) continueShard(shard keyspace.ShardID, startKey string) {
-	c.requestPage(shard, startKey, exchange.HandlerFunc(func(_ int, response *wire.Response, _ bool) {
+// continueShard follows an empty page. shard has no rows before nextKey, so its refusal does not affect those of other shards.
+func (c *scanCall) continueShard(shard keyspace.ShardID, nextKey string) {
+	page := c.page
+	if page.IsReverse {
+		page.EndKey = nextKey
+	} else {
+		page.StartKey = nextKey
+	}
+	c.requestPage(shard, page, exchange.HandlerFunc(func(_ int, response *wire.Response, _ bool) {
 		if response.Code == wire.CodeRefused {
-			if c.refusal == nil || startKey < c.refusedKey {
-				c.refusedKey, c.refusal = startKey, exchange.GetError(response)
+			if c.refusal == nil || c.compareKeys(nextKey, c.refusedKey) < 0 {
+				c.refusedKey, c.refusal = nextKey, exchange.GetError(response)
 			}
 			response = &wire.Response{}
 		}
@@ -159,9 +186,24 @@ func (c *scanCall) HandleResponse(shard int, response *wire.Response, _ bool) {
 	}
 }
 
-// limitPage lowers lastCompleteKey to lastKey.
+// compareKeys orders keys in the direction of the scan.
+func (c *scanCall) compareKeys(a, b string) int {
+	if c.page.IsReverse {
+		return strings.Compare(b, a)
+	}
+	return strings.Compare(a, b)
+}
+
+func (c *scanCall) buildPage(entries []kv.Entry, lastKey string) Page {
+	if c.page.IsReverse {
+		return Page{Entries: entries, NextEndBefore: lastKey}
+	}
+	return Page{Entries: entries, NextStartAfter: lastKey}
+}
+
+// limitPage moves lastCompleteKey back to lastKey.
 func (c *scanCall) limitPage(lastKey string) {
-	if c.lastCompleteKey == "" || lastKey < c.lastCompleteKey {
+	if c.lastCompleteKey == "" || c.compareKeys(lastKey, c.lastCompleteKey) < 0 {
 		c.lastCompleteKey = lastKey
 	}
 }
@@ -181,11 +223,11 @@ func (c *scanCall) decodeRows(rows []wire.StoredRow) {
 
 func (c *scanCall) mergePage() (Page, error) {
 	if c.needsSort {
-		slices.SortFunc(c.entries, func(a, b kv.Entry) int { return strings.Compare(a.Key, b.Key) })
+		slices.SortFunc(c.entries, func(a, b kv.Entry) int { return c.compareKeys(a.Key, b.Key) })
 	}
 	if c.refusal != nil {
 		c.entries = slices.DeleteFunc(c.entries, func(entry kv.Entry) bool {
-			return entry.Key >= c.refusedKey && !mutation.IsActive("merged-page-passes-in-doubt-row")
+			return (entry.Key < c.refusedKey) == c.page.IsReverse && !mutation.IsActive("merged-page-passes-in-doubt-row")
 		})
 		if len(c.entries) == 0 {
 			return Page{}, c.refusal
@@ -196,11 +238,11 @@ func (c *scanCall) mergePage() (Page, error) {
 	for index := range c.entries {
 		entry := &c.entries[index]
 		byteCount += len(entry.Row.Value)
-		if index == c.limit || byteCount > kv.MaxReadBytes || c.lastCompleteKey != "" && entry.Key > c.lastCompleteKey {
-			return Page{Entries: c.entries[:index], NextStartAfter: c.entries[index-1].Key}, nil
+		if index == c.limit || byteCount > kv.MaxReadBytes || c.lastCompleteKey != "" && c.compareKeys(entry.Key, c.lastCompleteKey) > 0 {
+			return c.buildPage(c.entries[:index], c.entries[index-1].Key), nil
 		}
 	}
-	return Page{Entries: c.entries, NextStartAfter: c.lastCompleteKey}, nil
+	return c.buildPage(c.entries, c.lastCompleteKey), nil
 }
 
 // HoldPage has active holds in the order of their IDs.

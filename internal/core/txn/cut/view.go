@@ -2,6 +2,7 @@ package cut
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sort"
 	"strings"
@@ -119,6 +120,9 @@ func (v *cutView) findPreserved(key string) int {
 
 // rewindPage turns a page of the store's view into a page at the cut's timestamp, without system keys.
 func (v *cutView) rewindPage(selection rowstore.Range, page rowstore.Page) rowstore.Page {
+	if selection.IsReverse {
+		return v.rewindReversePage(selection, page)
+	}
 	endIndex := v.findPreserved(cmp.Or(page.NextKey, selection.EndKey))
 	if mutation.IsActive("snapshot-page-exceeds-its-prefix") {
 		endIndex = v.findPreserved(cmp.Or(page.NextKey, keyspace.SystemPrefix))
@@ -152,6 +156,28 @@ func (v *cutView) rewindPage(selection rowstore.Range, page rowstore.Page) rowst
 		}
 	}
 	return result
+}
+
+// rewindReversePage is rewindPage for a reverse page, which only a reader's cut has. It rewinds the rows in ascending order.
+func (v *cutView) rewindReversePage(selection rowstore.Range, page rowstore.Page) rowstore.Page {
+	startKey := cmp.Or(page.NextKey, selection.StartKey)
+	// Only the highest of the preserved rows can be in the page.
+	if index := v.findPreserved(selection.EndKey) - selection.RowLimit; index > 0 && v.preserved[index].Key > startKey {
+		startKey, page.NextKey = v.preserved[index].Key, v.preserved[index].Key
+	}
+	rows := slices.DeleteFunc(page.Rows, func(row rowstore.Row) bool { return row.Key < startKey })
+	if slices.Reverse(rows); !mutation.IsActive("reverse-snapshot-scan-reads-current-rows") {
+		rows = v.rewindPage(rowstore.Range{StartKey: startKey, EndKey: selection.EndKey, RowLimit: math.MaxInt, ByteLimit: math.MaxInt / 2}, rowstore.Page{Rows: rows}).Rows
+	}
+	slices.Reverse(rows)
+	byteCount := 0
+	for index, row := range rows {
+		if index == selection.RowLimit || byteCount >= 2*selection.ByteLimit {
+			return rowstore.Page{Rows: rows[:index], NextKey: rows[index-1].Key}
+		}
+		byteCount += len(row.Key) + len(row.Value)
+	}
+	return rowstore.Page{Rows: rows, NextKey: page.NextKey}
 }
 
 // HandleViewRequest answers a page or a read of keys, in any role.

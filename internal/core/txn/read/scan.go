@@ -59,9 +59,12 @@ func getPrefixEnd(prefix string) string { return min(prefix+"\xff", keyspace.Hol
 
 // SelectClientRows returns the range of a request's page, which shares no memory with the request.
 func SelectClientRows(request *wire.ScanRequest) rowstore.Range {
+	startKey, endKey := max(request.Prefix, request.StartKey), getPrefixEnd(request.Prefix)
+	if request.EndKey != "" {
+		endKey = min(endKey, request.EndKey)
+	}
 	return rowstore.Range{
-		StartKey: strings.Clone(max(request.Prefix, request.StartKey)), EndKey: getPrefixEnd(request.Prefix),
-		RowLimit: request.Limit, ByteLimit: env.MaxPageBytes,
+		StartKey: strings.Clone(startKey), EndKey: strings.Clone(endKey), RowLimit: request.Limit, ByteLimit: env.MaxPageBytes, IsReverse: request.IsReverse,
 	}
 }
 
@@ -87,7 +90,8 @@ func (s *Scanner) AdvancePages() {
 			page.doubt, page.selection.EndKey = refusal, s.manager.ExcludeInDoubtWriters(&page.writers, page.selection.StartKey, page.selection.EndKey)
 		}
 		switch {
-		case page.doubt != kv.RefusalNone && page.selection.EndKey == page.selection.StartKey:
+		// The rows below the writer would be the last ones of a reverse scan.
+		case page.doubt != kv.RefusalNone && (page.selection.EndKey == page.selection.StartKey || page.selection.IsReverse && !mutation.IsActive("reverse-scan-skips-in-doubt-rows")):
 			s.refusePage(page, page.doubt)
 		case len(page.writers) == 0:
 			s.log.RunAfterBatch(page.replyTo, func() { s.confirmedPages = append(s.confirmedPages, page) })

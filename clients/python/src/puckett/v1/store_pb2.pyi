@@ -447,16 +447,22 @@ class Bounds(_message.Message):
     def __init__(self, key: _Optional[str] = ..., lowest: _Optional[int] = ..., highest: _Optional[int] = ..., may_be_missing: bool = ..., timestamp: _Optional[int] = ...) -> None: ...
 
 class ScanRequest(_message.Message):
-    __slots__ = ("prefix", "page_token", "limit", "snapshot")
+    __slots__ = ("prefix", "page_token", "limit", "snapshot", "start_after", "end_before", "reverse")
     PREFIX_FIELD_NUMBER: _ClassVar[int]
     PAGE_TOKEN_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
     SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
+    START_AFTER_FIELD_NUMBER: _ClassVar[int]
+    END_BEFORE_FIELD_NUMBER: _ClassVar[int]
+    REVERSE_FIELD_NUMBER: _ClassVar[int]
     prefix: str
     page_token: str
     limit: int
     snapshot: str
-    def __init__(self, prefix: _Optional[str] = ..., page_token: _Optional[str] = ..., limit: _Optional[int] = ..., snapshot: _Optional[str] = ...) -> None: ...
+    start_after: str
+    end_before: str
+    reverse: bool
+    def __init__(self, prefix: _Optional[str] = ..., page_token: _Optional[str] = ..., limit: _Optional[int] = ..., snapshot: _Optional[str] = ..., start_after: _Optional[str] = ..., end_before: _Optional[str] = ..., reverse: bool = ...) -> None: ...
 
 class ScanResponse(_message.Message):
     __slots__ = ("rows", "next_page_token")
