@@ -2,6 +2,8 @@ package rail
 
 import (
 	"context"
+	"math/bits"
+	"strings"
 	"sync/atomic"
 
 	"github.com/puckett-rail/puckett/kv"
@@ -53,8 +55,12 @@ func SumRowTotals(entries []kv.Entry) (seatCount, money int64) {
 
 // getHoldTotals returns the seats and money that an active hold has taken from the rows.
 func getHoldTotals(hold *kv.ActiveHold) (seatCount, money int64) {
-	for _, addition := range hold.Reversal {
-		rowSeatCount, rowMoney := GetRowTotals(addition.Key, kv.Row{Kind: kv.RowCounter, Counter: addition.Number})
+	for _, operation := range hold.Reversal {
+		if operation.Kind == kv.OperationReleaseBits && strings.HasPrefix(operation.Key, CoachPrefix) {
+			released := operation.GetBits()
+			seatCount += int64(len(released.GetUnits()) * bits.OnesCount64(released.Mask))
+		}
+		rowSeatCount, rowMoney := GetRowTotals(operation.Key, kv.Row{Kind: kv.RowCounter, Counter: operation.Number})
 		seatCount, money = seatCount+rowSeatCount, money+rowMoney
 	}
 	return seatCount, money

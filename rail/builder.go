@@ -35,6 +35,28 @@ func (b *Builder) FormatStockKey(train, row int) string {
 	return b.takeAppendedString(appendStockKey(b.buffer, train, row))
 }
 
+// FormatCoachKey is the function FormatCoachKey without an allocation.
+func (b *Builder) FormatCoachKey(train, departure, coach int) string {
+	return b.takeAppendedString(appendNumberedKey(appendDeparturePrefix(b.buffer, CoachPrefix, train, departure), "", coach))
+}
+
+// AppendCoachKeys appends the keys of the first coachCount coaches of a departure to keys.
+func (b *Builder) AppendCoachKeys(keys []string, train, departure, coachCount int) []string {
+	prefix := b.takeAppendedString(appendDeparturePrefix(b.buffer, CoachPrefix, train, departure))
+	for coach := range coachCount {
+		keys = append(keys, b.takeAppendedString(appendNumberedKey(b.buffer, prefix, coach)))
+	}
+	return keys
+}
+
+// FormatFareKey is the function FormatFareKey without an allocation.
+func (b *Builder) FormatFareKey(train, departure, tier int) string {
+	return b.takeAppendedString(appendNumberedKey(appendDeparturePrefix(b.buffer, FarePrefix, train, departure), "", tier))
+}
+
+// FormatCartKey is the function FormatCartKey without an allocation.
+func (b *Builder) FormatCartKey(holdID string) string { return b.formatTaggedKey(CartPrefix, holdID) }
+
 // FormatWalletKey is the function FormatWalletKey without an allocation.
 func (b *Builder) FormatWalletKey(wallet int) string {
 	return b.takeAppendedString(appendNumberedKey(b.buffer, WalletPrefix, wallet))
@@ -61,8 +83,12 @@ func (b *Builder) addLegs(legs []Leg, sign int64) {
 }
 
 func (b *Builder) addRoute(order *Order, sign int64) {
-	if order.RouteKey != "" {
+	switch {
+	case order.RouteKey == "":
+	case len(order.Legs) > 0:
 		b.addOperations(kv.Add(order.RouteKey, sign*order.Legs[0].SeatCount))
+	default:
+		b.addOperations(kv.Add(order.RouteKey, sign*int64(order.SeatLegs[0].SeatCount)))
 	}
 }
 
@@ -71,25 +97,33 @@ func (b *Builder) getOperations(start int) []kv.Operation {
 	return b.operations[start:len(b.operations):len(b.operations)]
 }
 
-// BuildPurchase decrements each leg's stock, debits the wallet, stores the order padded to
+// BuildPurchase takes the seats of each leg, debits the wallet, stores the order padded to
 // orderBytes, and adds to the route counter. The order needs no absence check, because
 // transactionID commits at most once.
 func (b *Builder) BuildPurchase(transactionID string, order *Order, orderBytes int) []kv.Operation {
 	start := len(b.operations)
 	b.addLegs(order.Legs, -1)
+	b.addClaims(order.SeatLegs)
 	b.addPayment(transactionID, order, orderBytes)
 	return b.getOperations(start)
 }
 
 // BuildHold decrements each leg's stock until timeout.
 func (b *Builder) BuildHold(legs []Leg, timeout time.Duration) []kv.Operation {
+	return b.BuildOrderHold(&Order{Legs: legs}, timeout)
+}
+
+// BuildOrderHold takes the seats of all legs of order until timeout. The transaction ends with extraOperations.
+func (b *Builder) BuildOrderHold(order *Order, timeout time.Duration, extraOperations ...kv.Operation) []kv.Operation {
 	start := len(b.operations)
-	b.addLegs(legs, -1)
+	b.addLegs(order.Legs, -1)
+	b.addClaims(order.SeatLegs)
 	b.addOperations(kv.Hold(timeout))
+	b.addOperations(extraOperations...)
 	return b.getOperations(start)
 }
 
-// BuildConfirmation confirms a hold on the legs of order, with the rest of a purchase.
+// BuildConfirmation confirms a hold on the legs of an assigned order, with the rest of a purchase.
 func (b *Builder) BuildConfirmation(transactionID, holdID string, order *Order, orderBytes int) []kv.Operation {
 	start := len(b.operations)
 	b.addOperations(kv.ConfirmHold(holdID))
@@ -111,14 +145,15 @@ func (b *Builder) addPayment(transactionID string, order *Order, orderBytes int)
 	b.addRoute(order, 1)
 }
 
-// BuildRefund cancels an order: it returns the seats, and the amount less refundedAmount, which
+// BuildRefund cancels an assigned order: it returns the seats, and the amount less refundedAmount, which
 // partial refunds have already returned. A second cancellation is rejected with kv.FailureRowExists.
 func (b *Builder) BuildRefund(orderID string, order *Order, refundedAmount int64) []kv.Operation {
 	start := len(b.operations)
-	cancellationKey, seatCount := b.formatTaggedKey(CancellationPrefix, orderID), order.GetSeatCount()
+	cancellationKey, seatCount := b.formatTaggedKey(CancellationPrefix, orderID), order.GetInventoryCount()
 	b.addOperations(kv.CheckAbsent(cancellationKey), kv.PutCounter(cancellationKey, seatCount, seatCount, seatCount))
 	b.BuildPartialRefund(orderID, order, order.Amount-refundedAmount)
 	b.addLegs(order.Legs, 1)
+	b.addReleases(order.SeatLegs)
 	b.addRoute(order, -1)
 	return b.getOperations(start)
 }

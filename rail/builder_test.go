@@ -95,6 +95,7 @@ func TestInvalidOrders(t *testing.T) {
 
 func FuzzParseOrder(f *testing.F) {
 	f.Add([]byte("w/7 4500 - s/1/2 2   "))
+	f.Add([]byte("w/7 4500 r/1 c/{1}/0/3 10,2,5,2,7,8 f/{1}/0/0 0"))
 	f.Fuzz(func(t *testing.T, value []byte) {
 		order, err := ParseOrder(value)
 		if err != nil {

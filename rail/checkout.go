@@ -15,16 +15,17 @@ import (
 var ErrHoldNotFound = errors.New("hold not found")
 
 // Hold takes the seats of order for timeout, and stores the order as the cart of holdID, which is its
-// transaction ID. It is rejected with kv.FailureBelowMinimum and the row's key if a leg is sold out.
+// transaction ID. It is rejected with kv.FailureBelowMinimum and the row's key if a leg is sold out, and with
+// kv.FailureNoCandidate if a SeatLeg is. Order.Assign with the outcome's Selections gives the seats and the price.
 func (s Service) Hold(ctx context.Context, holdID string, order Order, timeout time.Duration) (kv.Outcome, error) {
 	if err := order.Validate(); err != nil {
 		return kv.Outcome{}, err
 	}
 	cart := kv.Put(FormatCartKey(holdID), appendOrder(nil, &order, 0))
-	return s.Client.Commit(ctx, holdID, append(new(Builder).BuildHold(order.Legs, timeout), cart)...)
+	return s.Client.Commit(ctx, holdID, new(Builder).BuildOrderHold(&order, timeout, cart)...)
 }
 
-// GetCart returns the order that Hold stored, whether or not the hold has ended, or ErrHoldNotFound.
+// GetCart returns the order that Hold stored, with its seats and fares assigned, whether or not the hold has ended, or ErrHoldNotFound.
 func (s Service) GetCart(ctx context.Context, holdID string) (Order, error) {
 	if err := kv.ValidateTransactionID(holdID); err != nil {
 		return Order{}, err
@@ -36,7 +37,11 @@ func (s Service) GetCart(ctx context.Context, holdID string) (Order, error) {
 	case !result.Rows[0].Exists():
 		return Order{}, cmp.Or(kv.ValidateUnusedTransactionID(holdID), fmt.Errorf("%w: %q", ErrHoldNotFound, holdID))
 	}
-	return ParseOrder(result.Rows[0].Value)
+	order, err := ParseOrder(result.Rows[0].Value)
+	if err != nil {
+		return Order{}, err
+	}
+	return s.assignOrder(ctx, holdID, order)
 }
 
 // Confirm buys the cart of a hold, and stores it with transactionID as its order ID. It is rejected with

@@ -1,21 +1,23 @@
 // Package rail implements ticketing on top of package client: purchases, holds, refunds, top-ups,
 // transfers, restocking and availability.
 //
-// Stock rows, wallets and route totals are counters. An order is an immutable bytes row on the
+// Stock rows, fares, wallets and route totals are counters, and a coach is a row of bits. An order is an immutable bytes row on the
 // shard of its transaction ID. Two sums change only through TopUp and Restock:
 //
 //	money = wallet balances + order amounts - refund counters
-//	seats = stock rows + seats of active holds + order seats - cancellation counters
+//	seats = stock rows + fares + clear bits of coaches + inventory of active holds and orders - cancellation counters
 package rail
 
 import "strconv"
 
-// The key prefixes. Any text without whitespace may follow the first three, as in "w/alice".
+// The key prefixes. Any text without whitespace may follow the first five, as in "w/alice".
 // They are short because every purchase logs and replicates its keys.
 const (
 	StockPrefix  = "s/"
 	WalletPrefix = "w/"
 	RoutePrefix  = "r/"
+	CoachPrefix  = "c/"
+	FarePrefix   = "f/"
 	// OrderPrefix starts the key of an encoded Order.
 	OrderPrefix = "order/"
 	// CartPrefix starts the key of the encoded Order of a hold. It counts in neither sum.
@@ -28,6 +30,16 @@ const (
 
 // FormatStockKey returns the key of a train's seat-inventory row.
 func FormatStockKey(train, row int) string { return string(appendStockKey(nil, train, row)) }
+
+// FormatCoachKey returns the key of a coach, "c/{TRAIN}/DEPARTURE/COACH".
+func FormatCoachKey(train, departure, coach int) string {
+	return new(Builder).FormatCoachKey(train, departure, coach)
+}
+
+// FormatFareKey returns the key of a fare, "f/{TRAIN}/DEPARTURE/TIER".
+func FormatFareKey(train, departure, tier int) string {
+	return new(Builder).FormatFareKey(train, departure, tier)
+}
 
 // FormatWalletKey returns the key of a wallet's balance in cents.
 func FormatWalletKey(wallet int) string { return WalletPrefix + strconv.Itoa(wallet) }
@@ -57,6 +69,11 @@ func appendNumberedKey(buffer []byte, prefix string, number int) []byte {
 
 func appendStockKey(buffer []byte, train, row int) []byte {
 	return appendNumberedKey(appendNumberedKey(buffer, StockPrefix, train), "/", row)
+}
+
+// appendDeparturePrefix appends "PREFIX{TRAIN}/DEPARTURE/".
+func appendDeparturePrefix(buffer []byte, prefix string, train, departure int) []byte {
+	return append(appendNumberedKey(appendNumberedKey(append(buffer, prefix...), "{", train), "}/", departure), '/')
 }
 
 func appendTaggedKey(buffer []byte, prefix, tag string) []byte {

@@ -33,7 +33,9 @@ type Order struct {
 	Amount int64
 	// RouteKey names the counter that receives the first leg's SeatCount. It may be empty.
 	RouteKey string
+	// An order has Legs, SeatLegs or both. Legs come first.
 	Legs     []Leg
+	SeatLegs []SeatLeg
 }
 
 // Validate returns an error that wraps kv.ErrInvalid unless the order can be purchased.
@@ -49,7 +51,12 @@ func (o *Order) Validate() error {
 	if err := validateKey(o.WalletKey, WalletPrefix); err != nil {
 		return err
 	}
-	return validateLegs(o.Legs)
+	if len(o.Legs) > 0 || len(o.SeatLegs) == 0 {
+		if err := validateLegs(o.Legs); err != nil {
+			return err
+		}
+	}
+	return o.validateSeatLegs()
 }
 
 // GetSeatCount returns the seats of all legs.
@@ -57,15 +64,29 @@ func (o *Order) GetSeatCount() (seatCount int64) {
 	for _, leg := range o.Legs {
 		seatCount += leg.SeatCount
 	}
+	for index := range o.SeatLegs {
+		seatCount += int64(o.SeatLegs[index].SeatCount)
+	}
 	return seatCount
+}
+
+// GetInventoryCount is GetSeatCount, except that an assigned seat counts once for each segment and once for its fare.
+func (o *Order) GetInventoryCount() int64 {
+	count := o.GetSeatCount()
+	for index := range o.SeatLegs {
+		count += o.SeatLegs[index].getInventoryCount() - int64(o.SeatLegs[index].SeatCount)
+	}
+	return count
 }
 
 // GetRowTotals returns what a row contributes to the sums of seats and money. A row that is not
 // part of this package's model contributes nothing.
 func GetRowTotals(key string, row kv.Row) (seatCount, money int64) {
 	switch {
-	case strings.HasPrefix(key, StockPrefix):
+	case strings.HasPrefix(key, StockPrefix), strings.HasPrefix(key, FarePrefix):
 		return row.Counter, 0
+	case strings.HasPrefix(key, CoachPrefix):
+		return countClearBits(row.Value), 0
 	case strings.HasPrefix(key, WalletPrefix):
 		return 0, row.Counter
 	case strings.HasPrefix(key, CancellationPrefix):
@@ -74,7 +95,7 @@ func GetRowTotals(key string, row kv.Row) (seatCount, money int64) {
 		return 0, -row.Counter
 	case strings.HasPrefix(key, OrderPrefix):
 		if order, err := ParseOrder(row.Value); err == nil {
-			return order.GetSeatCount(), order.Amount
+			return order.GetInventoryCount(), order.Amount
 		}
 	}
 	return 0, 0
@@ -118,7 +139,7 @@ func validateLegs(legs []Leg) error {
 	return nil
 }
 
-// appendOrder appends "WALLET AMOUNT ROUTE STOCK SEATS [STOCK SEATS ...]", padded with spaces to
+// appendOrder appends "WALLET AMOUNT ROUTE [STOCK SEATS ...]" and the assigned seats, padded with spaces to
 // minimumBytes.
 func appendOrder(buffer []byte, order *Order, minimumBytes int) []byte {
 	end := len(buffer) + minimumBytes
@@ -130,6 +151,9 @@ func appendOrder(buffer []byte, order *Order, minimumBytes int) []byte {
 	buffer = append(buffer, order.RouteKey...)
 	for _, leg := range order.Legs {
 		buffer = appendKeyAndNumber(append(buffer, ' '), leg.StockKey, leg.SeatCount)
+	}
+	for index := range order.SeatLegs {
+		buffer = appendSeatLeg(buffer, &order.SeatLegs[index])
 	}
 	const padding = "                                                                "
 	for len(buffer) < end {
@@ -159,11 +183,28 @@ func ParseOrder(value []byte) (Order, error) {
 		order.RouteKey = fields[2]
 	}
 	for index := headerFieldCount; index < len(fields); index += 2 {
-		seatCount, err := strconv.ParseInt(fields[index+1], 10, 64)
-		if err != nil {
-			return Order{}, fmt.Errorf("parse order seat count: %w", err)
+		if err := order.parsePair(fields[index], fields[index+1]); err != nil {
+			return Order{}, err
 		}
-		order.Legs = append(order.Legs, Leg{StockKey: fields[index], SeatCount: seatCount})
 	}
 	return order, order.Validate()
+}
+
+// parsePair adds a leg, or a fare of the last leg.
+func (o *Order) parsePair(key, text string) error {
+	if strings.HasPrefix(key, CoachPrefix) {
+		leg, err := parseSeatLeg(key, text)
+		o.SeatLegs = append(o.SeatLegs, leg)
+		return err
+	}
+	number, err := strconv.ParseInt(text, 10, 64)
+	switch lastIndex := len(o.SeatLegs) - 1; {
+	case err != nil:
+		return fmt.Errorf("parse order seat count or price: %w", err)
+	case lastIndex >= 0:
+		o.SeatLegs[lastIndex].Fares = append(o.SeatLegs[lastIndex].Fares, Fare{Key: key, Price: number})
+	default:
+		o.Legs = append(o.Legs, Leg{StockKey: key, SeatCount: number})
+	}
+	return nil
 }

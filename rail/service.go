@@ -27,10 +27,19 @@ type Service struct {
 }
 
 // Purchase buys order, and stores it with transactionID as its order ID. It is rejected with
-// kv.FailureBelowMinimum and the row's key if a leg is sold out or the wallet cannot pay.
+// kv.FailureBelowMinimum and the row's key if a leg is sold out or the wallet cannot pay, and with kv.FailureNoCandidate
+// if a SeatLeg is. Order.Assign with the outcome's Selections gives the seats.
+//
+// The store makes that choice after the order was encoded. So a fare with a price needs Hold and Confirm, and
+// GetOrder and Refund read the choice from the outcome. Use Hold and Confirm too if they must work after outcome_retention.
 func (s Service) Purchase(ctx context.Context, transactionID string, order Order) (kv.Outcome, error) {
 	if err := order.Validate(); err != nil {
 		return kv.Outcome{}, err
+	}
+	for index := range order.SeatLegs {
+		if order.SeatLegs[index].hasPricedFare() {
+			return kv.Outcome{}, fmt.Errorf("seat_legs[%d]: %w: a fare has a price, which only Hold and Confirm can charge", index, kv.ErrInvalid)
+		}
 	}
 	return s.commitInMode(ctx, transactionID, new(Builder).BuildPurchase(transactionID, &order, s.OrderBytes))
 }

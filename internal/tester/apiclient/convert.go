@@ -34,9 +34,14 @@ func encodeJSONRequest(transactionID string, operations []kv.Operation) []byte {
 func appendJSONOperation(text []byte, operation *kv.Operation) []byte {
 	key, number, minimum, maximum := quoteJSON(operation.Key), operation.Number, operation.Min, operation.Max
 	switch kind := operation.Kind; {
-	case kind == kv.OperationPut:
+	case kind == kv.OperationClaimBits && !new(operation.GetBits()).HasUnits():
+		bits, keys := operation.GetBits(), quoteJSON(operation.GetKeys())
+		return fmt.Appendf(text, `{"claim_bits":{"keys":%s,"unit_bits":%d,"mask":"%d","count":%d,"group_size":%d}}`, keys, bits.UnitBits, bits.Mask, bits.Count, bits.GroupSize)
+	case kind == kv.OperationAddFirst:
+		return fmt.Appendf(text, `{"add_first":{"keys":%s,"delta":%d}}`, quoteJSON(operation.GetKeys()), number)
+	case kind == kv.OperationPut && !operation.IsHeld:
 		return fmt.Appendf(text, `{"put":{"key":%s,"binary_value":"%s"}}`, key, base64.StdEncoding.EncodeToString(operation.Value))
-	case kind == kv.OperationSetBounds, kind.IsHoldKind(), operation.KeepsMin, operation.KeepsMax:
+	case kind == kv.OperationSetBounds, kind.IsHoldKind(), operation.KeepsMin, operation.KeepsMax, operation.IsHeld, len(operation.Value) > 0:
 		// These are rare, so the slower encoder suffices. It fails only for a key that is not UTF-8.
 		var message puckettv1.Operation
 		_ = proto.Unmarshal(apiwire.AppendOperation(nil, operation), &message)
@@ -60,7 +65,7 @@ func appendJSONOperation(text []byte, operation *kv.Operation) []byte {
 	}
 }
 
-func quoteJSON(text string) []byte {
+func quoteJSON[T string | []string](text T) []byte {
 	quoted, _ := json.Marshal(text) // Encoding a string cannot fail.
 	return quoted
 }
@@ -79,6 +84,7 @@ func decodeOutcome(message *puckettv1.Outcome, wasUnknown bool) kv.Outcome {
 		Timestamp:    message.Timestamp,
 		RequestHash:  message.RequestHash,
 		Failure:      kv.Failure{Reason: kv.FailureReason(failure.GetReason()), OperationIndex: int(failure.GetOperationIndex()), Key: failure.GetKey()},
+		Selections:   apiwire.ConvertSelectionMessages(message.Selections),
 		AttemptCount: int(message.AttemptCount),
 	}
 }

@@ -59,7 +59,11 @@ func (w *worker) processAnswer(c *call) error {
 	}
 	isNewOrder := c.outcome.Status == kv.StatusCommitted && c.request.CreatesOrder() && c.role != roleDuplicate
 	if isNewOrder && w.orders != nil {
-		w.orders.addPurchase(c.request.RequestKey)
+		key := c.request.RequestKey
+		if !key.Assignments.IsSet {
+			key.Assignments = workload.ParseAssignments(c.outcome.Selections)
+		}
+		w.orders.addPurchase(key)
 	}
 	w.continueCall(c)
 	return nil
@@ -98,15 +102,9 @@ func (w *worker) recordRead(c *call) {
 func (w *worker) recordTransaction(c *call, isMismatch bool) {
 	transactionID, operations := w.builder.BuildTransaction(&c.request)
 	w.addShard(w.plan.Keyspace.GetTransactionShard(transactionID))
-	for index := range operations {
-		if operations[index].Kind != kv.OperationHold {
-			w.addShard(w.plan.Keyspace.GetShard(operations[index].Key))
-		}
-	}
+	w.addOperationShards(operations)
 	if w.recordedRequest = &c.request; c.request.IsHoldEnd() && !c.request.CreatesOrder() {
-		for _, operation := range w.holdBuilder.BuildHold(&c.request)[:len(c.request.Legs)] {
-			w.addShard(w.plan.Keyspace.GetShard(operation.Key))
-		}
+		w.addOperationShards(w.holdBuilder.BuildHold(&c.request))
 	}
 	for _, step := range c.request.ListSteps {
 		w.addShard(w.plan.Keyspace.GetShard(step.Key))
@@ -122,6 +120,14 @@ func (w *worker) recordTransaction(c *call, isMismatch bool) {
 	w.recorder.RecordCommit(&history.Commit{
 		Interval: c.interval, TransactionID: transactionID, Operations: operations, Outcome: c.outcome, IsMismatch: isMismatch, Inflow: inflow,
 	})
+}
+
+func (w *worker) addOperationShards(operations []kv.Operation) {
+	for index := range operations {
+		if operations[index].Kind != kv.OperationHold {
+			w.addShard(w.plan.Keyspace.GetShard(operations[index].Key))
+		}
+	}
 }
 
 func (w *worker) addShard(shard keyspace.ShardID) {

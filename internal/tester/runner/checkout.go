@@ -54,7 +54,7 @@ func (w *worker) continueCheckout(c *call) {
 		totals.Released++
 	case !request.IsHoldEnd() && status == kv.StatusCommitted && request.Checkout.End != workload.EndByExpiry:
 		w.unansweredCount++
-		w.pendingEnds.addEnd(unendedHold{request.Number, c.holdArrival}, c.interval.Completed+request.Checkout.PaymentDelay)
+		w.pendingEnds.addEnd(unendedHold{request.Number, c.holdArrival}, c.interval.Completed+request.Checkout.PaymentDelay, workload.ParseAssignments(c.outcome.Selections))
 	case request.IsHoldEnd(), status == kv.StatusCommitted, status == kv.StatusUnknown, status == kv.StatusRefused && request.IsDuplicated:
 		w.unendedHolds.PushBack(unendedHold{request.Number, c.holdArrival})
 	}
@@ -95,7 +95,7 @@ func (w *worker) recordHoldEnd(c *call) {
 	if w.hasExactClocks {
 		earliestExpiry += max(c.request.Stream.GetHoldTimeout(c.holdArrival)-wallClockTolerance, 0)
 	}
-	w.recordedRequest = &c.request
+	c.request.Assignments, w.recordedRequest = workload.ParseAssignments(c.outcome.Selections), &c.request
 	lookup := history.OutcomeQuery{Interval: c.interval, TransactionID: c.request.ID.String(), Outcome: c.outcome}
 	w.recorder.RecordHoldEnd(&lookup, earliestExpiry, history.Assets{Seats: c.request.CountSeats()})
 	switch hold.State {

@@ -25,14 +25,18 @@ func getBulkParallelism() int { return min(max(1, runtime.GOMAXPROCS(0)/2), 12) 
 // loadDataset writes the initial rows, and records them in the history.
 func (r *run) loadDataset(ctx context.Context) error {
 	start, layout := time.Now(), r.plan.Layout
-	rowCount, producerCount := layout.GetRowCount(), getBulkParallelism()
+	rowCount, producerCount := layout.GetRowCount()+layout.GetSeatRowCount(), getBulkParallelism()
 	writeRows := func(producerIndex int, writer *bulk.Writer) error {
 		var builder rail.Builder
 		first, end := rowCount*int64(producerIndex)/int64(producerCount), rowCount*int64(producerIndex+1)/int64(producerCount)
 		for index := first; index < end; index++ {
 			builder.Reset()
 			key, row := layout.GetInitialRow(&builder, index)
-			if err := writer.Write(kv.PutCounter(key, row.Counter, row.Min, row.Max)); err != nil {
+			operation := kv.PutCounter(key, row.Counter, row.Min, row.Max)
+			if row.Kind == kv.RowBytes {
+				operation = kv.Put(key, row.Value)
+			}
+			if err := writer.Write(operation); err != nil {
 				return err
 			}
 		}
@@ -50,7 +54,7 @@ func (r *run) loadDataset(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("load the dataset: %w", err)
 	}
-	r.report.LoadSeconds = time.Since(start).Seconds()
+	r.report.RowCount, r.report.LoadSeconds = rowCount, time.Since(start).Seconds()
 	r.logger.Printf("loaded %d rows in %.1f s", rowCount, r.report.LoadSeconds)
 	return recordInitialState(r.history, layout)
 }
@@ -74,6 +78,11 @@ func recordInitialState(recorded *history.History, layout *workload.Layout) erro
 	recorder := recorded.NewRecorder()
 	for _, key := range layout.GetHotKeys() {
 		recorder.RecordInitialRow(key, workload.NewCounter(layout.HotSeatsPerRow))
+	}
+	var builder rail.Builder
+	for index := range layout.GetSeatRowCount() {
+		builder.Reset()
+		recorder.RecordInitialRow(layout.GetInitialRow(&builder, layout.GetRowCount()+index))
 	}
 	var err error
 	for _, keys := range getKeyRanges(&layout.Dataset) {
@@ -114,6 +123,9 @@ func (r *run) newKeyClassifier() func(key string) (isOwn, isKnown bool) {
 	number := r.rendezvous.number
 	loaded, listPrefix := newLoadedKeys(&r.plan.Dataset), number.GetListPrefix()
 	return func(key string) (isOwn, isKnown bool) {
+		if r.plan.Layout.HasSeatRow(key) {
+			return true, true
+		}
 		tag, found := keyspace.GetTag(key)
 		isHold := history.IsHoldKey(key)
 		if isHold {

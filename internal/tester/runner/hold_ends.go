@@ -11,7 +11,8 @@ import (
 // so it is small and has no pointer, and its request is generated again.
 type pendingEnd struct {
 	unendedHold
-	dueTime time.Duration
+	dueTime     time.Duration
+	assignments workload.Assignments
 }
 
 // endSchedule has the pending ends of each tick from nextTick on.
@@ -23,14 +24,14 @@ type endSchedule struct {
 }
 
 // addEnd rounds the payment delay up to the next tick.
-func (s *endSchedule) addEnd(hold unendedHold, dueTime time.Duration) {
+func (s *endSchedule) addEnd(hold unendedHold, dueTime time.Duration, assignments workload.Assignments) {
 	dueTime = dueTime.Truncate(tickInterval) + tickInterval
 	tick := max(dueTime, s.nextTick)
 	ends, exists := s.ticks[tick]
 	if !exists && len(s.spareSlices) > 0 {
 		ends = pool.TakeLast(&s.spareSlices)
 	}
-	s.ticks[tick] = append(ends, pendingEnd{hold, dueTime})
+	s.ticks[tick] = append(ends, pendingEnd{hold, dueTime, assignments})
 }
 
 // submitHoldEnds submits the ends that are due at now, and returns the time of the next call.
@@ -42,8 +43,9 @@ func (w *worker) submitHoldEnds(now time.Duration) (time.Duration, error) {
 			continue
 		}
 		for _, end := range ends {
-			c := w.acquireCall(roleScheduled, end.dueTime)
-			if err := w.generator.GenerateRequest(w.clock.getRequestKey(end.number, end.arrival), &c.request); err != nil {
+			c, key := w.acquireCall(roleScheduled, end.dueTime), w.clock.getRequestKey(end.number, end.arrival)
+			key.Assignments = end.assignments
+			if err := w.generator.GenerateRequest(key, &c.request); err != nil {
 				return 0, err
 			}
 			c.holdArrival = end.arrival

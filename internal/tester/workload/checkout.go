@@ -43,7 +43,7 @@ func (s *Stream) GetHoldTimeout(arrival time.Duration) time.Duration {
 
 // CreatesOrder reports whether the request stores an order, with its ID, if it commits.
 func (r *Request) CreatesOrder() bool {
-	return r.Stream.Kind == KindPurchase || r.IsHoldEnd() && r.Checkout.End == EndByConfirmation
+	return r.Stream.Kind.isPurchase() || r.IsHoldEnd() && r.Checkout.End == EndByConfirmation
 }
 
 // drawCheckout follows drawID, which selects the first variant because the stream has no constraint on shards.
@@ -61,15 +61,27 @@ func (g *Generator) drawCheckout() {
 	}
 }
 
-// BuildHold returns the operations of the hold of a checkout, even after BeginHoldEnd.
+// BuildHold returns the operations of the hold of a checkout, even after BeginHoldEnd. After AssignSeats they are resolved.
 func (b *Builder) BuildHold(request *Request) []kv.Operation {
-	return b.rail.BuildHold(b.buildOrder(request).Legs, request.Stream.GetHoldTimeout(request.Arrival))
+	b.buildOrder(request)
+	return b.buildHold(request)
+}
+
+// cartValue is the row of a hold of assigned seats, which only its confirmation keeps.
+var cartValue = []byte("cart")
+
+func (b *Builder) buildHold(request *Request) []kv.Operation {
+	timeout := request.Stream.GetHoldTimeout(request.Arrival)
+	if !request.HasAssignedSeats() {
+		return b.rail.BuildOrderHold(&b.order, timeout)
+	}
+	return b.rail.BuildOrderHold(&b.order, timeout, kv.PutHeld(b.rail.FormatCartKey(b.formatID(request.Checkout.HoldID)), cartValue))
 }
 
 func (b *Builder) buildCheckout(request *Request, transactionID string) []kv.Operation {
 	switch {
 	case !request.IsHoldEnd():
-		return b.rail.BuildHold(b.order.Legs, request.Stream.GetHoldTimeout(request.Arrival))
+		return b.buildHold(request)
 	case request.Checkout.End == EndByConfirmation:
 		return b.rail.BuildConfirmation(transactionID, b.formatID(request.Checkout.HoldID), &b.order, b.layout.OrderBytes)
 	default:

@@ -53,8 +53,12 @@ func (g *Generator) GenerateRequest(key RequestKey, request *Request) error {
 		*request = Request{Stream: g.stream.Stream, RequestKey: key, Route: noRoute, Legs: request.Legs[:0]}
 		g.usedShards = g.usedShards[:0]
 		if g.drawContent(isHot) && (g.stream.Kind.IsRead() || g.drawID()) {
+			if g.stream.HasInsufficientFunds && (g.stream.Kind.isPurchase() || g.stream.Kind == KindCheckout) {
+				request.Amount += g.plan.Layout.WalletBalance + 1
+			}
 			if g.stream.Kind == KindCheckout {
 				g.drawCheckout()
+				request.Amount += g.plan.Layout.getSurcharge(request.Legs, key.Assignments)
 			}
 			return nil
 		}
@@ -76,6 +80,7 @@ func (g *Generator) PredictCommitID(key RequestKey) (TransactionID, bool) {
 func (g *Generator) AttachOrder(refund *Request, purchase RequestKey) error {
 	order := Request{Legs: refund.Legs}
 	err := g.GenerateRequest(purchase, &order)
+	refund.Assignments = purchase.Assignments
 	if order.Stream.Kind == KindCheckout {
 		order.BeginHoldEnd()
 	}
@@ -87,9 +92,9 @@ func (g *Generator) AttachOrder(refund *Request, purchase RequestKey) error {
 func (g *Generator) drawContent(isHot bool) bool {
 	request := g.request
 	switch g.stream.Kind {
-	case KindPurchase, KindCheckout, KindStrictRead:
+	case KindPurchase, KindSeatPurchase, KindCheckout, KindStrictRead:
 		return g.drawLegs(isHot) && g.selectRoute() && g.drawWallet(&request.Wallet)
-	case KindRestock, KindAvailability:
+	case KindRestock, KindAvailability, KindWatch:
 		return g.drawLegs(isHot)
 	case KindTopUp:
 		request.Amount = g.stream.Amount.drawValue(g.random)
@@ -140,6 +145,9 @@ func (g *Generator) drawLegs(isHot bool) bool {
 			return false
 		}
 		leg := Leg{Row: row, SeatCount: g.stream.seatCounts.drawValue(g.random)}
+		if g.stream.HasAssignedSeats {
+			g.drawJourney(&leg)
+		}
 		request.Legs = append(request.Legs, leg)
 		request.Amount += leg.SeatCount * layout.getPrice(row)
 	}

@@ -13,7 +13,9 @@ type hotSet struct {
 	// rows lists the stock rows in use, hottest first.
 	rows []int64
 	// rowCounts has the number of rows in use of each train.
-	rowCounts    map[int64]int64
+	rowCounts map[int64]int64
+	// trainShares has the share of the draws that each train gets.
+	trainShares  map[int64]float64
 	distribution distribution
 }
 
@@ -24,13 +26,20 @@ type rankedRow struct{ trainRank, rowIndex int64 }
 func (r rankedRow) getRankProduct() int64 { return (r.trainRank + 1) * (r.rowIndex + 1) }
 
 func newHotSet(layout *Layout, stream *Stream) *hotSet {
-	set := &hotSet{rowCounts: map[int64]int64{}}
+	set := &hotSet{rowCounts: map[int64]int64{}, trainShares: map[int64]float64{}}
 	var weights []float64
 	for _, ranked := range selectHotRows(&layout.Dataset, stream) {
 		train := layout.getHotTrain(ranked.trainRank + stream.HotOffset%layout.HotTrainCount)
 		set.rows = append(set.rows, train*layout.RowsPerTrain+ranked.rowIndex)
 		set.rowCounts[train]++
 		weights = append(weights, math.Pow(float64(ranked.getRankProduct()), -stream.HotZipf))
+	}
+	var totalWeight float64
+	for _, weight := range weights {
+		totalWeight += weight
+	}
+	for index, row := range set.rows {
+		set.trainShares[layout.getTrain(row)] += weights[index] / totalWeight
 	}
 	set.distribution = newDistribution(set.rows, weights)
 	return set

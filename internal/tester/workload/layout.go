@@ -15,11 +15,15 @@ type Layout struct {
 	hotTrains  []int64
 	isHotTrain map[int64]bool
 	priceSeed  uint64
+	// departureStarts has the number of departures before each train, and then their total. It is nil without assigned seats.
+	departureStarts []int64
+	emptyCoach      []byte
 }
 
 func newLayout(workload *Workload) *Layout {
 	random := workload.NewRandom(PurposeDataset, 0)
 	layout := &Layout{Dataset: workload.Dataset, isHotTrain: map[int64]bool{}, priceSeed: random.Uint64()}
+	layout.emptyCoach = rail.NewCoach(layout.Seating.SeatsPerCoach, layout.Seating.SegmentCount)
 	for int64(len(layout.hotTrains)) < layout.HotTrainCount {
 		if train := random.Int64N(layout.TrainCount); !layout.isHotTrain[train] {
 			layout.hotTrains, layout.isHotTrain[train] = append(layout.hotTrains, train), true
@@ -57,16 +61,18 @@ func (l *Layout) GetHotKeys() []string {
 	return keys
 }
 
-// NewCounter returns a loaded row with value. Every loaded row is a counter of this form.
+// NewCounter returns a loaded row with value. Every loaded counter has this form.
 func NewCounter(value int64) kv.Row {
 	return kv.Row{Kind: kv.RowCounter, Counter: value, Min: 0, Max: math.MaxInt64}
 }
 
-// GetInitialRow returns the key and value of the loaded row with an index below GetRowCount. The
-// key is valid until builder is reset.
+// GetInitialRow returns the key and value of the loaded row with an index. The GetSeatRowCount coaches and fares
+// follow the other GetRowCount rows. The key is valid until builder is reset.
 func (l *Layout) GetInitialRow(builder *rail.Builder, index int64) (key string, row kv.Row) {
 	stockRowCount := l.GetStockRowCount()
 	switch {
+	case index >= l.GetRowCount():
+		return l.getSeatRow(builder, index-l.GetRowCount())
 	case index >= stockRowCount+l.WalletCount:
 		return builder.FormatRouteKey(int(index - stockRowCount - l.WalletCount)), NewCounter(0)
 	case index >= stockRowCount:

@@ -18,6 +18,9 @@ const (
 // remove, by a comment of random characters. The workload's seed and number determine them.
 func (b *Builder) randomizePadding(operations []kv.Operation, number RequestNumber) {
 	for index := range operations {
+		if operations[index].Kind != kv.OperationPut {
+			continue
+		}
 		value := operations[index].Value
 		padding := value[len(trimPadding(value)):]
 		if len(padding) == 0 {

@@ -2,6 +2,7 @@ package workload
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/rail"
@@ -17,12 +18,13 @@ type Plan struct {
 	Layout   *Layout
 	Keyspace keyspace.Map
 	streams  []streamPlan
+	duration time.Duration
 }
 
 // streamPlan is a stream with its precomputed distributions.
 type streamPlan struct {
 	*Stream
-	legCounts, seatCounts distribution
+	legCounts, seatCounts, segmentCounts distribution
 	// hotRows is set if the stream has legs and a positive HotFraction.
 	hotRows *hotSet
 }
@@ -33,14 +35,18 @@ func NewPlan(workload *Workload, shardCount int) (*Plan, error) {
 	if err := workload.validateShardCount(shardCount); err != nil {
 		return nil, err
 	}
-	plan := &Plan{Workload: workload, Layout: newLayout(workload), Keyspace: keyspace.Map{ShardCount: shardCount}}
+	plan := &Plan{Workload: workload, Layout: newLayout(workload), Keyspace: keyspace.Map{ShardCount: shardCount}, duration: workload.GetDuration()}
 	for index := range workload.Streams {
 		stream := &workload.Streams[index]
 		planned := streamPlan{Stream: stream, legCounts: stream.Legs.toDistribution(), seatCounts: stream.Seats.toDistribution()}
+		planned.segmentCounts = stream.getSegments(&workload.Dataset.Seating).toDistribution()
 		if stream.Kind.hasLegs() && stream.HotFraction > 0 {
 			planned.hotRows = newHotSet(plan.Layout, stream)
 		}
 		plan.streams = append(plan.streams, planned)
+	}
+	if err := plan.planDepartures(); err != nil {
+		return nil, err
 	}
 	generator := plan.NewGenerator(0)
 	for index := range plan.streams {
@@ -53,7 +59,7 @@ func NewPlan(workload *Workload, shardCount int) (*Plan, error) {
 	return plan, nil
 }
 
-// GetHottestShards returns the shard of the hottest stock row, and that of its route counter. The
+// GetHottestShards returns the shard of the hottest stock row or its train's coaches, and that of its route counter. The
 // hottest row is the first of the stream that has the most hot requests.
 func (p *Plan) GetHottestShards() (stockShard, routeShard keyspace.ShardID) {
 	var row int64
@@ -61,11 +67,15 @@ func (p *Plan) GetHottestShards() (stockShard, routeShard keyspace.ShardID) {
 		row = p.Layout.getHotTrain(0) * p.Layout.RowsPerTrain
 	}
 	var highestCount float64
+	var hasAssignedSeats bool
 	for _, stream := range p.streams {
 		if count := stream.GetExpectedCount() * stream.HotFraction; stream.hotRows != nil && count > highestCount {
-			row, highestCount = stream.hotRows.rows[0], count
+			row, highestCount, hasAssignedSeats = stream.hotRows.rows[0], count, stream.HasAssignedSeats
 		}
 	}
-	return p.Keyspace.GetShard(p.Layout.formatStockKey(&rail.Builder{}, row)),
-		p.Keyspace.GetShard(rail.FormatRouteKey(int(p.Layout.getRoute(row))))
+	key := p.Layout.formatStockKey(&rail.Builder{}, row)
+	if hasAssignedSeats {
+		key = rail.FormatCoachKey(int(p.Layout.getTrain(row)), 0, 0)
+	}
+	return p.Keyspace.GetShard(key), p.Keyspace.GetShard(rail.FormatRouteKey(int(p.Layout.getRoute(row))))
 }

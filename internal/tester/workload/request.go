@@ -16,8 +16,10 @@ type RequestKey struct {
 	Number RequestNumber
 	// ArrivalTime is the scheduled arrival. It affects only the transaction IDs.
 	ArrivalTime UnixMilli
-	// Arrival is that time since the start of the streams. It affects only the holds of a stream with a HoldDeadline.
+	// Arrival is that time since the start of the streams. It affects only departures, and the holds of a stream with a HoldDeadline.
 	Arrival time.Duration
+	// Assignments is set for the end of a checkout, and for a refund and its order.
+	Assignments Assignments
 }
 
 // Request is the content of one request in numbers. The stream's kind determines which fields apply.
@@ -39,8 +41,13 @@ type Request struct {
 	Checkout                  Checkout
 }
 
-// Leg is a number of seats in one stock row.
-type Leg struct{ Row, SeatCount int64 }
+// Leg is a number of seats in one stock row or, with a Journey, on that row's train.
+type Leg struct {
+	Row, SeatCount int64
+	Journey
+	// hasFare is true if the leg also takes its seats from a fare.
+	hasFare bool
+}
 
 // ListStep reads a list, and appends Element to it unless that is empty.
 type ListStep struct{ Key, Element string }
@@ -65,10 +72,12 @@ func (r *Request) GetInflow() (seatCount, money int64) {
 	}
 }
 
-// CountSeats returns the seats of all legs.
+// CountSeats returns the rail.Order.GetInventoryCount of the legs.
 func (r *Request) CountSeats() (seatCount int64) {
 	for _, leg := range r.Legs {
-		seatCount += leg.SeatCount
+		if seatCount += leg.SeatCount * max(int64(leg.ToStop-leg.FromStop), 1); leg.hasFare {
+			seatCount += leg.SeatCount
+		}
 	}
 	return seatCount
 }
@@ -80,6 +89,7 @@ type Builder struct {
 	layout   *Layout
 	rail     rail.Builder
 	order    rail.Order
+	seatLegs [maxSeatLegCount]rail.SeatLeg
 	ids      []byte
 	keys     []string
 }
@@ -93,7 +103,7 @@ func (b *Builder) BuildTransaction(request *Request) (transactionID string, oper
 	order := b.buildOrder(request)
 	transactionID = b.formatID(request.ID)
 	switch request.Stream.Kind {
-	case KindPurchase:
+	case KindPurchase, KindSeatPurchase:
 		operations = b.rail.BuildPurchase(transactionID, order, b.layout.OrderBytes)
 	case KindCheckout:
 		operations = b.buildCheckout(request, transactionID)
@@ -105,7 +115,7 @@ func (b *Builder) BuildTransaction(request *Request) (transactionID string, oper
 		operations = b.rail.BuildTransfer(order.WalletKey, b.rail.FormatWalletKey(int(request.DestinationWallet)), request.Amount)
 	case KindRestock:
 		operations = b.rail.BuildRestock(order.Legs)
-	case KindListAppend, KindAvailability, KindStrictRead, KindAudit:
+	case KindListAppend, KindAvailability, KindStrictRead, KindAudit, KindWatch:
 	}
 	if request.CreatesOrder() {
 		b.randomizePadding(operations, request.Number)
@@ -118,7 +128,11 @@ func (b *Builder) BuildReadKeys(request *Request) []string {
 	b.rail.Reset()
 	b.keys = b.keys[:0]
 	for _, leg := range request.Legs {
-		b.keys = append(b.keys, b.layout.formatStockKey(&b.rail, leg.Row))
+		if request.HasAssignedSeats() {
+			b.keys = b.rail.AppendCoachKeys(b.keys, int(b.layout.getTrain(leg.Row)), int(leg.Departure), b.layout.Seating.CoachCount)
+		} else {
+			b.keys = append(b.keys, b.layout.formatStockKey(&b.rail, leg.Row))
+		}
 	}
 	if request.Stream.Kind == KindStrictRead {
 		b.keys = append(b.keys, b.rail.FormatWalletKey(int(request.Wallet)))
@@ -135,6 +149,13 @@ func (b *Builder) buildOrder(request *Request) *rail.Order {
 	b.order = rail.Order{WalletKey: b.rail.FormatWalletKey(int(request.Wallet)), Amount: request.Amount, Legs: b.order.Legs[:0]}
 	if request.Route != noRoute {
 		b.order.RouteKey = b.rail.FormatRouteKey(int(request.Route))
+	}
+	if request.HasAssignedSeats() {
+		b.order.SeatLegs = b.seatLegs[:len(request.Legs)]
+		for index := range request.Legs {
+			b.buildSeatLeg(&b.seatLegs[index], request, index)
+		}
+		return &b.order
 	}
 	for _, leg := range request.Legs {
 		b.order.Legs = append(b.order.Legs, rail.Leg{StockKey: b.layout.formatStockKey(&b.rail, leg.Row), SeatCount: leg.SeatCount})

@@ -15,6 +15,7 @@ type StreamKind string
 // The stream kinds.
 const (
 	KindPurchase     StreamKind = "purchase"
+	KindSeatPurchase StreamKind = "seat_purchase"
 	KindCheckout     StreamKind = "checkout"
 	KindRefund       StreamKind = "refund"
 	KindTopUp        StreamKind = "top_up"
@@ -24,16 +25,20 @@ const (
 	KindStrictRead   StreamKind = "strict_read"
 	KindListAppend   StreamKind = "list_append"
 	KindAudit        StreamKind = "audit"
+	KindWatch        StreamKind = "watch"
 )
 
 // IsRead reports whether requests of this kind are read-only, and so have no transaction ID.
 func (k StreamKind) IsRead() bool {
-	return k == KindAvailability || k == KindStrictRead || k == KindAudit
+	return k == KindAvailability || k == KindStrictRead || k == KindAudit || k == KindWatch
 }
+
+// isPurchase reports whether one request of this kind takes seats and stores an order.
+func (k StreamKind) isPurchase() bool { return k == KindPurchase || k == KindSeatPurchase }
 
 // hasLegs reports whether requests of this kind name stock rows that the generator draws.
 func (k StreamKind) hasLegs() bool {
-	return k == KindPurchase || k == KindCheckout || k == KindRestock || k.IsRead() && k != KindAudit
+	return k.isPurchase() || k == KindCheckout || k == KindRestock || k.IsRead() && k != KindAudit
 }
 
 // hasMode reports whether Stream.Mode applies to this kind.
@@ -75,6 +80,14 @@ type Stream struct {
 	// ListCount is the number of active lists of a list_append stream.
 	ListCount int `yaml:"keys"`
 
+	// HasAssignedSeats makes each leg a journey on the coaches of its train. KindSeatPurchase implies it.
+	HasAssignedSeats bool    `yaml:"assigned_seats"`
+	Segments         Weights `yaml:"segments"`
+	// ExactFraction is the share of those legs that name their seats.
+	ExactFraction float64 `yaml:"exact_fraction"`
+	// HasInsufficientFunds makes each order cost more than a wallet's initial balance.
+	HasInsufficientFunds bool `yaml:"insufficient_funds"`
+
 	HoldTimeout     time.Duration `yaml:"hold_timeout"`
 	PaymentDelay    time.Duration `yaml:"payment_delay"`
 	ConfirmFraction float64       `yaml:"confirm_fraction"`
@@ -109,7 +122,9 @@ func (s *Stream) UnmarshalYAML(node *yaml.Node) error {
 	case s.Legs == nil:
 		s.Legs = Weights{1: 0.6, 2: 0.3, 3: 0.1}
 	}
-	if s.Seats == nil {
+	if s.HasAssignedSeats = s.HasAssignedSeats || s.Kind == KindSeatPurchase || s.Kind == KindWatch; s.Seats == nil && s.HasAssignedSeats {
+		s.Seats = Weights{1: 0.5, 2: 0.28, 3: 0.07, 4: 0.1, 5: 0.03, 6: 0.02}
+	} else if s.Seats == nil {
 		s.Seats = Weights{1: 0.7, 2: 0.2, 4: 0.1}
 	}
 	if !s.Kind.hasMode() {
@@ -142,7 +157,11 @@ func (w *Workload) GetRelativeSize(stream *Stream) float64 {
 	// The unit is one operation. A purchase has 3 besides its legs, and is of the default size up to maxDefaultCount.
 	const otherOperationCount, orderBytesPerOperation, maxDefaultCount = 3, 64, 6.5
 	operationCount := otherOperationCount + stream.Legs.getMean()
-	if stream.Kind == KindPurchase || stream.Kind == KindCheckout {
+	if stream.HasAssignedSeats {
+		const keysPerOperation = 4
+		operationCount += stream.Legs.getMean() * float64(w.Dataset.Seating.getRowsPerDeparture()) / keysPerOperation
+	}
+	if stream.Kind.isPurchase() || stream.Kind == KindCheckout {
 		operationCount += float64(w.Dataset.OrderBytes) / orderBytesPerOperation
 	}
 	return max(operationCount/maxDefaultCount, 1)

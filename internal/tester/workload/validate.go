@@ -88,6 +88,7 @@ func (w *Workload) validateSettings() error {
 		checkRange("dataset.hot_trains x dataset.hot_rows_per_train", d.HotTrainCount*d.HotRowsPerTrain, 0, maxHotRowCount),
 		checkRange("dataset.hot_seats_per_row", d.HotSeatsPerRow, 0, maxBalance),
 		checkRange("dataset.order_bytes", d.OrderBytes, 0, kv.MaxValueBytes),
+		d.Seating.validateFields(),
 		checkRange("network.round_trip", w.Network.RoundTrip, 0, time.Minute),
 		checkRange("network.zone_round_trip", cmp.Or(w.Network.ZoneRoundTrip, w.Network.RoundTrip), w.Network.RoundTrip, time.Minute),
 		checkRange("clients.zone", w.Clients.Zone, 0, keyspace.ReplicaCount-1),
@@ -123,7 +124,7 @@ func (s *Stream) validateFields(dataset *Dataset) error {
 		return errors.New("name is required")
 	}
 	return cmp.Or(
-		checkChoice("kind", s.Kind, KindPurchase, KindCheckout, KindRefund, KindTopUp, KindTransfer, KindRestock,
+		checkChoice("kind", s.Kind, KindPurchase, KindSeatPurchase, KindCheckout, KindRefund, KindTopUp, KindTransfer, KindRestock,
 			KindAvailability, KindStrictRead, KindListAppend, KindAudit),
 		s.validateArrivals(),
 		checkRange("hot_fraction", s.HotFraction, 0, 1),
@@ -135,6 +136,7 @@ func (s *Stream) validateFields(dataset *Dataset) error {
 		checkRange("keys", s.ListCount, 1, maxListCount),
 		s.validateWallets(dataset),
 		s.validateCheckout(),
+		s.validateSeats(&dataset.Seating),
 		s.validateShardSpan(),
 		s.validateLegs(dataset),
 	)

@@ -27,17 +27,18 @@ type Workload struct {
 
 // Dataset gives the size and initial values of the loaded rows. Money is in cents.
 type Dataset struct {
-	TrainCount      int64 `yaml:"trains"`
-	RowsPerTrain    int64 `yaml:"rows_per_train"`
-	SeatsPerRow     int64 `yaml:"seats_per_row"`
-	RouteCount      int64 `yaml:"routes"`
-	WalletCount     int64 `yaml:"wallets"`
-	WalletBalance   int64 `yaml:"wallet_balance"`
-	Price           Range `yaml:"price"`
-	HotTrainCount   int64 `yaml:"hot_trains"`
-	HotRowsPerTrain int64 `yaml:"hot_rows_per_train"`
-	HotSeatsPerRow  int64 `yaml:"hot_seats_per_row"`
-	OrderBytes      int   `yaml:"order_bytes"`
+	TrainCount      int64   `yaml:"trains"`
+	RowsPerTrain    int64   `yaml:"rows_per_train"`
+	SeatsPerRow     int64   `yaml:"seats_per_row"`
+	RouteCount      int64   `yaml:"routes"`
+	WalletCount     int64   `yaml:"wallets"`
+	WalletBalance   int64   `yaml:"wallet_balance"`
+	Price           Range   `yaml:"price"`
+	HotTrainCount   int64   `yaml:"hot_trains"`
+	HotRowsPerTrain int64   `yaml:"hot_rows_per_train"`
+	HotSeatsPerRow  int64   `yaml:"hot_seats_per_row"`
+	OrderBytes      int     `yaml:"order_bytes"`
+	Seating         Seating `yaml:"seating"`
 }
 
 // Range is an inclusive range of integers.
@@ -76,6 +77,7 @@ func Parse(text []byte) (*Workload, error) {
 			TrainCount: 20_000, RowsPerTrain: 400, SeatsPerRow: 500, RouteCount: 2000,
 			WalletCount: 30_000_000, WalletBalance: 1_000_000, Price: Range{Min: 500, Max: 20_000},
 			HotTrainCount: 300, HotRowsPerTrain: 10, HotSeatsPerRow: 10_000_000, OrderBytes: 96,
+			Seating: Seating{CoachCount: 13, SeatsPerCoach: 80, SegmentCount: 10, SeatsPerFare: 200},
 		},
 		Clients: Clients{Timeout: 5 * time.Second, DuplicateDelay: time.Second},
 	}
@@ -115,7 +117,7 @@ func (w *Workload) GetMinHostCount() int {
 	return max(hostCount, w.countSurvivableHosts())
 }
 
-// GetRowCount returns the number of loaded rows.
+// GetRowCount returns the number of loaded rows, other than coaches and fares.
 func (d *Dataset) GetRowCount() int64 { return d.GetStockRowCount() + d.WalletCount + d.RouteCount }
 
 // GetStockRowCount returns the number of stock rows.
