@@ -2,11 +2,6 @@
 
 package node
 
-import (
-	"errors"
-	"time"
-)
+import "errors"
 
 func readCPUTimes() (cpuTimes, error) { return cpuTimes{}, errors.ErrUnsupported }
-
-func measureSleeps([probeSleepCount]time.Duration, time.Duration) []time.Duration { return nil }

@@ -149,6 +149,9 @@ func (t *Tuning) validateValues() error {
 	if retention := t.Txn.OutcomeRetention; retention != 0 && retention < time.Second {
 		return fmt.Errorf("outcome_retention is %v, expected at least 1s", retention)
 	}
+	if zone := t.Replica.LeaderZone; zone != "" && !slices.Contains(replica.ZoneSettings, zone) {
+		return fmt.Errorf("leader_zone is %q, expected one of %v", zone, replica.ZoneSettings)
+	}
 	if size := t.Replica.MessageBytes; size > replica.MaxMessageDataBytes {
 		return fmt.Errorf("message_bytes is %d, expected at most %d", size, replica.MaxMessageDataBytes)
 	}

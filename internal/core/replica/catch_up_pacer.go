@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/health"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 )
 
@@ -59,7 +60,7 @@ func (p *catchUpPacer) getResumeTime() time.Duration {
 		return p.now
 	}
 	extraRate := max(p.writeRate, p.options.CatchUpBytesPerSecond)
-	if p.delay.getGroupPeak(p.now) > normalSchedulingDelay {
+	if p.delay.getGroupPeak(p.now) > health.NormalSchedulingDelay {
 		extraRate /= 2
 	}
 	rate := float64(p.writeRate + extraRate)

@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/format"
@@ -133,6 +134,10 @@ type Options struct {
 	// ExclusionTimeout is how long a replica must be silent before the other two exclude it. It
 	// is at least ElectionTimeout, and defaults to 8 s, so that the exclusion is confirmed within 10 s.
 	ExclusionTimeout time.Duration `yaml:"exclusion_timeout"`
+	// LeaderZone, if set, is the zone whose replicas lead while they are healthy. Between distant zones that saves a
+	// purchase three of its five long round trips. It is unset by default, because that zone then does most of
+	// the work. Set it to the zone of the applications if the zones are regions. See journal/health-model.md.
+	LeaderZone ZoneSetting `yaml:"leader_zone"`
 	// MaxProposalsInFlight limits the entries that a leader has proposed and not applied. The
 	// default of 1 makes a batch of everything that arrives during one commit.
 	MaxProposalsInFlight int `yaml:"max_proposals_in_flight"`
@@ -181,4 +186,24 @@ func (o Options) applyDefaults() Options {
 	o.MaxAppendBytes = min(cmp.Or(o.MaxAppendBytes, MaxMessageDataBytes), MaxMessageDataBytes)
 	o.CatchUpBytesPerSecond = cmp.Or(o.CatchUpBytesPerSecond, 16<<20)
 	return o
+}
+
+// GetPreferredLeader returns the replica that leads shard while it is healthy.
+func (o *Options) GetPreferredLeader(shard keyspace.ShardID) int {
+	if zone, isSet := o.LeaderZone.GetZone(); isSet {
+		return zone
+	}
+	return keyspace.GetPreferredLeader(shard)
+}
+
+// ZoneSetting is one of ZoneSettings, or empty, which means "none".
+type ZoneSetting string
+
+// ZoneSettings has the name of each zone, followed by that of no zone.
+var ZoneSettings = []ZoneSetting{"0", "1", "2", "none"}
+
+// GetZone returns the zone that the setting names, if it names one.
+func (s ZoneSetting) GetZone() (zone int, isSet bool) {
+	zone = slices.Index(ZoneSettings[:keyspace.ReplicaCount], s)
+	return zone, zone >= 0
 }

@@ -11,9 +11,12 @@ import (
 // because the last timeout also delays the recovery after a fault.
 const maxTimeoutDoublings = 3
 
+// roundTripsPerElection covers the vote, the first append, and their variation.
+const roundTripsPerElection = 3
+
 // busyTimeoutPercent is the share of the election timeout for which a follower waits for a busy leader,
 // whose every millisecond of absence adds to a backlog. By default that outlasts one TCP retransmission.
-const busyTimeoutPercent = 60
+const busyTimeoutPercent = 45
 
 // delaySamplesPerHeartbeat is how often in a heartbeat interval a follower wakes while its leader is overdue.
 const delaySamplesPerHeartbeat = 10
@@ -22,6 +25,7 @@ const delaySamplesPerHeartbeat = 10
 // liveness: Raft is safe with any timing.
 type electionTimer struct {
 	*environment
+	prober   *latencyProber
 	deadline time.Duration
 	// leaseExpiry is the time until which the replica ignores candidates other than its leader.
 	leaseExpiry time.Duration
@@ -57,7 +61,7 @@ func (t *electionTimer) drawCampaignDelay(failedLeader int) time.Duration {
 
 // scheduleFirstElection campaigns early. The pre-vote round protects an existing leader.
 func (t *electionTimer) scheduleFirstElection() {
-	*t = electionTimer{environment: t.environment, deadline: t.now}
+	*t = electionTimer{environment: t.environment, prober: t.prober, deadline: t.now}
 	if t.self != t.getPreferredLeader() {
 		t.deadline += 2*t.options.HeartbeatInterval + t.drawCampaignDelay(wire.NoLeader)
 	}
@@ -69,26 +73,42 @@ func (t *electionTimer) recordNewTerm() {
 	t.termCount++
 	t.termStartTime, t.overdueTime = t.now, 0
 	factor := max(t.termCount, 1<<min(t.termCount-1, maxTimeoutDoublings))
-	t.deadline = t.now + time.Duration(factor)*(t.options.ElectionTimeout+t.drawCampaignDelay(wire.NoLeader)) + t.timeoutExtension + t.getDelayAllowance()
+	t.deadline = t.now + time.Duration(factor)*(t.options.ElectionTimeout+t.drawCampaignDelay(wire.NoLeader)) + t.getDelayAllowance()
+	t.deadline += max(t.timeoutExtension, roundTripsPerElection*t.prober.getQuorumRoundTrip())
 	t.termDeadline = t.deadline
+}
+
+func (t *electionTimer) recordLeaderMessage(leader int, header *header, hasEntries bool) {
+	if header.lacksResponses && t.termCount == 0 {
+		t.recordUnansweredLeader(leader)
+	} else {
+		t.recordLeaderContact(leader, header.timeoutExtension, hasEntries)
+	}
 }
 
 func (t *electionTimer) recordLeaderContact(leader int, timeoutExtension time.Duration, hasEntries bool) {
 	if hasEntries {
 		t.appendTime, t.previousAppendTime = t.now, t.appendTime
 	}
-	timeout := t.options.ElectionTimeout
+	// The lease ends first, so that the other follower's campaign is not ignored.
+	timeout, leaseMargin := t.options.ElectionTimeout, t.options.HeartbeatInterval
 	if t.previousAppendTime != 0 && t.now-t.previousAppendTime < t.options.HeartbeatInterval {
-		timeout = max(timeout*busyTimeoutPercent/100, min(timeout, 3*t.options.HeartbeatInterval))
+		timeout, leaseMargin = max(timeout*busyTimeoutPercent/100, min(timeout, 9*t.options.HeartbeatInterval/4)), leaseMargin/4
 	}
 	timeout += timeoutExtension
-	// The lease ends first, so that the other follower's campaign is not ignored.
 	*t = electionTimer{
-		environment: t.environment, timeoutExtension: timeoutExtension, appendTime: t.appendTime, previousAppendTime: t.previousAppendTime,
+		environment: t.environment, prober: t.prober, timeoutExtension: timeoutExtension, appendTime: t.appendTime, previousAppendTime: t.previousAppendTime,
 		deadline:    t.now + timeout + t.drawCampaignDelay(leader),
-		leaseExpiry: t.now + timeout - t.options.HeartbeatInterval,
+		leaseExpiry: t.now + timeout - leaseMargin,
 		overdueTime: t.now + timeoutExtension + 3*t.options.HeartbeatInterval/2,
 	}
+}
+
+// recordUnansweredLeader handles a message of a leader that receives no answers. Unless its next message revokes that, the
+// followers replace it. Each of its messages also ends a pre-vote, so they do not if their own round trip is long.
+func (t *electionTimer) recordUnansweredLeader(leader int) {
+	expiry := t.now + 3*t.options.HeartbeatInterval/2
+	t.deadline, t.leaseExpiry = min(t.deadline, expiry+t.drawCampaignDelay(leader)), min(t.leaseExpiry, expiry)
 }
 
 // getLeaderAllowance returns what is added to the deadline and the lease. It is read when they expire,

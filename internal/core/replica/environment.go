@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/health"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
@@ -25,9 +26,12 @@ type environment struct {
 	// now is the time passed to the call of Replica that is in progress.
 	now      time.Duration
 	delay    schedulingDelay
-	host     hostTracker
+	history  health.History
 	formats  formatGate
 	counters Counters
+	// transferCounts has the transfers of leadership for each element of health.Reasons.
+	transferCounts     [len(health.Reasons)]uint64
+	lastTransferReason health.Reason
 }
 
 func (e *environment) isPeer(address wire.Address) bool {
@@ -47,7 +51,7 @@ func (e *environment) getPeerAddress(peer int) wire.Address {
 }
 
 func (e *environment) getPreferredLeader() int {
-	return keyspace.GetPreferredLeader(e.address.GetShard())
+	return e.options.GetPreferredLeader(e.address.GetShard())
 }
 
 // drawDuration returns a random duration in [0, limit].

@@ -397,6 +397,8 @@ func TestExclusionIsNotConfirmedBelowMinLogPositionOfPartner(t *testing.T) {
 	deposed.Pause()
 	g.waitUntil("another node leads", 5*time.Second, func() bool { return g.FindLeader(0) != deposed })
 	g.commitKeys(3)
+	// The pause lasts for the exclusion timeout, however soon the election has ended.
+	g.RunFor(500 * time.Millisecond)
 	partner.RestoreDisk(disk)
 	g.DropMessages(matchFrom(third), func(m *simcluster.Message) bool { return m.GetName() != "handshake-reply" })
 	partition.Remove()

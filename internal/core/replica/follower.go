@@ -20,8 +20,6 @@ type follower struct {
 	lastRequestTime, lastResponseTime time.Duration
 	// silentSince is the time of the first request after its latest message, or never.
 	silentSince time.Duration
-	// eligibleSince is the time since which it has been eligible to lead at every heartbeat, or never.
-	eligibleSince time.Duration
 	// needsProbe is true if the next append to it must be sent even if it is empty.
 	needsProbe     bool
 	stateTransfers stateTransferSender

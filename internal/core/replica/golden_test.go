@@ -9,6 +9,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/health"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/tester/golden"
@@ -37,10 +38,10 @@ func addHeaders(suite *golden.Suite) {
 		header{
 			incarnationNumbers: [keyspace.ReplicaCount]uint64{1, 2, 3}, progress: sampleProgress, activeFormat: format.Version5, retainIndex: 6,
 			syncLatency: 7 * time.Millisecond, schedulingDelay: 8 * time.Millisecond, timeoutExtension: 9 * time.Millisecond, writeRate: 10,
-			host: hostReport{sparePercent: 11, stallPercent: 12, avoidsLeadership: true},
+			standing: health.Standing{HasHostLoad: true, SparePercent: 11, LeaderLatency: 12 * time.Millisecond},
 		},
 		header{canLead: true}, header{prefersToLead: true}, header{hasContactWithThird: true}, header{hasContactWithReceiver: true},
-		header{hasApplyBacklog: true}, header{isWarm: true}, header{isOutOfSpace: true})
+		header{hasApplyBacklog: true}, header{isWarm: true}, header{isOutOfSpace: true}, header{lacksResponses: true}, header{standing: health.Standing{IsBackingOff: true}})
 }
 
 func addHandshakes(suite *golden.Suite) {
@@ -91,6 +92,8 @@ func TestReplicaMessagesMatchTheirGoldenFiles(t *testing.T) {
 	addHeaders(&suite)
 	addHandshakes(&suite)
 	addRaftMessages(&suite)
+	addDecodedType(&suite, "latency-probe", func(probe *latencyProbe) []byte { return probe.appendTo(nil) }, decodeLatencyProbe,
+		latencyProbe{sendTime: 1, observed: observations{1: {IsKnown: true, Floor: 2 * time.Microsecond, Jitter: 3 * time.Microsecond, PastJitter: 4 * time.Microsecond}}})
 	addDecodedType(&suite, "chunk", func(c *chunk) []byte { return c.appendTo(nil) }, decodeChunk,
 		chunk{id: streamID{1, 2}, sequence: 3, isLast: true, data: []byte("data")})
 	addDecodedType(&suite, "exclusion-report", (*exclusionReport).encodeBody, decodeExclusionReport,

@@ -102,10 +102,19 @@ func newGroup(t *testing.T, config simcluster.Config) *group {
 func startGroup(t *testing.T, config simcluster.Config) *group {
 	t.Helper()
 	g := newGroup(t, config)
+	// The follower that first acknowledges the first entry of the term becomes the eager one.
+	lateAppends := g.DeferMessages(matchTo(g.nodes[2]), matchAppend)
+	g.waitForAnyLeader()
+	lateAppends.Release()
 	g.commitKeys(1)
 	g.expectConvergence()
 	return g
 }
+
+// matchProtocol selects all messages but those that measure latency.
+func matchProtocol(message *simcluster.Message) bool { return !matchLatencyProbe(message) }
+
+var matchLatencyProbe = simcluster.MatchName("latency-probe", "latency-echo")
 
 func getEngine(node *simcluster.Node) *keyEngine { return node.Engine.(*keyEngine) }
 

@@ -21,6 +21,7 @@ func (g *group) startLateCandidacy() {
 	leader.Resume()
 	g.RunFor(50 * time.Millisecond)
 	// The scheduling delay adds seconds to the election timeouts.
+	leader.Replica.SetHostLoad(leader.GetClock(), hotLoad)
 	stopStarvation := g.startStarvation(leader, 200*time.Millisecond)
 	g.RunFor(time.Second)
 	stopStarvation()

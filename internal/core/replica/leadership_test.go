@@ -30,10 +30,10 @@ func TestFaultOfLeaderStallsShardBriefly(t *testing.T) {
 		maxStall    time.Duration
 	}{
 		{"crash", func(_ *group, leader *simcluster.Node) { leader.Crash() }, 200 * time.Millisecond},
-		{"power loss", func(_ *group, leader *simcluster.Node) { leader.LosePower() }, 700 * time.Millisecond},
-		{"pause", func(_ *group, leader *simcluster.Node) { leader.Pause() }, 700 * time.Millisecond},
-		{"cannot receive", func(g *group, leader *simcluster.Node) { g.DropMessages(matchTo(leader)) }, 800 * time.Millisecond},
-		{"cannot send", func(g *group, leader *simcluster.Node) { g.DropMessages(matchFrom(leader)) }, 700 * time.Millisecond},
+		{"power loss", func(_ *group, leader *simcluster.Node) { leader.LosePower() }, 280 * time.Millisecond},
+		{"pause", func(_ *group, leader *simcluster.Node) { leader.Pause() }, 280 * time.Millisecond},
+		{"cannot receive", func(g *group, leader *simcluster.Node) { g.DropMessages(matchTo(leader)) }, 520 * time.Millisecond},
+		{"cannot send", func(g *group, leader *simcluster.Node) { g.DropMessages(matchFrom(leader)) }, 280 * time.Millisecond},
 		{"stalled disk", func(_ *group, leader *simcluster.Node) { leader.SetDiskStalled(true) }, 50 * time.Millisecond},
 		{"slow disk", func(_ *group, leader *simcluster.Node) { leader.SetSyncDelay(200 * time.Millisecond) }, 50 * time.Millisecond},
 		{"hand-over", func(_ *group, leader *simcluster.Node) { leader.Replica.BeginHandOver() }, 25 * time.Millisecond},

@@ -10,11 +10,12 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/health"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
-// The kinds of message. Those from kindRaft start with a header.
+// The kinds of message. Those from kindRaft to kindAbandonment start with a header.
 const (
 	kindPing wire.Kind = wire.FirstGroupKind + iota
 	kindPong
@@ -36,6 +37,8 @@ const (
 	kindAppendFragmentAck
 	// kindAbandonment has a leader's term, and the position of an entry that the receiver has committed and the leader lacks.
 	kindAbandonment
+	kindLatencyProbe
+	kindLatencyEcho
 )
 
 // transferContext is the Context with which etcd raft marks the vote requests of a leadership transfer.
@@ -61,6 +64,8 @@ type header struct {
 	canLead, prefersToLead bool
 	// timeoutExtension, from a leader, is added to the receiver's election timeout.
 	timeoutExtension time.Duration
+	// lacksResponses, from a leader, is true while neither follower answers it.
+	lacksResponses bool
 	// writeRate, from a leader, is in bytes a second. It is 0 if the receiver must catch up at full speed.
 	writeRate int
 	// hasApplyBacklog asks the leader to send no further old entries.
@@ -69,7 +74,7 @@ type header struct {
 	isWarm bool
 	// isOutOfSpace is true while a full disk keeps the sender from taking entries.
 	isOutOfSpace bool
-	host         hostReport
+	standing     health.Standing
 }
 
 func (h *header) appendTo(buffer []byte) []byte {
@@ -79,7 +84,7 @@ func (h *header) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(buffer, uint64(h.activeFormat)), h.retainIndex)
 	buffer = codec.AppendInt(codec.AppendInt(buffer, h.syncLatency.Milliseconds()), h.timeoutExtension.Milliseconds())
 	buffer = codec.AppendCount(codec.AppendInt(buffer, h.schedulingDelay.Milliseconds()), h.writeRate)
-	return codec.AppendFlags(h.host.appendTo(buffer), h.canLead, h.prefersToLead, h.hasContactWithThird, h.hasApplyBacklog, h.isWarm, h.isOutOfSpace, h.hasContactWithReceiver)
+	return codec.AppendFlags(h.standing.AppendTo(buffer), h.canLead, h.prefersToLead, h.hasContactWithThird, h.hasApplyBacklog, h.isWarm, h.isOutOfSpace, h.hasContactWithReceiver, h.lacksResponses)
 }
 
 func readHeader(reader *codec.Reader) header {
@@ -90,8 +95,8 @@ func readHeader(reader *codec.Reader) header {
 	h.activeFormat, h.retainIndex = format.Version(reader.ReadUint()), reader.ReadUint()
 	h.syncLatency, h.timeoutExtension, h.schedulingDelay = readMilliseconds(reader), readMilliseconds(reader), readMilliseconds(reader)
 	h.writeRate = reader.ReadBounded(math.MaxInt / 2)
-	h.host = readHostReport(reader)
-	reader.ReadFlags(&h.canLead, &h.prefersToLead, &h.hasContactWithThird, &h.hasApplyBacklog, &h.isWarm, &h.isOutOfSpace, &h.hasContactWithReceiver)
+	h.standing = health.ReadStanding(reader)
+	reader.ReadFlags(&h.canLead, &h.prefersToLead, &h.hasContactWithThird, &h.hasApplyBacklog, &h.isWarm, &h.isOutOfSpace, &h.hasContactWithReceiver, &h.lacksResponses)
 	return h
 }
 

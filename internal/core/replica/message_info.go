@@ -10,7 +10,7 @@ type MessageInfo struct {
 	// Name is the type of a Raft message, such as "MsgApp", or one of "ping", "pong",
 	// "handshake-request", "handshake-reply", "handshake-notice", "step-down", "state-transfer-chunk",
 	// "state-transfer-ack", "probe-request", "probe-success", "exclusion-report", "progress-notice", "leadership-check",
-	// "leadership-confirmation", "abandonment", "append-fragment", "append-fragment-ack" and "malformed".
+	// "leadership-confirmation", "abandonment", "append-fragment", "append-fragment-ack", "latency-probe", "latency-echo" and "malformed".
 	Name string
 	// The remaining fields belong to Raft messages.
 	Term, Index uint64
@@ -49,7 +49,7 @@ var kindNames = map[wire.Kind]string{
 	kindProbeRequest: "probe-request", kindProbeSuccess: "probe-success",
 	kindExclusionReport: "exclusion-report", kindProgressNotice: "progress-notice",
 	kindAbandonment: "abandonment", kindLeadershipCheck: "leadership-check", kindLeadershipConfirmation: "leadership-confirmation",
-	kindAppendFragment: "append-fragment", kindAppendFragmentAck: "append-fragment-ack",
+	kindLatencyProbe: "latency-probe", kindLatencyEcho: "latency-echo", kindAppendFragment: "append-fragment", kindAppendFragmentAck: "append-fragment-ack",
 }
 
 func (m *handshakeMessage) getName() string {

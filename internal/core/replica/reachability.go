@@ -36,19 +36,19 @@ type probedShard struct {
 	failureCount int
 }
 
-// reachabilityProbe finds shards that a follower can reach and the leader cannot, and transfers
-// leadership to that follower.
+// reachabilityProbe finds shards that a follower can reach and the leader cannot.
 //
 // In each round, all three replicas ping some of the shards that the engine finds unreachable. A
 // shard that is down answers none of them, and causes no transfer.
 type reachabilityProbe struct {
 	*environment
-	sender   *peerSender
-	pinger   *shardPinger
-	transfer *leaderTransfer
+	sender *peerSender
+	pinger *shardPinger
 	// shards has at most maxProbedShards distinct shards.
 	shards   []probedShard
 	deadline time.Duration
+	// exclusiveShards has, for each follower, the shards that the last round found it to reach better than the leader.
+	exclusiveShards [keyspace.ReplicaCount][]keyspace.ShardID
 }
 
 func (p *reachabilityProbe) findShard(shard keyspace.ShardID) int {
@@ -98,21 +98,16 @@ func (p *reachabilityProbe) finishRound() {
 	p.shards = slices.DeleteFunc(p.shards, func(probed probedShard) bool {
 		return probed.levels[p.self] == slices.Max(probed.levels[:])
 	})
+	clear(p.exclusiveShards[:])
 	for index := range p.shards {
 		probed := &p.shards[index]
-		if probed.failureCount++; probed.failureCount >= probeRoundsForTransfer {
-			p.transferForShard(probed)
+		probed.failureCount++
+		for _, peer := range p.getPeers() {
+			if probed.failureCount >= probeRoundsForTransfer && probed.levels[peer] > probed.levels[p.self] {
+				p.exclusiveShards[peer] = append(p.exclusiveShards[peer], probed.shard)
+			}
 		}
 		clear(probed.levels[:])
-	}
-}
-
-func (p *reachabilityProbe) transferForShard(probed *probedShard) {
-	for _, follower := range p.transfer.followers {
-		if probed.levels[follower.replica] > probed.levels[p.self] && follower.report.prefersToLead && p.transfer.isEligibleToLead(follower) &&
-			p.transfer.beginTransfer(follower, "a follower reaches a shard that the leader cannot") {
-			p.pinger.blockShard(probed.shard)
-		}
 	}
 }
 
@@ -140,9 +135,11 @@ func (p *shardPinger) findBlockedShard(shard keyspace.ShardID) int {
 	return slices.IndexFunc(p.blockedShards, func(blocked blockedShard) bool { return blocked.shard == shard })
 }
 
-func (p *shardPinger) blockShard(shard keyspace.ShardID) {
-	if p.findBlockedShard(shard) < 0 {
-		p.blockedShards = append(p.blockedShards, blockedShard{shard: shard})
+func (p *shardPinger) blockShards(shards []keyspace.ShardID) {
+	for _, shard := range shards {
+		if p.findBlockedShard(shard) < 0 {
+			p.blockedShards = append(p.blockedShards, blockedShard{shard: shard})
+		}
 	}
 }
 
@@ -179,7 +176,7 @@ func (p *shardPinger) recordPong(from wire.Address, level reachLevel, reader *co
 		return
 	}
 	blocked := &p.blockedShards[index]
-	blocked.hasReachedPreferred = blocked.hasReachedPreferred || from.GetReplica() == keyspace.GetPreferredLeader(blocked.shard)
+	blocked.hasReachedPreferred = blocked.hasReachedPreferred || from.GetReplica() == p.options.GetPreferredLeader(blocked.shard)
 	if level != reachedLeader {
 		return
 	}

@@ -30,7 +30,7 @@ func TestCostPerEntry(t *testing.T) {
 				}
 				return count
 			}
-			initialSyncCount, messages := countSyncs(), g.ObserveMessages()
+			initialSyncCount, messages, probes := countSyncs(), g.ObserveMessages(matchProtocol), g.ObserveMessages(matchLatencyProbe)
 			g.startLoad(4 * time.Millisecond)
 			g.RunFor(10 * time.Second)
 			entryCount := float64(len(g.acknowledged))
@@ -38,6 +38,9 @@ func TestCostPerEntry(t *testing.T) {
 			t.Logf("%.0f entries, each with %.2f syncs and %.2f messages", entryCount, syncs, messageCount)
 			if syncs > c.maxSyncs || messageCount > c.maxMessages {
 				t.Errorf("expected at most %.2f syncs and %.2f messages", c.maxSyncs, c.maxMessages)
+			}
+			if count := len(probes.Messages); count > 1300 {
+				t.Errorf("%d probes and echoes in 10 s, expected at most 1300", count)
 			}
 			g.expectConvergence()
 		})

@@ -84,7 +84,7 @@ func TestMessageWithOutdatedProgressGetsOnlyNotice(t *testing.T) {
 	g.commitKeys(5)
 	g.DropMessages(matchTo(node))
 	g.RunFor(20 * time.Millisecond)
-	responses := g.ObserveMessages(matchFrom(node))
+	responses := g.ObserveMessages(matchFrom(node), matchProtocol)
 	g.DeliverMessage(oldAppends.Messages[0])
 	g.RunFor(20 * time.Millisecond)
 	if len(responses.Messages) != 1 || responses.Messages[0].GetName() != "progress-notice" {

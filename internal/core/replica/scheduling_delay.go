@@ -3,12 +3,11 @@ package replica
 import (
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/health"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 )
 
 const (
-	// normalSchedulingDelay is the highest delay of a process that has the CPU time it needs.
-	normalSchedulingDelay = 20 * time.Millisecond
 	// delayDecayTime is the time constant of a peak, and the lifetime of one that no sample follows.
 	delayDecayTime = 5 * time.Second
 	// The timeouts of a group grow by delayTimeoutFactor times the delay above the normal one, up to
@@ -34,7 +33,7 @@ func decayDelay(delay, elapsed time.Duration) time.Duration {
 func (d *schedulingDelay) recordSample(now, sample time.Duration) {
 	d.peak = decayDelay(d.peak, now-d.sampleTime)
 	// A shortage of CPU time repeats. The limit keeps one pause or clock jump from counting as one.
-	d.peak = max(d.peak, min(sample, 2*d.peak+normalSchedulingDelay))
+	d.peak = max(d.peak, min(sample, 2*d.peak+health.NormalSchedulingDelay))
 	d.lastSample, d.sampleTime = sample, now
 }
 
@@ -56,7 +55,7 @@ func (d *schedulingDelay) getGroupPeak(now time.Duration) time.Duration {
 // getNextSampleTime returns when the process wakes only to measure its delay. An idle follower has no
 // other timer, so it does that in every heartbeat interval while a peer reports a delay.
 func (e *environment) getNextSampleTime() time.Duration {
-	if e.delay.getGroupPeak(e.now) <= normalSchedulingDelay {
+	if e.delay.getGroupPeak(e.now) <= health.NormalSchedulingDelay {
 		return never
 	}
 	return e.now.Truncate(e.options.HeartbeatInterval) + e.options.HeartbeatInterval
@@ -64,6 +63,6 @@ func (e *environment) getNextSampleTime() time.Duration {
 
 // getDelayAllowance returns what every timeout for a peer's message adds for the scheduling delay.
 func (e *environment) getDelayAllowance() time.Duration {
-	excess := max(e.delay.getGroupPeak(e.now)-normalSchedulingDelay, 0)
+	excess := max(e.delay.getGroupPeak(e.now)-health.NormalSchedulingDelay, 0)
 	return min(delayTimeoutFactor*excess, maxDelayTimeouts*e.options.ElectionTimeout)
 }

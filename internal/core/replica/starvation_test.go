@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/health"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/tester/simcluster"
 )
@@ -38,10 +39,13 @@ func (g *group) starveGroup(leaderPause, followerPause time.Duration) (stopStarv
 }
 
 func TestCPUStarvationCausesNoLeaderChange(t *testing.T) {
-	cases := map[string]struct{ leaderPause, followerPause time.Duration }{
-		"leader is silent beyond the election timeout":     {1200 * time.Millisecond, 100 * time.Millisecond},
-		"followers are silent beyond the election timeout": {100 * time.Millisecond, 1200 * time.Millisecond},
-		"leader polls its syncs late":                      {300 * time.Millisecond, 8 * time.Millisecond},
+	cases := map[string]struct {
+		leaderPause, followerPause time.Duration
+		isHostSaturated            bool
+	}{
+		"leader is silent beyond the election timeout":     {1200 * time.Millisecond, 100 * time.Millisecond, false},
+		"followers are silent beyond the election timeout": {100 * time.Millisecond, 1200 * time.Millisecond, false},
+		"leader polls its syncs late":                      {300 * time.Millisecond, 8 * time.Millisecond, true},
 	}
 	for name, c := range cases {
 		t.Run(name, func(t *testing.T) {
@@ -50,6 +54,9 @@ func TestCPUStarvationCausesNoLeaderChange(t *testing.T) {
 				g.startLoad(4 * time.Millisecond)
 				for _, node := range g.nodes {
 					node.SetSyncDelay(3 * time.Millisecond)
+				}
+				if c.isHostSaturated {
+					g.startHostLoads(func(*simcluster.Node) health.HostLoad { return saturatedLoad })
 				}
 				g.RunFor(time.Second)
 				initial := g.nodes[0].GetStatus()

@@ -8,6 +8,8 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/health"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/replica/rejoin"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
@@ -87,8 +89,13 @@ type Status struct {
 	CachedLogBytes       int     `json:"cached_log_bytes"`
 	SyncLatencyMS        float64 `json:"sync_latency_ms"`
 	// SchedulingDelayMS is the recent peak of the time for which the event loop left work undone.
-	SchedulingDelayMS float64  `json:"scheduling_delay_ms"`
-	HostLoad          HostLoad `json:"host_load"`
+	SchedulingDelayMS float64         `json:"scheduling_delay_ms"`
+	HostLoad          health.HostLoad `json:"host_load"`
+	// PeerLatencyMS has the mean round trip to each replica of the shard. It is 0 for this one, a silent one, and in an idle shard.
+	PeerLatencyMS [keyspace.ReplicaCount]float64 `json:"peer_latency_ms"`
+	// LastTransferReason says why this replica last began to give up leadership. TransferCounts divides TransferCount by reason.
+	LastTransferReason health.Reason            `json:"last_transfer_reason,omitempty"`
+	TransferCounts     map[health.Reason]uint64 `json:"transfer_counts,omitempty"`
 	Counters
 }
 
@@ -97,7 +104,7 @@ func (r *Replica) GetStatus(now time.Duration) Status {
 	r.now = now
 	reason, phase := r.explainWait(), r.rejoin.phase
 	isBelowMinLogPosition := !r.rejoin.hasReachedMinLogPositions() && !mutation.IsActive("partial-catch-up-counts-as-data")
-	return Status{
+	status := Status{
 		Role: r.getRole(), Term: r.state.term, Leader: r.leader, IsServing: r.applier.published.isServing && reason == "",
 		IsReady: reason == "", Reason: reason, IsMissingData: r.rejoin.hasLostData() || isBelowMinLogPosition,
 		RejoinPhase: phase, Data: r.rejoin.getDataCondition(), RecoveryEpoch: r.GetRecoveryEpoch(), MinGenerations: r.state.minGenerations,
@@ -107,11 +114,24 @@ func (r *Replica) GetStatus(now time.Duration) Status {
 		FirstIndex:  r.log.baseIndex + 1, LastIndex: r.log.getLastIndex(), CommitIndex: r.state.commit,
 		AppliedIndex: r.applier.applied.index, CheckpointIndex: r.store.GetCheckpoint().Index,
 		LogBytes: r.log.countBytesAfter(0), CachedLogBytes: r.log.countBytesAfter(r.log.evictedIndex),
-		SyncLatencyMS:     float64(r.writer.getSyncLatency()) / float64(time.Millisecond),
-		SchedulingDelayMS: float64(r.delay.peak) / float64(time.Millisecond),
-		HostLoad:          r.host.load,
-		Counters:          r.counters,
+		SyncLatencyMS:      float64(r.writer.getSyncLatency()) / float64(time.Millisecond),
+		SchedulingDelayMS:  float64(r.delay.peak) / float64(time.Millisecond),
+		HostLoad:           r.history.GetHostLoad(),
+		LastTransferReason: r.lastTransferReason,
+		Counters:           r.counters,
 	}
+	for replica, latency := range r.prober.getObservations(r.self) {
+		status.PeerLatencyMS[replica] = float64(latency.GetMean()) / float64(time.Millisecond)
+	}
+	if r.counters.TransferCount > 0 {
+		status.TransferCounts = map[health.Reason]uint64{}
+	}
+	for index, count := range r.transferCounts {
+		if count > 0 {
+			status.TransferCounts[health.Reasons[index]] = count
+		}
+	}
+	return status
 }
 
 // IsLeader reports whether the replica has RoleLeader.

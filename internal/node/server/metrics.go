@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"maps"
 	"net/http"
 	"strconv"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/puckett-rail/puckett/internal/base/histogram"
+	"github.com/puckett-rail/puckett/internal/core/health"
 	"github.com/puckett-rail/puckett/internal/core/replica/rejoin"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/node/admin"
@@ -57,6 +59,12 @@ type metricSink struct {
 	labels  prometheus.Labels
 }
 
+func (s metricSink) withLabel(name, value string) metricSink {
+	s.labels = maps.Clone(s.labels)
+	s.labels[name] = value
+	return s
+}
+
 func (s metricSink) addReplicaMetrics(status *admin.Status) {
 	s.addGauge("shards", uint64(status.ShardCount), "Shards of the cluster.")
 	s.addFlag("ready", status.IsReady, "1 if the replica has caught up and knows a leader.")
@@ -66,14 +74,20 @@ func (s metricSink) addReplicaMetrics(status *admin.Status) {
 	s.addGauge("accepted_loss_timestamp_seconds", uint64(max(status.RecoveryEpoch.GetTime().Unix(), 0)), "Minute of the shard's last accepted loss of commits, or 0.")
 	s.addFlag("excluded", status.IsExcluded, "1 if a peer has excluded the replica.")
 	s.addFlag("peer_excluded", status.IsExclusionConfirmed, "1 if the replica has excluded a peer, so that the other can reboot.")
-	s.addGauge("host_spare_percent", uint64(status.HostLoad.SparePercent), "Idle share of the host's CPU time. It is 0 in a cluster on one host.")
-	s.addGauge("host_stall_percent", uint64(status.HostLoad.StallPercent), "Share of the time for which a hypervisor, a quota or a signal stopped the process.")
+	s.addGauge("host_spare_percent", uint64(status.HostLoad.SparePercent), "Idle share of the host's CPU time.")
 	s.addValue("host_busy_seconds_total", prometheus.CounterValue, status.Process.HostCPU.BusyTime.Seconds(), "CPU time of all processes on the node's cores.")
 	s.addValue("host_steal_seconds_total", prometheus.CounterValue, status.Process.HostCPU.StealTime.Seconds(), "Time for which the hypervisor withheld those cores.")
 	s.addGauge("raft_term", status.Term, "Current Raft term.")
 	s.addGauge("raft_commit_index", status.CommitIndex, "Highest committed log index.")
 	s.addGauge("raft_applied_index", status.AppliedIndex, "Highest applied log index.")
 	s.addCounter("raft_leaderships", status.LeadershipCount, "Terms that this replica has won.")
+	for _, reason := range health.Reasons {
+		s.withLabel("reason", string(reason)).addCounter("leadership_transfers", status.TransferCounts[reason], "Transfers of leadership that this replica has begun.")
+	}
+	for _, peer := range status.Address.ListPeers() {
+		s.withLabel("peer", peer.String()).addValue("peer_latency_seconds", prometheus.GaugeValue, status.PeerLatencyMS[peer.GetReplica()]/1000,
+			"Mean round trip to another replica of the shard, or 0 if the shard is idle or that replica is silent.")
+	}
 	s.addCounter("state_transfers_sent", status.StateTransferSendCount, "State transfers sent to peers.")
 	s.addCounter("state_transfers_installed", status.StateTransferInstallCount, "State transfers received from peers.")
 }

@@ -21,6 +21,7 @@ var allMutations = slices.Concat(
 	exclusionMutations,
 	feedMutations,
 	flowMutations,
+	healthMutations,
 	forwardingMutations,
 	groupMutations,
 	holdMutations,

@@ -51,6 +51,7 @@ func TestHoldClockAdvancesThroughManyLeaderChanges(t *testing.T) {
 		f.lengthenHold(0)
 		f.setWallClockOffsets(0, time.Hour)
 		for range 6 {
+			f.waitUntil("no transfer is in progress", func() bool { return f.FindLeader(0) != nil })
 			leader := f.FindLeader(0)
 			leader.Pause()
 			f.RunFor(time.Second)

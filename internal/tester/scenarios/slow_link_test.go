@@ -7,7 +7,6 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/replica"
-	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 	"github.com/puckett-rail/puckett/internal/tester/simcluster"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -82,22 +81,13 @@ func TestRoundTripJumpWithoutElectionsIsNotOverload(t *testing.T) {
 	}
 }
 
-// The jump deposes three leaders, and their successors hand over to the preferred replicas. That takes 9 s, and leaves a backlog.
-func TestRoundTripJumpWithElections(t *testing.T) {
+// For one round trip the leaders receive no answer, and then the followers learn of that.
+func TestRoundTripJumpCausesNoElection(t *testing.T) {
 	t.Parallel()
 	runRoundTripJump(t, replica.Options{}, func(f *fixture, l *load) {
-		refusalCount := 0
-		l.onEnd = func(c *call) {
-			if c.Outcome.Refusal == kv.RefusalOverloaded {
-				refusalCount++
-			}
+		f.requireOnlyCommits(l, 30*time.Second)
+		for _, node := range f.GetNodes() {
+			f.requireTrue(node.GetStatus().Term == 1, "node %v is in term %d, expected 1", node.Address, node.GetStatus().Term)
 		}
-		f.RunFor(20 * time.Second)
-		var violation error
-		if refusalCount > 0 {
-			violation = fmt.Errorf("%d commits were refused as overloaded, expected 0", refusalCount)
-		}
-		knownbug.ExpectFailure(t, "A jump of the round-trip time is treated as overload", violation)
-		f.requireOnlyCommits(l, 10*time.Second)
 	})
 }

@@ -43,6 +43,9 @@ type Config struct {
 	MinEntryInterval time.Duration
 	// The latencies are typical durations. Each actual one is between half and twice as long.
 	NetworkLatency, SyncLatency, CheckpointLatency, ReadLatency time.Duration
+	// ZoneDelays are added to the messages between zones 0 and 1, 0 and 2, and 1 and 2. All clients are in ClientZone.
+	ZoneDelays [3]time.Duration
+	ClientZone int
 	// UncachedPercent is the share of keys that a store must always read from its disk.
 	UncachedPercent int
 	// MaxPageRowCount is that of storage.MemoryDisk.
@@ -203,6 +206,8 @@ func (c *Cluster) HealFaults() {
 	}
 	for _, node := range c.nodes {
 		node.SetSyncDelay(0)
+		node.SetLinkDelay(0)
+		node.stopStalls()
 		node.SetDiskStalled(false)
 		node.Resume()
 		node.Start()

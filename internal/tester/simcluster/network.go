@@ -174,7 +174,7 @@ func (c *Cluster) transmitMessage(message *Message) {
 			return
 		}
 	}
-	arrivalTime := c.now + c.drawLatency(c.config.NetworkLatency)
+	arrivalTime := c.now + c.drawLatency(c.config.NetworkLatency) + c.getExtraDelay(message)
 	if c.Noise != (Noise{}) && !c.applyNoise(message, arrivalTime) {
 		return
 	}

@@ -64,11 +64,13 @@ type Node struct {
 	// appliedEpoch is the recovery epoch of the last entry that a process has applied.
 	appliedEpoch format.RecoveryEpoch
 
-	wallClockOffset    time.Duration
-	syncDelay          time.Duration
-	isDiskStalled      bool
-	isDiskFull         bool
-	stalledCompletions []func()
+	wallClockOffset      time.Duration
+	syncDelay, linkDelay time.Duration
+	isDiskStalled        bool
+	isDiskFull           bool
+	stalledCompletions   []func()
+	// stallSeries identifies the call of StartStalls that is in effect.
+	stallSeries int
 }
 
 type markerFile []byte

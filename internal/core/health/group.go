@@ -1,0 +1,205 @@
+package health
+
+import (
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/base/mutation"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+)
+
+const (
+	// leaderMargin is the least gain in latency for which a leader moves, and followerMargin that for which the followers swap.
+	leaderMargin, followerMargin = 4 * time.Millisecond, 2 * time.Millisecond
+	// A disk is slow if its syncs take slowSyncLatency, and slowSyncFactor times as long as the alternative's.
+	slowSyncLatency = 50 * time.Millisecond
+	slowSyncFactor  = 4
+	// A leader that uses busyLeaderCores is slow because of its own work, which would follow it.
+	busyLeaderCores = 0.7
+	// NormalSchedulingDelay is the highest scheduling delay of a process that has the CPU time it needs.
+	NormalSchedulingDelay = 20 * time.Millisecond
+)
+
+// Member is what a leader knows of one replica of its shard, which may be itself.
+type Member struct {
+	Standing
+	// Observed has the latency of each other replica, as this one observes it.
+	Observed [keyspace.ReplicaCount]Latency
+	// Distance is the least round trip that the leader has ever had to the replica.
+	Distance time.Duration
+	// SchedulingDelay is the recent peak of the time for which the replica's event loop left work undone.
+	SyncLatency, SchedulingDelay time.Duration
+	// CanLead is true if the replica could take over at once. IsPrepared adds that it has loaded its caches, and
+	// knows no shard that it cannot reach.
+	CanLead, IsPrepared bool
+	// ReachesMoreShards is true if the replica reaches a shard that the leader cannot.
+	ReachesMoreShards bool
+}
+
+// Group is what a leader knows of its shard.
+type Group struct {
+	Members           [keyspace.ReplicaCount]Member
+	Leader, Preferred int
+	// Load is that of the leader.
+	Load HostLoad
+	// HasLeaderZone is true if the applications and the other leaders are in the zone of Preferred.
+	HasLeaderZone bool
+	// IsStoreFull and HasUnreachableShards describe the leader.
+	IsStoreFull, HasUnreachableShards bool
+}
+
+func (g *Group) getThirdReplica(follower int) int { return 0 + 1 + 2 - g.Leader - follower }
+
+func (g *Group) getLatency(observer, subject int) Latency {
+	return g.Members[observer].Observed[subject]
+}
+
+// getLeastFloor returns the round trip of the group's best link, or 0 if none is known.
+func (g *Group) getLeastFloor() (floor time.Duration) {
+	for index := range g.Members {
+		for _, latency := range g.Members[index].Observed {
+			if latency.IsKnown && (floor == 0 || latency.Floor < floor) {
+				floor = latency.Floor
+			}
+		}
+	}
+	return floor
+}
+
+// getMargin adds the price of leading from another zone than the other leaders: two more round trips in a purchase.
+func (g *Group) getMargin(follower int) time.Duration {
+	if g.HasLeaderZone && (g.Leader == g.Preferred || follower == g.Preferred) && !mutation.IsActive("leader-zone-has-no-margin") {
+		return leaderMargin + 2*g.Members[follower].Distance
+	}
+	return leaderMargin
+}
+
+// isLoadBound reports whether the leader would wait as long for the CPU on the host of target. A busy
+// leader waits far longer than the followers with which it is compared.
+func (g *Group) isLoadBound(target int) bool {
+	return (g.Load.UsedCores >= busyLeaderCores || g.Members[target].isSaturated()) && !mutation.IsActive("load-counts-as-slowness")
+}
+
+// hasSlowerLink requires that target sees the delay itself, and that the third replica reaches target sooner than
+// the leader. So neither one bad link nor one slow observer moves a leader.
+func (g *Group) hasSlowerLink(target int) bool {
+	third, margin := g.getThirdReplica(target), g.getMargin(target)
+	if g.isLoadBound(target) {
+		margin += g.Members[g.Leader].SchedulingDelay / 2
+	}
+	margin += max(g.Members[g.Leader].SchedulingDelay-2*NormalSchedulingDelay, 0)
+	current, alternative := g.getLatency(third, g.Leader), g.getLatency(third, target)
+	isConfirmed := g.getLatency(target, g.Leader).Floor >= margin || mutation.IsActive("one-observer-moves-a-leader")
+	return current.IsKnown && alternative.IsKnown && current.hasHigherFloor(alternative, margin) && isConfirmed && !mutation.IsActive("leader-ignores-slow-link")
+}
+
+// hasSlowerProcess compares the leader, as the more favorable follower observes it, with target, as the third replica does.
+// Only if that one is silent does the leader's own observation count, which includes its own pauses.
+func (g *Group) hasSlowerProcess(target int) bool {
+	third := g.getThirdReplica(target)
+	current, alternative := g.getLatency(target, g.Leader), g.getLatency(third, target)
+	if !alternative.IsKnown {
+		alternative = g.getLatency(g.Leader, target)
+	}
+	if second := g.getLatency(third, g.Leader); second.IsKnown && !mutation.IsActive("one-observer-moves-a-leader") {
+		// A replica that stalls together with the leader does not notice its stalls.
+		current.Jitter = min(current.Jitter, max(second.Jitter, g.getLatency(target, third).Jitter))
+	}
+	// The two observers may be at different distances.
+	current.Floor = alternative.Floor
+	return current.IsKnown && alternative.IsKnown && current.hasHigherJitter(alternative, g.getMargin(target)) && !g.isLoadBound(target) &&
+		!mutation.IsActive("leader-ignores-slow-process")
+}
+
+// hasHigherLatency is one condition, because a new delay first shows as jitter, and a backlog raises the floor at times.
+func (g *Group) hasHigherLatency(target int) bool {
+	// A starved replica is a poor observer too.
+	isTargetStarved := g.Members[target].SchedulingDelay > max(2*NormalSchedulingDelay, g.Members[g.Leader].SchedulingDelay/3)
+	return (g.hasSlowerLink(target) || g.hasSlowerProcess(target)) && !isTargetStarved && g.improvesOnLastTerm(target)
+}
+
+// improvesOnLastTerm ends the moves of a leader that is equally slow on every replica.
+func (g *Group) improvesOnLastTerm(target int) bool {
+	return g.getLatency(target, g.Leader).GetMean() >= 2*g.Members[target].LeaderLatency || mutation.IsActive("leader-forgets-slow-terms")
+}
+
+func isSlowerDisk(latency, alternative time.Duration) bool {
+	return latency >= slowSyncLatency && latency >= slowSyncFactor*alternative
+}
+
+func (g *Group) hasSlowerDisk(target int) bool {
+	return isSlowerDisk(g.Members[g.Leader].SyncLatency, g.Members[target].SyncLatency)
+}
+
+// hasMoreSaturatedHost requires that the host of target is still the less loaded one after the transfer, so that no
+// transfer has a reason to be undone.
+func (g *Group) hasMoreSaturatedHost(target int) bool {
+	member, movedPercent, ownPercent := &g.Members[target], g.Load.getLeadershipPercent(), g.Load.getUnusedPercent()
+	return g.Load.CoreCount > 0 && ownPercent < saturatedPercent && !member.IsBackingOff &&
+		member.SparePercent-movedPercent >= max(saturatedPercent, ownPercent+movedPercent+minSpareGainPercent)
+}
+
+// hasCapacity reports whether the host of target can take the leader's work, or is no busier than the leader's.
+func (g *Group) hasCapacity(target int) bool {
+	member := &g.Members[target]
+	return !member.HasHostLoad || member.SparePercent-g.Load.getLeadershipPercent() >= minSparePercent ||
+		member.SparePercent+equalHostPercent >= g.Load.SparePercent || mutation.IsActive("leader-overloads-its-target")
+}
+
+// isSlowerReplica reports whether the remaining replica observes that subject is slower than alternative, or its disk is.
+func (g *Group) isSlowerReplica(subject, alternative int, margin time.Duration) bool {
+	observer := 0 + 1 + 2 - subject - alternative
+	return isSlowerDisk(g.Members[subject].SyncLatency, g.Members[alternative].SyncLatency) ||
+		g.getLatency(observer, subject).IsSlowerThan(g.getLatency(observer, alternative), margin)
+}
+
+// isSuitable reports whether a leader may leave for target without urgency.
+func (g *Group) isSuitable(target int) bool {
+	return g.Members[target].IsPrepared && g.hasCapacity(target) && !isSlowerDisk(g.Members[target].SyncLatency, g.Members[g.Leader].SyncLatency)
+}
+
+// isNoWorse adds that target would not have a reason to leave again.
+func (g *Group) isNoWorse(target int) bool {
+	return g.isSuitable(target) && !g.isSlowerReplica(target, g.Leader, g.getMargin(target))
+}
+
+// isFitToReturn has half the margins of a departure, so that a replica near a threshold stays where it is.
+// The jitter of the preferred leader is compared with that of the other follower too, which has the same role.
+func (g *Group) isFitToReturn(target int) bool {
+	member, leader, third, margin := &g.Members[target], &g.Members[g.Leader], g.getThirdReplica(target), g.getMargin(target)/2
+	// While both lack CPU time, a transfer would only abort the transactions in progress.
+	hasCPUTime := max(member.SchedulingDelay, leader.SchedulingDelay) <= 2*NormalSchedulingDelay || member.SchedulingDelay <= NormalSchedulingDelay/2
+	if target != g.Preferred || !member.CanLead || !member.IsPrepared || !hasCPUTime || isSlowerDisk(2*member.SyncLatency, leader.SyncLatency) ||
+		member.IsBackingOff && !mutation.IsActive("leader-returns-without-backoff") {
+		return false
+	}
+	observed, floor, leaderFloor := g.getLatency(g.Leader, target), g.getLatency(third, target), g.getLatency(third, g.Leader)
+	usualJitter := g.getLatency(target, g.Leader).Jitter
+	if other := g.getLatency(g.Leader, third); other.IsKnown {
+		usualJitter = min(usualJitter, other.Jitter)
+	}
+	hasSlowerLink := floor.IsKnown && leaderFloor.IsKnown && floor.Floor > leaderFloor.Floor*5/4+margin && observed.Floor > margin
+	return observed.IsKnown && !hasSlowerLink && observed.Jitter <= usualJitter*3/2+margin*3/4 || mutation.IsActive("leader-returns-to-slow-replica")
+}
+
+// IsBetterSuccessor reports whether follower should succeed a leader that must leave, instead of the other follower.
+func (g *Group) IsBetterSuccessor(follower int) bool {
+	switch other := g.getThirdReplica(follower); {
+	case g.isSlowerReplica(follower, other, leaderMargin):
+		return false
+	case g.isSlowerReplica(other, follower, leaderMargin):
+		return true
+	case g.Members[follower].IsPrepared != g.Members[other].IsPrepared:
+		return g.Members[follower].IsPrepared
+	default:
+		return follower == g.Preferred
+	}
+}
+
+// IsSlowerFollower reports whether follower would clearly take longer than the other one to acknowledge an entry.
+// A swap of the two costs nothing, so it needs neither a high ratio nor Evidence.
+func (g *Group) IsSlowerFollower(follower int) bool {
+	other := g.getThirdReplica(follower)
+	latency, alternative := g.getLatency(g.Leader, follower), g.getLatency(g.Leader, other)
+	return latency.IsKnown && alternative.IsKnown && !mutation.IsActive("slow-follower-stays-eager") &&
+		latency.GetMean()+g.Members[follower].SyncLatency >= (alternative.GetMean()+g.Members[other].SyncLatency)*6/5+followerMargin
+}

@@ -1,0 +1,107 @@
+package health
+
+import (
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/base/codec"
+)
+
+// The thresholds are in percent of a host's CPU time.
+const (
+	// A host that leaves less than saturatedPercent unused is saturated, and one with recoveredPercent has recovered.
+	saturatedPercent, recoveredPercent = 25, 35
+	// minSpareGainPercent is how much more the target of a transfer from a saturated host must have to spare, after the transfer.
+	minSpareGainPercent = 10
+	// minSparePercent is what a transfer from a slow replica must leave on the host of its target.
+	minSparePercent = 10
+	// equalHostPercent is the difference that two measurements of one machine can have.
+	equalHostPercent = 5
+)
+
+// HostLoad is a measurement of the machine of a replica. The zero value means that there is none.
+type HostLoad struct {
+	// SparePercent is the idle share of the host's CPU time, and StolenPercent the share that a hypervisor has withheld.
+	SparePercent  int `json:"spare_percent"`
+	StolenPercent int `json:"stolen_percent"`
+	// UsedCores is the CPU use of the process, and CoreCount the number of cores that it may use.
+	UsedCores float64 `json:"used_cores"`
+	CoreCount int     `json:"core_count"`
+}
+
+// getLeadershipPercent estimates the share of the host's CPU time that a leader would take to another
+// host. It would use about a third of its time as a follower.
+func (l HostLoad) getLeadershipPercent() int {
+	return int(100 * l.UsedCores * 2 / 3 / float64(max(l.CoreCount, 1)))
+}
+
+// getUnusedPercent depends only on the host's own work. Steal time matters only once it shows as latency.
+func (l HostLoad) getUnusedPercent() int { return l.SparePercent + l.StolenPercent }
+
+// IsExhausted reports whether the host has hardly any CPU time to spare.
+func (l HostLoad) IsExhausted() bool { return l.CoreCount > 0 && l.SparePercent <= minSparePercent }
+
+// Standing is what a replica tells its peers about itself.
+type Standing struct {
+	HasHostLoad  bool
+	SparePercent int
+	// IsBackingOff is true for some time after the replica has given up leadership because it was slow or saturated.
+	// LeaderLatency is then the mean latency that its followers observed at that moment.
+	IsBackingOff  bool
+	LeaderLatency time.Duration
+}
+
+// AppendTo appends the encoding that ReadStanding reads.
+func (s Standing) AppendTo(buffer []byte) []byte {
+	buffer = codec.AppendInt(codec.AppendCount(buffer, s.SparePercent), s.LeaderLatency.Milliseconds())
+	return codec.AppendFlags(buffer, s.HasHostLoad, s.IsBackingOff)
+}
+
+// ReadStanding leaves an error in reader.
+func ReadStanding(reader *codec.Reader) (s Standing) {
+	s.SparePercent, s.LeaderLatency = reader.ReadBounded(100), time.Duration(reader.ReadInt())*time.Millisecond
+	reader.ReadFlags(&s.HasHostLoad, &s.IsBackingOff)
+	return s
+}
+
+func (s Standing) isSaturated() bool { return s.HasHostLoad && s.SparePercent < saturatedPercent }
+
+// History is a replica's own load and the memory of its transfers. It outlasts a term.
+type History struct {
+	load          HostLoad
+	backoff       Backoff
+	leaderLatency time.Duration
+	// requiredUnusedPercent is what the host needs before the replica leads again, or 0.
+	requiredUnusedPercent int
+}
+
+// SetHostLoad records a new measurement, whose percentages are from 0 to 100.
+func (h *History) SetHostLoad(now time.Duration, load HostLoad) {
+	if h.load = load; !h.backoff.IsActive(now) && load.getUnusedPercent() >= h.requiredUnusedPercent {
+		h.requiredUnusedPercent = 0
+	}
+}
+
+// GetHostLoad returns the last argument of SetHostLoad.
+func (h *History) GetHostLoad() HostLoad { return h.load }
+
+// GetStanding returns the Standing at now.
+func (h *History) GetStanding(now time.Duration) Standing {
+	standing := Standing{HasHostLoad: h.load.CoreCount > 0, SparePercent: h.load.SparePercent, IsBackingOff: h.requiredUnusedPercent > 0}
+	if h.backoff.IsActive(now) {
+		standing.IsBackingOff, standing.LeaderLatency = true, h.leaderLatency
+	}
+	return standing
+}
+
+// RecordDeparture records that the replica gives up leadership as decision says. The other reasons show in a follower too.
+func (h *History) RecordDeparture(now time.Duration, decision Decision) {
+	switch decision.Reason {
+	case ReasonSaturatedHost:
+		h.requiredUnusedPercent = min(recoveredPercent+h.load.getLeadershipPercent(), 100-saturatedPercent)
+		fallthrough
+	case ReasonHighLatency:
+		h.backoff.BeginPeriod(now)
+		h.leaderLatency = decision.LeaderLatency
+	default:
+	}
+}

@@ -1,0 +1,155 @@
+package health
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/base/mutation"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+)
+
+// Reason says why a leader transfers leadership. Its values are labels of metrics.
+type Reason string
+
+// The reasons. A Judge finds all but ReasonHandOver, which is a shutdown or a move.
+const (
+	ReasonHandOver         Reason = "hand_over"
+	ReasonUnreachableShard Reason = "unreachable_shard"
+	ReasonFullStore        Reason = "full_store"
+	ReasonHighLatency      Reason = "high_latency"
+	ReasonSlowDisk         Reason = "slow_disk"
+	ReasonSaturatedHost    Reason = "saturated_host"
+	ReasonReturn           Reason = "return"
+)
+
+// Reasons lists every Reason.
+var Reasons = [...]Reason{
+	ReasonHandOver, ReasonUnreachableShard, ReasonFullStore, ReasonHighLatency, ReasonSlowDisk, ReasonSaturatedHost, ReasonReturn,
+}
+
+// These are the times for which a reason must last.
+const (
+	fullStoreDelay = time.Second
+	// highLatencyDelay outlasts the jitter that one pause leaves.
+	highLatencyDelay = 800 * time.Millisecond
+	// On a slow network a transfer costs more, and the samples vary more. So that delay grows by roundTripsPerDelay.
+	roundTripsPerDelay = 8
+	// slowDiskDelay outlasts a checkpoint or a burst on a busy machine. It costs little, because the two followers commit meanwhile.
+	slowDiskDelay = 4 * time.Second
+	// The leaders of a slow host leave within slowSpread, so that not all transactions abort at once.
+	slowSpread = 200 * time.Millisecond
+	// A leader leaves a saturated host once it has used leaderCPUTime, plus up to saturatedSpread. So the hottest
+	// leaves first, the others see the effect before they decide, and an idle one stays long.
+	leaderCPUTime, saturatedSpread = time.Second, 4 * time.Second
+	// minUsedCores keeps that time finite.
+	minUsedCores = 0.01
+	// The leaders of one zone return after returnDelay, in returnSlotCount slots that are returnSpacing apart.
+	returnDelay, returnSpacing = time.Second, 300 * time.Millisecond
+	returnSlotCount            = 16
+)
+
+// rule is one reason for a transfer. isTrue compares the leader with a follower, and allowsTarget is checked only at
+// the transfer, because a slow leader reads the reports of its followers late.
+type rule struct {
+	reason               Reason
+	isTrue, allowsTarget func(g *Group, follower int) bool
+}
+
+// rules is in order of urgency.
+var rules = [...]rule{
+	{ReasonUnreachableShard, func(g *Group, follower int) bool { return g.Members[follower].ReachesMoreShards }, func(g *Group, follower int) bool { return g.Members[follower].IsPrepared }},
+	{ReasonFullStore, func(g *Group, _ int) bool { return g.IsStoreFull }, func(*Group, int) bool { return true }},
+	{ReasonHighLatency, (*Group).hasHigherLatency, func(g *Group, follower int) bool {
+		return g.isSuitable(follower) && (g.hasSlowerLink(follower) || g.isNoWorse(follower))
+	}},
+	{ReasonSlowDisk, (*Group).hasSlowerDisk, func(g *Group, follower int) bool {
+		return !g.isSlowerReplica(follower, g.Leader, g.getMargin(follower))
+	}},
+	{ReasonSaturatedHost, (*Group).hasMoreSaturatedHost, (*Group).isNoWorse},
+	// A new leader would take seconds to find the unreachable shards again, and refuse nothing meanwhile.
+	{ReasonReturn, (*Group).isFitToReturn, func(g *Group, _ int) bool { return !g.HasUnreachableShards }},
+}
+
+// Decision is a transfer of leadership to the replica Target. Its zero value is none.
+type Decision struct {
+	Reason Reason
+	Target int
+	// LeaderLatency is the mean latency of the leader that Target observes.
+	LeaderLatency time.Duration
+}
+
+// Judge decides during one term whether its leader should transfer leadership.
+type Judge struct {
+	random *rand.Rand
+	shard  keyspace.ShardID
+	// position, from 0 to 1, places this leader's delays within their spread.
+	position  float64
+	evidences [len(rules)]Evidence
+}
+
+// NewJudge returns a Judge without evidence.
+func NewJudge(shard keyspace.ShardID, random *rand.Rand) Judge {
+	return Judge{random: random, shard: shard, position: random.Float64()}
+}
+
+// FindTransfer records the state of g, and returns the transfer that is due. The caller repeats it about every 100 ms.
+func (j *Judge) FindTransfer(now time.Duration, g *Group) (decision Decision) {
+	followers := [...]int{(g.Leader + 1) % keyspace.ReplicaCount, (g.Leader + 2) % keyspace.ReplicaCount}
+	for index, rule := range rules {
+		var targets []int
+		isTrue := false
+		for _, follower := range followers {
+			if rule.isTrue(g, follower) && !isRuleRemoved(rule.reason) {
+				if isTrue = true; g.Members[follower].CanLead && rule.allowsTarget(g, follower) {
+					targets = append(targets, follower)
+				}
+			}
+		}
+		if j.evidences[index].RecordCondition(now, isTrue, j.getDelay(g, rule.reason)) && len(targets) > 0 && decision.Reason == "" {
+			target := j.drawTarget(g, targets)
+			decision = Decision{Reason: rule.reason, Target: target, LeaderLatency: g.getLatency(target, g.Leader).GetMean()}
+		}
+	}
+	return decision
+}
+
+func isRuleRemoved(reason Reason) bool {
+	return reason == ReasonUnreachableShard && mutation.IsActive("leader-ignores-unreachable-shard") ||
+		reason == ReasonSlowDisk && mutation.IsActive("leader-ignores-slow-disk") ||
+		reason == ReasonSaturatedHost && mutation.IsActive("leader-ignores-saturated-host")
+}
+
+func (j *Judge) getDelay(g *Group, reason Reason) time.Duration {
+	switch reason {
+	case ReasonFullStore:
+		return fullStoreDelay
+	case ReasonHighLatency:
+		if mutation.IsActive("one-pause-moves-a-leader") {
+			return 0
+		}
+		return highLatencyDelay + roundTripsPerDelay*g.getLeastFloor() + scaleDuration(slowSpread, j.position)
+	case ReasonSlowDisk:
+		return slowDiskDelay
+	case ReasonSaturatedHost:
+		return scaleDuration(saturatedSpread, j.position) + scaleDuration(leaderCPUTime, 1/max(g.Load.UsedCores, minUsedCores))
+	case ReasonReturn:
+		return returnDelay + 2*roundTripsPerDelay*g.getLeastFloor() + time.Duration(int(j.shard)/keyspace.ReplicaCount%returnSlotCount)*returnSpacing
+	default:
+		return 0
+	}
+}
+
+// drawTarget draws among equally good followers in proportion to their spare CPU time. The leaders of a host
+// decide together, so they would otherwise all choose the same other host.
+func (j *Judge) drawTarget(g *Group, targets []int) int {
+	for _, target := range targets {
+		if len(targets) == 1 || g.IsBetterSuccessor(target) {
+			return target
+		}
+	}
+	first, second := g.Members[targets[0]].SparePercent+1, g.Members[targets[1]].SparePercent+1
+	if j.random.IntN(first+second) < first {
+		return targets[0]
+	}
+	return targets[1]
+}

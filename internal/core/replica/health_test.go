@@ -1,0 +1,337 @@
+package replica_test
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/health"
+	"github.com/puckett-rail/puckett/internal/core/replica"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/tester/simcluster"
+)
+
+var (
+	healthyLoad   = health.HostLoad{SparePercent: 55, UsedCores: 0.4, CoreCount: 8}
+	hotLoad       = health.HostLoad{SparePercent: 55, UsedCores: 1, CoreCount: 8}
+	saturatedLoad = health.HostLoad{SparePercent: 10, UsedCores: 0.4, CoreCount: 8}
+)
+
+// startHostLoads reports the result of getLoad to every running node five times a second.
+func (g *group) startHostLoads(getLoad func(*simcluster.Node) health.HostLoad) {
+	for _, node := range g.GetNodes() {
+		if node.IsRunning() {
+			node.Replica.SetHostLoad(node.GetClock(), getLoad(node))
+		}
+	}
+	g.ScheduleAction(200*time.Millisecond, func() { g.startHostLoads(getLoad) })
+}
+
+// startGroupOnHosts returns a loaded group whose replicas report the elements of loads, which the test may change.
+func startGroupOnHosts(t *testing.T, config simcluster.Config, loads ...health.HostLoad) *group {
+	t.Helper()
+	g := startGroup(t, config)
+	g.startLoad(4 * time.Millisecond)
+	if len(loads) > 0 {
+		g.startHostLoads(func(node *simcluster.Node) health.HostLoad { return loads[node.Address] })
+	}
+	g.RunFor(time.Second)
+	return g
+}
+
+// slowness slows a node, and returns the function that ends that.
+type slowness func(g *group, node *simcluster.Node) (undo func())
+
+func newSlowLink(delay time.Duration) slowness {
+	return func(_ *group, node *simcluster.Node) func() {
+		node.SetLinkDelay(delay)
+		return func() { node.SetLinkDelay(0) }
+	}
+}
+
+func newStalls(runTime, pause time.Duration) slowness {
+	return func(_ *group, node *simcluster.Node) func() { return node.StartStalls(runTime, pause) }
+}
+
+func slowDisk(_ *group, node *simcluster.Node) func() {
+	node.SetSyncDelay(80 * time.Millisecond)
+	return func() { node.SetSyncDelay(0) }
+}
+
+var slownesses = map[string]struct {
+	injectFault slowness
+	reason      health.Reason
+	timeout     time.Duration
+}{
+	"delay of 5 ms":    {newSlowLink(5 * time.Millisecond), health.ReasonHighLatency, 1500 * time.Millisecond},
+	"delay of 40 ms":   {newSlowLink(40 * time.Millisecond), health.ReasonHighLatency, 1700 * time.Millisecond},
+	"CPU quota":        {newStalls(30*time.Millisecond, 70*time.Millisecond), health.ReasonHighLatency, 2 * time.Second},
+	"pauses of 200 ms": {newStalls(230*time.Millisecond, 200*time.Millisecond), health.ReasonHighLatency, 2500 * time.Millisecond},
+	"slow disk":        {slowDisk, health.ReasonSlowDisk, 5 * time.Second},
+}
+
+func (g *group) countTransfers() (count uint64) {
+	for _, node := range g.GetNodes() {
+		count += node.GetStatus().TransferCount
+	}
+	return count
+}
+
+func (g *group) expectTransferCount(duration time.Duration, expected uint64) {
+	g.t.Helper()
+	g.RunFor(duration)
+	if actual := g.countTransfers(); actual != expected {
+		g.t.Fatalf("%d transfers at %v, expected %d", actual, g.GetTime(), expected)
+	}
+}
+
+func TestHealthMovesSlowLeaderOnceAndReturnsIt(t *testing.T) {
+	for name, c := range slownesses {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(10) {
+				g := startGroupOnHosts(t, simcluster.Config{Seed: seed})
+				undo := c.injectFault(g, g.nodes[0])
+				g.waitUntil("another node leads", c.timeout, func() bool { return g.FindLeader(0) != nil && g.FindLeader(0) != g.nodes[0] })
+				g.expectTransferCount(30*time.Second, 1)
+				if status := g.nodes[0].GetStatus(); status.LastTransferReason != c.reason || status.TransferCounts[c.reason] != 1 {
+					t.Fatalf("seed %d: status is %+v, expected one transfer for the reason %s", seed, status, c.reason)
+				}
+				undo()
+				// The peak of the scheduling delay decays for up to 10 s.
+				g.waitForLeader(g.nodes[0], 4*time.Second+min(time.Duration(g.nodes[0].GetStatus().SchedulingDelayMS)*time.Second/20, 10*time.Second))
+			}
+		})
+	}
+}
+
+// The first pause may cause an election instead of a transfer.
+func TestHealthKeepsLeadershipFromHostThatStallsInLongPauses(t *testing.T) {
+	for seed := range uint64(20) {
+		g := startGroupOnHosts(t, simcluster.Config{Seed: seed})
+		g.nodes[0].StartStalls(280*time.Millisecond, 250*time.Millisecond)
+		g.RunFor(2500 * time.Millisecond)
+		if stall := g.measureLongestStall(time.Minute); stall > 20*time.Millisecond {
+			t.Errorf("seed %d: longest stall is %v, expected at most 20ms", seed, stall)
+		}
+	}
+}
+
+func TestHealthFindsTheOnlyHealthyReplica(t *testing.T) {
+	for name, c := range slownesses {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			g := startGroupOnHosts(t, simcluster.Config{})
+			c.injectFault(g, g.nodes[0])
+			c.injectFault(g, g.nodes[1])
+			g.waitForLeader(g.nodes[2], 2*c.timeout)
+			g.expectTransferCount(time.Minute, 1)
+		})
+	}
+}
+
+func TestHealthMovesNoLeaderForSlowFollowersOrEqualReplicas(t *testing.T) {
+	for name, c := range slownesses {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for _, replicas := range [][]int{{1}, {2}, {1, 2}, {0, 1, 2}} {
+				g := startGroupOnHosts(t, simcluster.Config{})
+				for _, number := range replicas {
+					c.injectFault(g, g.nodes[number])
+					g.RunFor(37 * time.Millisecond)
+				}
+				g.expectTransferCount(time.Minute, 0)
+			}
+		})
+	}
+}
+
+func TestHealthMovesNoLeaderForOneSlowLinkOrOnePause(t *testing.T) {
+	g := startGroupOnHosts(t, simcluster.Config{})
+	for range 20 {
+		g.nodes[0].Pause()
+		g.RunFor(190 * time.Millisecond)
+		g.nodes[0].Resume()
+		g.expectTransferCount(3*time.Second, 0)
+	}
+	g.DelayMessages(20*time.Millisecond, simcluster.MatchBetween([]wire.Address{0}, []wire.Address{1}))
+	g.expectTransferCount(time.Minute, 0)
+}
+
+func TestHealthReturnsNoLeaderToSlowReplicaAfterARestart(t *testing.T) {
+	for name, c := range slownesses {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			g := startGroupOnHosts(t, simcluster.Config{})
+			g.nodes[0].Crash()
+			g.waitForAnyLeader()
+			g.nodes[0].Start()
+			c.injectFault(g, g.nodes[0])
+			g.expectTransferCount(time.Minute, 0)
+		})
+	}
+}
+
+func TestHealthLetsReplicaThatIsSlowAtIntervalsLeadEverMoreRarely(t *testing.T) {
+	g := startGroupOnHosts(t, simcluster.Config{})
+	for range 40 {
+		g.nodes[0].SetLinkDelay(20 * time.Millisecond)
+		g.RunFor(2 * time.Second)
+		g.nodes[0].SetLinkDelay(0)
+		g.RunFor(6 * time.Second)
+	}
+	// The periods of 20, 40, 80 and 160 s fill the 320 s.
+	if count := g.countTransfers(); count < 2 || count > 9 {
+		t.Errorf("%d transfers, expected 2 to 9", count)
+	}
+}
+
+// startSlownessOfRole delays the answers of whichever replica leads.
+func (g *group) startSlownessOfRole() {
+	if leader := g.FindLeader(0); leader != nil {
+		leader.Pause()
+		g.ScheduleAction(30*time.Millisecond, leader.Resume)
+	}
+	g.ScheduleAction(37*time.Millisecond, g.startSlownessOfRole)
+}
+
+func TestHealthStopsMovingLeaderThatIsSlowOnEveryReplica(t *testing.T) {
+	g := startGroupOnHosts(t, simcluster.Config{})
+	g.startSlownessOfRole()
+	// Each replica leaves once in each of the periods of 20, 40, 80 and 160 s.
+	if g.RunFor(300 * time.Second); g.countTransfers() > 15 {
+		t.Errorf("%d transfers, expected at most 15", g.countTransfers())
+	}
+}
+
+func TestHealthMovesNoLeaderThatLoadExplains(t *testing.T) {
+	for _, loads := range [][]health.HostLoad{{saturatedLoad, saturatedLoad, saturatedLoad}, {hotLoad, healthyLoad, healthyLoad}} {
+		g := startGroupOnHosts(t, simcluster.Config{}, loads...)
+		g.startSlownessOfRole()
+		g.expectTransferCount(time.Minute, 0)
+		g.nodes[0].SetLinkDelay(40 * time.Millisecond)
+		g.expectTransferCount(5*time.Second, 1)
+	}
+}
+
+func TestHealthMovesNoLeaderBetweenEqualHostsOrForStealTime(t *testing.T) {
+	for _, load := range []health.HostLoad{healthyLoad, saturatedLoad, {SparePercent: 24, CoreCount: 8}} {
+		g, random := startGroupOnHosts(t, simcluster.Config{}), rand.New(rand.NewPCG(1, 0))
+		// The hypervisor takes a third of the leader's host, in short slices.
+		g.nodes[0].StartStalls(4*time.Millisecond, 2*time.Millisecond)
+		g.startHostLoads(func(node *simcluster.Node) health.HostLoad {
+			noisy := load
+			if noisy.SparePercent += random.IntN(10); node == g.nodes[0] {
+				noisy.StolenPercent = min(33, noisy.SparePercent)
+				noisy.SparePercent -= noisy.StolenPercent
+			}
+			return noisy
+		})
+		g.expectTransferCount(time.Minute, 0)
+	}
+}
+
+func TestHealthMovesLeaderOnlyToHostWithCapacity(t *testing.T) {
+	loads := []health.HostLoad{saturatedLoad, {SparePercent: 26, CoreCount: 8}, saturatedLoad}
+	g := startGroupOnHosts(t, simcluster.Config{}, loads...)
+	g.expectTransferCount(time.Minute, 0)
+	loads[0], loads[1] = healthyLoad, saturatedLoad
+	g.RunFor(time.Second)
+	g.nodes[0].SetLinkDelay(20 * time.Millisecond)
+	g.expectTransferCount(time.Minute, 0)
+	loads[2] = healthyLoad
+	g.waitForLeader(g.nodes[2], time.Second)
+}
+
+// Each zone is one host with 8 cores. Three of the four leaders of zone 0 are hot.
+func TestHealthSpreadsHotLeadersOverHostsOnce(t *testing.T) {
+	for seed := range uint64(5) {
+		g := newGroup(t, simcluster.Config{ShardCount: 12, Seed: seed})
+		getUsedCores := func(node *simcluster.Node) float64 {
+			switch shard := node.Address.GetShard(); {
+			case !node.GetStatus().IsServing:
+				return 0.3
+			case shard == 0 || shard == 3 || shard == 6:
+				return 1.3
+			}
+			return 0.4
+		}
+		getSparePercent := func(zone int) int {
+			spareCores := 8.0
+			for _, node := range g.GetNodes() {
+				if node.Address.GetReplica() == zone {
+					spareCores -= getUsedCores(node)
+				}
+			}
+			return int(100 * spareCores / 8)
+		}
+		g.RunFor(time.Second)
+		if actual := getSparePercent(0); actual > 20 {
+			t.Fatalf("zone 0 starts with %d%% spare, expected it to be saturated", actual)
+		}
+		g.startHostLoads(func(node *simcluster.Node) health.HostLoad {
+			return health.HostLoad{SparePercent: getSparePercent(node.Address.GetReplica()), UsedCores: getUsedCores(node), CoreCount: 8}
+		})
+		g.expectTransferCount(2*time.Minute, 1)
+		if g.FindLeader(9).Address.GetReplica() != 0 || getSparePercent(0) < 25 {
+			t.Errorf("seed %d: zone 0 has %d%% spare and the cold shard is led by %v, expected a hot leader to move", seed, getSparePercent(0), g.FindLeader(9).Address)
+		}
+	}
+}
+
+func TestHealthKeepsSlowFollowerLazy(t *testing.T) {
+	// Its acknowledgements are never late enough to send an entry early to the other follower.
+	g := startGroupOnHosts(t, simcluster.Config{})
+	g.nodes[1].StartStalls(2*time.Millisecond, 8*time.Millisecond)
+	g.RunFor(2 * time.Second)
+	countAppends := func(node *simcluster.Node) int {
+		appends := g.ObserveMessages(matchTo(node), matchAppend)
+		defer appends.Remove()
+		g.RunFor(time.Second)
+		return len(appends.Messages)
+	}
+	if slow, healthy := countAppends(g.nodes[1]), countAppends(g.nodes[2]); slow > healthy/4 {
+		t.Errorf("the slow follower got %d appends and the other %d, expected the slow one to be lazy", slow, healthy)
+	}
+	g.nodes[2].LosePower()
+	g.RunFor(time.Second)
+	if count := countAppends(g.nodes[1]); count < 90 {
+		t.Errorf("the only follower got %d appends in a second, expected it to be eager", count)
+	}
+}
+
+// The target's requests for votes arrive after the slow leader has given up the transfer and appended more.
+// The target then ends the term but cannot win the next, and the timeouts are long because CPU time is short.
+func TestFailedTransferCausesNoLongStall(t *testing.T) {
+	g := startGroupOnHosts(t, simcluster.Config{}, healthyLoad, saturatedLoad, healthyLoad)
+	var requests *simcluster.Rule
+	g.AddTrigger(func(*simcluster.Message) bool {
+		requests = g.DeferMessages(matchFrom(g.nodes[2]))
+		return true
+	}, simcluster.MatchName("MsgTimeoutNow"))
+	g.startStarvation(g.nodes[0], 150*time.Millisecond)
+	g.waitUntil("the target campaigns", 5*time.Second, func() bool { return g.nodes[2].GetStatus().Role == replica.RoleCandidate })
+	g.waitUntil("the leader has resumed", 5*time.Second, func() bool { return g.nodes[1].GetStatus().LastIndex > g.nodes[2].GetStatus().LastIndex })
+	term := g.nodes[0].GetStatus().Term
+	requests.Release()
+	g.waitUntil("a later term has a leader", time.Second, func() bool { return g.FindLeader(0) != nil && g.FindLeader(0).GetStatus().Term > term })
+}
+
+// startRegions returns a loaded group in regions with the given one-way delays between replicas 0 and 1, 0 and 2, and 1 and 2.
+func startRegions(t *testing.T, leaderZone int, delays [3]time.Duration) *group {
+	t.Helper()
+	g := startGroupOnHosts(t, simcluster.Config{Options: replica.Options{LeaderZone: replica.ZoneSettings[leaderZone]}, ZoneDelays: delays})
+	g.waitForLeader(g.nodes[leaderZone], 5*time.Second)
+	return g
+}
+
+func TestHealthKeepsLeaderInDistantLeaderZoneUntilItIsSlow(t *testing.T) {
+	g := startRegions(t, 2, [3]time.Duration{5 * time.Millisecond, 30 * time.Millisecond, 30 * time.Millisecond})
+	leader, count := g.nodes[2], g.countTransfers()
+	leader.SetLinkDelay(10 * time.Millisecond)
+	g.expectTransferCount(time.Minute, count)
+	leader.SetLinkDelay(80 * time.Millisecond)
+	g.expectTransferCount(time.Minute, count+1)
+	leader.SetLinkDelay(0)
+	g.waitForLeader(leader, 4*time.Second)
+}

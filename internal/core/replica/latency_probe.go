@@ -1,0 +1,126 @@
+package replica
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/core/health"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+)
+
+// observations has the latency of each peer, as one replica observes it.
+type observations = [keyspace.ReplicaCount]health.Latency
+
+// latencyProber measures the round trips to both peers, and exchanges the results with them.
+//
+// Appends cannot serve as probes: a paused leader sends none, and the followers exchange none. Probes have no
+// header, so they count neither as contact nor as a response.
+type latencyProber struct {
+	*environment
+	sender *peerSender
+	// intervalRandom keeps the probes from having a fixed phase in a periodic stall.
+	intervalRandom *rand.Rand
+	nextProbeTime  time.Duration
+	meters         [keyspace.ReplicaCount]health.Meter
+	// distances has the least round trip to each peer, or 0 before the first.
+	distances [keyspace.ReplicaCount]time.Duration
+	// reports has the observations in each peer's last probe, which are valid until reportExpiries.
+	reports        [keyspace.ReplicaCount]observations
+	reportExpiries [keyspace.ReplicaCount]time.Duration
+}
+
+// latencyProbe is answered at once with its sendTime.
+type latencyProbe struct {
+	sendTime time.Duration
+	observed observations
+}
+
+func (p *latencyProbe) appendTo(buffer []byte) []byte {
+	buffer = codec.AppendInt(buffer, int64(p.sendTime))
+	for _, latency := range p.observed {
+		buffer = codec.AppendFlags(buffer, latency.IsKnown)
+		for _, duration := range [...]time.Duration{latency.Floor, latency.Jitter, latency.PastJitter} {
+			buffer = codec.AppendInt(buffer, duration.Microseconds())
+		}
+	}
+	return buffer
+}
+
+func decodeLatencyProbe(reader *codec.Reader) (latencyProbe, error) {
+	probe := latencyProbe{sendTime: time.Duration(reader.ReadInt())}
+	for index := range probe.observed {
+		latency := &probe.observed[index]
+		reader.ReadFlags(&latency.IsKnown)
+		for _, duration := range [...]*time.Duration{&latency.Floor, &latency.Jitter, &latency.PastJitter} {
+			*duration = time.Duration(reader.ReadInt()) * time.Microsecond
+		}
+	}
+	return probe, reader.Finish()
+}
+
+// getObservations returns what replica, which may be this one, has recently observed.
+func (p *latencyProber) getObservations(replica int) (observed observations) {
+	if replica == p.self {
+		for _, peer := range p.getPeers() {
+			observed[peer] = p.meters[peer].GetLatency(p.now)
+		}
+	} else if p.now < p.reportExpiries[replica] {
+		observed = p.reports[replica]
+	}
+	return observed
+}
+
+// getQuorumRoundTrip returns the mean round trip to the nearer peer, or 0 if none is known.
+func (p *latencyProber) getQuorumRoundTrip() (roundTrip time.Duration) {
+	for _, latency := range p.getObservations(p.self) {
+		if latency.IsKnown && (roundTrip == 0 || latency.GetMean() < roundTrip) {
+			roundTrip = latency.GetMean()
+		}
+	}
+	return roundTrip
+}
+
+// sendProbes probes both peers about once in a heartbeat interval.
+func (p *latencyProber) sendProbes() (next time.Duration) {
+	if p.now >= p.nextProbeTime {
+		interval := min(p.options.HeartbeatInterval, maxProbeInterval)
+		p.nextProbeTime = p.now + interval/2 + time.Duration(p.intervalRandom.Int64N(int64(interval)))
+		probe := latencyProbe{sendTime: p.now, observed: p.getObservations(p.self)}
+		for _, peer := range p.getPeers() {
+			p.sender.sendPayload(peer, probe.appendTo(append(p.sender.buffer[:0], byte(kindLatencyProbe))))
+		}
+	}
+	return p.nextProbeTime
+}
+
+// maxProbeInterval is the average interval that a health.Meter needs.
+const maxProbeInterval = 100 * time.Millisecond
+
+func (p *latencyProber) answerProbe(from int, reader *codec.Reader) {
+	if probe, err := decodeLatencyProbe(reader); err == nil {
+		p.reports[from], p.reportExpiries[from] = probe.observed, p.now+health.Lifetime
+		p.sender.sendPayload(from, codec.AppendInt(append(p.sender.buffer[:0], byte(kindLatencyEcho)), int64(probe.sendTime)))
+	}
+}
+
+func (p *latencyProber) recordEcho(from int, reader *codec.Reader) {
+	if sendTime := time.Duration(reader.ReadInt()); reader.Finish() == nil && sendTime < p.now {
+		p.meters[from].RecordSample(sendTime, p.now)
+		if p.distances[from] == 0 || p.now-sendTime < p.distances[from] {
+			p.distances[from] = p.now - sendTime
+		}
+	}
+}
+
+// advanceProbes spares an idle group its probes, unless its preferred leader does not lead.
+func (r *Replica) advanceProbes() (next time.Duration) {
+	lastEntryTime := r.election.appendTime
+	if r.leadership != nil {
+		lastEntryTime = r.leadership.lastProposalTime
+	}
+	if r.node == nil || r.leader == r.getPreferredLeader() && r.now-lastEntryTime >= idleAfterHeartbeats*r.options.HeartbeatInterval {
+		return never
+	}
+	return r.prober.sendProbes()
+}

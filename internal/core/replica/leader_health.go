@@ -1,0 +1,81 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/health"
+)
+
+// This file gives the health model what a leader knows, and executes its decisions.
+
+// SetHostLoad reports a new measurement, whose percentages are from 0 to 100.
+func (r *Replica) SetHostLoad(now time.Duration, load health.HostLoad) {
+	r.history.SetHostLoad(now, load)
+}
+
+// isEligibleToLead reports whether follower can become leader quickly.
+func (l *leadership) isEligibleToLead(follower *follower) bool {
+	return follower.report.canLead && follower.report.syncLatency < stalledSyncLatency &&
+		!follower.isSilent(2*l.options.HeartbeatInterval+l.appends.commitLatency) &&
+		follower.matchIndex > 0 && l.log.countBytesAfter(follower.matchIndex) <= maxTransferLagBytes
+}
+
+func (l *leadership) describeGroup() health.Group {
+	group := health.Group{
+		Leader: l.self, Preferred: l.getPreferredLeader(), Load: l.history.GetHostLoad(),
+		IsStoreFull: l.store.IsFull(), HasUnreachableShards: len(l.engine.GetUnreachableShards()) > 0,
+	}
+	_, group.HasLeaderZone = l.options.LeaderZone.GetZone()
+	group.Members[l.self] = health.Member{Observed: l.prober.getObservations(l.self), SyncLatency: l.writer.getSyncLatency(), SchedulingDelay: l.delay.peak}
+	for _, follower := range l.followers {
+		report := &follower.report
+		group.Members[follower.replica] = health.Member{
+			Standing: report.standing, Observed: l.prober.getObservations(follower.replica), Distance: l.prober.distances[follower.replica],
+			SyncLatency: report.syncLatency, SchedulingDelay: report.schedulingDelay,
+			CanLead: l.isEligibleToLead(follower), IsPrepared: report.prefersToLead, ReachesMoreShards: len(l.probe.exclusiveShards[follower.replica]) > 0,
+		}
+	}
+	return group
+}
+
+// applyHealthModel selects the eager follower, and begins a transfer if one is due. It runs at every heartbeat.
+func (l *leadership) applyHealthModel() {
+	group := l.describeGroup()
+	l.appends.avoidSlowFollower(&group)
+	decision := l.judge.FindTransfer(l.now, &group)
+	if decision.Reason == "" || !l.transfer.canBegin() {
+		return
+	}
+	target, third := &group.Members[decision.Target], &group.Members[l.getThirdReplica(decision.Target)]
+	l.transfer.beginTransfer(l.followers.getFollower(decision.Target), decision.Reason,
+		"latency_at_target", target.Observed[l.self], "latency_at_third", third.Observed[l.self], "target_latency_at_third", third.Observed[decision.Target],
+		"sync_latency", group.Members[l.self].SyncLatency, "load", group.Load, "target_spare_percent", target.SparePercent)
+	if l.history.RecordDeparture(l.now, decision); decision.Reason == health.ReasonUnreachableShard {
+		l.pinger.blockShards(l.probe.exclusiveShards[decision.Target])
+	}
+}
+
+// beginHandOver transfers leadership to the better follower, if one is eligible.
+func (l *leadership) beginHandOver() {
+	if !l.transfer.canBegin() {
+		return
+	}
+	group, target, other := l.describeGroup(), l.followers[0], l.followers[1]
+	if !l.isEligibleToLead(target) || l.isEligibleToLead(other) && group.IsBetterSuccessor(other.replica) {
+		target = other
+	}
+	if l.isEligibleToLead(target) {
+		l.transfer.beginTransfer(target, health.ReasonHandOver)
+	}
+}
+
+// avoidSlowFollower keeps the slower follower lazy while the other one responds.
+func (s *appendSender) avoidSlowFollower(group *health.Group) {
+	isAvoided := func(follower, other *follower) bool {
+		return group.IsSlowerFollower(follower.replica) && other.report.canLead && !other.isCatchingUp() && !other.isSilent(s.options.HeartbeatInterval)
+	}
+	if isAvoided(s.eager, s.lazy) {
+		s.swapFollowers()
+	}
+	s.isLazyAvoided = isAvoided(s.lazy, s.eager)
+}

@@ -1,0 +1,21 @@
+package main
+
+var healthDetector = newTestDetector("health tests", replicaPackage, "-test.run", "TestHealth|CannotReachShard")
+
+var healthMutations = []definition{
+	{name: "leader-steps-down-at-first-silence", promise: 6, detectors: []*detector{slowLinkDetector}},
+	{name: "leader-ignores-slow-link", promise: 6, detectors: []*detector{healthDetector}},
+	{name: "leader-ignores-slow-process", promise: 6, detectors: []*detector{healthDetector}},
+	{name: "leader-ignores-slow-disk", promise: 6, detectors: []*detector{healthDetector}},
+	{name: "leader-ignores-saturated-host", promise: 6, detectors: []*detector{healthDetector}},
+	{name: "leader-ignores-unreachable-shard", promise: 6, detectors: []*detector{healthDetector}},
+	{name: "one-observer-moves-a-leader", promise: 6, detectors: []*detector{healthDetector}},
+	{name: "one-pause-moves-a-leader", promise: 6, detectors: []*detector{healthDetector}},
+	{name: "load-counts-as-slowness", promise: 6, detectors: []*detector{healthDetector}},
+	{name: "leader-forgets-slow-terms", promise: 6, detectors: []*detector{healthDetector}},
+	{name: "leader-overloads-its-target", promise: 6, detectors: []*detector{healthDetector}},
+	{name: "leader-returns-without-backoff", promise: 6, detectors: []*detector{healthDetector}},
+	{name: "leader-returns-to-slow-replica", promise: 6, detectors: []*detector{healthDetector}},
+	{name: "slow-follower-stays-eager", promise: 6, detectors: []*detector{healthDetector}},
+	{name: "leader-zone-has-no-margin", promise: 6, detectors: []*detector{healthDetector}},
+}
