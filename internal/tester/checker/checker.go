@@ -115,6 +115,7 @@ func newCheck(recorded *history.History, options Options) *check {
 func (c *check) runChecks(options Options) *Result {
 	c.checkOutcomes()
 	c.workers[0].checkAudits()
+	c.workers[0].reportWatchViolations()
 	c.workers[0].checkIsolation()
 	c.checkCuts()
 	// Without every outcome there is no serial order to compare anything with.

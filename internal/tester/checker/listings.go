@@ -10,7 +10,7 @@ import (
 
 // A listing has all rows at one rank: a backup, a snapshot or the final state.
 
-// loadRow takes note of an initial, final or backup row of the current key.
+// loadRow takes note of an initial, final, backup or watched row of the current key.
 func (w *worker) loadRow(record *history.Record) {
 	r, row := &w.replay, record.Entries[0].Row
 	switch record.Kind {
@@ -18,6 +18,8 @@ func (w *worker) loadRow(record *history.Record) {
 		w.initialAssets.Add(r.initialAssets, -1)
 		w.initialAssets.Add(record.Assets, 1)
 		r.initial, r.row, r.initialAssets = row, row, record.Assets
+	case history.KindWatchedRow:
+		r.watchedRows = append(r.watchedRows, watchedRow{getCompletion(record), row})
 	case history.KindBackupRow:
 		if index := slices.IndexFunc(w.backups, func(b backup) bool { return b.Timestamp == record.Timestamp }); index >= 0 {
 			w.loadListingRow(index, row)

@@ -12,6 +12,7 @@ const (
 	PropertyCrossCheck
 	PropertyListAppend
 	PropertyScans
+	PropertyWatches
 	PropertyReplicaAgreement
 	PropertyBackups
 	PropertyFeeds
@@ -43,6 +44,7 @@ var propertyDefinitions = [propertyCount]struct {
 	PropertyCrossCheck:       {"cross_check", 1, "Porcupine finds such an order without the store's timestamps"},
 	PropertyListAppend:       {"list_append", 1, "List appends and reads have no dependency cycle"},
 	PropertyScans:            {"scans", 1, "A scan returns only committed rows, and all acknowledged ones"},
+	PropertyWatches:          {"watches", 1, "A watch shows committed rows in order, up to the final ones"},
 	PropertyReplicaAgreement: {"replica_agreement", 1, "The replicas of each shard end with the same rows"},
 	PropertyFeeds:            {"feeds", 1, "A feed has each commit once between its checkpoints, whole and in order"},
 	PropertyBackups:          {"backups", 1, "A backup or snapshot is a prefix of the serial order"},

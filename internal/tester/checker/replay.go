@@ -26,7 +26,8 @@ type keyReplay struct {
 	// recentWrites is a ring buffer of the last of writeCount writes.
 	recentWrites [recentWriteCount]history.Position
 	writeCount   int
-	// changes is kept only if the history has scans.
+	watchedRows  []watchedRow
+	// changes is kept only if the history has scans, or the key has watchedRows.
 	changes []rowChange
 	// hasFailed ends the replay at the first violation, because later ones would follow from it.
 	hasFailed bool
@@ -44,7 +45,7 @@ func (c *check) replayKeys() {
 }
 
 // keyKinds are the kinds of record that name a key.
-const keyKinds = stepKinds | history.RowKinds | 1<<history.KindScan
+const keyKinds = stepKinds | history.RowKinds | 1<<history.KindScan | 1<<history.KindWatchedRow
 
 // emitRankedEvents gives rows and scans the sort key 0, and the items of a step their rank.
 func (w *worker) emitRankedEvents(emit emitter) {
@@ -104,13 +105,14 @@ func (w *worker) replayKey(events []event) (collisions []event) {
 	w.compareAllListings(events)
 	w.checkListedLoadVersions(w.replay.listingRows)
 	w.checkScans()
+	w.checkWatchedRows()
 	return collisions
 }
 
 func (w *worker) beginReplay(key string) {
 	r := &w.replay
 	r.key, r.nextListing, r.writeCount, r.changes, r.hasFailed = key, 0, 0, r.changes[:0], false
-	r.initial, r.initialAssets = history.Row{}, history.Assets{}
+	r.initial, r.initialAssets, r.watchedRows = history.Row{}, history.Assets{}, r.watchedRows[:0]
 	w.hasListKey = w.hasListKey || w.metadata.ListPrefix != "" && w.isListKey(key)
 	if initial := w.findInitialRange(key); initial != nil {
 		w.seenInitialCounts[initial.index]++
@@ -162,11 +164,8 @@ func (w *worker) replayStep(s step, item int) {
 		} else if r.row.Version.DeltaCount > 0 {
 			w.checkedCounts[PropertySelections]++
 		}
-		if len(w.scanPages) > 0 {
-			r.changes = append(r.changes, rowChange{
-				Interval: s.Interval, generator: s.Generator, before: before, after: r.row,
-				isAddition: !summary.hasOtherWrite && before.Kind != kv.RowAbsent,
-			})
+		if len(w.scanPages)+len(r.watchedRows) > 0 {
+			r.changes = append(r.changes, newRowChange(s, &before, &r.row, !summary.hasOtherWrite))
 		}
 	}
 }

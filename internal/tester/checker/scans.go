@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/puckett-rail/puckett/internal/tester/history"
+	"github.com/puckett-rail/puckett/kv"
 )
 
 // A scan is not a snapshot, so it has no position in the serial order. Each of its rows, and each row
@@ -24,6 +25,15 @@ type rowChange struct {
 	before, after history.Row
 	// isAddition is true if the change is additions or bit operations, which commute with their neighbours.
 	isAddition bool
+	bits       bitChange
+}
+
+func newRowChange(s step, before, after *history.Row, hasOnlyDeltas bool) rowChange {
+	change := rowChange{Interval: s.Interval, generator: s.Generator, before: *before, after: *after, isAddition: hasOnlyDeltas && before.Kind != kv.RowAbsent}
+	if change.isAddition {
+		change.bits = computeBitChange(before.Value.Content, after.Value.Content)
+	}
+	return change
 }
 
 func (c *check) loadScanPages() {
@@ -58,7 +68,7 @@ func (w *worker) checkScans() {
 		w.checkedCounts[PropertyScans]++
 		observed := page.rows[r.key]
 		hasSpuriousGap := !w.metadata.HasAcceptedLoss && observed.Version.DeltaCount > r.initial.Version.DeltaCount+math.MaxUint32
-		if hasSpuriousGap || !page.canObserve(observed, r.initial, r.changes) {
+		if hasSpuriousGap || !canObserve(page.Interval, page.Generator, observed, r.initial, r.changes) {
 			w.reportKey(impossibleScan, page.Interval, func() []string {
 				return []string{"scanned row: " + describeRow(observed), describeCall(&page.Record)}
 			})
@@ -67,14 +77,15 @@ func (w *worker) checkScans() {
 }
 
 // canObserve reports whether observed results from all changes that were acknowledged before the
-// scan, and some of those that were concurrent with it.
-func (p *scanPage) canObserve(observed, initial history.Row, changes []rowChange) bool {
+// interval of a scan, and some of those that were concurrent with it.
+func canObserve(interval history.Interval, generator int, observed, initial history.Row, changes []rowChange) bool {
 	isMatch := false
 	current := epoch{required: initial, isVisible: true}
-	for _, change := range changes {
-		isComparable := change.generator == p.Generator
-		isRequired := isComparable && change.Completed < p.Invoked
-		isVisible := !isComparable || change.Invoked <= p.Completed
+	for index := range changes {
+		change := &changes[index]
+		isComparable := change.generator == generator
+		isRequired := isComparable && change.Completed < interval.Invoked
+		isVisible := !isComparable || change.Invoked <= interval.Completed
 		switch {
 		case !change.isAddition:
 			isMatch = isMatch || current.allowsRow(observed)
@@ -98,21 +109,20 @@ type epoch struct {
 	optionalCount, magnitudeSum uint64
 	optionalSum, negativeSum    int64
 	// optionalBits has the changes of the bit operations that it may see.
-	optionalBits []bitChange
+	optionalBits []*rowChange
 }
 
-func (e *epoch) includeAddition(change rowChange, isRequired bool) {
+func (e *epoch) includeAddition(change *rowChange, isRequired bool) {
 	delta, deltaCount := change.after.Counter-change.before.Counter, countAdditions(change.before, change.after)
-	bits := computeBitChange(change.before.Value.Content, change.after.Value.Content)
 	if isRequired {
 		e.required.Counter += delta
-		e.required.Value.Content = bits.toggleBits(e.required.Value.Content)
+		e.required.Value.Content = change.bits.toggleBits(e.required.Value.Content)
 		e.required.Version.DeltaCount += deltaCount
 		e.required.IsUnobserved = true
 		return
 	}
-	if e.optionalCount += deltaCount; bits != "" {
-		e.optionalBits = append(e.optionalBits, bits)
+	if e.optionalCount += deltaCount; change.after.Kind == kv.RowBytes {
+		e.optionalBits = append(e.optionalBits, change)
 	}
 	e.optionalSum += delta
 	magnitude := uint64(delta)
@@ -134,10 +144,12 @@ func (e *epoch) allowsRow(observed history.Row) bool {
 	case extraCount == 0:
 	case extraCount == e.optionalCount:
 		expected.Counter += e.optionalSum
-		for _, bits := range e.optionalBits {
-			expected.Value.Content = bits.toggleBits(expected.Value.Content)
+		content := []byte(expected.Value.Content)
+		for _, change := range e.optionalBits {
+			change.bits.visitBytes(func(offset int, difference byte) { content[offset] ^= difference })
 		}
-	case extraCount < e.optionalCount && uint64(difference-e.negativeSum) <= e.magnitudeSum && e.allowsContent(observed.Value.Content):
+		expected.Value.Content = history.Content(content)
+	case extraCount < e.optionalCount && uint64(difference-e.negativeSum) <= e.magnitudeSum && e.allowsContent(observed.Value.Content, extraCount):
 		expected.Counter, expected.Value.Content = observed.Counter, observed.Value.Content
 	default:
 		return false
@@ -147,17 +159,30 @@ func (e *epoch) allowsRow(observed history.Row) bool {
 	return e.isVisible && matchRow(&expected, observed)
 }
 
-// allowsContent reports whether observed differs from the required content only in bits of the optional changes.
-func (e *epoch) allowsContent(observed history.Content) bool {
+// allowsContent reports whether observed differs from the required content only in bits of the optional changes. If those
+// are disjoint, it must have each whole or not at all, and deltaCount operations in all.
+func (e *epoch) allowsContent(observed history.Content, deltaCount uint64) bool {
 	required := e.required.Value.Content
-	if len(observed) != len(required) {
-		return false
+	if len(observed) != len(required) || len(e.optionalBits) == 0 {
+		return observed == required
 	}
-	masked := []byte(observed)
-	for _, bits := range e.optionalBits {
-		bits.visitBytes(func(offset int, difference byte) {
-			masked[offset] = masked[offset]&^difference | required[offset]&difference
+	optionalMask, isDisjoint, isWhole := make([]byte, len(required)), true, true
+	for _, change := range e.optionalBits {
+		hasSome, lacksSome := false, false
+		change.bits.visitBytes(func(offset int, difference byte) {
+			present := (observed[offset] ^ required[offset]) & difference
+			hasSome, lacksSome, isDisjoint = hasSome || present != 0, lacksSome || present != difference, isDisjoint && optionalMask[offset]&difference == 0
+			optionalMask[offset] |= difference
 		})
+		// The content does not show a change that releases what it has claimed.
+		if isWhole, isDisjoint = isWhole && hasSome != lacksSome, isDisjoint && change.bits != ""; hasSome {
+			deltaCount -= countAdditions(change.before, change.after)
+		}
 	}
-	return history.Content(masked) == required
+	for offset, mask := range optionalMask {
+		if (observed[offset]^required[offset])&^mask != 0 {
+			return false
+		}
+	}
+	return !isDisjoint || isWhole && deltaCount == 0
 }

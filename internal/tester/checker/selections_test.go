@@ -119,6 +119,12 @@ var validSelectionHistories = map[string]func(b *builder){
 		b.addScan(12, 14, coaches[0], kv.Entry{Key: coaches[0], Row: newCoach(0, 1, 3, 0, 0, 3, 3, 0)})
 		b.finalRows[coaches[0]] = newCoach(0, 2, 3, 3, 3, 3, 3, 0)
 	}),
+	"watch is stale": withTrain(func(b *builder) {
+		b.addClaim(claimPair)
+		b.addCommit(30, 40, "u", newSelected(11, coaches[0], 2, 3), claimPair)
+		b.recorder.RecordWatchedRows(time.Second, []kv.Entry{{Key: coaches[0], Row: b.finalRows[coaches[0]]}})
+		b.finalRows[coaches[0]] = newCoach(0, 2, 3, 3, 3, 3, 3, 0)
+	}),
 	"expiry releases the bits of an updated row, and deletes the held row": withTrain(func(b *builder) {
 		b.addHeldClaim()
 		b.addTransact(30, 40, "u", newCommitted(15), []kv.Entry{{Key: coaches[0], Row: b.finalRows[coaches[0]]}}, kv.Put(coaches[0], newCoach(0, 0, 3).Value))
@@ -193,6 +199,19 @@ var selectionAnomalies = []anomaly{
 		b.addScan(12, 14, coaches[0], kv.Entry{Key: coaches[0], Row: newCoach(0, 1, 3, 0, 0, 0, 3, 3)})
 		b.finalRows[coaches[0]] = newCoach(0, 2, 3, 3, 3, 3, 3, 0)
 	})},
+	{"watch has half of two claims", []Property{PropertyWatches}, "watched row", withTrain(func(b *builder) {
+		b.addClaim(claimPair)
+		b.addCommit(30, 40, "u", newSelected(11, coaches[0], 2, 3), claimPair)
+		b.recorder.RecordWatchedRows(time.Second, []kv.Entry{{Key: coaches[0], Row: newCoach(0, 1, 3, 0, 3, 3, 0, 0)}})
+		b.finalRows[coaches[0]] = newCoach(0, 2, 3, 3, 3, 3, 3, 0)
+	})},
+	{"watch has a claim before its invocation", []Property{PropertyWatches}, "watched row", withTrain(func(b *builder) {
+		b.addClaim(claimPair)
+		b.recorder.RecordWatchedRows(time.Millisecond, []kv.Entry{{Key: coaches[0], Row: b.finalRows[coaches[0]]}})
+	})},
+	{"watcher reports a violation", []Property{PropertyWatches}, "an earlier position", func(b *builder) {
+		b.AddWatchViolation(history.WatchViolation{Summary: "a watch has an earlier position"})
+	}},
 	{"sold out with free seats in a later coach", untrueRejection, "guard holds", withRejection(kv.FailureNoCandidate, coaches[1], kv.ClaimBits([]string{coaches[1], coaches[0]}, 8, 3, 2, 0))},
 	{"sold out although both claims fit", untrueRejection, "guard holds", withRejection(kv.FailureNoCandidate, coaches[0], claimPair, claimPair)},
 	{"sold out names a later key", []Property{PropertyTrueRejections}, "does not have", withRejection(kv.FailureNoCandidate, coaches[1], kv.ClaimBits(coaches, 8, 3, 9, 0))},

@@ -68,6 +68,8 @@ func (record *Record) decodeFields(data []byte) error {
 		record.Entries = record.readEntries(&r, record.Entries, readItemCount(&r))
 	case KindInitialRow, KindFinalRow:
 		record.Entries, record.Assets = record.readEntries(&r, record.Entries, 1), readAssets(&r)
+	case KindWatchedRow:
+		record.Entries = record.readEntries(&r, record.Entries, 1)
 	case KindBackupRow:
 		record.Timestamp, record.Entries = r.ReadUint(), record.readEntries(&r, record.Entries, 1)
 	case KindFeedTransaction:

@@ -116,12 +116,13 @@ type Metadata struct {
 	// HasAcceptedLoss is true if a shard has accepted a loss, after which a write may raise the high 32 bits of a delta count.
 	HasAcceptedLoss bool `json:"has_accepted_loss,omitempty"`
 	// GeneratorCount is the number of merged histories. Times compare only within one generator.
-	GeneratorCount int            `json:"generator_count"`
-	InitialRanges  []InitialRange `json:"initial_ranges"`
-	Faults         []Fault        `json:"faults"`
-	Audits         []Audit        `json:"audits"`
-	Backups        []Backup       `json:"backups"`
-	Feeds          []Feed         `json:"feeds,omitempty"`
+	GeneratorCount  int              `json:"generator_count"`
+	InitialRanges   []InitialRange   `json:"initial_ranges"`
+	Faults          []Fault          `json:"faults"`
+	Audits          []Audit          `json:"audits"`
+	Backups         []Backup         `json:"backups"`
+	Feeds           []Feed           `json:"feeds,omitempty"`
+	WatchViolations []WatchViolation `json:"watch_violations,omitempty"`
 	// Measurements has the latencies and counts of each generator, as package runner encodes them.
 	Measurements []json.RawMessage `json:"measurements,omitempty"`
 }
@@ -207,6 +208,7 @@ func (m *Metadata) mergePart(part *Metadata) {
 	m.ConfirmedOutages = slices.Concat(m.ConfirmedOutages, part.ConfirmedOutages)
 	m.AllowsEscrowBlocks = m.AllowsEscrowBlocks || part.AllowsEscrowBlocks
 	m.HasAcceptedLoss = m.HasAcceptedLoss || part.HasAcceptedLoss
+	m.WatchViolations = slices.Concat(m.WatchViolations, part.WatchViolations)
 	m.Audits = slices.Concat(m.Audits, part.Audits)
 	m.Measurements = slices.Concat(m.Measurements, part.Measurements)
 	for _, backup := range part.Backups {

@@ -24,6 +24,7 @@ const (
 	KindBackupRow
 	KindBackupOutcome
 	KindFeedTransaction
+	KindWatchedRow
 )
 
 // KindSet has bit k set for each Kind k in it.
@@ -34,7 +35,7 @@ const (
 	TransactionKinds KindSet = 1<<KindCommit | 1<<KindTransact
 	QueryKinds       KindSet = 1<<KindGetOutcome | 1<<KindResolveOutcome
 	// CallKinds are the client calls, which have an Interval.
-	CallKinds KindSet = TransactionKinds | QueryKinds | 1<<KindRead | 1<<KindBounds | 1<<KindScan
+	CallKinds KindSet = TransactionKinds | QueryKinds | 1<<KindRead | 1<<KindBounds | 1<<KindScan | 1<<KindWatchedRow
 	RowKinds  KindSet = 1<<KindInitialRow | 1<<KindFinalRow | 1<<KindBackupRow
 	AllKinds  KindSet = math.MaxUint16
 )
@@ -147,7 +148,7 @@ type Record struct {
 
 	// Timestamp is that of a read or of a backup.
 	Timestamp uint64
-	// Entries are the rows of a read or scan, or the single initial, final or backup row.
+	// Entries are the rows of a read or scan, or the single initial, final, backup or watched row.
 	Entries       []Entry
 	OmitsVersions bool
 	// Assets are the inflow of a transaction, or what an initial or final row holds.
