@@ -32,6 +32,28 @@ The next writer times the lease on its own clock, so no clocks need to agree. A 
 Multipart uploads leave hidden parts after a crash, and can fail inside a response with status 200. A shard is instead a list of parts of up to 8 MiB, each a complete zstd stream with its SHA-256 in the manifest.
 Every request can be repeated from memory. Other hosts can upload a shard's parts under their own names, and a host can restore its shards from their parts alone, with no other format.
 
+## A copy that outlasts its cut
+
+A cut lives in the replicas' memory, so a rolling restart or a crash of the writer ended it, and the copy began again. A copy of a billion orders would never finish on a cluster that restarts more often than it takes.
+
+| Option | Result |
+|---|---|
+| Cuts that survive a restart | Each replica must store a checkpoint with the undo of its write buffer, and erasure must know of it. Not built. |
+| Rolling restarts wait for the copy | An urgent upgrade then waits for a backup, and a crash still loses the copy. |
+| **Each part records its own cut, and a restore adds the changes after that** | The log already has them. Chosen. |
+
+A row's version cannot replace the part's timestamp, because additions commit out of timestamp order. The price is that such a copy is no state by itself, so a damaged log leaves nothing of it.
+A single backup has no log, and still starts again. The stored parts are dropped if the feed is newer than their cut, or if a shard has accepted a loss since.
+
+## Agents
+
+A task is one part: its cut and its first key. So any host can run or repeat it, the writer runs it if that host fails, and the rows of a healthy cluster never cross its network.
+Each run has a new object name, because a late upload could otherwise replace a part with one that ends at another key.
+
+I first meant the catalog to name the writer. But the bucket's lease already elects one, and is what fences it. So the catalog's three hosts simply compete for the lease, and the backup needs no catalog.
+A host that reaches the bucket but not the cluster would keep the lease for ever. It gives it up after 15 s without progress if it cannot reach the catalog either.
+A takeover still reads the whole last log, which lengthens the gap on a large store.
+
 ## Errors
 
 The selection of a restore point falls back from damaged copies and logs. A 403 must not look like damage, and checking that at each fallback would miss one.

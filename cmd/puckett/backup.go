@@ -84,6 +84,9 @@ func printBackupReport(output io.Writer, report *backup.Report, isJSON bool) err
 		totals := manifest.GetTotals()
 		text = fmt.Appendf(text, "Verified backup of %s: %d rows and %d outcomes from %d shards, %.1f MiB, at timestamp %d.\n",
 			manifest.CreatedAt.Format(time.RFC3339), totals.RowCount, totals.OutcomeCount, len(manifest.Shards), float64(totals.ByteCount)/(1<<20), manifest.Timestamp)
+		if manifest.HasSeveralCuts() {
+			text = append(text, "That copy was interrupted and continued, so only its restore points can be restored.\n"...)
+		}
 	}
 	for index, points := range report.Ranges {
 		if index > 0 {

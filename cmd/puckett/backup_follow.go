@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"net"
 	"net/http"
 	"slices"
@@ -100,11 +99,11 @@ func serveBackupLag(address string, lastPoint *atomic.Pointer[backup.RestorePoin
 		return nil, err
 	}
 	registry, mux := prometheus.NewRegistry(), http.NewServeMux()
-	registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "puckett_backup_lag_seconds", Help: "Age of the last durable restore point."}, func() float64 {
+	registry.MustRegister(backup.NewLagCollector(func() (time.Time, bool) {
 		if point := lastPoint.Load(); point != nil {
-			return time.Since(point.Start).Seconds()
+			return point.Start, true
 		}
-		return math.Inf(1)
+		return time.Time{}, true
 	}))
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
 	server := &http.Server{Handler: mux, ReadTimeout: 10 * time.Second}

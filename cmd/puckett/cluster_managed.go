@@ -137,6 +137,7 @@ func newClusterSetCommand() *cobra.Command {
 		Use:   "set DIR NAME=VALUE",
 		Short: "Change a setting or a tuning switch on all hosts, or with --host, the state or max_nodes of one",
 		Long: `Change a setting of a cluster with agents: replace_after, copies_per_host, bytes_per_second or is_paused.
+The agents run a continuous backup with backup_encryption_key_file, backup_location, backup_keep, backup_copy_interval and backup_max_bytes.
 
 Any other name is a tuning switch, and begins a rolling restart. An empty value removes it.
 With --host, the names are state (active or maintenance) and max_nodes.`,
@@ -168,7 +169,7 @@ With --host, the names are state (active or maintenance) and max_nodes.`,
 
 func setClusterValue(document *catalog.Document, name, value string) error {
 	_, wasSwitch := document.Settings.Tuning[name]
-	if value == "" && !wasSwitch {
+	if value == "" && !wasSwitch && !strings.HasPrefix(name, catalog.BackupSettingPrefix) {
 		return fmt.Errorf("the value of %s is empty, which removes a tuning switch, but the cluster sets no such switch", name)
 	}
 	if err := document.SetValue(name, value); err != nil {

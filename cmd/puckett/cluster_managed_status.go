@@ -7,6 +7,7 @@ import (
 	"io"
 	"strconv"
 	"text/tabwriter"
+	"time"
 
 	"github.com/puckett-rail/puckett/internal/ops/agent"
 	"github.com/puckett-rail/puckett/internal/ops/catalog"
@@ -50,11 +51,31 @@ func printManagedOverview(output io.Writer, overview *agent.Overview) error {
 	if overview.Document.Settings.IsPaused {
 		warnings = append(warnings, "is_paused is set, so nothing is replaced, moved or restarted")
 	}
+	backupLine := describeManagedBackup(overview)
+	if location := overview.Document.Settings.Backup.Location; location != "" && backupLine == "" {
+		warnings = append(warnings, fmt.Sprintf("no agent writes the backup in %s; one of the catalog's hosts takes over within seconds if it can", location))
+	}
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	printSection(table, "HOST\tZONE\tSTATE\tAGENT\tNODES\tAGENT BUILD\tINSTALLED BUILD", hostRows)
 	printSection(table, "REPLICA\tOPERATION\tREASON", operationRows)
+	fmt.Fprint(table, backupLine)
 	for _, warning := range warnings {
 		fmt.Fprintf(table, "\nWarning: %s.\n", warning)
 	}
 	return table.Flush()
+}
+
+// describeManagedBackup returns an empty string unless an agent writes the continuous backup.
+func describeManagedBackup(overview *agent.Overview) string {
+	for _, host := range overview.Hosts {
+		if host.Status == nil || host.Status.Backup == nil {
+			continue
+		}
+		status, point := host.Status.Backup, "It has no restore point yet"
+		if !status.LastPoint.IsZero() {
+			point = fmt.Sprintf("Its last restore point is %v old", time.Since(status.LastPoint).Round(100*time.Millisecond))
+		}
+		return fmt.Sprintf("\n%s writes the backup in %s through feed %s. %s, and it has copied %d rows.\n", host.Address, status.Location, status.FeedName, point, status.CopiedRowCount)
+	}
+	return ""
 }

@@ -77,8 +77,10 @@ type agent struct {
 
 	deletedInstances atomic.Pointer[[]catalog.InstanceID]
 	// report is nil unless this agent runs the controller.
-	report   atomic.Pointer[controller.Report]
-	problems problemSet
+	report    atomic.Pointer[controller.Report]
+	problems  problemSet
+	backup    backupState
+	uploaders uploaderCache
 	// joinLimiter limits the reads of the catalog for secrets that the cached document lacks.
 	joinLimiter *rate.Limiter
 	stop        context.CancelCauseFunc
@@ -211,7 +213,10 @@ func (a *agent) runLoops(ctx context.Context, listener net.Listener) error {
 	loops.Go(func() { repeatUntilDone(ctx, cleanupInterval, func() { a.deleteFormerInstances(ctx) }) })
 	loops.Go(func() { repeatUntilDone(ctx, refreshInterval, func() { a.followRelease(ctx) }) })
 	loops.Go(func() { a.runController(ctx) })
+	loops.Go(func() { a.runBackup(ctx) })
+	loops.Go(func() { repeatUntilDone(ctx, backupRetryInterval, func() { a.checkUploader(ctx) }) })
 	loops.Wait()
+	a.uploaders.closeUploader()
 	if err := context.Cause(ctx); !errors.Is(err, context.Canceled) {
 		return err
 	}

@@ -62,9 +62,11 @@ type Status struct {
 	Version catalog.Version `json:"version"`
 	controller.HostStatus
 	// Report is set by the agent that runs the controller.
-	Report   *controller.Report `json:"report,omitempty"`
-	Builds   HostBuilds         `json:"builds"`
-	Problems []string           `json:"problems,omitempty"`
+	Report *controller.Report `json:"report,omitempty"`
+	Builds HostBuilds         `json:"builds"`
+	// Backup is set by the agent that writes the continuous backup.
+	Backup   *BackupStatus `json:"backup,omitempty"`
+	Problems []string      `json:"problems,omitempty"`
 }
 
 // route is one operation of the API. Its handler gets the request's body, and returns that of the response.
@@ -85,6 +87,7 @@ func (a *agent) listRoutes() []route {
 		{"GET " + catalogPath, wire.RoleAdmin, 0, encodeResult(a.Load)},
 		{"PUT " + catalogPath, wire.RoleAdmin, catalog.MaxEncodedBytes + maxSmallRequestBytes, a.serveChange},
 		{"POST " + preparePath, wire.RoleAdmin, catalog.MaxEncodedBytes, decodeArgument(a.requireNodeKey(a.prepareCatalog))},
+		{"POST " + backupPartPath, wire.RoleAdmin, maxSmallRequestBytes, a.serveBackupPart},
 		{"POST " + joinPath, wire.RoleNone, maxSmallRequestBytes, a.admitHost},
 		{"POST " + restartPath, wire.RoleAdmin, maxSmallRequestBytes, func(ctx context.Context, body []byte) ([]byte, error) {
 			var id catalog.InstanceID
@@ -191,7 +194,7 @@ func (a *agent) authenticateCaller(request *http.Request) *tokens.Identity {
 
 func (a *agent) getStatus() Status {
 	status := Status{ClusterID: a.files.ClusterID, HostID: a.hostID, Address: a.address, Report: a.report.Load(), Builds: a.builds.getBuilds(), Problems: a.problems.listMessages()}
-	status.Directory = datadir.FindRealPath(string(a.directory))
+	status.Directory, status.Backup = datadir.FindRealPath(string(a.directory)), a.backup.getStatus()
 	current := a.current.Load()
 	if current == nil {
 		return status

@@ -62,6 +62,8 @@ type machine struct {
 	address, directory string
 	// executable, if it is set, replaces the binary of the tests as that of the agent.
 	executable string
+	// environment, if it is set, replaces that of the test.
+	environment []string
 	// agent is nil while none runs.
 	agent *exec.Cmd
 }
@@ -85,7 +87,7 @@ func newMachine(t *testing.T, address string) *machine {
 
 func (m *machine) startAgent(flags ...string) {
 	m.agent = exec.Command(cmp.Or(m.executable, clustertest.GetExecutable(m.t)), append([]string{"agent", m.directory, "--host", m.address, "--log-file", filepath.Join(m.directory, "..", "agent.log")}, flags...)...)
-	m.agent.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	m.agent.SysProcAttr, m.agent.Env = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}, m.environment
 	requireNoError(m.t, m.agent.Start())
 }
 

@@ -4,10 +4,12 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/puckett-rail/puckett/internal/ops/backup"
 	"github.com/puckett-rail/puckett/internal/ops/catalog"
 	"github.com/puckett-rail/puckett/internal/ops/controller"
 )
@@ -41,6 +43,13 @@ func (a *agent) newMetricsHandler() http.Handler {
 		}
 		return len(isPending)
 	})
+	addGauge("puckett_agent_backup_uploaded_bytes", "Bytes of full copies that the agent has uploaded since its start.", func() int { return int(a.uploaders.uploadedBytes.Load()) })
+	registry.MustRegister(backup.NewLagCollector(func() (time.Time, bool) {
+		if status := a.backup.getStatus(); status != nil {
+			return status.LastPoint, true
+		}
+		return time.Time{}, false
+	}))
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
 }
 

@@ -32,6 +32,12 @@ func (p *problemSet) recordResult(task string, err error) {
 	}
 }
 
+func (p *problemSet) hasProblem(task string) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.messages[task] != ""
+}
+
 func (p *problemSet) listMessages() (messages []string) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

@@ -123,11 +123,7 @@ func (a *agent) openStore(next, previous *view) (err error) {
 		next.store = previous.store
 		return nil
 	}
-	options := client.Config{MaxQueuedBytes: catalogClientBytes}
-	if a.files.IsSecure() {
-		options.GetNodeCertificate = a.credentials.DialTLS.GetClientCertificate
-	}
-	next.store.Client, err = client.Open(config.Path, options)
+	next.store.Client, err = client.Open(config.Path, client.Config{MaxQueuedBytes: catalogClientBytes, GetNodeCertificate: a.getClientCredentials().GetNodeCertificate})
 	return err
 }
 

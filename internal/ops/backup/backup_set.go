@@ -139,7 +139,7 @@ func (g *backupSet) renumberCopies(log *changeLog) {
 	for index := range log.points {
 		point := &log.points[index]
 		point.copyNumber = 0
-		if err == nil && log.firstTimestamp < manifest.Timestamp && (point.Timestamp < manifest.Timestamp || point.Start.Before(manifest.CompletedAt)) {
+		if err == nil && log.firstTimestamp < manifest.getFirstTimestamp() && (point.Timestamp < manifest.Timestamp || point.Start.Before(manifest.CompletedAt)) {
 			point.copyNumber = -1
 		}
 	}
@@ -161,6 +161,12 @@ func (g *backupSet) isUnused() bool {
 func (g *backupSet) hasManifest() bool {
 	_, err := g.loadManifest()
 	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// needsLog reports whether g has a full copy that cannot be restored alone.
+func (g *backupSet) needsLog() bool {
+	manifest, err := g.loadManifest()
+	return err == nil && manifest.HasSeveralCuts()
 }
 
 // hasOwnPoint reports whether a restore point up to until needs no earlier backup set.

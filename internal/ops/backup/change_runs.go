@@ -66,7 +66,7 @@ func (b *Backup) sortChanges(ctx context.Context, runs *changeRuns) error {
 		pendingFrames, pendingBytes = nil, 0
 		group.Go(func() error { return b.sortFrames(frames, runs, batch) })
 	}
-	err := b.visitLogFrames(ctx, b.Manifest.Timestamp, func(f *frame) error {
+	err := b.visitLogFrames(ctx, b.Manifest.getFirstTimestamp(), func(f *frame) error {
 		if pendingFrames, pendingBytes = append(pendingFrames, f), pendingBytes+f.countEntryBytes(); pendingBytes >= cmp.Or(b.sortBytes, defaultSortBytes) {
 			startSorter()
 		}
@@ -92,17 +92,23 @@ func (b *Backup) visitLogFrames(ctx context.Context, minTimestamp uint64, visit 
 	return nil
 }
 
-// isChange reports whether entry is after the full copy, and not after Point.
+// isChange reports whether entry is after the last cut of the full copy, and not after Point.
 func (b *Backup) isChange(entry *format.FeedEntry) bool {
 	return entry.Timestamp > b.Manifest.Timestamp && entry.Timestamp <= b.Point.Timestamp
 }
 
 func (b *Backup) sortFrames(frames []*frame, runs *changeRuns, batch *changeBatch) error {
 	var entries, scratch []byte
-	addChange := func(key string, change []byte) { batch.addChange(runs.shardMap.GetShard(key), key, change) }
+	var timestamp uint64
+	addChange := func(key string, change []byte) {
+		if timestamp > b.Manifest.Timestamp || timestamp > b.Manifest.findCutTimestamp(key) {
+			batch.addChange(runs.shardMap.GetShard(key), key, change)
+		}
+	}
+	firstTimestamp := b.Manifest.getFirstTimestamp()
 	for _, f := range frames {
 		err := f.visitEntries(&entries, func(entry *format.FeedEntry) (err error) {
-			if b.isChange(entry) {
+			if timestamp = entry.Timestamp; timestamp > firstTimestamp && timestamp <= b.Point.Timestamp {
 				scratch, err = entry.VisitChanges(scratch, addChange)
 			}
 			return err

@@ -5,17 +5,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
 
 	"github.com/puckett-rail/puckett/internal/base/retry"
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/session"
-	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/net/driver"
+	"github.com/puckett-rail/puckett/internal/net/pki"
 	"github.com/puckett-rail/puckett/internal/ops/objectstore"
 )
 
@@ -42,6 +44,10 @@ type Options struct {
 	OnProgress func(rowCount int)
 	// OnRestart receives the cause of each failed attempt but the last.
 	OnRestart func(cause error)
+	// Credentials replace those of the cluster file.
+	Credentials pki.ClientOptions
+	// DelegatePart, if set, runs a task on another host with an Uploader. After an error this process runs it.
+	DelegatePart func(context.Context, PartTask) (PartResult, error)
 
 	// partBytes replaces getPartBytes in tests.
 	partBytes int
@@ -52,15 +58,20 @@ type creation struct {
 	set      *backupSet
 	options  Options
 	manifest Manifest
-	// writerID is in the names of the current attempt's objects, and stored has their versions.
-	writerID string
-	stored   *objectVersions
+	// isResumable is true if a log has the changes since the first cut. See copyProgress.
+	isResumable bool
+	// mutex guards manifest.Shards and recoveryEpochs during an attempt.
+	mutex          sync.Mutex
+	recoveryEpochs map[keyspace.ShardID]format.RecoveryEpoch
+	savedProgress  []byte
+	// stored has the versions of the complete copy's objects.
+	stored objectVersions
 }
 
 // Create writes a backup of a running cluster to location, which must be empty or absent. The
 // backup includes every commit acknowledged before the call. After an error nothing is left.
 func Create(ctx context.Context, cluster *clusterfile.Config, location Location, options Options) (*Manifest, error) {
-	pool, err := driver.Open(cluster, driver.Config{LoopCount: 1})
+	pool, err := driver.Open(cluster, driver.Config{Credentials: options.Credentials, LoopCount: 1})
 	if err != nil {
 		return nil, err
 	}
@@ -102,10 +113,10 @@ func newCreation(loop *driver.Loop, cluster *clusterfile.Config, set *backupSet,
 	return c
 }
 
-// writeCopy deletes a partial copy, which is of no use and may have filled the volume.
+// writeCopy deletes a partial copy, which may have filled the volume, unless a later call can continue it.
 func (c *creation) writeCopy(ctx context.Context) (err error) {
 	defer func() {
-		if err != nil {
+		if _, isRefused := errors.AsType[*session.RefusedError](err); err != nil && (!c.isResumable || ctx.Err() == nil && !isRefused) {
 			err = errors.Join(err, runCleanup(ctx, c.set.deleteCopy))
 		}
 	}()
@@ -118,19 +129,38 @@ func (c *creation) writeCopy(ctx context.Context) (err error) {
 	}
 	c.manifest.CompletedAt = time.Now().UTC()
 	version, err := c.set.writeManifest(ctx, &c.manifest)
+	if err != nil {
+		return err
+	}
 	c.stored.addObject(c.set.getObjectName(manifestName), version)
-	return err
+	for _, part := range c.manifest.listParts() {
+		c.stored.addObject(c.set.getObjectName(part.Name), part.Version)
+	}
+	// The copy is complete, and what remains is deleted with its backup set.
+	_ = c.deleteUnusedObjects(ctx, func(name string) bool { return name == manifestName })
+	return nil
 }
 
-func (c *creation) newPartWriter(prefix, extension string) *partWriter {
-	return &partWriter{set: c.set, namePattern: prefix + "-" + c.writerID + "-%06d" + extension, partBytes: cmp.Or(c.options.partBytes, getPartBytes(len(c.manifest.Shards))), stored: c.stored}
+// deleteUnusedObjects deletes the objects of the copy that are neither parts of c.manifest nor kept.
+func (c *creation) deleteUnusedObjects(ctx context.Context, isKept func(name string) bool) error {
+	isUsed := map[string]bool{}
+	for _, part := range c.manifest.listParts() {
+		isUsed[part.Name] = true
+	}
+	return c.set.deleteSelected(ctx, c.set.directory, func(name string) bool {
+		return isPartialCopyName(name) && !isUsed[name] && !isKept(name)
+	})
 }
 
 func (c *creation) runAttempts(ctx context.Context) error {
 	for attemptCount := 1; ; attemptCount++ {
+		partCount := len(c.manifest.listParts())
 		err := c.runAttempt(ctx, attemptCount-1)
 		if _, isRefused := errors.AsType[*session.RefusedError](err); !isRefused {
 			return err
+		}
+		if c.manifest.BacklogParts = nil; c.isResumable && len(c.manifest.listParts()) > partCount {
+			attemptCount = 0
 		}
 		if attemptCount >= cmp.Or(c.options.MaxAttemptCount, DefaultMaxAttemptCount) {
 			return fmt.Errorf("backup failed in %d attempts: %w", attemptCount, err)
@@ -145,59 +175,101 @@ func (c *creation) runAttempts(ctx context.Context) error {
 }
 
 func (c *creation) runAttempt(ctx context.Context, failedAttemptCount int) error {
+	if !c.isResumable {
+		clear(c.manifest.Shards)
+	}
 	// The parts of an earlier attempt that remain after an outage are deleted with their backup set.
-	if err := c.set.deleteCopy(ctx); err != nil && !errors.Is(err, objectstore.ErrUnavailable) {
+	err := c.set.deleteManifest(ctx)
+	if err == nil {
+		err = c.deleteUnusedObjects(ctx, func(name string) bool { return name == progressName })
+	}
+	if err != nil && !errors.Is(err, objectstore.ErrUnavailable) {
 		return err
 	}
-	c.writerID, c.stored = generateWriterID(), &objectVersions{}
-	c.manifest.CreatedAt = time.Now().UTC().Truncate(time.Second)
-	cut, err := driver.Call(ctx, c.loop, func(s *session.Session, done func(*session.Cut, error)) {
-		s.OpenCut(session.Options{Timeout: requestTimeout}, failedAttemptCount, done)
-	})
+	cut, err := c.openCut(ctx, failedAttemptCount)
 	if err != nil {
 		return err
 	}
 	defer c.closeCut(cut)
-	c.manifest.Timestamp = cut.Timestamp
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return c.copyFeeds(ctx) })
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() error { return c.copyFeeds(groupContext) })
 	for shard := range keyspace.ShardID(len(c.manifest.Shards)) {
-		group.Go(func() (err error) {
-			c.manifest.Shards[shard], err = writeShardParts(ctx, c.newPartWriter(fmt.Sprintf("shard-%04d", shard), ".rows.zst"), func(writePage func([]wire.StoredRow) error) error {
-				return c.scanShard(ctx, cut, shard, writePage)
-			})
-			return err
-		})
+		group.Go(func() error { return c.copyShard(groupContext, shard) })
 	}
-	return group.Wait()
+	result := make(chan error, 1)
+	go func() { result <- group.Wait() }()
+	for {
+		select {
+		case err := <-result:
+			return err
+		case <-time.After(progressInterval):
+			if c.isResumable {
+				_ = c.saveProgress(groupContext) // A lasting failure of the storage also fails the parts.
+			}
+		}
+	}
 }
 
-func (c *creation) scanShard(ctx context.Context, cut *session.Cut, shard keyspace.ShardID, writePage func([]wire.StoredRow) error) error {
-	rowLimit, shardRate := pageRowCount, rate.Inf
-	if c.options.MaxRowsPerSecond > 0 {
-		shardRate = rate.Limit(c.options.MaxRowsPerSecond) / rate.Limit(len(c.manifest.Shards))
-		// At least one page a second keeps the cut from expiring.
-		rowLimit = max(min(pageRowCount, int(shardRate)), 1)
+// openCut discards the parts of earlier cuts if a shard has accepted a loss since.
+func (c *creation) openCut(ctx context.Context, failedAttemptCount int) (*session.Cut, error) {
+	options := session.Options{Timeout: requestTimeout}
+	before, err := driver.CallWithOptions(ctx, c.loop, options, (*session.Session).DescribeFeeds)
+	if err != nil {
+		return nil, err
 	}
-	limiter := rate.NewLimiter(shardRate, rowLimit)
-	limiter.AllowN(time.Now(), rowLimit) // It starts empty, because each wait follows its page.
-	for {
-		page, err := driver.Call(ctx, c.loop, func(_ *session.Session, done func(session.CutPage, error)) {
-			cut.ReadPage(session.Options{Timeout: requestTimeout}, shard, rowLimit, done)
-		})
+	c.manifest.CreatedAt = time.Now().UTC().Truncate(time.Second)
+	cut, err := driver.Call(ctx, c.loop, func(s *session.Session, done func(*session.Cut, error)) { s.OpenCut(options, failedAttemptCount, done) })
+	if err != nil {
+		return nil, err
+	}
+	after, err := driver.CallWithOptions(ctx, c.loop, options, (*session.Session).DescribeFeeds)
+	if err != nil {
+		c.closeCut(cut)
+		return nil, err
+	}
+	if !maps.Equal(after.RecoveryEpochs, c.recoveryEpochs) {
+		clear(c.manifest.Shards)
+		c.recoveryEpochs = before.RecoveryEpochs
+	}
+	c.manifest.Timestamp = cut.Timestamp
+	return cut, nil
+}
+
+func (c *creation) getPartBytes() int {
+	return cmp.Or(c.options.partBytes, getPartBytes(len(c.manifest.Shards)))
+}
+
+// copyShard adds the parts that the summary of shard lacks.
+func (c *creation) copyShard(ctx context.Context, shard keyspace.ShardID) error {
+	for summary := &c.manifest.Shards[shard]; !summary.isComplete(); {
+		task := PartTask{
+			BackupID: c.set.descriptor.BackupID, SetNumber: c.set.number, Shard: shard, Timestamp: c.manifest.Timestamp, Index: len(summary.Parts),
+			PartBytes: c.getPartBytes(), MaxRowsPerSecond: float64(c.options.MaxRowsPerSecond) / float64(len(c.manifest.Shards)),
+		}
+		if task.Index > 0 {
+			task.StartKey = summary.Parts[task.Index-1].EndKey
+		}
+		result, err := c.runTask(ctx, task)
 		if err != nil {
 			return err
 		}
-		if c.options.OnProgress != nil {
-			c.options.OnProgress(len(page.Rows))
-		}
-		if err := writePage(page.Rows); err != nil || !page.HasMore {
-			return err
-		}
-		if err := limiter.WaitN(ctx, len(page.Rows)); err != nil {
-			return err
+		c.mutex.Lock()
+		summary.addPart(result)
+		c.mutex.Unlock()
+	}
+	return nil
+}
+
+func (c *creation) runTask(ctx context.Context, task PartTask) (PartResult, error) {
+	if c.options.DelegatePart != nil {
+		if result, err := c.options.DelegatePart(ctx, task); err == nil {
+			if c.options.OnProgress != nil {
+				c.options.OnProgress(result.RowCount + result.OutcomeCount)
+			}
+			return result, nil
 		}
 	}
+	return copyPart(ctx, c.loop, c.set, task, time.Time{}, c.options.OnProgress)
 }
 
 // copyFeeds reads the cursors last, so that they cover every entry that was acknowledged during the copy.
@@ -211,22 +283,22 @@ func (c *creation) copyFeeds(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	writer := c.newPartWriter("feeds", ".log")
 	var content []byte
 	for c.manifest.BacklogBytes = 0; !stream.HasReachedPresent(); {
 		entries, _, err := stream.Poll(ctx, options, frameEntryBytes)
 		if err != nil {
 			return err
 		}
-		if content = append(content, encoder.encodeFrame(entries, stream.GetTimestamp(), nil)...); len(content) >= writer.partBytes || stream.HasReachedPresent() {
-			if err := writer.writePart(ctx, content); err != nil {
+		if content = append(content, encoder.encodeFrame(entries, stream.GetTimestamp(), nil)...); len(content) >= c.getPartBytes() || stream.HasReachedPresent() {
+			part, err := c.set.writePart(ctx, fmt.Sprintf("feeds-%s-%06d.log", generateWriterID(), len(c.manifest.BacklogParts)), content)
+			if err != nil {
 				return err
 			}
+			c.manifest.BacklogParts = append(c.manifest.BacklogParts, part)
 			// A new buffer follows, because an HTTP transport may still read this one.
 			c.manifest.BacklogBytes, content = c.manifest.BacklogBytes+int64(len(content)), nil
 		}
 	}
-	c.manifest.BacklogParts = writer.parts
 	c.manifest.ClusterState, err = readClusterState(ctx, c.loop, options, c.manifest.Timestamp)
 	return err
 }

@@ -42,6 +42,8 @@ type FollowOptions struct {
 	CopyInterval time.Duration
 	// KeepTime is the age up to which restore points are kept. The default is DefaultKeepTime.
 	KeepTime time.Duration
+	// TrustsStoredParts makes a resumption check only that the parts of the last full copy exist, instead of reading them.
+	TrustsStoredParts bool
 	// OnNewCopy receives the reason for each full copy but the first.
 	OnNewCopy func(reason string)
 	// OnStart receives the name of the backup's feed.
@@ -64,6 +66,8 @@ type follower struct {
 	// backupSet is the last one, and head is its durable head.
 	backupSet *backupSet
 	head      storedHead
+	// feedName is that of head, for other goroutines.
+	feedName string
 	// replacedSegments has the names of segments that no reader needs.
 	replacedSegments chan []string
 	// durableCursors has the latest cursor that is durable and not acknowledged.
@@ -85,7 +89,7 @@ type follower struct {
 // until ctx ends. It resumes the continuous backup at location, if there is one. The backup's feed remains in the
 // cluster, so that a later call loses nothing. It takes further full copies, and deletes those that it no longer needs.
 func Follow(ctx context.Context, cluster *clusterfile.Config, location Location, options FollowOptions) error {
-	pool, err := driver.Open(cluster, driver.Config{LoopCount: 3})
+	pool, err := driver.Open(cluster, driver.Config{Credentials: options.Credentials, LoopCount: 3})
 	if err != nil {
 		return err
 	}
@@ -149,6 +153,7 @@ func (f *follower) describeFeeds(ctx context.Context) (catalog feed.Catalog, err
 
 // followFeed runs until an error.
 func (f *follower) followFeed(ctx context.Context) error {
+	f.feedName = f.head.FeedName
 	stream, err := f.openStream(ctx)
 	if err != nil {
 		return err
@@ -183,7 +188,11 @@ func (f *follower) followFeed(ctx context.Context) error {
 func (f *follower) openStream(ctx context.Context) (stream *driver.FeedStream, err error) {
 	if f.head.Cursor == "" {
 		// The feed comes first, so that it has everything after the copy's cut.
-		if err := f.recreateFeed(ctx); err != nil {
+		progress, err := f.loadProgress(ctx, f.backupSet)
+		if err == nil && progress == nil {
+			err = f.recreateFeed(ctx)
+		}
+		if err != nil {
 			return nil, err
 		}
 		if err := f.takeFullCopy(ctx, f.backupSet); err != nil {
@@ -195,7 +204,7 @@ func (f *follower) openStream(ctx context.Context) (stream *driver.FeedStream, e
 		return err
 	})
 	if err == nil && f.head.Cursor == "" {
-		err = stream.SkipTo(f.lastCopy.Load().Timestamp)
+		err = stream.SkipTo(f.lastCopy.Load().getFirstTimestamp())
 	}
 	return stream, err
 }

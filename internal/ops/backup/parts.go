@@ -9,6 +9,7 @@ import (
 	"hash"
 	"io"
 	"path"
+	"slices"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
@@ -21,15 +22,22 @@ type Part struct {
 	// ByteCount and SHA256 describe the content before its encryption.
 	ByteCount int64  `json:"byte_count"`
 	SHA256    string `json:"sha256"`
+	// Version is that of the stored object. It does not survive a copy of the backup.
+	Version objectstore.Version `json:"version,omitempty"`
+	// A part of a shard has the rows at the cut with Timestamp, up to before EndKey. That is empty in the last one.
+	Timestamp uint64 `json:"timestamp,omitzero"`
+	EndKey    []byte `json:"end_key,omitempty"`
 
 	// isLarge marks the single file of a format before 5. The backlog of those formats has no SHA256.
 	isLarge bool
 }
 
+const maxPartBytes = 8 << 20
+
 // getPartBytes returns the size above which a part ends. The parts of all shards are in memory at once.
 func getPartBytes(shardCount int) int {
-	const totalBytes, minBytes, maxBytes = 192 << 20, 256 << 10, 8 << 20
-	return min(max(totalBytes/shardCount, minBytes), maxBytes)
+	const totalBytes, minBytes = 192 << 20, 256 << 10
+	return min(max(totalBytes/shardCount, minBytes), maxPartBytes)
 }
 
 // generateWriterID returns a name component that no other process or attempt uses. Later ones sort higher.
@@ -50,27 +58,21 @@ func (m *Manifest) getBacklogParts() []Part {
 	return []Part{{Name: "feeds.log", ByteCount: m.BacklogBytes, isLarge: true}}
 }
 
-// partWriter stores consecutive parts.
-type partWriter struct {
-	set *backupSet
-	// namePattern has one verb, for the index of the part.
-	namePattern string
-	partBytes   int
-	// stored receives the version of each part.
-	stored *objectVersions
-	parts  []Part
+// writePart stores content under a name that no other object has had.
+func (g *backupSet) writePart(ctx context.Context, name string, content []byte) (part Part, err error) {
+	digest := sha256.Sum256(content)
+	part = Part{Name: name, ByteCount: int64(len(content)), SHA256: hex.EncodeToString(digest[:])}
+	part.Version, err = g.writeObject(ctx, g.getObjectName(name), content, objectstore.AnyVersion)
+	return part, err
 }
 
-func (w *partWriter) writePart(ctx context.Context, content []byte) error {
-	digest := sha256.Sum256(content)
-	part := Part{Name: fmt.Sprintf(w.namePattern, len(w.parts)), ByteCount: int64(len(content)), SHA256: hex.EncodeToString(digest[:])}
-	name := w.set.getObjectName(part.Name)
-	version, err := w.set.writeObject(ctx, name, content, objectstore.AnyVersion)
-	if err == nil {
-		w.parts = append(w.parts, part)
-		w.stored.addObject(name, version)
+// listParts returns the parts of the shards and of the backlog.
+func (m *Manifest) listParts() []Part {
+	parts := slices.Clone(m.BacklogParts)
+	for _, shard := range m.Shards {
+		parts = append(parts, shard.Parts...)
 	}
-	return err
+	return parts
 }
 
 // openPart returns a reader that fails instead of ending if the content differs from part.

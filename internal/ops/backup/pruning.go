@@ -33,6 +33,12 @@ func trimPartialSuffix(name string) string {
 
 func isCopyName(name string) bool { return name == manifestName || partNamePattern.MatchString(name) }
 
+// isPartialCopyName also accepts what only an incomplete copy has.
+func isPartialCopyName(name string) bool {
+	name = trimPartialSuffix(name)
+	return isCopyName(name) || name == progressName
+}
+
 func isLogName(name string) bool {
 	_, isSegment := parseSegment(name)
 	return isSegment || name == singleLogName
@@ -121,7 +127,7 @@ func (g *backupSet) deleteObjects(ctx context.Context) error {
 	}
 	err = g.deleteSelected(ctx, g.directory, func(name string) bool {
 		name = trimPartialSuffix(name)
-		return isCopyName(name) || isLogName(name) || name == headName || name == descriptorName && g.number > 0
+		return isPartialCopyName(name) || isLogName(name) || name == headName || name == descriptorName && g.number > 0
 	})
 	if err != nil {
 		return err
@@ -129,9 +135,14 @@ func (g *backupSet) deleteObjects(ctx context.Context) error {
 	return g.store.Delete(ctx, g.getObjectName(prunedMarkName))
 }
 
+// deleteManifest precedes the deletion of a part, whose absence would otherwise look like damage.
+func (g *backupSet) deleteManifest(ctx context.Context) error {
+	return g.deleteSelected(ctx, g.directory, func(name string) bool { return name == manifestName })
+}
+
 func (g *backupSet) deleteCopy(ctx context.Context) error {
-	if err := g.deleteSelected(ctx, g.directory, func(name string) bool { return name == manifestName }); err != nil {
+	if err := g.deleteManifest(ctx); err != nil {
 		return err
 	}
-	return g.deleteSelected(ctx, g.directory, func(name string) bool { return isCopyName(trimPartialSuffix(name)) })
+	return g.deleteSelected(ctx, g.directory, isPartialCopyName)
 }

@@ -74,9 +74,12 @@ func (a *archive) openLastState(backupSets []*backupSet) (*Backup, error) {
 				return openCopy(newer)
 			}
 			return openPoint(backupSets[:index+1], point)
-		case g.hasManifest():
+		case g.hasManifest() && !g.needsLog():
 			return openCopy(g)
 		}
+	}
+	if slices.ContainsFunc(backupSets, (*backupSet).needsLog) {
+		return nil, fmt.Errorf("%w: the full copy in %s was interrupted and continued, and has no restore point yet", ErrDamaged, a.Path)
 	}
 	return nil, missingError{a.getPath(manifestName)}
 }
@@ -85,7 +88,7 @@ func (a *archive) openLastState(backupSets []*backupSet) (*Backup, error) {
 // A log can lag far behind a copy, as after a restart of the follower.
 func findNewerCopy(backupSets []*backupSet, point *loggedPoint) *backupSet {
 	for _, g := range slices.Backward(backupSets) {
-		if g.number > point.copyNumber && g.hasManifest() {
+		if g.number > point.copyNumber && g.hasManifest() && !g.needsLog() {
 			if manifest, err := g.loadManifest(); err != nil || manifest.Timestamp > point.Timestamp {
 				return g
 			}
@@ -135,8 +138,8 @@ func findChain(backupSets []*backupSet, copyNumber int) ([]*backupSet, *Manifest
 			continue
 		}
 		manifest, err := g.loadCopy()
-		if log := g.loadLog(); err == nil && log.firstTimestamp > manifest.Timestamp {
-			err = fmt.Errorf("%w: the log in %s starts at timestamp %d, after the full copy at %d", ErrDamaged, g.getPath(g.directory), log.firstTimestamp, manifest.Timestamp)
+		if log := g.loadLog(); err == nil && log.firstTimestamp > manifest.getFirstTimestamp() {
+			err = fmt.Errorf("%w: the log in %s starts at timestamp %d, after the full copy at %d", ErrDamaged, g.getPath(g.directory), log.firstTimestamp, manifest.getFirstTimestamp())
 		}
 		if err == nil {
 			return backupSets[index:], manifest, nil
@@ -159,7 +162,7 @@ func OpenBefore(ctx context.Context, location Location, until time.Time) (*Backu
 func OpenAt(ctx context.Context, location Location, until time.Time) (*Backup, error) {
 	return openPinned(ctx, location, func(_ *archive, backupSets []*backupSet) (*Backup, error) {
 		for _, g := range backupSets {
-			if manifest, err := g.loadManifest(); err == nil && !until.IsZero() && manifest.CompletedAt.Equal(until) {
+			if manifest, err := g.loadManifest(); err == nil && !until.IsZero() && manifest.CompletedAt.Equal(until) && !manifest.HasSeveralCuts() {
 				return openCopy(g)
 			}
 		}

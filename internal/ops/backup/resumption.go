@@ -59,7 +59,9 @@ func (f *follower) loadLastHead(ctx context.Context) (headDamage, err error) {
 // resumeLog continues the last log, unless its new restore points could not be restored whole.
 func (f *follower) resumeLog(ctx context.Context) error {
 	var defect error
-	err := f.inspectBackupSets(ctx, func(backupSets []*backupSet) (err error) {
+	inspected := *f.archive
+	inspected.SkipsPartVerification = f.TrustsStoredParts
+	err := inspected.inspectBackupSets(ctx, func(backupSets []*backupSet) (err error) {
 		defect, err = f.verifyLastState(ctx, omitUnused(backupSets))
 		return err
 	})

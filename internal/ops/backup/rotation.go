@@ -102,9 +102,15 @@ func (f *follower) takeFullCopy(ctx context.Context, g *backupSet) error {
 	}
 	options := f.Options
 	if g.number > 0 {
-		options.MaxAttemptCount, options.OnProgress = math.MaxInt, nil
+		options.MaxAttemptCount = math.MaxInt
 	}
 	c := newCreation(f.copyLoop, f.cluster, g, options)
+	c.isResumable = true
+	if progress, err := f.loadProgress(ctx, g); err != nil {
+		return err
+	} else if progress != nil {
+		c.manifest.Shards, c.recoveryEpochs = progress.Shards, progress.RecoveryEpochs
+	}
 	if err := c.writeCopy(ctx); err != nil {
 		return err
 	}

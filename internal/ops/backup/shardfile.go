@@ -25,49 +25,33 @@ import (
 // compressionWindowBytes limits the memory of each of the concurrent encoders and decoders.
 const compressionWindowBytes = 256 << 10
 
-// writeShardParts stores the pages that produce passes to writePage.
-func writeShardParts(ctx context.Context, writer *partWriter, produce func(writePage func([]wire.StoredRow) error) error) (summary ShardSummary, _ error) {
-	// content is nil between two parts.
-	var content *bytes.Buffer
-	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(compressionWindowBytes))
-	if err != nil {
-		return summary, err
+// pageEncoder builds one part of a shard. Its content is complete once compressor is closed.
+type pageEncoder struct {
+	compressor             *zstd.Encoder
+	content                bytes.Buffer
+	page, frame            []byte
+	rowCount, outcomeCount int
+}
+
+func newPageEncoder() (e *pageEncoder, err error) {
+	e = &pageEncoder{}
+	e.compressor, err = zstd.NewWriter(&e.content, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(compressionWindowBytes))
+	return e, err
+}
+
+func (e *pageEncoder) addPage(rows []wire.StoredRow) error {
+	e.page = e.page[:0]
+	for _, row := range rows {
+		e.page = codec.AppendBytes(codec.AppendBytes(e.page, row.Key), row.Value)
+		if strings.HasPrefix(row.Key, keyspace.OutcomePrefix) {
+			e.outcomeCount++
+		} else {
+			e.rowCount++
+		}
 	}
-	finishPart := func() error {
-		if err := encoder.Close(); err != nil {
-			return err
-		}
-		part := content.Bytes()
-		summary.ByteCount, content = summary.ByteCount+int64(len(part)), nil
-		return writer.writePart(ctx, part)
-	}
-	var page, frame []byte
-	err = produce(func(rows []wire.StoredRow) error {
-		page = page[:0]
-		for _, row := range rows {
-			page = codec.AppendBytes(codec.AppendBytes(page, row.Key), row.Value)
-			if strings.HasPrefix(row.Key, keyspace.OutcomePrefix) {
-				summary.OutcomeCount++
-			} else {
-				summary.RowCount++
-			}
-		}
-		frame = codec.AppendBytes(frame[:0], page)
-		if content == nil {
-			content = new(bytes.Buffer)
-			encoder.Reset(content)
-		}
-		_, err := encoder.Write(frame)
-		if err := cmp.Or(err, encoder.Flush()); err != nil || content.Len() < writer.partBytes {
-			return err
-		}
-		return finishPart()
-	})
-	if err == nil && content != nil {
-		err = finishPart()
-	}
-	summary.Parts = writer.parts
-	return summary, err
+	e.frame = codec.AppendBytes(e.frame[:0], e.page)
+	_, err := e.compressor.Write(e.frame)
+	return cmp.Or(err, e.compressor.Flush())
 }
 
 // shardReader reads the pages of one shard. It must be closed.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -18,7 +19,8 @@ type Settings struct {
 	// BytesPerSecond limits the copy of each move, unless it is 0.
 	BytesPerSecond int64 `json:"bytes_per_second"`
 	// IsPaused keeps the controller from starting anything. What it has started continues.
-	IsPaused bool `json:"is_paused,omitempty"`
+	IsPaused bool           `json:"is_paused,omitempty"`
+	Backup   BackupSettings `json:"backup,omitzero"`
 }
 
 // SettingNames are the names that Document.SetValue does not take for tuning switches.
@@ -36,7 +38,7 @@ func (s *Settings) validateValues() error {
 	case s.BytesPerSecond < 0:
 		return fmt.Errorf("bytes_per_second is %d, expected at least 0", s.BytesPerSecond)
 	}
-	return nil
+	return s.Backup.validateValues()
 }
 
 // SetValue changes the setting called name. Any other name is a tuning switch, which the caller validates. An
@@ -61,7 +63,11 @@ func (d *Document) SetValue(name, value string) error {
 			err = errors.New("expected true or false")
 		}
 	default:
-		d.setSwitch(name, value)
+		if strings.HasPrefix(name, BackupSettingPrefix) {
+			err = settings.Backup.setValue(name, value)
+		} else {
+			d.setSwitch(name, value)
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("%s is %q, %w", name, value, err)

@@ -14,6 +14,7 @@ type definition struct {
 var defaultDetectors = []*detector{simulatorDetector, scenarioDetector}
 
 var allMutations = slices.Concat(
+	backupMutations,
 	barrierMutations,
 	blockMutations,
 	boundsMutations,

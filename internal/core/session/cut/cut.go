@@ -92,6 +92,13 @@ func (o *Opener) attemptCut(scope exchange.Scope, isReaderCut bool, failedAttemp
 	})
 }
 
+// AttachCut returns the cut at timestamp, which another session may have opened. The first ReadPage of shard starts at startKey.
+func (o *Opener) AttachCut(timestamp uint64, shard keyspace.ShardID, startKey string) *Cut {
+	cut := &Cut{Timestamp: timestamp, reader: o.reader, shards: make([]cutShard, o.router.GetShardCount())}
+	cut.shards[shard].nextKey = startKey
+	return cut
+}
+
 // Close lets all shards discard the cut.
 func (c *Cut) Close(done func()) {
 	request := wire.Request{Owner: c.owner, Body: &wire.CutCloseRequest{CutTimestamp: c.Timestamp}}
@@ -102,6 +109,8 @@ func (c *Cut) Close(done func()) {
 type Page struct {
 	Rows    []rowstore.Row
 	HasMore bool
+	// NextKey is the start of the next page, if HasMore.
+	NextKey string
 	// MinIDTime is the time in Unix milliseconds below which the cut may lack the outcome of a UUIDv7.
 	MinIDTime uint64
 }
@@ -121,7 +130,7 @@ func (c *Cut) ReadPage(options exchange.Options, shard keyspace.ShardID, rowLimi
 			return
 		}
 		state.nextKey = response.NextKey
-		done(Page{Rows: slices.Clone(response.StoredRows), HasMore: response.NextKey != "", MinIDTime: response.MinIDTime}, nil)
+		done(Page{Rows: slices.Clone(response.StoredRows), HasMore: response.NextKey != "", NextKey: response.NextKey, MinIDTime: response.MinIDTime}, nil)
 	})
 }
 

@@ -1,0 +1,105 @@
+package agent_test
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/ops/agent"
+	"github.com/puckett-rail/puckett/internal/ops/cluster"
+	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
+	"github.com/puckett-rail/puckett/internal/tester/clienttest"
+	"github.com/puckett-rail/puckett/internal/tester/s3test"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// waitForBackupWriter returns the machine whose agent has stored a restore point that began after the call.
+func (c *testCluster) waitForBackupWriter() (writer *machine) {
+	c.t.Helper()
+	start := time.Now()
+	c.waitUntil(func() error {
+		var status struct{ Managed agent.Overview }
+		output, _ := c.runCommand("status", "--json") // It fails while a host is down.
+		if err := json.Unmarshal([]byte(output), &status); err != nil {
+			return err
+		}
+		for _, host := range status.Managed.Hosts {
+			if host.Status != nil && host.Status.Backup != nil && host.Status.Backup.LastPoint.After(start) {
+				writer = c.machines[slices.IndexFunc(c.machines, func(m *machine) bool { return m.address == host.Address })]
+				return nil
+			}
+		}
+		return errors.New("no agent has a new restore point: " + output)
+	})
+	return writer
+}
+
+func TestAgentsShareTheBackupAndMoveIt(t *testing.T) {
+	const location, shardCount = "s3://" + s3test.Bucket + "/prod", 3
+	c, server := startUnmanagedCluster(t, shardCount, 3, "--tls"), s3test.StartMock(t)
+	for _, m := range c.machines {
+		m.environment = server.GetEnvironment()
+	}
+	c.adoptCluster()
+	store, keyPath := clienttest.Open(t, c.directory), filepath.Join(t.TempDir(), "backup.key")
+	putKeys := func(prefix string) {
+		for index := range 20 {
+			clienttest.Commit(t, store, kv.Put(fmt.Sprint(prefix, index), []byte("value")))
+		}
+	}
+	putKeys("copied/")
+
+	c.expectFailure("backup_location needs backup_encryption_key_file", "set", "backup_location="+location)
+	c.requireCommand("set", "backup_encryption_key_file="+keyPath)
+	c.expectFailure("expected s3://BUCKET/PREFIX", "set", "backup_location=/backups")
+	c.expectFailure("expected a duration", "set", "backup_keep=7")
+	c.requireCommand("set", "backup_location="+location)
+	c.waitForCommand("cannot run the continuous backup: open "+keyPath, "status")
+	requireNoError(t, os.WriteFile(keyPath, []byte(strings.Repeat("5a", 32)), 0o600))
+
+	first := c.waitForBackupWriter()
+	for _, m := range c.machines {
+		if log, err := os.ReadFile(filepath.Join(m.directory, "..", "agent.log")); err != nil || !strings.Contains(string(log), "POST /agent/backup-part") ||
+			strings.Contains(string(log), "uploading another host's share") {
+			t.Errorf("the agent of %s has not uploaded exactly its share (error %v): %s", m.address, err, log)
+		}
+	}
+	c.waitForCommand(first.address+" writes the backup in "+location, "status")
+	putKeys("before/")
+	first.losePower()
+	putKeys("after/")
+	if second := c.waitForBackupWriter(); second == first {
+		t.Fatalf("the dead host %s still writes the backup", first.address)
+	}
+
+	restored := filepath.Join(t.TempDir(), "restored")
+	ports, err := cluster.ReservePorts(3 * shardCount * clusterfile.PortsPerNode)
+	requireNoError(t, err)
+	t.Cleanup(ports.Release)
+	restore := exec.CommandContext(t.Context(), clustertest.GetExecutable(t), "restore", location, restored, "--encryption-key-file", keyPath, "--base-port", fmt.Sprint(ports.BasePort))
+	restore.Env = server.GetEnvironment()
+	if output, err := restore.CombinedOutput(); err != nil {
+		t.Fatalf("restore has error %v and output %q", err, output)
+	}
+	page, err := clienttest.Open(t, clustertest.StartExisting(t, restored).GetConfig().Path).Scan(t.Context(), client.ScanRequest{Limit: 100})
+	if err != nil || len(page.Entries) != 60 {
+		t.Errorf("the restored cluster has %d rows with error %v, expected 60", len(page.Entries), err)
+	}
+
+	c.requireCommand("set", "backup_location=")
+	c.waitUntil(func() error {
+		if output, _ := c.runCommand("status"); strings.Contains(output, "backup in") { // It fails while a host is down.
+			return errors.New("the backup still runs: " + output)
+		}
+		return nil
+	})
+}

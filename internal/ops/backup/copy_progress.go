@@ -1,0 +1,120 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io/fs"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/base/mutation"
+	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/session/feed"
+	"github.com/puckett-rail/puckett/internal/ops/objectstore"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// A cut ends once the replicas of a shard have all restarted, or its writer has. The full copy of a continuous backup then keeps
+// its parts, and continues at a later cut. Each part is the state of its keys at its own cut, and a restore adds the changes after
+// that. Such a copy is no state of the cluster by itself, so only its restore points can be restored.
+
+const (
+	progressName     = "copy-progress.json"
+	progressInterval = time.Second
+)
+
+// copyProgress has the stored parts of an incomplete copy.
+type copyProgress struct {
+	// RecoveryEpochs are from before the first cut. A later accepted loss may have removed commits that the parts have.
+	RecoveryEpochs map[keyspace.ShardID]format.RecoveryEpoch `json:"recovery_epochs,omitempty"`
+	Shards         []ShardSummary                            `json:"shards"`
+	Checksum       string                                    `json:"checksum"`
+}
+
+func (p *copyProgress) getChecksumField() *string { return &p.Checksum }
+
+// isComplete reports whether the parts reach the end of the shard.
+func (s *ShardSummary) isComplete() bool {
+	return len(s.Parts) > 0 && len(s.Parts[len(s.Parts)-1].EndKey) == 0
+}
+
+func (s *ShardSummary) addPart(result PartResult) {
+	s.Parts, s.ByteCount = append(s.Parts, result.Part), s.ByteCount+result.ByteCount
+	s.RowCount, s.OutcomeCount = s.RowCount+result.RowCount, s.OutcomeCount+result.OutcomeCount
+}
+
+// findFirstTimestamp returns the earliest cut of a part, or lastTimestamp if that is lower.
+func findFirstTimestamp(shards []ShardSummary, lastTimestamp uint64) uint64 {
+	for _, shard := range shards {
+		// The parts of a format before 5 have no timestamp.
+		if len(shard.Parts) > 0 && shard.Parts[0].Timestamp != 0 {
+			lastTimestamp = min(lastTimestamp, shard.Parts[0].Timestamp)
+		}
+	}
+	return lastTimestamp
+}
+
+// getFirstTimestamp returns the timestamp above which a restore needs the log.
+func (m *Manifest) getFirstTimestamp() uint64 { return findFirstTimestamp(m.Shards, m.Timestamp) }
+
+// HasSeveralCuts reports whether the copy can be restored only with the changes of a log.
+func (m *Manifest) HasSeveralCuts() bool {
+	return m.getFirstTimestamp() < m.Timestamp && !mutation.IsActive("copy-of-several-cuts-is-restored-alone")
+}
+
+// findCutTimestamp returns the cut at which the copy has key.
+func (m *Manifest) findCutTimestamp(key string) uint64 {
+	if mutation.IsActive("restore-ignores-cuts-of-parts") {
+		return m.Timestamp
+	}
+	parts := m.Shards[keyspace.Map{ShardCount: len(m.Shards)}.GetShard(key)].Parts
+	return parts[sort.Search(len(parts)-1, func(index int) bool { return key < string(parts[index].EndKey) })].Timestamp
+}
+
+// loadProgress returns nil unless g has stored parts of a copy that the backup's feed can complete.
+func (f *follower) loadProgress(ctx context.Context, g *backupSet) (*copyProgress, error) {
+	content, _, err := g.readObject(ctx, g.getObjectName(progressName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, ErrDamaged) {
+		return nil, err
+	}
+	var progress copyProgress
+	if err != nil || decodeChecked(content, &progress) != nil || len(progress.Shards) != f.cluster.ShardCount {
+		return nil, nil //nolint:nilerr // The copy can be taken again.
+	}
+	catalog, err := f.describeFeeds(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if !slices.ContainsFunc(catalog.Feeds, func(summary feed.Summary) bool {
+		return summary.Name == f.feedName && summary.State == kv.FeedActive && summary.ID <= findFirstTimestamp(progress.Shards, summary.ID)
+	}) && !mutation.IsActive("copy-resumes-without-its-feed") {
+		return nil, nil
+	}
+	versions, err := g.listVersions(ctx, map[int]bool{g.number: true})
+	if err != nil {
+		return nil, err
+	}
+	for index, shard := range progress.Shards {
+		if slices.ContainsFunc(shard.Parts, func(part Part) bool { return versions[g.getObjectName(part.Name)] != part.Version }) {
+			progress.Shards[index] = ShardSummary{}
+		}
+	}
+	return &progress, nil
+}
+
+// saveProgress does nothing if no part has been added since its last call.
+func (c *creation) saveProgress(ctx context.Context) error {
+	c.mutex.Lock()
+	content, err := encodeChecked(&copyProgress{RecoveryEpochs: c.recoveryEpochs, Shards: c.manifest.Shards})
+	c.mutex.Unlock()
+	if err != nil || bytes.Equal(content, c.savedProgress) {
+		return err
+	}
+	if _, err = c.set.writeObject(ctx, c.set.getObjectName(progressName), content, objectstore.AnyVersion); err == nil {
+		c.savedProgress = content
+	}
+	return err
+}

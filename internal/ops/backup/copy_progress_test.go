@@ -1,0 +1,162 @@
+package backup_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/internal/base/retry"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/ops/backup"
+	"github.com/puckett-rail/puckett/internal/ops/cluster"
+	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
+	"github.com/puckett-rail/puckett/internal/tester/clienttest"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+const interruptedRowCount = 600
+
+// interruptedCopy is the first full copy of a continuous backup, which a test pauses halfway.
+type interruptedCopy struct {
+	t         *testing.T
+	source    *cluster.Temporary
+	client    *client.Client
+	directory string
+	// copiedCount counts the rows that all followers have read.
+	copiedCount atomic.Int64
+}
+
+// addToAllRows makes a change that a restore gets wrong whether it omits or repeats it.
+func (c *interruptedCopy) addToAllRows() {
+	var operations []kv.Operation
+	for index := range interruptedRowCount {
+		if operations = append(operations, kv.AddOrCreate(fmt.Sprint("row/", index), 1, 0, math.MaxInt64)); len(operations) == 100 {
+			clienttest.Commit(c.t, c.client, operations...)
+			operations = nil
+		}
+	}
+}
+
+// startFollower pauses the copy at the second half of the rows, until isReleased is closed.
+func (c *interruptedCopy) startFollower(isReleased <-chan struct{}) (stopFollower func()) {
+	ctx, cancel := context.WithCancel(c.t.Context())
+	options := backup.FollowOptions{Options: backup.Options{MaxRowsPerSecond: 100, OnProgress: func(rowCount int) {
+		if c.copiedCount.Add(int64(rowCount)) > interruptedRowCount/2 {
+			select {
+			case <-isReleased:
+			case <-ctx.Done():
+			}
+		}
+	}}}
+	options.SetPartBytes(1)
+	var follower sync.WaitGroup
+	follower.Go(func() {
+		if err := backup.Follow(ctx, c.source.GetConfig(), backup.Location{Path: c.directory}, options); !errors.Is(err, context.Canceled) {
+			c.t.Errorf("the follower ended with %v", err)
+		}
+	})
+	stopFollower = func() { cancel(); follower.Wait() }
+	c.t.Cleanup(stopFollower)
+	return stopFollower
+}
+
+// startInterruptedCopy returns once the progress of half of the rows is stored, and all rows have changed since their cut.
+func startInterruptedCopy(t *testing.T, isReleased <-chan struct{}) (c *interruptedCopy, stopFollower func()) {
+	t.Parallel()
+	c = &interruptedCopy{t: t, source: clustertest.Start(t, 2), directory: filepath.Join(t.TempDir(), "backup")}
+	c.client = clienttest.Open(t, c.source.GetConfig().Path)
+	c.addToAllRows()
+	stopFollower = c.startFollower(isReleased)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	requireNoError(t, retry.RunUntilSuccess(ctx, 50*time.Millisecond, func() error {
+		progress, err := os.ReadFile(filepath.Join(c.directory, "copy-progress.json"))
+		if partCount := strings.Count(string(progress), ".rows.zst"); err == nil && partCount < 6 {
+			err = fmt.Errorf("the progress has %d parts of 50 rows, expected 6", partCount)
+		}
+		return err
+	}))
+	c.addToAllRows()
+	return c, stopFollower
+}
+
+// requireRestore checks the restored rows, and whether the copy has kept its first half.
+func (c *interruptedCopy) requireRestore(expectsResumption bool) {
+	waitForPoint(c.t, c.directory)
+	c.addToAllRows()
+	opened := waitForPoint(c.t, c.directory)
+	if isResumed := c.copiedCount.Load() < 3*interruptedRowCount/2; isResumed != expectsResumption {
+		c.t.Errorf("%d rows were read for a copy of %d, expected a resumption: %v", c.copiedCount.Load(), interruptedRowCount, expectsResumption)
+	}
+	restored := clienttest.Open(c.t, startRestored(c.t, opened, 3).GetConfig().Path)
+	page, err := restored.Scan(c.t.Context(), client.ScanRequest{Limit: 1000})
+	if err != nil || len(page.Entries) != interruptedRowCount {
+		c.t.Fatalf("the restored cluster has %d rows with error %v, expected %d", len(page.Entries), err, interruptedRowCount)
+	}
+	for _, entry := range page.Entries {
+		if entry.Row.Counter != 3 {
+			c.t.Fatalf("the restored %s is %d, expected 3", entry.Key, entry.Row.Counter)
+		}
+	}
+	if actual, expected := describeState(c.t, restored), describeState(c.t, c.client); actual != expected {
+		c.t.Errorf("the restored cluster has:\n%s\nexpected:\n%s", actual, expected)
+	}
+	if parts := findFiles(c.t, c.directory, "shard-*"); len(parts) != len(opened.Manifest.Shards[0].Parts)+len(opened.Manifest.Shards[1].Parts) {
+		c.t.Errorf("the backup has the parts %v, expected only those of its manifest", parts)
+	}
+}
+
+func newClosedChannel() <-chan struct{} {
+	channel := make(chan struct{})
+	close(channel)
+	return channel
+}
+
+func TestInterruptedCopyContinuesAfterRestartOfFollower(t *testing.T) {
+	c, stopFollower := startInterruptedCopy(t, nil)
+	stopFollower()
+	stopFollower = c.startFollower(newClosedChannel())
+	c.requireRestore(true)
+	stopFollower()
+
+	// Without its log, the copy is no state that the cluster ever had.
+	opened, err := backup.Open(t.Context(), backup.Location{Path: c.directory})
+	requireNoError(t, err)
+	opened.Close()
+	for _, path := range findFiles(t, c.directory, "changes*") {
+		requireNoError(t, os.Remove(path))
+	}
+	_, openErr := backup.Open(t.Context(), backup.Location{Path: c.directory})
+	_, exactErr := backup.OpenAt(t.Context(), backup.Location{Path: c.directory}, opened.Manifest.CompletedAt)
+	_, verifyErr := backup.Verify(t.Context(), backup.Location{Path: c.directory})
+	if !errors.Is(openErr, backup.ErrDamaged) || exactErr == nil || !errors.Is(verifyErr, backup.ErrDamaged) {
+		t.Errorf("the copy alone has the errors %v, %v and %v, expected three", openErr, exactErr, verifyErr)
+	}
+}
+
+func TestInterruptedCopyContinuesAfterRollingRestart(t *testing.T) {
+	isReleased := make(chan struct{})
+	c, _ := startInterruptedCopy(t, isReleased)
+	requireNoError(t, c.source.RestartRolling(t.Context(), []wire.Address{0, 1, 2, 3, 4, 5}, cluster.RestartOptions{BatchSize: 2, Timeout: time.Minute, OnProgress: func(int) {}}))
+	close(isReleased)
+	c.requireRestore(true)
+}
+
+func TestInterruptedCopyStartsAgainWithoutItsFeed(t *testing.T) {
+	c, stopFollower := startInterruptedCopy(t, nil)
+	stopFollower()
+	feeds, err := c.client.ListFeeds(t.Context())
+	requireNoError(t, err)
+	requireNoError(t, c.client.DeleteFeed(t.Context(), feeds[0].Name))
+	c.startFollower(newClosedChannel())
+	c.requireRestore(false)
+}
