@@ -5,12 +5,10 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"strconv"
 	"text/tabwriter"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/ops/agent"
-	"github.com/puckett-rail/puckett/internal/ops/catalog"
 )
 
 // getManagedOverview returns nil for a cluster without agents. It also updates the cluster file of an operator's directory.
@@ -26,40 +24,23 @@ func getManagedOverview(ctx context.Context, directory string) (*agent.Overview,
 }
 
 func printManagedOverview(output io.Writer, overview *agent.Overview) error {
-	var hostRows, operationRows, warnings []string
-	for _, host := range overview.Hosts {
-		zone, agentState, builds := strconv.Itoa(host.Zone), "down", "-\t-"
-		if host.Zone == catalog.NoZone {
-			zone = "none"
+	management := overview.Summarize()
+	var hostRows, operationRows []string
+	for _, host := range management.Hosts {
+		agentState := "down"
+		if host.IsAgentUp {
+			agentState = "up"
 		}
-		if host.Status != nil {
-			agentState, builds = "up", fmt.Sprintf("%s\t%s", host.Status.Builds.Running, host.Status.Builds.Installed)
-			for _, problem := range host.Status.Problems {
-				warnings = append(warnings, fmt.Sprintf("the agent of %s %s", host.Address, problem))
-			}
-		}
-		hostRows = append(hostRows, fmt.Sprintf("%s\t%s\t%s\t%s\t%d\t%s", host.Address, zone, host.State, agentState, host.NodeCount, builds))
+		hostRows = append(hostRows, fmt.Sprintf("%s\t%s\t%s\t%s\t%d\t%s\t%s", host.Address, host.Zone, host.State, agentState, host.NodeCount, cmp.Or(host.AgentBuild, "-"), cmp.Or(host.InstalledBuild, "-")))
 	}
-	if overview.Report == nil {
-		warnings = append(warnings, "no controller is running, so nothing is replaced or moved; it needs the catalog's leader and the agent of that host")
-	} else {
-		warnings = append(warnings, overview.Report.Alerts...)
-		for _, progress := range overview.Report.Progress {
-			operationRows = append(operationRows, fmt.Sprintf("%v\t%s\t%s", progress.Replica, cmp.Or(progress.Phase, "waiting"), progress.Reason))
-		}
-	}
-	if overview.Document.Settings.IsPaused {
-		warnings = append(warnings, "is_paused is set, so nothing is replaced, moved or restarted")
-	}
-	backupLine := describeManagedBackup(overview)
-	if location := overview.Document.Settings.Backup.Location; location != "" && backupLine == "" {
-		warnings = append(warnings, fmt.Sprintf("no agent writes the backup in %s; one of the catalog's hosts takes over within seconds if it can", location))
+	for _, operation := range management.Operations {
+		operationRows = append(operationRows, fmt.Sprintf("%s\t%s\t%s", operation.Node, operation.Phase, operation.Reason))
 	}
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	printSection(table, "HOST\tZONE\tSTATE\tAGENT\tNODES\tAGENT BUILD\tINSTALLED BUILD", hostRows)
 	printSection(table, "REPLICA\tOPERATION\tREASON", operationRows)
-	fmt.Fprint(table, backupLine)
-	for _, warning := range warnings {
+	fmt.Fprint(table, describeManagedBackup(overview))
+	for _, warning := range management.Warnings {
 		fmt.Fprintf(table, "\nWarning: %s.\n", warning)
 	}
 	return table.Flush()

@@ -89,6 +89,7 @@ func printOverview(output io.Writer, overview *monitor.Overview) error {
 	traffic := &overview.Traffic
 	fmt.Fprintf(table, "Cluster %s: %d of %d shards serving, %d of %d nodes ready, %d in doubt\n", overview.ClusterID,
 		overview.ServingShardCount, len(overview.Shards), overview.ReadyNodeCount, overview.NodeCount, overview.InDoubtCount)
+	fmt.Fprintf(table, "Redundancy: %d of %d shards have three current replicas\n", overview.RedundantShardCount, len(overview.Shards))
 	fmt.Fprintf(table, "Per second: %.0f committed, %.0f rejected, %.0f refused, %.0f unknown",
 		traffic.CommittedPerSecond, traffic.RejectedPerSecond, traffic.RefusedPerSecond, traffic.UnknownPerSecond)
 	if traffic.P99Millis > 0 {

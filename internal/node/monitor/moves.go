@@ -33,10 +33,11 @@ type Move struct {
 
 func (o *Overview) addMoves(config *clusterfile.Config, samples []nodeSample) {
 	var silentHosts []string
+	hasLiveSource := slices.ContainsFunc(samples, func(sample nodeSample) bool { return sample.status.Move.Phase.IsSource() })
 	for node := range samples {
 		sample, move := &samples[node], &samples[node].status.Move
 		if sample.err != nil {
-			o.addUnknownMove(config, wire.Address(node), &sample.lastMove)
+			o.addUnknownMove(config, wire.Address(node), &sample.lastMove, hasLiveSource || sample.hasDestination)
 		}
 		if !move.Phase.IsSource() {
 			continue
@@ -63,13 +64,14 @@ func (o *Overview) addMoves(config *clusterfile.Config, samples []nodeSample) {
 	slices.SortStableFunc(o.Moves, func(a, b Move) int { return cmp.Compare(getRank(a), getRank(b)) })
 }
 
-// addUnknownMove adds the move of a node that does not answer, if its last status or the cluster file has one.
-func (o *Overview) addUnknownMove(config *clusterfile.Config, node wire.Address, lastMove *admin.Move) {
-	instance := &config.Nodes[node]
-	if lastMove.Phase.IsSource() && lastMove.Source.Generation == instance.Generation {
+// addUnknownMove adds the move of a node that does not answer, if the cluster file has one. That node cannot learn
+// of a cancellation, so lastMove, its last status, counts only while isPlanActive shows that another process takes part.
+func (o *Overview) addUnknownMove(config *clusterfile.Config, node wire.Address, lastMove *admin.Move, isPlanActive bool) {
+	instance, destination := &config.Nodes[node], config.FindIncoming(node)
+	if lastMove.Phase.IsSource() && lastMove.Source.Generation == instance.Generation && (isPlanActive || destination != nil) {
 		o.Moves = append(o.Moves, Move{node.String(), instance.Host, lastMove.Destination.Host, MoveUnknown})
 		o.PlannedMoveCount = max(o.PlannedMoveCount, lastMove.PlannedMoveCount)
-	} else if destination := config.FindIncoming(node); destination != nil {
+	} else if destination != nil {
 		o.Moves = append(o.Moves, Move{node.String(), instance.Host, destination.Host, MoveUnknown})
 	}
 }

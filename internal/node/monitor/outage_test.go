@@ -13,7 +13,7 @@ import (
 
 func TestWaitingMoveOfADeadNodeIsNotDone(t *testing.T) {
 	samples := newHealthySamples(time.Second, 0)
-	samples[1] = nodeSample{err: errors.New("connection refused"), lastMove: admin.Move{Phase: admin.MoveReserved, PlannedMoveCount: 6}}
+	samples[1] = nodeSample{err: errors.New("connection refused"), lastMove: admin.Move{Phase: admin.MoveReserved, PlannedMoveCount: 6}, hasDestination: true}
 	overview := buildTestOverview(t, samples, samples)
 	if moves := overview.Moves; len(moves) != 1 || moves[0].Node != "0.1" || moves[0].Step != MoveUnknown || overview.PlannedMoveCount != 6 {
 		t.Errorf("moves are %+v of %d, expected that of node 0.1 in the step %s, of 6", moves, overview.PlannedMoveCount, MoveUnknown)

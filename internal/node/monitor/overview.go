@@ -43,8 +43,10 @@ type Overview struct {
 	NodeCount         int       `json:"node_count"`
 	ReadyNodeCount    int       `json:"ready_node_count"`
 	ServingShardCount int       `json:"serving_shard_count"`
-	Traffic           Traffic   `json:"traffic"`
-	Shards            []Shard   `json:"shards"`
+	// RedundantShardCount shards have three replicas that are current, or that a move hands over.
+	RedundantShardCount int     `json:"redundant_shard_count"`
+	Traffic             Traffic `json:"traffic"`
+	Shards              []Shard `json:"shards"`
 	// HotKeys has the most contended keys, hottest first.
 	HotKeys []HotKey `json:"hot_keys"`
 	// FullShardCount shards do not serve, and have a replica with a full disk.
@@ -161,6 +163,9 @@ func (o *Overview) addShard(config *clusterfile.Config, id keyspace.ShardID, cur
 		if status.IsServing && (leader == nil || status.Term > leader.Term) {
 			leader = status
 		}
+	}
+	if shard.State == ShardHealthy {
+		o.RedundantShardCount++
 	}
 	// An idle leader can still fill the log file that it has allocated, which lasts for seconds of a sale.
 	if leader == nil || len(fullNodes) > keyspace.ReplicaCount/2 {

@@ -32,6 +32,8 @@ type nodeSample struct {
 	destination *admin.Status
 	// lastMove is the move in the node's last status, if err is not nil.
 	lastMove admin.Move
+	// hasDestination is true if the destination of lastMove answers.
+	hasDestination bool
 }
 
 // getLastMove returns the move that the node has reported most recently.
@@ -144,6 +146,8 @@ func (s *Sampler) sampleNode(node wire.Address) nodeSample {
 		return nodeSample{status: destination}
 	case err == nil:
 		sample.destination = &destination
+	default:
+		sample.hasDestination = true
 	}
 	return sample
 }

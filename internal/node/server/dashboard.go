@@ -4,7 +4,9 @@ import (
 	"embed"
 	"encoding/json"
 	"net/http"
+	"sync"
 
+	"github.com/puckett-rail/puckett/internal/node/admin"
 	"github.com/puckett-rail/puckett/internal/node/monitor"
 )
 
@@ -21,9 +23,17 @@ func newDashboard(clusterMonitor *monitor.Monitor) http.Handler {
 	mux.HandleFunc("/{$}", func(writer http.ResponseWriter, request *http.Request) {
 		http.ServeFileFS(writer, request, dashboardFiles, "dashboard/index.html")
 	})
-	mux.HandleFunc(dashboardPrefix+"overview", func(writer http.ResponseWriter, _ *http.Request) {
+	mux.HandleFunc(dashboardPrefix+"overview", func(writer http.ResponseWriter, request *http.Request) {
+		var response struct {
+			*monitor.Overview
+			Management *admin.Management `json:"management,omitempty"`
+		}
+		var queries sync.WaitGroup
+		queries.Go(func() { response.Management = clusterMonitor.GetManagement(request.Context()) })
+		response.Overview = sampler.GetOverview()
+		queries.Wait()
 		writer.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(writer).Encode(sampler.GetOverview()) // It fails only if the caller has disconnected.
+		_ = json.NewEncoder(writer).Encode(response) // It fails only if the caller has disconnected.
 	})
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		header := writer.Header()

@@ -77,10 +77,11 @@ type agent struct {
 
 	deletedInstances atomic.Pointer[[]catalog.InstanceID]
 	// report is nil unless this agent runs the controller.
-	report    atomic.Pointer[controller.Report]
-	problems  problemSet
-	backup    backupState
-	uploaders uploaderCache
+	report     atomic.Pointer[controller.Report]
+	problems   problemSet
+	backup     backupState
+	uploaders  uploaderCache
+	management managementCache
 	// joinLimiter limits the reads of the catalog for secrets that the cached document lacks.
 	joinLimiter *rate.Limiter
 	stop        context.CancelCauseFunc

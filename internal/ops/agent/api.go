@@ -80,6 +80,7 @@ type route struct {
 func (a *agent) listRoutes() []route {
 	return []route{
 		{"GET " + statusPath, wire.RoleRead, 0, func(context.Context, []byte) ([]byte, error) { return json.Marshal(a.getStatus()) }},
+		{"GET " + admin.ManagementPath, wire.RoleRead, 0, a.serveManagement},
 		{"GET " + targetsPath, wire.RoleRead, 0, a.listTargets},
 		{"GET " + publicPath, wire.RoleRead, 0, encodeResult(a.getPublicDocument)},
 		{"GET " + cachePath, wire.RoleAdmin, 0, encodeResult(a.getCachedDocument)},

@@ -218,10 +218,10 @@ func (c *Cluster) CheckNodesAreReady(ctx context.Context) error {
 }
 
 // queryStatuses returns the status of each host of document, or nil for one whose agent does not answer.
-func (c *Cluster) queryStatuses(ctx context.Context, document *catalog.Document) []*Status {
+func (c *Client) queryStatuses(ctx context.Context, document *catalog.Document) []*Status {
 	statuses := make([]*Status, len(document.Hosts))
 	_ = forEachHost(ctx, document.Hosts, func(ctx context.Context, index int) (err error) {
-		statuses[index], err = c.client.GetStatus(ctx, &document.Hosts[index])
+		statuses[index], err = c.GetStatus(ctx, &document.Hosts[index])
 		return err
 	})
 	return statuses
@@ -266,7 +266,7 @@ type HostOverview struct {
 
 // GetOverview asks all agents. It does not need the catalog.
 func (c *Cluster) GetOverview(ctx context.Context) (*Overview, error) {
-	statuses := c.queryStatuses(ctx, c.known)
+	statuses := c.client.queryStatuses(ctx, c.known)
 	if latest := slices.IndexFunc(statuses, func(status *Status) bool { return status != nil && status.Version.IsAfter(c.known.Version) }); latest >= 0 {
 		queryContext, cancel := context.WithTimeout(ctx, queryTimeout)
 		defer cancel()
@@ -275,13 +275,18 @@ func (c *Cluster) GetOverview(ctx context.Context) (*Overview, error) {
 			if err := c.rememberDocument(document); err != nil {
 				return nil, err
 			}
-			statuses = c.queryStatuses(ctx, c.known)
+			statuses = c.client.queryStatuses(ctx, c.known)
 		}
 	}
-	overview := &Overview{Document: c.known}
-	for index, host := range c.known.Hosts {
+	return newOverview(c.known, statuses), ctx.Err()
+}
+
+// newOverview takes the result of Client.queryStatuses for document.
+func newOverview(document *catalog.Document, statuses []*Status) *Overview {
+	overview := &Overview{Document: document}
+	for index, host := range document.Hosts {
 		row := HostOverview{Host: host, Status: statuses[index]}
-		for _, entry := range c.known.Data.Replicas {
+		for _, entry := range document.Data.Replicas {
 			if entry.Instance.HostID == host.ID {
 				row.NodeCount++
 			}
@@ -290,7 +295,7 @@ func (c *Cluster) GetOverview(ctx context.Context) (*Overview, error) {
 			overview.Report = row.Status.Report
 		}
 	}
-	return overview, ctx.Err()
+	return overview
 }
 
 // WaitUntil polls the overview until check returns nil, and otherwise returns its last error when ctx ends.

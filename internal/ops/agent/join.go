@@ -99,7 +99,7 @@ func (c *Cluster) createInvitation(ctx context.Context, address string, addInvit
 	_, err = c.Update(ctx, func(document *catalog.Document) (err error) {
 		var upHosts []catalog.Host
 		result.Agents = nil
-		for index, status := range c.queryStatuses(ctx, document) {
+		for index, status := range c.client.queryStatuses(ctx, document) {
 			if status != nil {
 				upHosts, result.Agents = append(upHosts, document.Hosts[index]), append(result.Agents, document.Hosts[index].GetAgentAddress())
 			}

@@ -49,7 +49,7 @@ func (c *Cluster) RollBack(ctx context.Context) (*catalog.Document, error) {
 }
 
 func (c *Cluster) queryAnsweringAgents(ctx context.Context, document *catalog.Document) []*Status {
-	return slices.DeleteFunc(c.queryStatuses(ctx, document), func(status *Status) bool { return status == nil })
+	return slices.DeleteFunc(c.client.queryStatuses(ctx, document), func(status *Status) bool { return status == nil })
 }
 
 func (c *Cluster) setTargetBuild(ctx context.Context, document *catalog.Document, statuses []*Status, digest catalog.BuildDigest) error {

@@ -79,6 +79,7 @@ func (a *agent) applyDocument(document *catalog.Document) error {
 		return nil
 	}
 	a.installCredentials(document)
+	a.problems.recordResult("record its address for the dashboard", writeIfChanged(a.directory.getPath(monitor.AgentAddressFileName), fmt.Appendln(nil, next.host.GetAgentAddress())))
 	for _, group := range document.ListGroups() {
 		config, err := document.BuildConfig(group, next.host, string(a.directory))
 		if err == nil {

@@ -85,4 +85,6 @@ func TestDashboardKeepsTheMoveOfADeadNodeInBrowser(t *testing.T) {
 	requireNoError(t, i.processes.Kill(3))
 	page.WaitForText("#moves", `^1.0\s+unknown\s+127.0.0.1\s+127.0.0.4\n`)
 	page.WaitForText("#move-progress", "^0 of 3 done$")
+	_, _ = i.runCommand("cancel-moves") // It fails for the dead source, after it has cancelled the other moves.
+	page.WaitForText("#moves", "^None on the nodes that answer$")
 }

@@ -62,7 +62,7 @@ func (p *planner) explainDelay(id catalog.ReplicaID) string {
 	case p.Settings.IsPaused:
 		return "it is excluded, and the controller is paused"
 	case !hasLasted(p.exclusionTimes, instance, delay, p.now):
-		return fmt.Sprintf("it is excluded, and will be replaced once that has lasted %v", delay)
+		return fmt.Sprintf("it is excluded, and will be replaced in %v", (getStartTime(p.exclusionTimes, instance, p.now) + delay - p.now).Round(time.Second))
 	}
 	return ""
 }

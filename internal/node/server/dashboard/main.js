@@ -62,6 +62,7 @@ function renderSummary(overview) {
     unknown: formatCount(traffic.unknown_per_second),
     latency: traffic.p99_ms ? `${formatDuration(traffic.p50_ms)} / ${formatDuration(traffic.p99_ms)}` : "–",
     "serving-shards": `${overview.serving_shard_count} / ${overview.shards.length}`,
+    "redundant-shards": `${overview.redundant_shard_count} / ${overview.shards.length}`,
     "ready-nodes": `${overview.ready_node_count} / ${overview.node_count}`,
     "in-doubt-count": formatInDoubtCount(overview),
   };
@@ -170,6 +171,33 @@ function renderMoves({ shards, moves, planned_move_count: plannedCount }) {
   );
 }
 
+/** management is undefined in a cluster without agents, and has no hosts if the agent does not answer. */
+function renderManagement(management) {
+  for (const section of document.querySelectorAll(".managed")) section.hidden = !management?.hosts;
+  const hosts = management?.hosts ?? [];
+  // The operations that have begun come first.
+  const operations = (management?.operations ?? []).toSorted((a, b) => (a.phase === "waiting") - (b.phase === "waiting"));
+  renderTable(
+    "hosts",
+    "None",
+    hosts.map((host) => [
+      host.address,
+      host.state,
+      host.zone,
+      host.node_count,
+      host.is_agent_up ? "up" : "down",
+      host.agent_build || "–",
+      host.installed_build || "–",
+    ]),
+  );
+  updateContent("operation-count", operations.length > 0 ? `${operations.length} in all` : "");
+  renderTable(
+    "operations",
+    "None",
+    operations.slice(0, LIST_LIMIT).map(({ node, phase, reason }) => [node, phase, reason]),
+  );
+}
+
 function renderOverview(overview) {
   const emptyText = describeEmptyTable(overview);
   renderSummary(overview);
@@ -186,6 +214,18 @@ function renderOverview(overview) {
     ]),
   );
   renderMoves(overview);
+  renderManagement(overview.management);
+  renderTable(
+    "builds",
+    "Unknown",
+    (overview.builds ?? []).map((build) => [
+      build.version || "unknown",
+      build.node_count === overview.node_count ? "all" : build.hosts.join(", "),
+      build.node_count,
+      build.active_format,
+      build.supported_format,
+    ]),
+  );
   renderTable(
     "hot-keys",
     emptyText,
@@ -250,6 +290,7 @@ async function pollOverview() {
   if (!document.hidden) {
     try {
       const overview = await fetchJSON("/dashboard/overview");
+      overview.warnings = [...(overview.management?.warnings ?? []), ...(overview.warnings ?? [])];
       [lastOverview, lastOverviewTime, pollError] = [overview, performance.now(), undefined];
       const { traffic } = overview;
       samples.push({ ...traffic, time: lastOverviewTime, p50_ms: traffic.p50_ms || null, p99_ms: traffic.p99_ms || null });
