@@ -26,7 +26,9 @@ type Breakdown struct {
 	Stages []Stage `json:"stages,omitempty"`
 	// OneRoundFraction is the share of the commits that were answered after one round across shards.
 	OneRoundFraction float64 `json:"one_round_fraction"`
-	Hosts            []Host  `json:"hosts,omitempty"`
+	// MemberFraction is the share of the granted prepares that were members of groups, and so needed no branch.
+	MemberFraction float64 `json:"member_fraction"`
+	Hosts          []Host  `json:"hosts,omitempty"`
 }
 
 func (b *Breakdown) getBreakdownFigures() (rows [][]string) {
@@ -35,6 +37,7 @@ func (b *Breakdown) getBreakdownFigures() (rows [][]string) {
 	}
 	if len(b.Stages) > 0 {
 		rows = append(rows, []string{"Commits in one round", fmt.Sprintf("%.1f%%", 100*b.OneRoundFraction)})
+		rows = append(rows, []string{"Prepares in groups", fmt.Sprintf("%.1f%%", 100*b.MemberFraction)})
 	}
 	for _, host := range b.Hosts {
 		rows = append(rows, []string{"Host " + host.Address, fmt.Sprintf("%.1f of %d vCPUs busy, %.2f stolen", host.BusyCores, host.CoreCount, host.StolenCores)})

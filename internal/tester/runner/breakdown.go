@@ -24,12 +24,15 @@ func computeBreakdown(nodes []clusterfile.Node, before, after []admin.Status) (b
 		}
 		increase.Counters.Committed += last.Txn.Counters.Committed - first.Txn.Counters.Committed
 		increase.Counters.OneRoundCommits += last.Txn.Counters.OneRoundCommits - first.Txn.Counters.OneRoundCommits
+		increase.Counters.Members += last.Txn.Counters.Members - first.Txn.Counters.Members
+		increase.Counters.Prepares += last.Txn.Counters.Prepares - first.Txn.Counters.Prepares
 		address := nodes[index].Host
 		if last.Process.HostCPU.CoreCount > 0 && !slices.ContainsFunc(breakdown.Hosts, func(host report.Host) bool { return host.Address == address }) {
 			breakdown.Hosts = append(breakdown.Hosts, computeHostUse(address, &first.Process, &last.Process))
 		}
 	}
 	breakdown.OneRoundFraction = computeRatio(float64(increase.Counters.OneRoundCommits), float64(increase.Counters.Committed))
+	breakdown.MemberFraction = computeRatio(float64(increase.Counters.Members), float64(increase.Counters.Prepares))
 	for _, stage := range stages {
 		if count := stage.Latency.GetCount(); count > 0 {
 			breakdown.Stages = append(breakdown.Stages, report.Stage{
