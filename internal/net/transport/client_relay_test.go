@@ -315,7 +315,7 @@ func TestRelayDropsSegmentForOtherHostWithoutDisconnecting(t *testing.T) {
 	forwarder := relay{endpoint: newTestCluster(t, 3, Config{}, "127.0.0.1", "localhost").nodes[0].endpoint}
 	for destination, isForwarded := range map[wire.Address]bool{1: false, 2: true} {
 		header := frameHeader{flags: flagClient | flagSequenced, destination: destination}
-		if hop, _, err := forwarder.findNextHop(clientAddress, &header, clientKeyBytes); err != nil || (hop != nil) != isForwarded {
+		if hop, err := forwarder.findNextHop(clientAddress, &header, clientKeyBytes); err != nil || (hop != nil) != isForwarded {
 			t.Errorf("destination %v: forwarded is %t with error %v, expected %t without an error", destination, hop != nil, err, isForwarded)
 		}
 	}

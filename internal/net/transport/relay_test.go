@@ -354,7 +354,7 @@ func TestPacedNodeDefersOnlyItsClients(t *testing.T) {
 		c.connectMember(node, 1)
 		client.Send(0, makeMessage(wire.KindRequest, 0))
 		c.waitForMessages(node, 1)
-		node.pace.RecordPace(readClock(), flow.Pace{FlushInterval: time.Hour})
+		node.pace.RecordPace(readClock(), flow.Pace{WriteInterval: time.Hour, EpochDuration: time.Hour})
 		node.pace.RecordClientFlush(readClock())
 		initialWrites := node.GetStatistics().Writes
 		node.Send(1, makeMessage(wire.FirstGroupKind, 1))
@@ -375,7 +375,7 @@ func TestPacedNodeServesClientsAfterItsRelayFallsSilent(t *testing.T) {
 		node, client := c.nodes[0], c.startClient()
 		client.Send(0, makeMessage(wire.KindRequest, 0))
 		c.waitForMessages(node, 1)
-		node.pace.RecordPace(readClock(), flow.Pace{FlushInterval: 20 * time.Millisecond})
+		node.pace.RecordPace(readClock(), flow.Pace{WriteInterval: 20 * time.Millisecond, EpochDuration: 60 * time.Millisecond})
 		node.pace.RecordClientFlush(readClock())
 		node.Send(node.messages[0].from, makeMessage(wire.KindResponse, 0))
 		startTime := time.Now()
@@ -394,8 +394,11 @@ func TestPacedNodeServesClientsAfterItsRelayFallsSilent(t *testing.T) {
 func TestRelayPublishesItsPace(t *testing.T) {
 	const wakeInterval = 5 * time.Millisecond
 	r := newRelayTest(t, Config{WakeInterval: wakeInterval})
-	r.sendUntil("the entry interval exceeds the wake interval", func() bool { return r.nodes[r.destinations[0]].GetEntryInterval() > wakeInterval })
-	r.waitUntil("the pace ends with the load", func() bool { return r.nodes[r.destinations[0]].GetEntryInterval() == 0 })
+	r.sendUntil("epochs follow each other and exceed the wake interval", func() bool {
+		epoch := r.nodes[r.destinations[0]].GetEpoch()
+		return epoch.Number > 2 && epoch.Duration > wakeInterval
+	})
+	r.waitUntil("the pace ends with the load", func() bool { return r.nodes[r.destinations[0]].GetEpoch().Duration == 0 })
 }
 
 func TestTopologyChoosesFollowersInAllZones(t *testing.T) {

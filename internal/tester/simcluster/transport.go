@@ -16,6 +16,7 @@ type simulatedTransport struct {
 	pace      flow.NodePace
 	// relayPacer belongs to a relay that serves only this node, and relayed has the messages that wait in that relay.
 	relayPacer flow.Pacer
+	schedule   flow.NodeSchedule
 	relayed    []Message
 }
 
@@ -52,14 +53,20 @@ func (t *simulatedTransport) FlushPaced() {
 	})
 }
 
-func (t *simulatedTransport) GetEntryInterval() time.Duration {
-	return max(t.pace.GetEntryInterval(t.sender.GetClock()), t.sender.cluster.config.MinEntryInterval)
+func (t *simulatedTransport) GetEpoch() flow.Epoch {
+	epoch := t.pace.GetEpoch(t.sender.GetClock())
+	// GetProposalTime adds half of Duration to an epoch that does not end.
+	epoch.Duration = max(epoch.Duration, t.sender.cluster.config.MinEntryInterval*2/3)
+	return epoch
 }
 
 // queueInRelay reports whether an arriving message passes through the relay.
 func (t *simulatedTransport) queueInRelay(from wire.Address, payload []byte) bool {
 	isRelayed := t.sender.cluster.config.WakeInterval > 0 && !from.IsClient() && wire.Kind(payload[0]) >= wire.FirstShardKind
 	if isRelayed {
+		if len(t.relayed) == 0 {
+			t.relayPacer.ScheduleWrite(t.sender.GetClock(), &t.schedule)
+		}
 		t.relayed = append(t.relayed, Message{From: from, Payload: bytes.Clone(payload)})
 	}
 	return isRelayed
@@ -68,15 +75,14 @@ func (t *simulatedTransport) queueInRelay(from wire.Address, payload []byte) boo
 // deliverRelayed passes the messages in the relay to handleMessage if their write is due. wakeTime is
 // the last result of getWakeTime.
 func (t *simulatedTransport) deliverRelayed(wakeTime time.Duration, handleMessage func(wire.Address, []byte)) {
-	now, dueTime := t.sender.GetClock(), t.relayPacer.GetNextTime(flow.LocalNodes)
+	now, dueTime := t.sender.GetClock(), t.schedule.WriteTime
 	if len(t.relayed) == 0 || now < dueTime {
 		return
 	}
 	if wakeTime == dueTime {
-		t.relayPacer.RecordWakeDelay(now - dueTime)
+		t.relayPacer.RecordWakeDelay(now, dueTime)
 	}
-	t.relayPacer.RecordWrites(now, flow.LocalNodes, 1)
-	t.pace.RecordPace(now, t.relayPacer.GetPace())
+	t.pace.RecordPace(now, t.relayPacer.StartWrite(&t.schedule, 1))
 	for _, message := range t.relayed {
 		handleMessage(message.From, message.Payload)
 		clear(message.Payload)
@@ -86,14 +92,15 @@ func (t *simulatedTransport) deliverRelayed(wakeTime time.Duration, handleMessag
 
 // getWakeTime returns when a node with the given deadline runs again without new input.
 func (t *simulatedTransport) getWakeTime(deadline time.Duration) time.Duration {
+	pauseEnd := t.pace.GetPauseEnd(len(t.unflushed) > 0)
 	if len(t.unflushed) > 0 {
-		deadline = min(deadline, t.pace.GetPauseEnd())
+		deadline = min(deadline, pauseEnd)
 	}
 	if deadline > t.sender.GetClock() {
-		deadline = max(deadline, t.pace.GetPauseEnd())
+		deadline = max(deadline, pauseEnd)
 	}
 	if len(t.relayed) > 0 {
-		deadline = min(deadline, t.relayPacer.GetNextTime(flow.LocalNodes))
+		deadline = min(deadline, t.schedule.WriteTime)
 	}
 	return deadline
 }
