@@ -28,7 +28,8 @@ type (
 
 // CommitAsync is Commit with a callback. It copies its arguments and does not allocate.
 func (c *Client) CommitAsync(options CallOptions, transactionID string, operations []kv.Operation, done func(kv.Outcome, error)) {
-	options, done = c.trackCall(options, transactionID, done)
+	// The session tracks a commit that reaches it, and only if that fails.
+	options.WasUnknown = options.WasUnknown || c.wasUnknown(transactionID)
 	err := kv.ValidateTransactionID(transactionID)
 	if err == nil {
 		err = transact.ValidateOperations(operations)
@@ -36,7 +37,7 @@ func (c *Client) CommitAsync(options CallOptions, transactionID string, operatio
 	if err == nil {
 		shard := c.shardMap.GetTransactionShard(transactionID)
 		if retryDelay := c.checkShardOverload(options, shard, operations); retryDelay > 0 {
-			done(kv.Outcome{Status: kv.StatusRefused, Refusal: kv.RefusalOverloaded, RetryAfter: retryDelay, AttemptCount: 1}, nil)
+			done(c.recordOutcome(transactionID, kv.Outcome{Status: kv.StatusRefused, Refusal: kv.RefusalOverloaded, RetryAfter: retryDelay, AttemptCount: 1}), nil)
 			return
 		}
 		options = c.applyDefaults(options)
@@ -47,7 +48,8 @@ func (c *Client) CommitAsync(options CallOptions, transactionID string, operatio
 		}
 	}
 	if err != nil {
-		done(session.GetFailedOutcome(err, options.WasUnknown))
+		outcome, err := session.GetFailedOutcome(err, options.WasUnknown)
+		done(c.recordOutcome(transactionID, outcome), err)
 	}
 }
 

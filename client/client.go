@@ -88,13 +88,14 @@ func Open(path string, config Config) (*Client, error) {
 		return nil, err
 	}
 	credentials := pki.ClientOptions{GetNodeCertificate: config.GetNodeCertificate, Token: config.Token, TokenPath: config.TokenFile}
-	pool, err := driver.Open(cluster, driver.Config{Credentials: credentials, LoopCount: config.LoopCount, MaxQueuedBytes: config.MaxQueuedBytes})
-	if err != nil {
-		return nil, err
-	}
-	c := &Client{pool: pool, clusterID: uint64(cluster.ClusterID), shardMap: cluster.GetKeyspace(), defaultTimeout: config.Timeout}
+	c := &Client{clusterID: uint64(cluster.ClusterID), shardMap: cluster.GetKeyspace(), defaultTimeout: config.Timeout}
+	poolConfig := driver.Config{Credentials: credentials, LoopCount: config.LoopCount, MaxQueuedBytes: config.MaxQueuedBytes}
 	if !config.IsGateway {
 		c.unknownIDs = newUnknownIDSet(unknownIDGenerationSize)
+		poolConfig.WrapFailedCommit = c.unknownIDs.trackOutcome
+	}
+	if c.pool, err = driver.Open(cluster, poolConfig); err != nil {
+		return nil, err
 	}
 	return c, nil
 }

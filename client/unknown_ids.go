@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/session"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -118,25 +119,29 @@ func (t *trackedCall) finishCall(outcome kv.Outcome, err error) {
 	done(outcome, err)
 }
 
-// trackCall returns the options and the callback for a write with transactionID. The callback must run exactly once.
-func (c *Client) trackCall(options CallOptions, transactionID string, done func(kv.Outcome, error)) (CallOptions, func(kv.Outcome, error)) {
-	if c.unknownIDs == nil {
-		return options, done
-	}
+// trackOutcome is a session.CallbackWrapper. Its result must run exactly once.
+func (s *unknownIDSet) trackOutcome(transactionID string, isRetry bool, done session.OutcomeCallback) session.OutcomeCallback {
 	t, isPooled := trackedCalls.Get().(*trackedCall)
 	if !isPooled {
 		t = &trackedCall{}
 		t.callback = t.finishCall
 	}
-	t.ids, t.idHash, t.done = c.unknownIDs, c.unknownIDs.hashID(transactionID), done
-	options.WasUnknown = options.WasUnknown || t.ids.hasID(t.idHash)
-	t.isRetry = options.WasUnknown
-	return options, t.callback
+	t.ids, t.idHash, t.isRetry, t.done = s, s.hashID(transactionID), isRetry, done
+	return t.callback
+}
+
+// trackCall returns the options and the callback for a write with transactionID. The callback must run exactly once.
+func (c *Client) trackCall(options CallOptions, transactionID string, done func(kv.Outcome, error)) (CallOptions, func(kv.Outcome, error)) {
+	if c.unknownIDs == nil {
+		return options, done
+	}
+	options.WasUnknown = options.WasUnknown || c.wasUnknown(transactionID)
+	return options, c.unknownIDs.trackOutcome(transactionID, options.WasUnknown, done)
 }
 
 // wasUnknown reports whether the client remembers transactionID as unknown.
 func (c *Client) wasUnknown(transactionID string) bool {
-	return c.unknownIDs != nil && c.unknownIDs.hasID(c.unknownIDs.hashID(transactionID))
+	return c.unknownIDs != nil && c.unknownIDs.hasIDs.Load() && c.unknownIDs.hasID(c.unknownIDs.hashID(transactionID))
 }
 
 // recordOutcome is unknownIDSet.recordOutcome for a result that does not come from the callback of trackCall.

@@ -22,6 +22,7 @@ type (
 	RefusedError    = exchange.RefusedError
 	MismatchError   = exchange.MismatchError
 	OutcomeCallback = commit.OutcomeCallback
+	CallbackWrapper = exchange.CallbackWrapper
 	BoundsCallback  = bounds.Callback
 	ReadResult      = transact.ReadResult
 	ReadSet         = transact.ReadSet

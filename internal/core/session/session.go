@@ -96,6 +96,9 @@ func (s *Session) Read(options Options, keys []string, done transact.ReadCallbac
 	})
 }
 
+// PrefetchMessage is exchange.Router.PrefetchExchange.
+func (s *Session) PrefetchMessage(payload []byte) { s.router.PrefetchExchange(payload) }
+
 // HandleMessage is exchange.Router.HandleMessage.
 func (s *Session) HandleMessage(from wire.Address, payload []byte) {
 	s.router.HandleMessage(from, payload)

@@ -147,6 +147,16 @@ func (p *Response) Decode(payload []byte) error {
 	return c.reader.Finish()
 }
 
+// PeekResponseID returns the ID of an encoded response, and 0 for any other message.
+func PeekResponseID(payload []byte) uint64 {
+	const idOffset = 3
+	if len(payload) <= idOffset || Kind(payload[0]) != KindResponse {
+		return 0
+	}
+	reader := codec.NewReader(payload[idOffset:])
+	return reader.ReadUint()
+}
+
 func (p *Response) codeFields(c *coder) {
 	c.codeUint(&p.ID)
 	//exhaustive:enforce

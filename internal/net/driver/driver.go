@@ -26,6 +26,8 @@ type Config struct {
 	LoopCount   int
 	// MaxQueuedBytes is divided among the loops.
 	MaxQueuedBytes int
+	// WrapFailedCommit is that of session.Config. Every loop calls it.
+	WrapFailedCommit session.CallbackWrapper
 }
 
 // Pool is a set of loops for one cluster.
@@ -59,7 +61,7 @@ func Open(cluster *clusterfile.Config, config Config) (*Pool, error) {
 			return nil, fmt.Errorf("start client transport: %w", err)
 		}
 		maxQueuedBytes := max(cmp.Or(config.MaxQueuedBytes, session.DefaultMaxQueuedBytes)/loopCount, 1)
-		pool.loops = append(pool.loops, startLoop(cluster, locations, network, maxQueuedBytes))
+		pool.loops = append(pool.loops, startLoop(cluster, locations, network, maxQueuedBytes, config.WrapFailedCommit))
 	}
 	pool.loops[0].network.StayConnected() // The loops share locations.
 	return pool, nil

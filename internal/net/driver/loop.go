@@ -58,20 +58,21 @@ type Loop struct {
 	nextReloadTime time.Duration
 }
 
-func startLoop(cluster *clusterfile.Config, locations *placement.Table, network *transport.Transport, maxQueuedBytes int) *Loop {
+func startLoop(cluster *clusterfile.Config, locations *placement.Table, network *transport.Transport, maxQueuedBytes int, wrapFailedCommit session.CallbackWrapper) *Loop {
 	l := &Loop{cluster: cluster, locations: locations, network: network, maxQueuedBytes: maxQueuedBytes, stopped: make(chan struct{}), startTime: time.Now()}
 	l.gates, l.refusals = make([]overloadGate, cluster.ShardCount), make([]refusalCounter, refusalStripeCount*cluster.ShardCount)
 	l.pacer.shardCount = cluster.ShardCount
 	l.session = session.New(session.Config{
-		Keyspace:        cluster.GetKeyspace(),
-		ClusterID:       uint64(cluster.ClusterID),
-		RestorePoint:    cluster.RestorePoint,
-		Sources:         convertSources(cluster.Sources),
-		Sender:          network,
-		Clock:           l.getTime,
-		WallClockOrigin: wallclock.Now().UnixMicro(),
-		Seed:            rand.Uint64(),
-		MaxQueuedBytes:  maxQueuedBytes,
+		Keyspace:         cluster.GetKeyspace(),
+		ClusterID:        uint64(cluster.ClusterID),
+		RestorePoint:     cluster.RestorePoint,
+		Sources:          convertSources(cluster.Sources),
+		Sender:           network,
+		Clock:            l.getTime,
+		WallClockOrigin:  wallclock.Now().UnixMicro(),
+		Seed:             rand.Uint64(),
+		MaxQueuedBytes:   maxQueuedBytes,
+		WrapFailedCommit: wrapFailedCommit,
 	})
 	go l.runIterations()
 	return l
@@ -131,6 +132,8 @@ func (l *Loop) close() {
 
 // eventHandler is the transport.Handler of a Loop.
 type eventHandler Loop
+
+func (h *eventHandler) PrefetchMessage(payload []byte) { h.session.PrefetchMessage(payload) }
 
 func (h *eventHandler) HandleMessage(from wire.Address, payload []byte) {
 	h.pacer.responseCount++

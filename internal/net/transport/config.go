@@ -34,6 +34,12 @@ type Handler interface {
 	HandleDisconnect(peer wire.Address)
 }
 
+// Prefetcher is a Handler that sees all messages of a frame before it handles the first, so that their cache misses overlap.
+type Prefetcher interface {
+	// PrefetchMessage has no visible effect. payload may be malformed, and is valid only during the call.
+	PrefetchMessage(payload []byte)
+}
+
 // Config describes one endpoint: a node if Listener is set, otherwise a client.
 type Config struct {
 	// ClusterID and the node count of Placement must be equal at both ends of a connection.

@@ -11,15 +11,8 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-// OutcomeCallback receives the result of a call that returns a kv.Outcome. Refusal and an unknown
-// result are statuses. An error is a *MismatchError, or wraps ErrDenied, ErrIDExpired or kv.ErrInvalid. See GetFailedOutcome.
-type OutcomeCallback func(kv.Outcome, error)
-
-type commitCallback OutcomeCallback
-
-func (done commitCallback) HandleResponse(_ int, response *wire.Response, wasUnknown bool) {
-	done(exchange.DecodeOutcome(response, wasUnknown))
-}
+// OutcomeCallback is exchange.OutcomeCallback.
+type OutcomeCallback = exchange.OutcomeCallback
 
 // Committer runs the calls that name a transaction ID and read no row.
 type Committer struct {
@@ -40,7 +33,7 @@ func (c *Committer) Commit(options exchange.Options, transactionID string, opera
 		shard, c.body.IsPinned = counterShard, true
 	}
 	c.router.StartExchange(exchange.Spec{
-		Scope: c.router.NewScope(options), Shard: shard, Handler: commitCallback(done), IsTransaction: true, EndsHold: kv.EndsHold(operations),
+		Scope: c.router.NewScope(options), Shard: shard, Handler: done, IsTransaction: true, IsRetry: options.WasUnknown, EndsHold: kv.EndsHold(operations),
 	}, &request)
 	c.body = wire.CommitRequest{}
 }

@@ -72,6 +72,8 @@ type Spec struct {
 	EndsHold bool
 	// IsTransaction marks a whole call of Commit, which the call report includes.
 	IsTransaction bool
+	// IsRetry is Options.WasUnknown of that call. A resend can set Scope.WasUnknown too.
+	IsRetry bool
 }
 
 // exchange is one request to a shard's leader, through all its resends, retries and redirects.
@@ -379,13 +381,17 @@ func (r *Router) finishExchange(e *exchange, response *wire.Response) {
 	if response.Outcome.MayDifferInSource() {
 		response.Outcome.RestorePoint = r.config.RestorePoint
 	}
-	handler, groupIndex, wasUnknown := e.Handler, int(e.GroupIndex), e.isUnknown()
+	wasUnknown := e.isUnknown()
 	if e.IsTransaction {
-		r.RecordCall(e.Shard, &e.Scope, getCommitStatus(response, wasUnknown))
+		status := getCommitStatus(response, wasUnknown)
+		if r.RecordCall(e.Shard, &e.Scope, status); !status.IsFinal() {
+			r.wrapFailedCommit(e)
+		}
 		if response.Code == wire.CodeRefused && !wasUnknown && NeedsIDCheck(response.Outcome.Refusal) {
-			handler = r.newIDCheckHandler(e)
+			e.Handler = r.newIDCheckHandler(e)
 		}
 	}
+	handler, groupIndex := e.Handler, int(e.GroupIndex)
 	r.exchanges.freeExchange(e)
 	handler.HandleResponse(groupIndex, response, wasUnknown)
 }

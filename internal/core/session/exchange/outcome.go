@@ -8,6 +8,26 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
+// OutcomeCallback receives the result of a call that returns a kv.Outcome. Refusal and an unknown
+// result are statuses. An error is a *MismatchError, or wraps ErrDenied, ErrIDExpired or kv.ErrInvalid. See GetFailedOutcome.
+type OutcomeCallback func(kv.Outcome, error)
+
+// HandleResponse passes the result of DecodeOutcome to done.
+func (done OutcomeCallback) HandleResponse(_ int, response *wire.Response, wasUnknown bool) {
+	done(DecodeOutcome(response, wasUnknown))
+}
+
+// CallbackWrapper returns the callback that replaces done for the commit of transactionID, which is valid during the call.
+// isRetry is Options.WasUnknown.
+type CallbackWrapper func(transactionID string, isRetry bool, done OutcomeCallback) OutcomeCallback
+
+// wrapFailedCommit applies Config.WrapFailedCommit to the handler of e.
+func (r *Router) wrapFailedCommit(e *exchange) {
+	if done, isCallback := e.Handler.(OutcomeCallback); isCallback && r.config.WrapFailedCommit != nil && r.request.Decode(e.payload) == nil {
+		e.Handler = r.config.WrapFailedCommit(r.request.Body.(*wire.CommitRequest).TransactionID, e.IsRetry, done)
+	}
+}
+
 // DecodeOutcome returns the result of a call whose exchange ended with response. wasUnknown is that of Handler.
 func DecodeOutcome(response *wire.Response, wasUnknown bool) (outcome kv.Outcome, err error) {
 	switch response.Code {

@@ -62,6 +62,9 @@ type Config struct {
 	// ResendDelay is the time after which a request is sent again to a leader that answers other
 	// requests. It doubles with each resend. 0 means DefaultResendDelay.
 	ResendDelay time.Duration
+	// WrapFailedCommit, if set, is called just before a commit ends without a final status. The other
+	// commits, which are nearly all, thus need no state besides their exchange.
+	WrapFailedCommit CallbackWrapper
 }
 
 // Router runs the exchanges of one client with one cluster.
@@ -110,6 +113,12 @@ func NewRouter(config Config) *Router {
 		r.routes[index] = newRoute(keyspace.ShardID(index))
 	}
 	return r
+}
+
+// PrefetchExchange starts to load the exchange that payload answers into the CPU cache. That is cold, because thousands of
+// others have started since. A caller with several messages passes all of them here before any to HandleMessage.
+func (r *Router) PrefetchExchange(payload []byte) {
+	r.exchanges.prefetchExchange(wire.PeekResponseID(payload))
 }
 
 // HandleMessage processes a message from a node. It ignores malformed and obsolete messages, and

@@ -2,6 +2,8 @@ package exchange
 
 import (
 	"time"
+
+	"github.com/puckett-rail/puckett/internal/base/prefetch"
 )
 
 // A request ID is, from the highest bits: the slot's generation, the slot's index, the send number.
@@ -54,6 +56,8 @@ func (t *exchangeTable) freeExchange(e *exchange) {
 	if cap(payload) > maxRetainedPayloadBytes {
 		payload = nil
 	}
+	// The next exchange overwrites it.
+	prefetch.LoadSlice(e.payload[:min(len(e.payload), cap(payload))])
 	*e = exchange{slotIndex: e.slotIndex, generation: e.generation + 1, payload: payload}
 	t.dueTimes[e.slotIndex] = Never
 	t.freeIndexes = append(t.freeIndexes, e.slotIndex)
@@ -63,10 +67,20 @@ func (e *exchange) getRequestID(sendNumber uint8) uint64 {
 	return (e.generation<<slotIndexBits|uint64(e.slotIndex))<<sendNumberBits | uint64(sendNumber)
 }
 
+func getSlotIndex(requestID uint64) int {
+	return int(requestID >> sendNumberBits % (1 << slotIndexBits))
+}
+
+func (t *exchangeTable) prefetchExchange(requestID uint64) {
+	if index := getSlotIndex(requestID); index < len(t.slots) {
+		prefetch.LoadObject(t.slots[index])
+	}
+}
+
 // findExchange returns nil if the exchange of requestID has finished.
 func (t *exchangeTable) findExchange(requestID uint64) (e *exchange, sendNumber uint8) {
 	sendNumber = uint8(requestID % sendNumberCount)
-	index := int(requestID >> sendNumberBits % (1 << slotIndexBits))
+	index := getSlotIndex(requestID)
 	if index >= len(t.slots) || t.slots[index].state == stateFree || t.slots[index].getRequestID(sendNumber) != requestID {
 		return nil, 0
 	}
