@@ -2,6 +2,7 @@ package checker
 
 import (
 	"flag"
+	"fmt"
 	"math/rand/v2"
 	"runtime/debug"
 	"strconv"
@@ -45,7 +46,7 @@ func generatePurchases(b *testing.B) *history.History {
 	for index := range *purchaseCount {
 		now, timestamp := time.Duration(index)*4*time.Microsecond, uint64(index+1)
 		call.Interval = history.Interval{Invoked: now - time.Duration(random.IntN(20e6)), Completed: now + time.Millisecond}
-		call.TransactionID, call.Outcome = strconv.FormatUint(1<<62+timestamp, 36), newCommitted(timestamp)
+		call.TransactionID, call.Outcome = fmt.Sprintf("01944c2e-5f00-7abc-8def-%012x", timestamp), newCommitted(timestamp)
 		orderKey := "order/{" + call.TransactionID + "}"
 		call.Operations = append(call.Operations[:0], kv.Put(orderKey, order), wallets.addDebit(random.IntN(*walletCount)), routes.addDebit(random.IntN(2000)))
 		for range 1 + index%2 {
@@ -79,4 +80,21 @@ func BenchmarkCheckPurchases(b *testing.B) {
 	}
 	b.ReportMetric(float64(*purchaseCount*b.N)/b.Elapsed().Seconds(), "purchases/s")
 	b.ReportMetric(float64(recorded.GetByteCount())/(1<<20), "history-MiB")
+}
+
+var historyPath = flag.String("history", "", "file of `puckett run --history` for BenchmarkCheckFile")
+
+func BenchmarkCheckFile(b *testing.B) {
+	if *historyPath == "" {
+		b.Skip("-history is not set")
+	}
+	recorded, err := history.Load(*historyPath)
+	if err != nil {
+		b.Fatal(err)
+	}
+	for b.Loop() {
+		if err := Check(recorded, Options{}).Err(); err != nil {
+			b.Fatal(err)
+		}
+	}
 }

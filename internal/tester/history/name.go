@@ -1,6 +1,8 @@
 package history
 
 import (
+	"encoding/binary"
+	"slices"
 	"strings"
 	"unsafe"
 
@@ -51,6 +53,28 @@ func parseUUIDSuffix(text string, parsed *[16]byte) bool {
 	return allBits < 16 && text[8] == '-' && text[13] == '-' && text[18] == '-' && text[23] == '-'
 }
 
+// formatDigits returns the 8 hexadecimal digits of 4 bytes, in little-endian order.
+func formatDigits(parsed []byte) uint64 {
+	const eachByte = 0x0101010101010101
+	word := uint64(binary.LittleEndian.Uint32(parsed))
+	word = (word | word<<16) & 0x0000ffff0000ffff
+	word = (word | word<<8) & 0x00ff00ff00ff00ff
+	word = (word>>4 | word<<8) & (15 * eachByte)
+	return word + '0'*eachByte + (word+6*eachByte)>>4&eachByte*('a'-'0'-10)
+}
+
+// formatUUID avoids a loop over the digits, because a check runs it about ten times for each purchase.
+func formatUUID(text *[uuidLength]byte, parsed *[16]byte) {
+	second, third := formatDigits(parsed[4:]), formatDigits(parsed[8:])
+	binary.LittleEndian.PutUint64(text[0:], formatDigits(parsed[:]))
+	binary.LittleEndian.PutUint32(text[9:], uint32(second))
+	binary.LittleEndian.PutUint32(text[14:], uint32(second>>32))
+	binary.LittleEndian.PutUint32(text[19:], uint32(third))
+	binary.LittleEndian.PutUint32(text[24:], uint32(third>>32))
+	binary.LittleEndian.PutUint64(text[28:], formatDigits(parsed[12:]))
+	text[8], text[13], text[18], text[23] = '-', '-', '-', '-'
+}
+
 func appendPrefix(buffer []byte, prefix string, form nameForm) []byte {
 	return append(codec.AppendUint(buffer, uint64(len(prefix))<<formBits|uint64(form)), prefix...)
 }
@@ -90,11 +114,8 @@ func (record *Record) expandName(r *codec.Reader, prefix []byte, form nameForm) 
 	if form == formOwnIDTag {
 		names = append(names, record.TransactionID...)
 	} else if parsed := r.ReadFixedBytes(len(uuidOffsets)); len(parsed) == len(uuidOffsets) {
-		names = append(names, "00000000-0000-0000-0000-000000000000"...)
-		text := (*[uuidLength]byte)(names[len(names)-uuidLength:])
-		for index, offset := range &uuidOffsets {
-			text[offset], text[offset+1] = hexDigits[parsed[index]>>4], hexDigits[parsed[index]&15]
-		}
+		names = slices.Grow(names, uuidLength)[:len(names)+uuidLength]
+		formatUUID((*[uuidLength]byte)(names[len(names)-uuidLength:]), (*[16]byte)(parsed))
 	}
 	if form != formUUID {
 		names = append(names, '}')

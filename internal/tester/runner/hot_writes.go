@@ -26,6 +26,8 @@ func computeHotWriteFraction(recorded *history.History, dataset *workload.Datase
 		group.Go(func() error {
 			var record history.Record
 			var writeCount int64
+			cache := &countCache{counts: keyWriteCounts}
+			defer cache.flushCounts()
 			recorded.VisitChunk(chunkIndex, history.TransactionKinds, &record, func() {
 				for _, operation := range getCommittedOperations(&record) {
 					if !operation.Kind.IsWrite() {
@@ -33,7 +35,7 @@ func computeHotWriteFraction(recorded *history.History, dataset *workload.Datase
 					}
 					writeCount++
 					if index, found := loaded.findIndex(operation.Key); found {
-						keyWriteCounts[index].Add(1)
+						cache.countWrite(index)
 					}
 				}
 			})
@@ -43,6 +45,29 @@ func computeHotWriteFraction(recorded *history.History, dataset *workload.Datase
 	}
 	_ = group.Wait() // No function returns an error.
 	return computeRatio(float64(sumHighestCounts(keyWriteCounts, max(1, len(keyWriteCounts)/keysPerHotKey))), float64(totalCount.Load()))
+}
+
+// countCache collects increments of counts, so that goroutines do not contend for those of the hot keys.
+type countCache struct {
+	counts []atomic.Uint32
+	slots  [1 << 13]struct{ index, count uint32 }
+}
+
+func (c *countCache) countWrite(index int) {
+	slot := &c.slots[index%len(c.slots)]
+	if slot.index != uint32(index) && slot.count > 0 {
+		c.counts[slot.index].Add(slot.count)
+		slot.count = 0
+	}
+	slot.index, slot.count = uint32(index), slot.count+1
+}
+
+func (c *countCache) flushCounts() {
+	for _, slot := range &c.slots {
+		if slot.count > 0 {
+			c.counts[slot.index].Add(slot.count)
+		}
+	}
 }
 
 // getCommittedOperations returns the operations of a call that committed, unless it is a duplicate.
