@@ -6,4 +6,4 @@ var backupMutations = []definition{
 	{name: "copy-resumes-without-its-feed", promise: 1, detectors: interruptedCopyTests},
 }
 
-var interruptedCopyTests = []*detector{newTestDetector("interrupted copies", "./internal/ops/backup", "-test.run", "TestInterruptedCopy")}
+var interruptedCopyTests = []*detector{newClusterTestDetector("interrupted copies", "./internal/ops/backup", "-test.run", "TestInterruptedCopy")}

@@ -74,6 +74,17 @@ func newTestDetector(name, packagePath string, flags ...string) *detector {
 	return &detector{name, getCommand, summarizeTests}
 }
 
+// newClusterTestDetector is newTestDetector for tests that start nodes through package clustertest. Those have the mutation too.
+func newClusterTestDetector(name, packagePath string, flags ...string) *detector {
+	tests := newTestDetector(name, packagePath, flags...)
+	getCommand := func(ctx context.Context, b *builder, s *settings) ([]string, error) {
+		nodePath, buildErr := b.buildBinary(ctx, "./cmd/puckett", "build")
+		command, err := tests.getCommand(ctx, b, s)
+		return append([]string{"env", "PUCKETT_TEST_EXECUTABLE=" + nodePath}, command...), errors.Join(buildErr, err)
+	}
+	return &detector{name, getCommand, summarizeTests}
+}
+
 func getSimulatorCommand(ctx context.Context, b *builder, s *settings) ([]string, error) {
 	binaryPath, err := b.buildBinary(ctx, "./cmd/puckett", "build")
 	return []string{binaryPath, "simulate", "--runs", strconv.Itoa(s.runCount), "--workers", strconv.Itoa(coresPerJob)}, err
