@@ -36,6 +36,10 @@ type relayState struct {
 	suspendTime, nextProbeTime time.Duration
 	// isDisconnected is true if a connection to the relay has broken or failed during its suspension.
 	isDisconnected bool
+	// isAvoided follows slowReportEnd, which is when the last report of the relay as slow expires.
+	isAvoided     bool
+	slowReportEnd time.Duration
+	health        relayHealth
 }
 
 // route is the relay of the source's group and that of the destination's. Within one host, both are the destination's.
@@ -64,8 +68,11 @@ func (g *groupState) recordDelay(delay time.Duration) {
 	g.peakDelay = min(max(g.peakDelay, delay), maxSegmentTimeout/2)
 }
 
-// chooseRelay returns the first candidate that is not suspended, or else the one that failed first.
+// chooseRelay returns the first candidate that is not suspended, preferably one that is not avoided, or else the one that failed first.
 func (g *groupState) chooseRelay() *relayState {
+	if index := slices.IndexFunc(g.candidates, func(relay *relayState) bool { return relay.suspendTime == 0 && !relay.isAvoided }); index >= 0 {
+		return g.candidates[index]
+	}
 	return slices.MinFunc(g.candidates, func(a, b *relayState) int { return cmp.Compare(a.suspendTime, b.suspendTime) })
 }
 
@@ -127,6 +134,17 @@ func (t *routeTable) chooseRoutes() {
 			group.route.entry = t.groups[t.localGroup].chooseRelay()
 		}
 	}
+}
+
+// updateAvoidedRelays reports whether it has changed isAvoided of any relay.
+func (t *routeTable) updateAvoidedRelays(now time.Duration) (isChanged bool) {
+	for index := range t.groups {
+		for _, relay := range t.groups[index].candidates {
+			isAvoided := now < relay.slowReportEnd
+			relay.isAvoided, isChanged = isAvoided, isChanged || isAvoided != relay.isAvoided
+		}
+	}
+	return isChanged
 }
 
 // decayDelays halves each peak delay in about 11 calls.

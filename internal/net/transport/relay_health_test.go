@@ -1,0 +1,97 @@
+package transport
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/flow"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+)
+
+// slowLinkDelay is far above the jitter of a busy machine. A round trip of twice that is below the segment timeout.
+const slowLinkDelay = 80 * time.Millisecond
+
+// newSlowRelayTest has a segment timeout of 500 ms.
+func newSlowRelayTest(t *testing.T, hosts ...string) *relayTest {
+	return newRelayTest(t, Config{WakeInterval: maxRelayInterval}, hosts...)
+}
+
+// exchangeUntil is sendUntil with messages in both directions.
+func (r *relayTest) exchangeUntil(description string, condition func() bool) {
+	r.t.Helper()
+	r.sendUntil(description, func() bool {
+		for _, destination := range r.destinations {
+			r.nodes[destination].Send(0, makeMessage(wire.FirstShardKind, 0))
+		}
+		return condition()
+	})
+}
+
+func (r *relayTest) setLinkDelay(address wire.Address, delay time.Duration) {
+	requireNoError(r.t, r.nodes[getNode(address)].SetFaults(Faults{Delay: delay}))
+}
+
+func TestSlowRelayIsLeft(t *testing.T) {
+	for _, position := range []string{"only", "entry", "exit"} {
+		t.Run(position, func(t *testing.T) {
+			t.Parallel()
+			hosts := []string{"127.0.0.1", "localhost", "localhost"}
+			if position == "only" {
+				hosts = hosts[:1]
+			}
+			r := newSlowRelayTest(t, hosts...)
+			window := r.getWindow(r.destinations[0])
+			slow := window.route.entry
+			if position == "exit" {
+				slow = window.route.exit
+			}
+			r.setLinkDelay(slow.address, slowLinkDelay)
+			r.exchangeUntil("a substitute replaces the relay, which is not suspended", func() bool {
+				return window.route.entry != slow && window.route.exit != slow && slow.suspendTime == 0
+			})
+			r.waitForAllMessages()
+		})
+	}
+}
+
+func TestAvoidedRelayReturnsIfItsSubstitutesAreSlower(t *testing.T) {
+	r := newSlowRelayTest(t)
+	window, candidates := r.getWindow(r.destinations[0]), r.source.router.routes.groups[0].candidates
+	r.setLinkDelay(candidates[0].address, slowLinkDelay)
+	r.setLinkDelay(candidates[1].address, slowLinkDelay)
+	r.exchangeUntil("the last candidate is in use", func() bool { return window.route.exit == candidates[2] })
+	r.setLinkDelay(candidates[0].address, 0)
+	r.setLinkDelay(candidates[2].address, slowLinkDelay)
+	r.exchangeUntil("the first candidate is in use", func() bool { return window.route.exit == candidates[0] })
+	r.waitForAllMessages()
+}
+
+func TestAnswerToProbeSetsNoPace(t *testing.T) {
+	r := newSlowRelayTest(t)
+	prober := r.nodes[len(r.nodes)-1]
+	relay := prober.router.routes.groups[0].candidates[1]
+	r.waitUntil("the substitute is measured", func() bool {
+		prober.router.sendRelayProbe(readClock(), relay, relay)
+		return relay.health.meter.GetLatency(readClock()).IsKnown
+	})
+	if epoch := prober.GetEpoch(); epoch != (flow.Epoch{}) {
+		t.Errorf("epoch %+v after answers to probes, expected none", epoch)
+	}
+}
+
+func TestEquallySlowRelaysAreKept(t *testing.T) {
+	r := newSlowRelayTest(t)
+	candidates := r.source.router.routes.groups[0].candidates
+	for _, relay := range candidates {
+		r.setLinkDelay(relay.address, slowLinkDelay)
+	}
+	r.exchangeUntil("all candidates are measured", func() bool {
+		return !slices.ContainsFunc(candidates, func(relay *relayState) bool { return !relay.health.meter.GetLatency(readClock()).IsKnown })
+	})
+	endTime := readClock() + 3*slowRelayDuration
+	r.exchangeUntil("a report would be due", func() bool { return readClock() > endTime })
+	if candidates[0].slowReportEnd != 0 || candidates[1].slowReportEnd != 0 {
+		t.Errorf("the relays are avoided until %v and %v, expected no report", candidates[0].slowReportEnd, candidates[1].slowReportEnd)
+	}
+}
