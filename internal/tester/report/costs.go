@@ -25,6 +25,8 @@ type RoleCosts struct {
 	NetworkBytes    float64 `json:"network_bytes"`
 	LogSyncs        float64 `json:"log_syncs"`
 	LogBytes        float64 `json:"log_bytes"`
+	CheckpointBytes float64 `json:"checkpoint_bytes"`
+	CompactionBytes float64 `json:"compaction_bytes"`
 	ContextSwitches float64 `json:"context_switches"`
 }
 
@@ -45,6 +47,6 @@ func (c *Costs) getFigures() [][]string {
 }
 
 func (c RoleCosts) formatCosts() string {
-	return fmt.Sprintf("%.1f us (%.1f system), %.3f packets, %.0f B sent, %.4f syncs, %.0f B logged, %.2f context switches",
-		c.CPUMicroseconds, c.SystemCPUMicroseconds, c.Packets, c.NetworkBytes, c.LogSyncs, c.LogBytes, c.ContextSwitches)
+	return fmt.Sprintf("%.1f us (%.1f system), %.3f packets, %.0f B sent, %.4f syncs, %.0f B logged, %.0f B in tables, %.2f context switches",
+		c.CPUMicroseconds, c.SystemCPUMicroseconds, c.Packets, c.NetworkBytes, c.LogSyncs, c.LogBytes, c.CheckpointBytes+c.CompactionBytes, c.ContextSwitches)
 }

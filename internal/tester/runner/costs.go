@@ -93,4 +93,6 @@ func addCounters(costs *report.RoleCosts, status *admin.Status, weight float64) 
 	costs.NetworkBytes += weight * float64(status.Transport.BytesSent)
 	costs.LogSyncs += weight * float64(status.Log.Syncs)
 	costs.LogBytes += weight * float64(status.Log.BytesWritten)
+	costs.CheckpointBytes += weight * float64(status.Storage.CheckpointBytes)
+	costs.CompactionBytes += weight * float64(status.Storage.CompactionBytes)
 }

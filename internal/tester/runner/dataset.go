@@ -134,7 +134,7 @@ func (r *run) newKeyClassifier() func(key string) (isOwn, isKnown bool) {
 		if found {
 			id, isID := workload.ParseTransactionID(tag)
 			// A stray hold shows in the counter that it changes.
-			return isID && id.GetRun() == number, isHold || isID && id.GetRun() <= number
+			return isID && id.GetRun() == number, isHold || isID && (id.GetRun() <= number || id.IsPast())
 		}
 		_, isLoaded := loaded.findIndex(key)
 		isOwn = isLoaded || strings.HasPrefix(key, listPrefix)
@@ -175,7 +175,7 @@ func (r *run) newKeyFilter() func(key string) bool {
 	classifyKey := r.newKeyClassifier()
 	return func(key string) bool {
 		if r.rendezvous.number == 0 {
-			return !strings.HasPrefix(key, controlPrefix)
+			return !strings.HasPrefix(key, controlPrefix) && (r.plan.Dataset.PastOrderCount == 0 || !workload.IsPastOrderKey(key))
 		}
 		isOwn, isKnown := classifyKey(key)
 		return isOwn || !isKnown && r.preexistingKeys != nil && !r.preexistingKeys[key]

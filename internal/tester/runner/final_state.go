@@ -146,7 +146,7 @@ func (r *run) recordFinalRows(ctx context.Context) (int64, error) {
 	advanceBar, stopBar := r.StartProgressBar("reading the final state", -1)
 	defer stopBar()
 	isRecorded := r.newKeyFilter()
-	var rowCount atomic.Int64
+	var rowCount, pastOrderCount atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxScanCount)
 	for shard := range r.plan.Keyspace.ShardCount {
@@ -154,6 +154,7 @@ func (r *run) recordFinalRows(ctx context.Context) (int64, error) {
 			recorder := r.history.NewRecorder()
 			return r.scanShard(ctx, shard, func(entries []kv.Entry) {
 				advanceBar(len(entries))
+				pastOrderCount.Add(r.countPastOrders(entries))
 				entries = slices.DeleteFunc(entries, func(entry kv.Entry) bool { return !isRecorded(entry.Key) })
 				for index := range entries {
 					recorder.RecordFinalRow(entries[index].Key, entries[index].Row)
@@ -163,6 +164,9 @@ func (r *run) recordFinalRows(ctx context.Context) (int64, error) {
 		})
 	}
 	err := group.Wait()
+	if actual, expected := pastOrderCount.Load(), r.plan.Dataset.PastOrderCount; err == nil && actual < expected {
+		err = fmt.Errorf("found %d past orders, expected at least %d", actual, expected)
+	}
 	return rowCount.Load(), err
 }
 

@@ -51,7 +51,7 @@ func (g *Generator) drawCheckout() {
 	checkout := &g.request.Checkout
 	checkout.PaymentDelay = time.Duration(g.random.Int64N(int64(g.stream.PaymentDelay) + 1))
 	endTime := g.request.ArrivalTime + UnixMilli(checkout.PaymentDelay.Milliseconds())
-	checkout.HoldID, checkout.EndID = g.request.ID, newTransactionID(endTime, g.run, g.request.Number, 1)
+	checkout.HoldID, checkout.EndID = g.request.ID, g.plan.newID(endTime, g.run, g.request.Number, 1)
 	switch {
 	case g.stream.HoldDeadline != 0:
 	case g.random.Float64() < g.stream.ConfirmFraction:

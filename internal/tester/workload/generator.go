@@ -73,7 +73,7 @@ func (g *Generator) GenerateRequest(key RequestKey, request *Request) error {
 func (g *Generator) PredictCommitID(key RequestKey) (TransactionID, bool) {
 	stream := g.plan.streams[key.Number.GetStreamIndex()].Stream
 	request := Request{Stream: stream}
-	return newTransactionID(key.ArrivalTime, g.run, key.Number, 0), stream.ShardCount == 0 && stream.Kind != KindCheckout && !stream.Kind.IsRead() && !request.IsInteractive()
+	return g.plan.newID(key.ArrivalTime, g.run, key.Number, 0), stream.ShardCount == 0 && stream.Kind != KindCheckout && !stream.Kind.IsRead() && !request.IsInteractive()
 }
 
 // AttachOrder makes refund reverse the purchase with the given key.
@@ -232,7 +232,7 @@ func (g *Generator) drawID() bool {
 		request.DuplicateDelay = time.Duration(g.random.Int64N(int64(clients.DuplicateDelay) + 1))
 	}
 	for variant := range uint64(1 << variantBits) {
-		request.ID = newTransactionID(request.ArrivalTime, g.run, request.Number, variant)
+		request.ID = g.plan.newID(request.ArrivalTime, g.run, request.Number, variant)
 		g.builder.ids = g.builder.ids[:0]
 		if g.stream.ShardCount == 0 || g.claimShard(g.plan.Keyspace.GetTransactionShard(g.builder.formatID(request.ID))) {
 			return true

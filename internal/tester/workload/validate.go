@@ -89,6 +89,7 @@ func (w *Workload) validateSettings() error {
 		checkRange("dataset.hot_seats_per_row", d.HotSeatsPerRow, 0, maxBalance),
 		checkRange("dataset.order_bytes", d.OrderBytes, 0, kv.MaxValueBytes),
 		d.Seating.validateFields(),
+		checkRange("dataset.past_orders", d.PastOrderCount, 0, maxPastOrderCount),
 		checkRange("network.round_trip", w.Network.RoundTrip, 0, time.Minute),
 		checkRange("network.zone_round_trip", cmp.Or(w.Network.ZoneRoundTrip, w.Network.RoundTrip), w.Network.RoundTrip, time.Minute),
 		checkRange("clients.zone", w.Clients.Zone, 0, keyspace.ReplicaCount-1),

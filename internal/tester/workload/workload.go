@@ -39,6 +39,8 @@ type Dataset struct {
 	HotSeatsPerRow  int64   `yaml:"hot_seats_per_row"`
 	OrderBytes      int     `yaml:"order_bytes"`
 	Seating         Seating `yaml:"seating"`
+	// PastOrderCount orders and their outcomes exist before the streams start. They are in no history.
+	PastOrderCount int64 `yaml:"past_orders"`
 }
 
 // Range is an inclusive range of integers.
@@ -63,6 +65,8 @@ type Clients struct {
 	Zone int `yaml:"zone"`
 	// RetriesRefusals repeats a request that was refused as overloaded, after the delay that the refusal asks for.
 	RetriesRefusals bool `yaml:"retry_refusals"`
+	// HasRandomIDs makes the transaction IDs UUIDv4, those of past orders too.
+	HasRandomIDs bool `yaml:"random_ids"`
 	// DuplicateFraction is the fraction of transactions that are sent twice with one ID.
 	DuplicateFraction float64 `yaml:"duplicate_fraction"`
 	// DuplicateDelay is the longest delay of the second copy.
