@@ -186,3 +186,5 @@ func getAssets(key string, row kv.Row) (assets history.Assets) {
 	assets.Seats, assets.Money = rail.GetRowTotals(key, row)
 	return assets
 }
+
+func isCoachKey(key string) bool { return strings.HasPrefix(key, rail.CoachPrefix) }
