@@ -141,6 +141,8 @@ The [manual](../docs/architecture.md) describes the present.
 |---|---|
 | [checker](checker.md) | Checking a history |
 | [strict-order](strict-order.md) | Finding the serial order without help from timestamps |
+| [checker-scale](checker-scale.md) | A smaller history, and a check in linear time |
+| [checking-choices](checking-choices.md) | Checking assigned seats, fares and watches |
 | [independent-check](independent-check.md) | A check that shares nothing with the tester |
 | [simulator](simulator.md) | The deterministic simulator |
 | [mutations](mutations.md) | Mutations and scripted scenarios |

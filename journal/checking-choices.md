@@ -1,0 +1,42 @@
+# Checking the store's choices
+
+## Problem
+
+The checker [replays each key alone](checker.md), keeps only a hash of a long value, and describes what an addition accepts as a range of counters.
+`claim_bits` and `add_first` break all three: one operation depends on several keys, the model needs the bits, and "no four adjacent seats" is no range.
+
+## Several keys
+
+| option | result |
+|---|---|
+| Replay all keys of a hash tag together | Not built. A train with its fares would be one sequential unit, and every other check would need a second form. |
+| **Divide the operation by key, using its outcome** | Chosen. |
+
+A committed claim becomes a claim of its selected units, because any free ones are valid. A committed `add_first` becomes one condition for each skipped key and an addition.
+A rejection becomes one condition for each key that the search visited. Whether a selection fits its request needs no rows, so it is checked once, with the answers of the ID.
+
+This loses precision in one case. A rejection has no selections, so the choices of its earlier operations are unknown. Each key accepts the rejection if some choice
+on that key explains it, and the keys need not agree. A transaction with one choice for each train, as in every workload, is checked exactly.
+
+## The order
+
+Two claims commute, and their timestamps can reverse real time as those of additions do. Treating a claim as a write would therefore raise false alarms.
+Rules for each pair (claim, release, rejection, skipped key, condition) were the first plan. Instead, the scheduler decodes the step again and runs the model on the state in question.
+That happens only when one call overtakes another, and a coach with only claims never reaches the scheduler. A change is kept as an XOR, so backtracking undoes it by applying it again.
+A test compares the result with Porcupine on 1,500 permuted histories.
+
+## Holds
+
+The reversal of a hold depends on its selection, which a client may not know when it sends a release. The generator sends one only after the hold's answer.
+The simulator sends releases at any time, so it records them at the end of the run.
+
+## Stock that lasts
+
+A train of 1,040 seats lasts about 12 ms as the hottest of a crush. Loading enough coaches for one departure would make a claim search thousands of them, and a random
+departure for each buyer would remove the contention. So a train has as many departures as its demand needs, and all its buyers ask for the current one.
+They share the train's hash tag, so the hottest train stays on one shard.
+
+## Watches
+
+10,000 watchers receive too many rows to record. Each compares its own updates, and a digest of its rows with those of the others at the same position. One update a second for each
+train enters the history. The lag is that of sampled claims, from the buyer's answer until the watcher has the bits. A probe row would have been simpler, but adds load and is not a seat.
