@@ -16,6 +16,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/ops/agent"
 	"github.com/puckett-rail/puckett/internal/ops/cluster"
+	"github.com/puckett-rail/puckett/internal/ops/controller"
 )
 
 func newCommandGroup(name, summary string, subcommands ...*cobra.Command) *cobra.Command {
@@ -242,7 +243,7 @@ func newClusterRestartCommand() *cobra.Command {
 			return supervisor.RestartRolling(command.Context(), nodes.Instances, restartOptions)
 		})
 	addSupervisorFlags(command, &options)
-	command.Flags().IntVar(&restartOptions.BatchSize, "batch-size", 8, "nodes that are down at once, all of one zone")
+	command.Flags().IntVar(&restartOptions.BatchSize, "batch-size", 8, "nodes that are down at once, each of another shard")
 	command.Flags().DurationVar(&restartOptions.Timeout, "timeout", 2*time.Minute, "longest wait for the replicas of one batch")
 	return addManagedAction(command, func(command *cobra.Command, managed *agent.Cluster, _ []string) error {
 		return restartAllHosts(command, managed, restartOptions.Timeout)
@@ -286,7 +287,7 @@ func newClusterReplaceHostCommand() *cobra.Command {
 }
 
 func addDataLossAdvice(err error) error {
-	if errors.Is(err, cluster.ErrPeerLacksData) {
+	if errors.Is(err, controller.ErrPeerLacksData) {
 		return fmt.Errorf("%w; start that peer and wait until it is ready or, if that is impossible, pass --accept-data-loss; "+
 			"if the cluster has never served, repeat its 'restore' or 'cluster init' with the new host instead", err)
 	}

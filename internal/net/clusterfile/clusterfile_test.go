@@ -157,7 +157,9 @@ func TestReloadFollowsOnlyTheSameCluster(t *testing.T) {
 	if config.Reload() != config {
 		t.Error("Reload of an unchanged file returned a new configuration")
 	}
-	replaced, err := config.ReplaceHost("127.0.0.2", "127.0.0.4")
+	content := config.CloneContent()
+	content.Hosts[1].Address = "127.0.0.4"
+	replaced, err := Build(config.Path, content)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -173,6 +175,4 @@ func TestReloadFollowsOnlyTheSameCluster(t *testing.T) {
 	if config.Reload() != config {
 		t.Error("Reload adopted the file of another cluster")
 	}
-	_, err = config.ReplaceHost("127.0.0.2", "192.0.2.1")
-	expectError(t, err, "requires credentials_directory")
 }

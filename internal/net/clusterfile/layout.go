@@ -136,35 +136,3 @@ func (l *Layout) assignNodes() []HostEntry {
 	}
 	return hosts
 }
-
-// replacementGenerationStep is what ReplaceHost adds to a generation. It also supersedes a move from
-// the old host, which adds 1, in case that host had begun one before it failed.
-const replacementGenerationStep = 2
-
-// ReplaceHost returns a copy of the configuration in which newHost has the nodes of oldHost, with
-// the same data directories. It writes nothing.
-func (c *Config) ReplaceHost(oldHost, newHost string) (*Config, error) {
-	nodes, err := c.GetHostNodes(oldHost)
-	if err != nil {
-		return nil, err
-	}
-	if len(nodes) == len(c.Nodes) {
-		return nil, fmt.Errorf("host %q has every replica, so a replacement has no peers to copy from", oldHost)
-	}
-	if len(c.Incoming) > 0 {
-		return nil, fmt.Errorf("%d moves of '%v' are pending; run 'cluster cancel-moves' first", len(c.Incoming), c.GetResize())
-	}
-	source := c.CloneContent()
-	host := &source.Hosts[slices.Index(c.GetHosts(), oldHost)]
-	host.Address, host.ListenAddress = newHost, ""
-	for index := range host.Nodes {
-		entry := &host.Nodes[index]
-		address, err := c.ParseNodeID(entry.ID)
-		if err != nil {
-			return nil, err
-		}
-		entry.DataDirectory = source.getDataDirectory(&c.Nodes[address], *entry)
-		entry.Generation, entry.AcceptedEpoch = entry.Generation+replacementGenerationStep, 0
-	}
-	return Build(c.Path, source)
-}

@@ -13,7 +13,6 @@ import (
 	"github.com/puckett-rail/puckett/internal/base/fileutil"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
-	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
 // A shard's recovery epoch is recorded outside its data directories, so that a replica that loses its disk still distrusts a
@@ -25,23 +24,6 @@ func (c *Config) RaiseRecoveryEpoch(shard keyspace.ShardID, recoveryEpoch format
 	source.RecoveryEpochs = map[keyspace.ShardID]format.RecoveryEpoch{}
 	maps.Copy(source.RecoveryEpochs, c.document.RecoveryEpochs)
 	source.RecoveryEpochs[shard] = max(source.RecoveryEpochs[shard], recoveryEpoch)
-	return Build(c.Path, source)
-}
-
-// AcceptLoss is RaiseRecoveryEpoch for the replacement of node. Only that instance may act on the operator's consent.
-func (c *Config) AcceptLoss(node wire.Address, recoveryEpoch format.RecoveryEpoch) (*Config, error) {
-	raised, err := c.RaiseRecoveryEpoch(node.GetShard(), recoveryEpoch)
-	if err != nil {
-		return nil, err
-	}
-	source := raised.CloneContent()
-	for _, host := range source.Hosts {
-		for index, entry := range host.Nodes {
-			if address, _ := c.ParseNodeID(entry.ID); address == node { // A Config is valid.
-				host.Nodes[index].AcceptedEpoch = recoveryEpoch
-			}
-		}
-	}
 	return Build(c.Path, source)
 }
 

@@ -37,20 +37,3 @@ func TestRecoveryEpochsOnlyRiseAndAreValidated(t *testing.T) {
 		}
 	}
 }
-
-func TestAcceptedEpochBelongsToOneInstance(t *testing.T) {
-	config, err := New(t.TempDir(), Layout{ShardCount: 1, Hosts: []string{"a", "b", "c"}})
-	if err == nil {
-		config, err = config.AcceptLoss(2, 7)
-	}
-	if err != nil || config.Save() != nil {
-		t.Fatalf("cannot record the accepted loss: %v", err)
-	}
-	config, err = Load(config.Path)
-	if err != nil || config.Nodes[1].AcceptedEpoch != 0 || config.Nodes[2].AcceptedEpoch != 7 {
-		t.Fatalf("the configuration is %+v with error %v, expected AcceptedEpoch 7 only for node 0.2", config, err)
-	}
-	if replaced, err := config.ReplaceHost("c", "d"); err != nil || replaced.Nodes[2].AcceptedEpoch != 0 {
-		t.Errorf("the configuration is %+v with error %v, expected no AcceptedEpoch for the next instance", replaced, err)
-	}
-}

@@ -191,7 +191,7 @@ func (s *Supervisor) waitUntilStarted(ctx context.Context, nodes []wire.Address)
 	}
 	for {
 		attemptContext, cancel := context.WithTimeout(ctx, peerStartTimeout)
-		err := s.waitUntilServingTogether(attemptContext, nodes, func() error { return nil })
+		err := s.waitUntilServingTogether(attemptContext, nodes)
 		cancel()
 		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
 			return nil, err

@@ -60,7 +60,7 @@ func (s *Supervisor) runMoves(ctx context.Context, planned *clusterfile.Config, 
 func listWaits(progress []controller.Progress) (waits []error) {
 	const maxWaitCount = 8
 	for _, wait := range progress[:min(len(progress), maxWaitCount)] {
-		waits = append(waits, fmt.Errorf("the move of node %v: %s", wait.Replica, wait.Reason))
+		waits = append(waits, fmt.Errorf("node %v: %s", wait.Replica, wait.Reason))
 	}
 	return waits
 }

@@ -24,19 +24,25 @@ func (s *Supervisor) WaitUntilListening(ctx context.Context, nodes ...wire.Addre
 	return s.waitForNodes(ctx, nodes, s.CheckListening)
 }
 
-// waitUntilServingTogether is WaitUntilServing followed by checkOther, and repeats both until a concurrent check of
-// all nodes passes afterwards. A node that has passed once may have crashed during the wait for another.
-func (s *Supervisor) waitUntilServingTogether(ctx context.Context, nodes []wire.Address, checkOther func() error) error {
+// waitUntilServingTogether repeats WaitUntilServing until a concurrent check of all nodes passes
+// afterwards. A node that has passed once may have crashed during the wait for another.
+func (s *Supervisor) waitUntilServingTogether(ctx context.Context, nodes []wire.Address) error {
 	return retry.RunUntilSuccess(ctx, statusPollInterval, func() error {
-		err := s.WaitUntilServing(ctx, nodes...)
-		if err == nil {
-			err = checkOther()
-		}
-		if err != nil {
+		if err := s.WaitUntilServing(ctx, nodes...); err != nil {
 			return retry.MarkPermanent(err)
 		}
 		return forEachNode(nodes, func(node wire.Address) error { return s.CheckServing(ctx, node) })
 	})
+}
+
+// findExitedChild describes the first of nodes that this supervisor has started, and that has exited without having moved.
+func (s *Supervisor) findExitedChild(nodes []wire.Address) error {
+	for _, node := range nodes {
+		if process := s.getChild(node); process != nil && !s.IsRunning(node) && !process.hasMoved() {
+			return s.DescribeExit(node)
+		}
+	}
+	return nil
 }
 
 // waitForNodes polls one node at a time until checkNode has passed for each.
@@ -52,10 +58,8 @@ func (s *Supervisor) waitForNodes(ctx context.Context, nodes []wire.Address, che
 			}
 			// A node that has moved records its new location before it exits.
 			s.ReloadConfig()
-			for _, node := range nodes[index:] {
-				if process := s.getChild(node); process != nil && !s.IsRunning(node) && !process.hasMoved() {
-					return retry.MarkPermanent(s.DescribeExit(node))
-				}
+			if err := s.findExitedChild(nodes[index:]); err != nil {
+				return retry.MarkPermanent(err)
 			}
 			return fmt.Errorf("wait for node %v: %w", pending, err)
 		})

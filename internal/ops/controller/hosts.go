@@ -2,6 +2,7 @@ package controller
 
 import (
 	"slices"
+	"time"
 
 	"github.com/puckett-rail/puckett/internal/ops/catalog"
 )
@@ -39,9 +40,18 @@ func (p *planner) removeDrainedHosts() {
 	p.Hosts = slices.DeleteFunc(p.Hosts, func(host catalog.Host) bool { return host.State == catalog.HostRemoved && !isListed[host.ID] })
 }
 
+// NewRestartPlanner returns the part of Plan that restarts nodes, in batches of up to maxBatchSize. It starts no planned move.
+func NewRestartPlanner(maxBatchSize int) func(*catalog.Document, *Observations, time.Duration) Decision {
+	return func(document *catalog.Document, observations *Observations, now time.Duration) Decision {
+		p := &planner{Document: document, Observations: observations, now: now}
+		p.restartNodes(maxBatchSize)
+		return p.decision
+	}
+}
+
 // restartNodes restarts the outdated nodes of one host at a time, each while both of its peers serve. It stops while a
 // node that runs with the current settings is not ready, so that a bad setting takes down one batch at most.
-func (p *planner) restartNodes() (isRestarting bool) {
+func (p *planner) restartNodes(maxBatchSize int) (isRestarting bool) {
 	var outdated, current []catalog.ReplicaID
 	for _, id := range p.ListReplicas() {
 		switch status := p.Agents[p.GetReplica(id).Instance.HostID]; {
@@ -62,11 +72,11 @@ func (p *planner) restartNodes() (isRestarting bool) {
 	var host catalog.HostID
 	batchSize := 0
 	for _, id := range outdated {
-		if host != "" && p.GetReplica(id).Instance.HostID != host || batchSize == restartBatchSize || p.isShardBusy(id) {
+		if host != "" && p.GetReplica(id).Instance.HostID != host || batchSize == maxBatchSize || p.isShardBusy(id) {
 			continue
 		}
 		if reason := p.explainUnready(id.ListPeers()...); reason != "" {
-			p.reportWait(id, "its restart is "+reason)
+			p.reportWait(id, "a peer of the next batch does not serve; "+reason)
 			continue
 		}
 		host, batchSize = p.GetReplica(id).Instance.HostID, batchSize+1

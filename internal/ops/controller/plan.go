@@ -103,7 +103,7 @@ func Plan(document *catalog.Document, observations *Observations, now time.Durat
 	if !p.Settings.IsPaused {
 		p.startMoves(p.lowerMemoryBudgets())
 		if p.IsManaged() {
-			p.planManagedMoves(p.restartNodes())
+			p.planManagedMoves(p.restartNodes(restartBatchSize))
 		}
 	}
 	if !reflect.DeepEqual(p.Document, document) {

@@ -41,8 +41,11 @@ type Agents interface {
 
 // Controller runs Plan on real nodes. It is not safe for concurrent use.
 type Controller struct {
+	// Planner is Plan, unless a command selects a part of that.
+	Planner func(*catalog.Document, *Observations, time.Duration) Decision
+
 	store catalog.Store
-	// agents is nil in a cluster without agents.
+	// agents is nil unless something restarts nodes for the controller.
 	agents       Agents
 	credentials  *pki.Credentials
 	monitors     map[catalog.GroupID]*monitor.Monitor
@@ -52,9 +55,9 @@ type Controller struct {
 	fullPollTime time.Time
 }
 
-// New returns a controller whose timers start now. agents is nil in a cluster without agents.
+// New returns a controller whose timers start now. agents may be nil in a cluster without agents.
 func New(store catalog.Store, credentials *pki.Credentials, agents Agents) *Controller {
-	return &Controller{store: store, agents: agents, credentials: credentials, monitors: map[catalog.GroupID]*monitor.Monitor{}, startTime: time.Now()}
+	return &Controller{Planner: Plan, store: store, agents: agents, credentials: credentials, monitors: map[catalog.GroupID]*monitor.Monitor{}, startTime: time.Now()}
 }
 
 // Close closes the idle connections to the nodes.
@@ -91,7 +94,7 @@ func (c *Controller) RunRound(ctx context.Context) (Round, error) {
 	}
 	now := time.Since(c.startTime)
 	c.observations.RecordSnapshot(document, snapshot, now)
-	decision := Plan(document, &c.observations, now)
+	decision := c.Planner(document, &c.observations, now)
 	round := Round{Document: document, Report: decision.Report, IsBusy: decision.Document != nil || len(decision.Calls) > 0}
 	if decision.Document != nil {
 		switch err := c.store.CompareAndSwap(ctx, decision.Document); {
@@ -110,6 +113,17 @@ func (c *Controller) RunRound(ctx context.Context) (Round, error) {
 		}
 	}
 	return round, nil
+}
+
+// TakeSnapshot polls the nodes of document once.
+func TakeSnapshot(ctx context.Context, document *catalog.Document, credentials *pki.Credentials) (Snapshot, error) {
+	c := New(nil, credentials, nil)
+	defer c.Close()
+	if err := c.openMonitors(document); err != nil {
+		return Snapshot{}, err
+	}
+	snapshot, err := c.pollCluster(ctx, document)
+	return snapshot, errors.Join(err, ctx.Err())
 }
 
 func (c *Controller) openMonitors(document *catalog.Document) error {
@@ -176,7 +190,7 @@ func (c *Controller) pollCluster(ctx context.Context, document *catalog.Document
 		}
 	}
 	for _, host := range document.Hosts {
-		if document.IsManaged() {
+		if c.agents != nil {
 			requests.Go(func() { p.pollAgent(selectContext(c.observations.Agents[host.ID] == nil), &host) })
 		}
 	}
