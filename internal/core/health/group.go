@@ -41,6 +41,9 @@ type Group struct {
 	Leader, Preferred int
 	// Load is that of the leader.
 	Load HostLoad
+	// UsualJitter is the median GetLeaderJitter of the other shards.
+	UsualJitter    time.Duration
+	HasUsualJitter bool
 	// HasLeaderZone is true if the applications and the other leaders are in the zone of Preferred.
 	HasLeaderZone bool
 	// IsStoreFull and HasUnreachableShards describe the leader.
@@ -73,10 +76,23 @@ func (g *Group) getMargin(follower int) time.Duration {
 	return leaderMargin
 }
 
-// isLoadBound reports whether the leader would wait as long for the CPU on the host of target. A busy
-// leader waits far longer than the followers with which it is compared.
+// GetLeaderJitter returns the average of what the followers observe.
+func (g *Group) GetLeaderJitter() (jitter time.Duration, isKnown bool) {
+	first, second := g.getLatency((g.Leader+1)%keyspace.ReplicaCount, g.Leader), g.getLatency((g.Leader+2)%keyspace.ReplicaCount, g.Leader)
+	if first.IsKnown && second.IsKnown {
+		return (first.Jitter + second.Jitter) / 2, true
+	}
+	return first.Jitter + second.Jitter, first.IsKnown || second.IsKnown
+}
+
+// isLoadBound reports whether the leader would wait as long for the CPU on the host of target. A busy leader waits
+// far longer than its followers, so it is compared with the other leaders. A small cluster has only the load of that host.
 func (g *Group) isLoadBound(target int) bool {
-	return (g.Load.UsedCores >= busyLeaderCores || g.Members[target].isSaturated()) && !mutation.IsActive("load-counts-as-slowness")
+	isUsual := g.Members[target].isSaturated()
+	if jitter, _ := g.GetLeaderJitter(); g.HasUsualJitter && !mutation.IsActive("leader-ignores-other-leaders") {
+		isUsual = jitter < g.UsualJitter*5/2+leaderMargin/2
+	}
+	return (isUsual || g.Load.UsedCores >= busyLeaderCores) && !mutation.IsActive("load-counts-as-slowness")
 }
 
 // hasSlowerLink requires that target sees the delay itself, and that the third replica reaches target sooner than
@@ -92,7 +108,7 @@ func (g *Group) hasSlowerLink(target int) bool {
 	return current.IsKnown && alternative.IsKnown && current.hasHigherFloor(alternative, margin) && isConfirmed && !mutation.IsActive("leader-ignores-slow-link")
 }
 
-// hasSlowerProcess compares the leader, as the more favorable follower observes it, with target, as the third replica does.
+// hasSlowerProcess compares the leader, as its followers observe it, with target, as the third replica does.
 // Only if that one is silent does the leader's own observation count, which includes its own pauses.
 func (g *Group) hasSlowerProcess(target int) bool {
 	third := g.getThirdReplica(target)
@@ -102,7 +118,8 @@ func (g *Group) hasSlowerProcess(target int) bool {
 	}
 	if second := g.getLatency(third, g.Leader); second.IsKnown && !mutation.IsActive("one-observer-moves-a-leader") {
 		// A replica that stalls together with the leader does not notice its stalls.
-		current.Jitter = min(current.Jitter, max(second.Jitter, g.getLatency(target, third).Jitter))
+		secondJitter := max(second.Jitter, g.getLatency(target, third).Jitter)
+		current.Jitter = min((current.Jitter+secondJitter)/2, 2*current.Jitter, 2*secondJitter)
 	}
 	// The two observers may be at different distances.
 	current.Floor = alternative.Floor

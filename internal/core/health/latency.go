@@ -14,7 +14,7 @@ import (
 const (
 	// The floor is the least sample of floorPeriodCount periods, the latest of which is incomplete.
 	floorPeriod      = 200 * time.Millisecond
-	floorPeriodCount = 3
+	floorPeriodCount = 5
 	// maxJitter limits the weight of one pause. It also makes all severely starved processes equal.
 	maxJitter = 40 * time.Millisecond
 	// jitterTime and pastJitterTime are the time constants of Latency.Jitter and Latency.PastJitter.
@@ -28,7 +28,7 @@ const (
 // Latency describes the recent round trips from an observer to a component. The zero value is unknown.
 type Latency struct {
 	IsKnown bool
-	// Floor is the least of the last half second: the delay of the link, and of a queue that never empties.
+	// Floor is the least of the last second: the delay of the link, and of a queue that never empties.
 	// Busy processes hardly affect it.
 	Floor time.Duration
 	// Jitter is the average excess over Floor, which pauses, a shortage of CPU time and lost packets cause.

@@ -29,6 +29,7 @@ type Engine interface {
 	BeginLeadershipCheck() (sequence uint64)
 	ConfirmLeadership(sequence uint64)
 	GetUnreachableShards() []keyspace.ShardID
+	ExchangeJitter(ownJitter time.Duration) (usualJitter time.Duration, isKnown bool)
 	SetSupportedFormat(version format.Version)
 }
 

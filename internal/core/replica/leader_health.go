@@ -41,6 +41,9 @@ func (l *leadership) describeGroup() health.Group {
 // applyHealthModel selects the eager follower, and begins a transfer if one is due. It runs at every heartbeat.
 func (l *leadership) applyHealthModel() {
 	group := l.describeGroup()
+	if jitter, isKnown := group.GetLeaderJitter(); isKnown {
+		group.UsualJitter, group.HasUsualJitter = l.engine.ExchangeJitter(jitter)
+	}
 	l.appends.avoidSlowFollower(&group)
 	decision := l.judge.FindTransfer(l.now, &group)
 	if decision.Reason == "" || !l.transfer.canBegin() {
@@ -49,7 +52,7 @@ func (l *leadership) applyHealthModel() {
 	target, third := &group.Members[decision.Target], &group.Members[l.getThirdReplica(decision.Target)]
 	l.transfer.beginTransfer(l.followers.getFollower(decision.Target), decision.Reason,
 		"latency_at_target", target.Observed[l.self], "latency_at_third", third.Observed[l.self], "target_latency_at_third", third.Observed[decision.Target],
-		"sync_latency", group.Members[l.self].SyncLatency, "load", group.Load, "target_spare_percent", target.SparePercent)
+		"usual_jitter", group.UsualJitter, "sync_latency", group.Members[l.self].SyncLatency, "load", group.Load, "target_spare_percent", target.SparePercent)
 	if l.history.RecordDeparture(l.now, decision); decision.Reason == health.ReasonUnreachableShard {
 		l.pinger.blockShards(l.probe.exclusiveShards[decision.Target])
 	}

@@ -97,7 +97,7 @@ func (l *leader) finishBatch(term, sequence uint64) {
 // advanceTime runs the due timers, and returns the time of the next one.
 func (l *leader) advanceTime() time.Duration {
 	l.commits.AdvanceAttempts()
-	if l.Now >= l.nextTick {
+	if l.peers.TakeNewLeader() || l.Now >= l.nextTick {
 		l.nextTick = l.Now + tickInterval
 		l.peers.WatchPeers()
 		l.commits.SweepAttempts()

@@ -2,7 +2,11 @@ package main
 
 var healthDetector = newTestDetector("health tests", replicaPackage, "-test.run", "TestHealth|CannotReachShard")
 
+var machineDetector = newTestDetector("slow-machine scenarios", scenarioPackage, "-test.run", "TestSlowMachine|TestLeaderChange")
+
 var healthMutations = []definition{
+	{name: "leader-ignores-other-leaders", promise: 6, detectors: []*detector{machineDetector}},
+	{name: "new-leader-stays-unannounced", promise: 6, detectors: []*detector{machineDetector}},
 	{name: "leader-steps-down-at-first-silence", promise: 6, detectors: []*detector{slowLinkDetector}},
 	{name: "leader-ignores-slow-link", promise: 6, detectors: []*detector{healthDetector}},
 	{name: "leader-ignores-slow-process", promise: 6, detectors: []*detector{healthDetector}},

@@ -57,7 +57,7 @@ func (f *fixture) crashLeader(shard keyspace.ShardID) *simcluster.Node {
 }
 
 // deposeLeader cuts the leader of shard off from its followers, and advances their clocks so that
-// they elect another before it steps down. It still reaches the clients and the other shards.
+// they elect another before it steps down. It still reaches the clients and the other shards, which miss the announcement of its successor.
 func (f *fixture) deposeLeader(shard keyspace.ShardID) (deposed, successor *simcluster.Node) {
 	f.t.Helper()
 	// An idle interval lets both followers catch up.
@@ -65,12 +65,15 @@ func (f *fixture) deposeLeader(shard keyspace.ShardID) (deposed, successor *simc
 	deposed = f.FindLeader(shard)
 	peers := f.getPeers(deposed)
 	f.DropMessages(simcluster.MatchBetween(getAddresses(deposed), getAddresses(peers...)))
+	announcements := f.DropMessages(simcluster.MatchFrom(getAddresses(peers...)...), simcluster.MatchName("pong"))
 	f.RunFor(time.Millisecond)
 	for _, peer := range peers {
 		peer.JumpClock(time.Minute)
 		f.RunFor(30 * time.Millisecond)
 	}
 	successor = f.waitForSuccessor(deposed)
+	f.RunFor(time.Millisecond)
+	announcements.Remove()
 	f.requireTrue(deposed.GetStatus().IsServing, "node %v stepped down too early for this script", deposed.Address)
 	return deposed, successor
 }

@@ -203,7 +203,8 @@ func (r *Router) sendProbe(route *route, replica int) {
 }
 
 func (r *Router) handleProbeResponse(route *route, replica int, response *wire.Response) {
-	if response.ID <= route.lastResponseIDs[replica] {
+	// A replica answers its last probe again when it begins to serve.
+	if lastID := route.lastResponseIDs[replica]; response.ID < lastID || response.ID == lastID && response.Code != wire.CodeOK {
 		return
 	}
 	// A connection delivers in order, so a skipped ID shows that messages were dropped, whereas a

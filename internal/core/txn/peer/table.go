@@ -52,6 +52,7 @@ type Table struct {
 	voteDelay, voteDelayExpiry, minVoteDelay time.Duration
 	// nextPingAllTime limits the rate of PingAllLeaders.
 	nextPingAllTime time.Duration
+	notices         leaderNotices
 }
 
 // NewTable returns a table that assumes each shard's preferred leader.
@@ -256,18 +257,24 @@ func (t *Table) RecordReply(from wire.Address) {
 
 // SendPong repeats pingTime, which is 0 if the pong answers no ping.
 func (t *Table) SendPong(to wire.Address, pingTime, clock uint64) {
+	t.sendPong(to, pingTime, clock, false)
+}
+
+func (t *Table) sendPong(to wire.Address, pingTime, clock uint64, isAnnouncement bool) {
 	t.anchorWallClock()
 	message := codec.AppendUint(codec.AppendUint(append(t.Scratch[:0], byte(protocol.KindPong)), pingTime), t.Term)
 	message = codec.AppendUint(codec.AppendUint(message, clock), t.GetUnixMilliseconds())
-	t.SendMessage(to, codec.AppendFlags(codec.AppendCount(message, t.LeaderReplica-wire.NoLeader), t.IsServing, t.IsBlockedByFullDisk))
+	message = codec.AppendInt(codec.AppendCount(message, t.LeaderReplica-wire.NoLeader), t.notices.ownJitter.Microseconds())
+	t.SendMessage(to, codec.AppendFlags(message, t.IsServing, t.IsBlockedByFullDisk, isAnnouncement))
 }
 
 // HandlePong returns the sender's clock.
 func (t *Table) HandlePong(from wire.Address, r *codec.Reader) uint64 {
 	pingTime, term, clock, wallClock := time.Duration(r.ReadUint()), r.ReadUint(), r.ReadUint(), r.ReadUint()
 	leaderReplica := r.ReadBounded(keyspace.ReplicaCount) + wire.NoLeader
-	var isServing, hasFullDisk bool
-	r.ReadFlags(&isServing, &hasFullDisk)
+	jitter := time.Duration(r.ReadInt()) * time.Microsecond
+	var isServing, hasFullDisk, isAnnouncement bool
+	r.ReadFlags(&isServing, &hasFullDisk, &isAnnouncement)
 	if r.Finish() != nil {
 		return 0
 	}
@@ -281,14 +288,21 @@ func (t *Table) HandlePong(from wire.Address, r *codec.Reader) uint64 {
 	if leaderReplica != wire.NoLeader {
 		t.RecordLeader(wire.GetNodeAddress(from.GetShard(), leaderReplica), term)
 	}
-	if isServing && pingTime > 0 {
-		p.roundTrip = min(max(t.Now-pingTime, 0), maxRoundTrip)
-	}
-	if isServing {
-		t.RecordReply(from)
-	} else if from == p.leader {
+	switch {
+	case !isServing && from == p.leader:
 		// The replica has discarded what was sent to it.
 		t.recordLoss(p)
+	case !isServing:
+	case pingTime > 0:
+		p.roundTrip = min(max(t.Now-pingTime, 0), maxRoundTrip)
+		t.RecordReply(from)
+	case !isAnnouncement:
+		// This report proves nothing about the messages to its sender.
+		t.notices.addJitterSample(jitterSample{jitter, t.Now})
+	case from == p.leader:
+		t.recordLoss(p)
+		t.RecordReply(from)
+		t.notices.hasNewLeader = true
 	}
 	return clock
 }

@@ -1,0 +1,158 @@
+package scenarios
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/health"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/replica"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/tester/simcluster"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// machineShardCount is large enough for a leader to compare itself with the others.
+const machineShardCount = 9
+
+// runOnMachines runs script under 1,000 commits a second, with the defaults of a cluster of several machines.
+func runOnMachines(t *testing.T, cluster simcluster.Config, script func(f *fixture, l *load)) {
+	t.Parallel()
+	c := newDefaultConfig(machineShardCount)
+	c.Cluster = cluster
+	c.Cluster.ShardCount, c.Cluster.WakeInterval, c.Cluster.Options.MaxProposalsInFlight = machineShardCount, 2*time.Millisecond, 8
+	runOnce(t, c, func(f *fixture) {
+		f.client.Timeout = 2 * time.Second
+		l := f.startUncontendedCommits(machineShardCount, 1000)
+		f.RunFor(1500 * time.Millisecond)
+		l.onEnd = func(c *call) {
+			f.requireTrue(c.Outcome.Status == kv.StatusCommitted, "outcome is %+v, expected a commit", c.Outcome)
+		}
+		script(f, l)
+		l.stopCalls()
+	})
+}
+
+// requireLatency runs for duration, and limits the latency of every call that ends meanwhile.
+func (l *load) requireLatency(duration, limit time.Duration) {
+	l.f.t.Helper()
+	commitCount, maxLatency := l.measureCommits(duration)
+	l.f.t.Logf("at %v: %d commits, and a latency of at most %v", l.f.GetTime(), commitCount, maxLatency)
+	l.f.requireTrue(commitCount > 0 && maxLatency <= limit, "%d commits and a latency of %v, expected at most %v", commitCount, maxLatency, limit)
+}
+
+func (f *fixture) listZone(zone int) []*simcluster.Node {
+	return slices.DeleteFunc(slices.Clone(f.GetNodes()), func(node *simcluster.Node) bool { return node.Address.GetReplica() != zone })
+}
+
+func (f *fixture) countLeaders(zone int) (count int) {
+	for _, node := range f.listZone(zone) {
+		if f.FindLeader(node.Address.GetShard()) == node {
+			count++
+		}
+	}
+	return count
+}
+
+func TestSlowMachineDelaysBuyersOnlyUntilItIsDetected(t *testing.T) {
+	for name, injectFault := range map[string]func(*simcluster.Node){
+		"link":   func(node *simcluster.Node) { node.SetLinkDelay(25 * time.Millisecond) },
+		"disk":   func(node *simcluster.Node) { node.SetSyncDelay(60 * time.Millisecond) },
+		"quota":  func(node *simcluster.Node) { node.StartStalls(10*time.Millisecond, 30*time.Millisecond) },
+		"pauses": func(node *simcluster.Node) { node.StartStalls(280*time.Millisecond, 250*time.Millisecond) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOnMachines(t, simcluster.Config{}, func(f *fixture, l *load) {
+				for _, node := range f.listZone(1) {
+					injectFault(node)
+				}
+				f.RunFor(2500 * time.Millisecond)
+				l.requireLatency(3*time.Second, 35*time.Millisecond)
+			})
+		})
+	}
+}
+
+// A saturated host explains the latency of a leader only if the other leaders have it too.
+func TestSlowMachineAmongSaturatedOnesLosesItsLeaders(t *testing.T) {
+	runOnMachines(t, simcluster.Config{}, func(f *fixture, _ *load) {
+		for _, node := range f.GetNodes() {
+			node.Replica.SetHostLoad(node.GetClock(), health.HostLoad{SparePercent: 15, UsedCores: 0.3, CoreCount: 8})
+		}
+		for _, node := range f.listZone(1) {
+			node.StartStalls(10*time.Millisecond, 30*time.Millisecond)
+		}
+		f.RunFor(2500 * time.Millisecond)
+		f.requireTrue(f.countLeaders(1) == 0, "the slow zone has %d leaders, expected none", f.countLeaders(1))
+	})
+}
+
+func TestSlowMachinesOfAllLeadersMoveNone(t *testing.T) {
+	runOnMachines(t, simcluster.Config{}, func(f *fixture, _ *load) {
+		for shard := range keyspace.ShardID(machineShardCount) {
+			f.FindLeader(shard).StartStalls(10*time.Millisecond, 30*time.Millisecond)
+		}
+		f.RunFor(5 * time.Second)
+		for _, node := range f.GetNodes() {
+			f.requireTrue(node.GetStatus().TransferCount == 0, "node %v has status %+v, expected no transfer", node.Address, node.GetStatus())
+		}
+	})
+}
+
+func TestLeaderChangeThatIsPlannedDelaysBuyersBriefly(t *testing.T) {
+	runOnMachines(t, simcluster.Config{}, func(f *fixture, l *load) {
+		l.requireLatency(time.Second, 25*time.Millisecond)
+		for zone := range keyspace.ReplicaCount {
+			for _, node := range f.listZone(zone) {
+				node.Replica.BeginHandOver()
+				node.Wake()
+			}
+			l.requireLatency(500*time.Millisecond, 40*time.Millisecond)
+			f.requireTrue(f.countLeaders(zone) == 0, "zone %d has %d leaders, expected none", zone, f.countLeaders(zone))
+			for _, node := range f.listZone(zone) {
+				node.Replica.CancelHandOver()
+			}
+			l.requireLatency(2500*time.Millisecond, 40*time.Millisecond)
+		}
+	})
+}
+
+func TestLeaderChangeAfterSilentLossOfAZoneIsQuick(t *testing.T) {
+	runOnMachines(t, simcluster.Config{}, func(f *fixture, l *load) {
+		for _, node := range f.listZone(1) {
+			node.LosePower()
+		}
+		l.requireLatency(2*time.Second, 300*time.Millisecond)
+	})
+}
+
+func TestLeaderChangeOrShortOneWayPartitionLeavesNoBuyerUnknown(t *testing.T) {
+	for name, matchSide := range map[string]func(...wire.Address) simcluster.Filter{"inbound": simcluster.MatchTo, "outbound": simcluster.MatchFrom} {
+		t.Run(name, func(t *testing.T) {
+			runOnMachines(t, simcluster.Config{}, func(f *fixture, l *load) {
+				for index, milliseconds := range []int{120, 180, 250, 400, 600, 900} {
+					partition := f.DropMessages(matchSide(f.FindLeader(keyspace.ShardID(index)).Address))
+					f.ScheduleAction(time.Duration(milliseconds)*time.Millisecond, partition.Remove)
+					l.requireLatency(2*time.Second, time.Second)
+				}
+			})
+		})
+	}
+}
+
+func TestLeaderZoneCommitsInTwoLongRoundTripsAndSurvivesItsRegion(t *testing.T) {
+	const delay = 15 * time.Millisecond
+	cluster := simcluster.Config{ZoneDelays: [3]time.Duration{delay, delay, delay}, ClientZone: 1, Options: replica.Options{LeaderZone: "1"}}
+	runOnMachines(t, cluster, func(f *fixture, l *load) {
+		l.requireLatency(2*time.Second, 4*delay+25*time.Millisecond)
+		for _, node := range f.listZone(1) {
+			node.LosePower()
+		}
+		l.requireLatency(2*time.Second, time.Second)
+		// The successors are a third round trip away from the client, and each vote may be a fourth.
+		l.requireLatency(time.Second, 8*delay+25*time.Millisecond)
+		f.HealFaults()
+		f.waitUntil("all leaders have returned", func() bool { return f.countLeaders(1) == machineShardCount })
+	})
+}
