@@ -187,7 +187,7 @@ func (r *router) repeatClientSegments(now time.Duration, l *link) {
 // scanClientLinks is scanLinks between clients and nodes.
 func (r *router) scanClientLinks(readTime, now time.Duration) {
 	for _, l := range r.linksByKey {
-		if segments := l.outbound.segments; len(segments) > 0 && readTime-segments[0].sendTime >= minRemoteSegmentTimeout {
+		if len(l.outbound.segments) > 0 && readTime-l.outbound.progressTime >= minRemoteSegmentTimeout {
 			r.repeatClientSegments(now, l)
 		}
 		if l.inbound.firstArrivalTime != 0 && now-l.inbound.firstArrivalTime >= acknowledgementIntervals*maxRelayInterval {

@@ -95,3 +95,27 @@ func TestEquallySlowRelaysAreKept(t *testing.T) {
 		t.Errorf("the relays are avoided until %v and %v, expected no report", candidates[0].slowReportEnd, candidates[1].slowReportEnd)
 	}
 }
+
+// A narrow link makes every segment late, although acknowledgements keep arriving.
+func TestRelayThatDeliversItsQueueIsNotSuspended(t *testing.T) {
+	r := newSlowRelayTest(t)
+	router, l := r.source.router, r.source.getLink(r.destinations[0])
+	r.waitUntil("all segments are acknowledged", func() bool { return router.nextScanTime == never })
+	relay, now := l.outbound.route.exit, readClock()
+	firstSequence := l.outbound.firstSequence
+	for range 10 {
+		now += time.Millisecond
+		router.sendSegment(now, l, nil)
+	}
+	for index := range uint32(8) {
+		now += minRemoteSegmentTimeout
+		router.handleHeader(now, l, &frameHeader{flags: flagAcknowledgement, acknowledged: firstSequence + index})
+		if router.scanLinks(now, now); relay.suspendTime != 0 || len(l.outbound.segments) != 9-int(index) {
+			t.Fatalf("suspension at %v and %d retained segments after acknowledgement %d, expected none and %d", relay.suspendTime, len(l.outbound.segments), index, 9-index)
+		}
+	}
+	now += maxSegmentTimeout
+	if router.scanLinks(now, now); relay.suspendTime == 0 {
+		t.Errorf("the relay is in use after %v of silence, expected its suspension", maxSegmentTimeout)
+	}
+}

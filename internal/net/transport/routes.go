@@ -32,6 +32,8 @@ type relayState struct {
 	address wire.Address
 	// confirmedTime is the latest send time of an acknowledged segment that this relay carried.
 	confirmedTime time.Duration
+	// progressTime is when the last acknowledgement of such a segment arrived.
+	progressTime time.Duration
 	// suspendTime is that of the relay's last failure, and 0 once it has answered a probe.
 	suspendTime, nextProbeTime time.Duration
 	// isDisconnected is true if a connection to the relay has broken or failed during its suspension.
@@ -45,7 +47,8 @@ type relayState struct {
 // route is the relay of the source's group and that of the destination's. Within one host, both are the destination's.
 type route struct{ entry, exit *relayState }
 
-func (r route) confirmDelivery(sendTime time.Duration) {
+func (r route) confirmDelivery(now, sendTime time.Duration) {
+	r.entry.progressTime, r.exit.progressTime = now, now
 	r.entry.confirmedTime, r.exit.confirmedTime = max(r.entry.confirmedTime, sendTime), max(r.exit.confirmedTime, sendTime)
 }
 
