@@ -90,6 +90,7 @@ The [manual](../docs/architecture.md) describes the present.
 | [transport](transport.md) | One epoll loop, and how it blocks |
 | [relays](relays.md) | Merging the messages between shards |
 | [pacing](pacing.md) | The one batching rule, which replaced the pacing of the entries around it; failover under load |
+| [epochs](epochs.md) | Staggered epochs, and how load selects their length |
 | [one-machine](one-machine.md) | The pace and the checkpoint interval of 144 nodes on one disk |
 | [forwarding](forwarding.md) | Reaching a leader through its followers |
 | [client-relays](client-relays.md) | Sending a client's purchases through the relays |

@@ -89,3 +89,30 @@ A first version lost the acknowledgements of a node that sent nothing else, beca
 An acknowledgement is now itself acknowledged unless its route has delivered recently. Such a node also blamed its own relay for every timeout, so both relays of a route are now suspended if neither is known to work.
 
 Starvation of the relay's process, described in [pacing](pacing.md#wrong-guesses), may have been a second cause of that run. The two fixes were not measured apart.
+
+## A slow relay
+
+A relay that was slow, but never silent for a whole timeout, was kept. One follower that ran for 10 ms of each 100 raised the cluster's p99 from 28 to 399 ms.
+
+| Who judges | Price |
+|---|---|
+| Each source, from its acknowledgements | They include the destination's own delay, and say nothing about a substitute. |
+| Each source probes all candidates | On 12 hosts, 17,000 probes a second by calculation, and connections between all 36 relays. Sources can disagree. |
+| Each node chooses its own relay, and announces it | Two relays that share a group each have half the queue, so they halve its [epochs](epochs.md) and double its syncs. |
+| **The members of a group report, and one report suffices** | Two flags in each frame. One member with a bad link moves all to a substitute, which is as good. |
+
+Only the last was built. A node probes its relay about 13 times a second, and the substitutes only while that takes 5 ms or another relay is in use. The comparison and its damping are those of the
+[health model](health-model.md). With 80 ms of delay at a relay, the tests see the change after about a second.
+
+- The answer to a probe waits for its node's turn, which an idle substitute's does not. So it carries that wait, and the node subtracts it.
+- The first version let a substitute's answer carry a pace. That would have started extra epochs exactly when the host is busy.
+- Probes have their own timer. A closed loop sends just after its slow relay has run, so probes that followed the messages would miss its pauses.
+- On a host whose processes all pause, the phases differ, and some members report their relay in vain. That costs one repetition of the segments in flight.
+
+## Late is not lost
+
+A segment's timeout suspended each relay that had delivered no later segment. Behind a narrow link that is always true, so the sources repeated their windows over one substitute after another, into the same queue.
+A relay is now suspended only if no acknowledgement at all has come through it for the timeout, and a client's path likewise.
+
+Twelve loopback hosts at 30,000 purchases a second, with 1.5 MB/s at one host for 9 s, on a busy machine, one run each. Before, every second of the fault had timeouts, the leaders' transfers timed out too, and 25,000
+purchases were refused. Afterwards the leaders left, the p99 was back at 50 ms after 2 s, and 450 were refused.

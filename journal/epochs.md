@@ -1,0 +1,68 @@
+# Staggered epochs
+
+## Problem
+
+A relay wrote to all its leaders at once, every 2.3 ms, and each leader proposed after 9 ms on its own clock. So a leader had four wake-ups by its relay for one entry, and the syncs came in bursts.
+The load signal did nothing up to a wake delay of 1 ms, and then added 24 times the excess to the entry interval, from an average of 16 samples. By calculation, one stall of 20 ms on a busy host could double that interval.
+
+An earlier prototype had a fixed grid of eight phases that a switch turned on. It saved CPU time, but its whole runs had a worse p99, perhaps from that switch.
+
+## Design
+
+A relay keeps its nodes in a queue, and each write costs a fixed wait. That is the old [rule](pacing.md), except that a round has only as many nodes as take 1 ms. It needs no grid and no switch:
+
+- The time between two writes to a node is the queue's length times that wait. A lone purchase finds no queue, and a burst has its full pace in the first round, because no average is involved.
+- The phases spread by themselves. A node that sends or commits nothing holds up no other, because the relay waits for no answer.
+- Some writes start an epoch, which permits one proposal. An unused permit stays, and an overdue one is assumed after one and a half epochs.
+- The wake delay, averaged over 128 samples, first removes the other writes, and then lengthens the epoch. Both changes are small steps.
+
+A cluster without relays has no epochs: one entry in flight is its only limit, as before.
+
+## Measurements
+
+`crush` on 144 nodes and 32 otherwise idle cores. Variants alternated each second within a run, without the checker. A cell is the median second's p50 / p99 in ms, and the busy cores, from three to six seconds.
+*Checkpoints come in waves of about 8 s, and the first series had eight variants in a fixed order, so its cores are uncertain by about one.* The second was shuffled.
+
+First series, before grouped prepares. At most 0.3 cores were stolen.
+
+| Epoch ms, writes in it | 40,000/s | 100,000/s | 400,000/s |
+|---|---|---|---|
+| The old rule | 25.0 / 33, 8.6 | 26.8 / 36, 11.9 | 42.8 / 75, 25.0 |
+| 9, four | 23.6 / 32, 9.0 | 25.5 / 33, 12.4 | 40.7 / 65, 24.3 |
+| 9, two | | 25.9 / 34, 11.4 | 37.1 / 58, 24.1 |
+| 9, one | 26.4 / 34, 7.8 | 27.8 / 38, 10.5 | **36.6 / 57, 23.4** |
+| The same; frames for other shards wait for a commit or the relay's write | | 28.0 / 38, 10.6 | 39.2 / 64, 23.9 |
+| The same; they wait for a commit, as in the prototype | | | 42.2 / 64, 24.0 |
+| The first of those with two entries in flight | | | 38.7 / 58, 24.3 |
+| The first of those with 12 ms | | | 41.2 / 68, 22.4 |
+| 7 or 7.5, one | 23.3 / 34, 8.6 | 23.4 / 35, 11.8 | |
+| 7, two | 21.2 / 29, 9.5 | 25.9 / 35, 11.6 | |
+| 6, two | 20.8 / 28, 10.1 | | |
+
+Rounds of 0.55 or 2.2 ms, a client's pause of 0.4, 1 or 3.5 ms, and a lazy follower every 150 ms gained nothing. At 500,000/s every variant was saturated, on 26 cores.
+
+Second series, with grouped prepares. The host stole up to 0.4 cores at 40,000/s, and 0.4 to 2 otherwise. The wake delay was 0.13, 0.2, 0.25 to 0.35, and 0.45 to 0.55 ms at 40,000, 250,000, 400,000 and 500,000/s.
+
+| Epoch ms, writes in it | 40,000/s | 250,000/s | 400,000/s |
+|---|---|---|---|
+| Selected by the wake delay, with half the final factor | 22.2 / 30, 10.2 | 29.8 / 43, 18.4 | 40.2 / 63, 22.0 |
+| 5.6, three | 21.5 / 32, 12.3 | | |
+| The same with an exact pause of 0.5 ms in the client | 20.4 / 30, 12.7 | | |
+| That with two entries in flight | 22.4 / 37, 12.7 | | |
+| 6.8, three | 21.0 / 29, 10.9 | | |
+| The same with that pause | 20.5 / 29, 11.3 | | |
+| 6.8 or 7.5, two | 21.4 / 30, 10.5 | 32.6 / 49, 18.2 | |
+| 7.5, one | | 35.6 / 56, 17.9 | |
+| 9, two | | 29.5 / 42, 17.1 | 34.0 / 50, 22.3 |
+| 9, one | | 33.2 / 50, 16.7 | 34.8 / 53, 21.7 |
+| The same with two entries in flight | | | 40.3 / 82, 22.5 |
+| 11, one | | | 35.7 / 52, 20.8 |
+
+The constants give about 7.2 ms with three writes at 40,000/s, 8.4 with two at 250,000, 10 with two at 400,000, and 13 with one at 500,000.
+
+## Wrong guesses
+
+- **Framing once in an epoch would matter.** It saved no measurable CPU time, and cost 3 to 6 ms, because a request then waits for the commit before its prepares leave. The participant forms the groups, so they do not need it.
+- **One write in an epoch is enough at any load.** It is for prepares and votes, which wait for the entry anyway. But a client's request waits for the next wake-up, which cost 3 ms while cores were idle.
+- **A shorter epoch would give 25 ms at 40,000/s.** A purchase waits for up to two epochs and two replications. Below 7 ms the replication grows as fast as the epoch shrinks: this disk serves the data, the inode and the flush
+  of every sync from one queue. ext4 writes that inode only because it has no journal here. What is left is fewer syncs for each entry, such as one log for all replicas of a host.
