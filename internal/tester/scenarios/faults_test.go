@@ -65,7 +65,7 @@ func (f *fixture) deposeLeader(shard keyspace.ShardID) (deposed, successor *simc
 	deposed = f.FindLeader(shard)
 	peers := f.getPeers(deposed)
 	f.DropMessages(simcluster.MatchBetween(getAddresses(deposed), getAddresses(peers...)))
-	announcements := f.DropMessages(simcluster.MatchFrom(getAddresses(peers...)...), simcluster.MatchName("pong"))
+	announcements := f.DropMessages(simcluster.MatchFrom(getAddresses(peers...)...), simcluster.MatchName("shard-pong"))
 	f.RunFor(time.Millisecond)
 	for _, peer := range peers {
 		peer.JumpClock(time.Minute)
