@@ -2,8 +2,10 @@ package kv
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
@@ -118,11 +120,23 @@ func (b *Bits) getUnitBytes(value []byte, unit int) []byte {
 }
 
 // ToggleUnits inverts Mask in the exact units of value. That both applies and undoes an operation that succeeds.
-func (b *Bits) ToggleUnits(value []byte) {
+func (b *Bits) ToggleUnits(value []byte) { b.changeUnits(value, 0, b.Mask) }
+
+// SetUnits sets or clears Mask in the exact units of value.
+func (b *Bits) SetUnits(value []byte, isSet bool) {
+	if isSet {
+		b.changeUnits(value, b.Mask, b.Mask)
+	} else {
+		b.changeUnits(value, b.Mask, 0)
+	}
+}
+
+// changeUnits clears clearMask in each exact unit of value, and then inverts toggleMask.
+func (b *Bits) changeUnits(value []byte, clearMask, toggleMask uint64) {
 	for unit := range b.ListUnits() {
 		unitBytes := b.getUnitBytes(value, unit)
 		for index := range unitBytes {
-			unitBytes[index] ^= byte(b.Mask >> (8 * index))
+			unitBytes[index] = unitBytes[index]&^byte(clearMask>>(8*index)) ^ byte(toggleMask>>(8*index))
 		}
 	}
 }
@@ -147,15 +161,28 @@ func (b *Bits) CheckUnits(kind OperationKind, value []byte) (reason FailureReaso
 
 // FindFreeUnits returns the first of the lowest Count consecutive units of one group of value that have no bit of Mask.
 func (b *Bits) FindFreeUnits(value []byte) (firstUnit int, found bool) {
-	groupEnd := b.GroupSize
-	for unit := range b.CountUnits(value) {
-		if unit == groupEnd && b.GroupSize > 0 && !mutation.IsActive("claim-crosses-a-group") {
-			firstUnit, groupEnd = unit, groupEnd+b.GroupSize
+	unitCount, wordUnitCount := b.CountUnits(value), 64/b.UnitBits
+	// lowBits has the lowest bit of each unit of a word.
+	lowBits := math.MaxUint64 / (uint64(1)<<b.UnitBits - 1)
+	for wordStart := 0; wordStart < unitCount; wordStart += wordUnitCount {
+		if rest := value[wordStart*b.UnitBits/8:]; len(rest) >= 8 {
+			// The subtraction borrows from the highest bit of a unit that is 0, so this skips a word without free units.
+			if set := binary.LittleEndian.Uint64(rest) & (lowBits * b.Mask); (set-lowBits)&^set&(lowBits<<(b.UnitBits-1)) == 0 {
+				firstUnit = wordStart + wordUnitCount
+				continue
+			}
 		}
-		if b.GetMaskedUnit(value, unit) != 0 {
-			firstUnit = unit + 1
-		} else if unit+1-firstUnit == b.Count {
-			return firstUnit, true
+		for unit := wordStart; unit < min(wordStart+wordUnitCount, unitCount); unit++ {
+			if b.GetMaskedUnit(value, unit) != 0 {
+				firstUnit = unit + 1
+				continue
+			}
+			if b.GroupSize > 0 && unit%b.GroupSize == 0 && !mutation.IsActive("claim-crosses-a-group") {
+				firstUnit = unit
+			}
+			if unit+1-firstUnit == b.Count {
+				return firstUnit, true
+			}
 		}
 	}
 	return 0, false

@@ -14,6 +14,6 @@ type ActiveHold struct {
 	// Timestamp is that of the hold's commit.
 	Timestamp uint64
 	Deadline  time.Time
-	// Reversal has the add operations that a release or expiry would apply, one for each key.
+	// Reversal has the operations that a release or expiry would apply. See Hold.
 	Reversal []Operation
 }

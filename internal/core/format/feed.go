@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
@@ -102,12 +103,15 @@ type FeedEntry struct {
 	Outcome []byte
 	// Operations is the result of AppendOperations, and empty unless IsCommitted.
 	Operations []byte
+	// CommitTime, in Unix milliseconds, and Selections, the result of AppendSelections, are those of a commit. They need Version5.
+	CommitTime int64
+	Selections []byte
 }
 
 // CountBytes approximates the encoded size.
 func (e *FeedEntry) CountBytes() int {
-	const overheadBytes = 12
-	return len(e.TransactionID) + len(e.Outcome) + len(e.Operations) + overheadBytes
+	const overheadBytes = 18
+	return len(e.TransactionID) + len(e.Outcome) + len(e.Operations) + len(e.Selections) + overheadBytes
 }
 
 // AppendOperations appends operations without their count.
@@ -130,16 +134,42 @@ func (e *FeedEntry) DecodeOperations(operations []kv.Operation) ([]kv.Operation,
 
 // AppendFeedEntry appends entry.
 func AppendFeedEntry(buffer []byte, entry *FeedEntry) []byte {
-	buffer = codec.AppendBytes(codec.AppendFlags(codec.AppendUint(buffer, entry.Timestamp), entry.IsCommitted), entry.TransactionID)
-	return codec.AppendBytes(codec.AppendBytes(buffer, entry.Outcome), entry.Operations)
+	buffer = codec.AppendFlags(codec.AppendUint(buffer, entry.Timestamp), entry.IsCommitted, entry.CommitTime != 0, len(entry.Selections) > 0)
+	buffer = codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(buffer, entry.TransactionID), entry.Outcome), entry.Operations)
+	if entry.CommitTime != 0 {
+		buffer = codec.AppendInt(buffer, entry.CommitTime)
+	}
+	if len(entry.Selections) > 0 {
+		buffer = codec.AppendBytes(buffer, entry.Selections)
+	}
+	return buffer
 }
 
 // ReadFeedEntry reads what AppendFeedEntry wrote.
 func ReadFeedEntry(r *codec.Reader) (entry FeedEntry) {
 	entry.Timestamp = r.ReadUint()
-	r.ReadFlags(&entry.IsCommitted)
+	var hasCommitTime, hasSelections bool
+	r.ReadFlags(&entry.IsCommitted, &hasCommitTime, &hasSelections)
 	entry.TransactionID, entry.Outcome, entry.Operations = r.ReadString(), r.ReadBytes(), r.ReadBytes()
+	if hasCommitTime {
+		entry.CommitTime = r.ReadInt()
+	}
+	if hasSelections {
+		entry.Selections = r.ReadBytes()
+	}
 	return entry
+}
+
+// DecodeTransaction returns a committed entry without its operations.
+func (e *FeedEntry) DecodeTransaction() (kv.FeedTransaction, error) {
+	transaction, r := kv.FeedTransaction{TransactionID: e.TransactionID, Timestamp: e.Timestamp}, codec.NewReader(e.Selections)
+	if e.CommitTime != 0 {
+		transaction.CommitTime = time.UnixMilli(e.CommitTime).UTC()
+	}
+	if r.HasMore() {
+		transaction.Selections = ReadSelections(&r)
+	}
+	return transaction, r.Finish()
 }
 
 // VisitChanges calls visit for each stored row that the entry writes, in order. ApplyChange takes the

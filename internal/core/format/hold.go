@@ -2,7 +2,6 @@ package format
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 	"time"
@@ -24,13 +23,13 @@ type ActiveHold struct {
 	// is zero in a feed, and in a row from before Version5.
 	ClockDeadline time.Time
 	Timeout       time.Duration
-	// Reversal has one addition for each key that the hold changed.
+	// Reversal is the result of BuildReversal. A stored row has no choices in it.
 	Reversal []kv.Operation
 	// IsUnguarded is true for a hold of Version2, whose counters cannot tell set_bounds from a replacement.
 	IsUnguarded bool
 }
 
-// GuardReversal makes each addition fail on a counter that is newer than timestamp, that of the hold's active row.
+// GuardReversal makes each operation fail on a row that is newer than timestamp, that of the hold's active row.
 func (h *ActiveHold) GuardReversal(timestamp uint64) {
 	if h.IsUnguarded != mutation.IsActive("reversal-credits-replaced-counter") {
 		return
@@ -43,39 +42,6 @@ func (h *ActiveHold) GuardReversal(timestamp uint64) {
 // The flags in the state of an active hold. guardedFlag is the inverse of IsUnguarded. With clockDeadlineFlag, which package kv
 // reads too, the milliseconds from Deadline to ClockDeadline follow the timeout.
 const guardedFlag, clockDeadlineFlag = 0x80, 0x40
-
-// BuildReversal returns the additions that undo those among operations, one for each key with a nonzero sum.
-// It uses the memory of reversal, which must be empty.
-func BuildReversal(reversal, operations []kv.Operation) ([]kv.Operation, error) {
-	var deletedKeys []string
-	for operationIndex := range operations {
-		addition := &operations[operationIndex]
-		index := slices.IndexFunc(reversal, func(other kv.Operation) bool { return other.Key == addition.Key })
-		switch kind := addition.Kind; {
-		case index < 0:
-		case kind == kv.OperationDelete:
-			deletedKeys = append(deletedKeys, addition.Key)
-		case kind == kv.OperationPutCounter, kind == kv.OperationAdd && slices.Contains(deletedKeys, addition.Key):
-			return nil, fmt.Errorf("operations[%d]: %w: the hold replaces counter %q after an addition, whose reversal would change the new counter",
-				operationIndex, kv.ErrInvalid, addition.Key)
-		}
-		if addition.Kind != kv.OperationAdd {
-			continue
-		}
-		if index < 0 {
-			index, reversal = len(reversal), append(reversal, kv.Add(addition.Key, 0))
-		}
-		sum, reason := kv.AddWithinBounds(-reversal[index].Number, addition.Number, -math.MaxInt64, math.MaxInt64)
-		if reason != kv.FailureNone {
-			return nil, fmt.Errorf("%w: the reversal of the hold's additions to key %q overflows 64 bits", kv.ErrInvalid, addition.Key)
-		}
-		if mutation.IsActive("reversal-ignores-repeated-keys") {
-			sum = addition.Number
-		}
-		reversal[index].Number = -sum
-	}
-	return slices.DeleteFunc(reversal, func(addition kv.Operation) bool { return addition.Number == 0 }), nil
-}
 
 func appendTime(buffer []byte, moment time.Time) []byte {
 	return codec.AppendInt(buffer, moment.UnixMicro())
@@ -138,10 +104,7 @@ func DecodeActiveHold(value []byte) (ActiveHold, error) {
 	hold := readActiveHoldHeader(&r)
 	hold.Reversal = make([]kv.Operation, r.ReadBounded(kv.MaxHoldAdditionCount))
 	for index := range hold.Reversal {
-		addition := &hold.Reversal[index]
-		if ReadOperation(&r, addition); addition.Kind != kv.OperationAdd || kv.ValidateKey(addition.Key) != nil {
-			r.Fail()
-		}
+		readReversal(&r, &hold.Reversal[index])
 	}
 	return hold, r.Finish()
 }
@@ -156,8 +119,24 @@ func AppendHoldStatus(buffer []byte, status *kv.HoldStatus) []byte {
 		return buffer
 	}
 	return codec.AppendList(appendTime(buffer, status.ExpiryTime), status.FailedReversals, func(buffer []byte, failed *kv.FailedReversal) []byte {
-		return codec.AppendUint(append(codec.AppendInt(codec.AppendBytes(buffer, failed.Key), failed.Delta), byte(failed.Reason)), failed.Timestamp)
+		buffer = codec.AppendUint(append(codec.AppendInt(codec.AppendBytes(buffer, failed.Key), failed.Delta), byte(failed.Reason)), failed.Timestamp)
+		if failed.Operation == nil {
+			return buffer
+		}
+		return codec.AppendBytes(append(buffer, byte(failed.Operation.Kind)), failed.Operation.Value)
 	})
+}
+
+// readFailedReversal relies on the delta of an addition, which is never 0. Any other operation needs Version5.
+func readFailedReversal(r *codec.Reader) kv.FailedReversal {
+	failed := kv.FailedReversal{Key: strings.Clone(r.ReadString()), Delta: r.ReadInt(), Reason: kv.FailureReason(r.ReadUint8()), Timestamp: r.ReadUint()}
+	if failed.Delta == 0 {
+		failed.Operation = &kv.Operation{Kind: kv.OperationKind(r.ReadUint8()), Key: failed.Key, Value: append([]byte(nil), r.ReadBytes()...)}
+		if !isValidReversal(failed.Operation) {
+			r.Fail()
+		}
+	}
+	return failed
 }
 
 // ReadHoldStatus reads what AppendHoldStatus wrote. The result does not share the input.
@@ -170,9 +149,7 @@ func ReadHoldStatus(r *codec.Reader) *kv.HoldStatus {
 	case kv.HoldExpired:
 		status.Deadline, status.ExpiryTime = readTime(r), readTime(r)
 		for range r.ReadBounded(kv.MaxHoldAdditionCount) {
-			status.FailedReversals = append(status.FailedReversals, kv.FailedReversal{
-				Key: strings.Clone(r.ReadString()), Delta: r.ReadInt(), Reason: kv.FailureReason(r.ReadUint8()), Timestamp: r.ReadUint(),
-			})
+			status.FailedReversals = append(status.FailedReversals, readFailedReversal(r))
 		}
 	default:
 		r.Fail()

@@ -5,6 +5,7 @@ package format
 
 import (
 	"math"
+	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/kv"
@@ -29,8 +30,9 @@ const (
 
 	interactiveFlag = 0x80
 	fingerprintFlag = 0x40
-	// selectionsFlag needs Version5.
-	selectionsFlag = 0x20
+	// These need Version5.
+	selectionsFlag, commitTimeFlag = 0x20, 0x10
+	statusMask                     = 0x0f
 )
 
 // An operation with one of numberFields stores its Number, and one with valueFields its Value.
@@ -175,11 +177,14 @@ func DecodeRow(value []byte) (kv.Row, error) {
 // AppendOutcome appends the recorded fields of outcome.
 func AppendOutcome(buffer []byte, outcome *kv.Outcome) []byte {
 	flags := encodeFlag(interactiveFlag, outcome.IsInteractive) | encodeFlag(fingerprintFlag, outcome.Fingerprint != 0)
-	flags |= encodeFlag(selectionsFlag, len(outcome.Selections) > 0)
+	flags |= encodeFlag(selectionsFlag, len(outcome.Selections) > 0) | encodeFlag(commitTimeFlag, !outcome.CommitTime.IsZero())
 	buffer = codec.AppendUint(append(buffer, uint8(outcome.Status)|flags), outcome.Timestamp)
 	buffer = codec.AppendFixed(buffer, outcome.RequestHash)
 	if outcome.Fingerprint != 0 {
 		buffer = codec.AppendFixed(buffer, outcome.Fingerprint)
+	}
+	if !outcome.CommitTime.IsZero() {
+		buffer = codec.AppendInt(buffer, outcome.CommitTime.UnixMilli())
 	}
 	if len(outcome.Selections) > 0 {
 		buffer = AppendSelections(buffer, outcome.Selections)
@@ -193,10 +198,13 @@ func AppendOutcome(buffer []byte, outcome *kv.Outcome) []byte {
 // ReadOutcome reads what AppendOutcome wrote, and leaves the other fields of outcome unchanged.
 func ReadOutcome(r *codec.Reader, outcome *kv.Outcome) {
 	tag := r.ReadUint8()
-	outcome.Status, outcome.IsInteractive = kv.Status(tag&tagMask), tag&interactiveFlag != 0
+	outcome.Status, outcome.IsInteractive = kv.Status(tag&statusMask), tag&interactiveFlag != 0
 	outcome.Timestamp, outcome.RequestHash, outcome.Fingerprint = r.ReadUint(), r.ReadFixed(), 0
 	if tag&fingerprintFlag != 0 {
 		outcome.Fingerprint = r.ReadFixed()
+	}
+	if outcome.CommitTime = (time.Time{}); tag&commitTimeFlag != 0 {
+		outcome.CommitTime = time.UnixMilli(r.ReadInt()).UTC()
 	}
 	if outcome.Selections = nil; tag&selectionsFlag != 0 {
 		outcome.Selections = ReadSelections(r)
@@ -204,6 +212,19 @@ func ReadOutcome(r *codec.Reader, outcome *kv.Outcome) {
 	if outcome.Status == kv.StatusRejected {
 		outcome.Failure = ReadFailure(r)
 	}
+}
+
+// SplitCommit returns the commit time of an encoded commit, in Unix milliseconds, and the result of AppendSelections. Either may be absent.
+func SplitCommit(encoded []byte) (commitTime int64, selections []byte) {
+	r := codec.NewReader(encoded)
+	tag, _, _ := r.ReadUint8(), r.ReadUint(), r.ReadFixed()
+	if tag&fingerprintFlag != 0 {
+		r.ReadFixed()
+	}
+	if tag&commitTimeFlag != 0 {
+		commitTime = r.ReadInt()
+	}
+	return commitTime, r.ReadRest()
 }
 
 // DecodeOutcome decodes the stored value of an outcome row.

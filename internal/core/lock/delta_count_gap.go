@@ -7,7 +7,7 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-// DeltaCountGap keeps additions from repeating a version that a counter had in an abandoned recovery epoch of the
+// DeltaCountGap keeps additions and bit operations from repeating a version that a row had in an abandoned recovery epoch of the
 // shard, where it may have had another value. The zero value has no effect.
 //
 // The gap replaces only the high 32 bits of a delta count. So the count after a set of additions is independent of their
@@ -22,7 +22,10 @@ func (t *Table) SetDeltaCountGap(gap DeltaCountGap) { t.gap = gap }
 
 // skipCounts follows a write to row, whose version was previous.
 func (g *DeltaCountGap) skipCounts(row *kv.Row, previous kv.Version) {
-	if row.Version.Timestamp >= g.EndTimestamp || row.Kind != kv.RowCounter || mutation.IsActive("history-repeats-delta-counts") {
+	if row.Version.Timestamp >= g.EndTimestamp || mutation.IsActive("history-repeats-delta-counts") {
+		return
+	}
+	if row.Kind != kv.RowCounter && (row.Version.DeltaCount == 0 || mutation.IsActive("bit-row-repeats-delta-counts")) {
 		return
 	}
 	if row.Version.Timestamp != previous.Timestamp {

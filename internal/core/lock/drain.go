@@ -64,10 +64,12 @@ func (r *Request) NeedsUnits() bool {
 	return slices.ContainsFunc(r.claims, func(c claim) bool { return c.needsUnits })
 }
 
-// FindAwaitedUnits returns the key and direction of an addition that waits for units, or an empty key.
+// FindAwaitedUnits returns the key and direction of a delta that waits for units, or an empty key. That of a choice is its first.
 func (r *Request) FindAwaitedUnits() (key string, isDecrease bool) {
 	for index := range r.claims {
-		if c := &r.claims[index]; c.needsUnits {
+		if c := &r.claims[index]; c.needsUnits && c.isCandidate {
+			return r.findFirstCandidate(c), c.isDecrease
+		} else if c.needsUnits {
 			return c.entry.Key, c.isDecrease
 		}
 	}

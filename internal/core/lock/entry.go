@@ -46,6 +46,8 @@ type Entry struct {
 	isHot       bool
 	// needsValue is true once a step reads the value, so that no load omits it.
 	needsValue bool
+	// needsBits is the same for a value that is small enough for bit operations.
+	needsBits bool
 	// turnCount is the number of exclusive advisory locks since a reader of the key last committed.
 	turnCount uint8
 	// rejectedReaderCount counts the recent transactions that read the key and were rejected.
@@ -82,6 +84,8 @@ type Entry struct {
 	reservationState
 	advisoryLocks
 	scarcity
+	// extension is nil until a holder has had bit operations or conditions.
+	extension *escrowExtension
 	// queue is nil while the entry has no waiter.
 	queue *waitQueue
 }
@@ -91,7 +95,7 @@ const maxPooledValueBytes = 512
 
 // resetEntry prepares an unused entry for key, and keeps its buffers.
 func (e *Entry) resetEntry(key string, hash uint64) {
-	*e = Entry{hash: hash, advisoryLocks: advisoryLocks{advisoryHolders: e.advisoryHolders}, valueBuffer: e.valueBuffer}
+	*e = Entry{hash: hash, advisoryLocks: advisoryLocks{advisoryHolders: e.advisoryHolders}, valueBuffer: e.valueBuffer, extension: e.extension}
 	e.holders = e.firstHolder[:0]
 	if len(key) <= len(e.shortKey) {
 		e.Key = unsafe.String(&e.shortKey[0], copy(e.shortKey[:], key))
@@ -159,7 +163,12 @@ func (e *Entry) removeHolder(c *claim) {
 func (e *Entry) reserveUnits(c *claim, sign int64) {
 	switch {
 	case c.mode != ModeDelta, mutation.IsActive("escrow-reserves-nothing") && c.isDecrease:
+	case c.hasBits:
+		e.reserveBits(c, sign > 0)
 	case c.isMixed:
+		if c.hasCondition {
+			e.reserveConditions(c, sign)
+		}
 		lowest, highest := c.getPartialSums()
 		e.pendingDecrease += sign * lowest
 		e.pendingIncrease += sign * highest

@@ -23,6 +23,10 @@ func (t *Table) evaluateEscrow(c *claim) kv.Failure {
 	default:
 		failure, isCertain = c.evaluateDelta(&highest, &lowest)
 	}
+	if isCertain && failure.Reason == kv.FailureNone && c.crossesCondition() {
+		t.setNeedsUnits(c, true)
+		return failure
+	}
 	if isCertain || mutation.IsActive("sold-out-for-reserved-units") {
 		return failure
 	}
@@ -59,7 +63,10 @@ func (c *claim) isBehindUnitWaiter() bool {
 	if c.mode != ModeDelta || queue == nil {
 		return false
 	}
-	if isStopped := c.isStoppedByDrain(); isStopped || queue.unitWaiterCount == 0 {
+	if c.hasBits {
+		return c.isBehindBitWaiter()
+	}
+	if isStopped := c.isStoppedByDrain(); isStopped || queue.unitWaiterCount == 0 || c.delta == 0 && !c.isMixed {
 		return isStopped
 	}
 	for _, waiter := range queue.waiters[ModeDelta] {

@@ -22,9 +22,25 @@ func (t *Table) evaluateRequest(r *Request) Verdict {
 	if r.isInvalidated {
 		return Conflict
 	}
-	verdict, verdictOnFailure := Granted, Granted
+	verdict := Granted
+	if r.HasChoices() {
+		if verdict = t.resolveChoices(r); verdict == Failed && r.OutcomeKey != "" {
+			return Granted
+		} else if verdict == Failed {
+			return Failed
+		}
+	}
+	return t.evaluateClaims(r, verdict)
+}
+
+// evaluateClaims combines verdict, which is that of the choices of r, with the verdict of each claim.
+func (t *Table) evaluateClaims(r *Request, verdict Verdict) Verdict {
+	verdictOnFailure := Granted
 	for index := range r.claims {
 		c := &r.claims[index]
+		if c.isPassedOver() {
+			continue
+		}
 		mode, needsUnits := c.mode, c.needsUnits
 		claimVerdict := t.evaluateClaim(c)
 		if r.state == stateWaiting && (c.mode != mode || c.needsUnits != needsUnits) {
@@ -73,6 +89,12 @@ func (t *Table) evaluateClaim(c *claim) Verdict {
 	if t.evaluateGuards(c, joinsChain) == Failed {
 		return Failed
 	}
+	return c.evaluateWait(joinsChain)
+}
+
+// evaluateWait returns Granted unless the claim must wait for holders, for other waiters, or for the units that it needs.
+func (c *claim) evaluateWait(joinsChain bool) Verdict {
+	entry := c.entry
 	if !joinsChain && c.conflictsWithHolders() {
 		return c.waitForHolders()
 	}
@@ -115,9 +137,11 @@ func (t *Table) evaluateGuards(c *claim, joinsChain bool) Verdict {
 		t.GetRow(entry)
 		row = entry.getProjectedRow()
 		failure = c.applySteps(&row, kv.UndecidedTimestamp)
-	case c.mode == ModeDelta && (entry.getHolderMode() != ModeExclusive || mutation.IsActive("escrow-ignores-prepared-put")) && t.GetRow(entry).Kind == kv.RowCounter:
+	case c.mode == ModeDelta && c.hasBits && entry.getHolderMode() != ModeExclusive:
+		failure = t.evaluateBitEscrow(c)
+	case c.mode == ModeDelta && (entry.getHolderMode() != ModeExclusive || mutation.IsActive("escrow-ignores-prepared-put")) && !c.hasBits && t.GetRow(entry).Kind == kv.RowCounter:
 		failure = t.evaluateEscrow(c)
-	case !entry.hasWriter(), entry.getHolderMode() == ModeDelta && c.failsAfterAnyDeltas(t.GetRow(entry)):
+	case !entry.hasWriter(), entry.getHolderMode() == ModeDelta && (c.mode == ModeDelta || c.failsAfterAnyDeltas(t.GetRow(entry))):
 		row = *t.GetRow(entry)
 		failure = c.applySteps(&row, kv.UndecidedTimestamp)
 		if c.mode == ModeDelta && failure.Reason == kv.FailureNone {

@@ -16,8 +16,8 @@ type RowSource interface {
 	GetRow(key string) kv.Row
 }
 
-// maxEagerValueBytes is the largest value that every load keeps. It exceeds every outcome row. No guard
-// reads the value of a client key, so an entry has a larger one only if it was written, or a request has a budget for it.
+// maxEagerValueBytes is the largest value that every load keeps. An entry has a larger one only if it was
+// written, a step reads it, its RowTraits keep it, or a request has a budget for it.
 const maxEagerValueBytes = 2 << 10
 
 // Residency is the part of some rows that is in memory.
@@ -83,9 +83,13 @@ func (t *Table) ListPartialKeys() (keys []string) {
 // needsLoad reports whether the entry lacks a row that the claim reads, or a value within its budget.
 func (c *claim) needsLoad() bool {
 	if entry := c.entry; entry.isLoaded {
-		return entry.omittedValueBytes != 0 && (entry.needsValue || entry.omittedValueBytes <= c.request.ValueBudget)
+		return entry.omittedValueBytes != 0 && (entry.needsValueOfSize(int(entry.omittedValueBytes)) || entry.omittedValueBytes <= c.request.ValueBudget)
 	}
 	return c.read != nil || !c.isBlind() || c.request.ValueBudget > 0
+}
+
+func (e *Entry) needsValueOfSize(byteCount int) bool {
+	return e.needsValue || e.needsBits && byteCount <= kv.MaxBitRowBytes
 }
 
 // chargeValue takes a large value from the budget, and reports whether it fits.
@@ -168,9 +172,12 @@ func (t *Table) dispatchLoaded() {
 
 func (t *Table) setLoadedRow(entry *Entry, row kv.Row, keepsLargeValue bool) {
 	entry.row, entry.isLoaded = row, true
-	if len(row.Value) > maxEagerValueBytes && !keepsLargeValue && !entry.needsValue {
+	if len(row.Value) > maxEagerValueBytes && !keepsLargeValue && !entry.needsValueOfSize(len(row.Value)) {
 		if residentBytes := t.getTraits(entry.Key).ResidentBytes; residentBytes < len(row.Value) {
 			entry.row.Value, entry.omittedValueBytes = append([]byte(nil), row.Value[:residentBytes]...), int32(len(row.Value))
+			if residentBytes == 0 && len(row.Value) > kv.MaxBitRowBytes {
+				entry.row.Value = zeroBytes[:]
+			}
 			return
 		}
 	}

@@ -34,8 +34,12 @@ func (c *claim) classifyMixedDelta() {
 		}
 		remaining -= magnitude
 	}
-	lowest, _ := c.getPartialSums()
-	c.isDecrease = lowest < 0
+	lowest, highest := c.getPartialSums()
+	if c.isDecrease = lowest < 0; lowest == highest && c.hasCondition {
+		// A ceiling delays increases, so their drain must stop it.
+		_, ceiling := c.getConditionLimits()
+		c.isDecrease = ceiling != math.MaxInt64
+	}
 }
 
 // evaluateMixedDelta is evaluateEscrow for a claim that can fail at either bound. It reports whether the result is certain.

@@ -176,7 +176,7 @@ func (w Write) GetLastOperation() *kv.Operation {
 	return &w.claim.request.Steps[w.claim.lastStep].Operation
 }
 
-// GetDelta returns the sum and number of the additions of a write under a delta lock, and otherwise 0, 0.
+// GetDelta returns the sum and number of the additions or bit operations of a write under a delta lock, and otherwise 0, 0.
 func (w Write) GetDelta() (sum int64, count uint64) {
 	if w.reservation != nil {
 		return w.reservation.delta, 1
@@ -191,8 +191,10 @@ func (w Write) GetDelta() (sum int64, count uint64) {
 	if c.mode != ModeDelta {
 		return 0, 0
 	}
-	for index := c.firstStep; index != noStep; index = c.request.Steps[index].next {
-		count++
+	for step := range c.listSteps() {
+		if step.Role != StepSkipped {
+			count++
+		}
 	}
 	return c.delta, count
 }

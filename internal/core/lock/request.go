@@ -2,6 +2,7 @@ package lock
 
 import (
 	"cmp"
+	"iter"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/mutation"
@@ -47,6 +48,9 @@ type Step struct {
 	Index int
 	// next is the following step on the same key, or noStep.
 	next int32
+	// claimIndex is that of the step's key in Request.claims. A choice has none.
+	claimIndex uint16
+	Role       StepRole
 }
 
 const noStep = -1
@@ -105,8 +109,10 @@ type Request struct {
 	Failures []kv.Failure
 
 	// id is unique within the table, and 0 after ReleaseRequest.
-	id           uint64
-	claims       []claim
+	id     uint64
+	claims []claim
+	// selector is nil until the request has had a choice.
+	selector     *selector
 	waitingSince time.Duration
 	// evaluatedChangeNumber is Table.changeNumber at the last evaluation of the waiting request, or 0.
 	evaluatedChangeNumber uint64
@@ -132,8 +138,13 @@ type claim struct {
 	isDecrease          bool
 	hasWrite            bool
 	checksVersion       bool
-	// isMixed is true if the additions of a delta claim have both signs.
-	isMixed bool
+	// isMixed is true if the additions of a delta claim have both signs, or if hasCondition: one has result bounds.
+	isMixed, hasCondition bool
+	// hasBits is true if a step or a choice is a bit operation. The direction of one that sets bits is isDecrease.
+	hasBits bool
+	// isCandidate is true if a choice lists the key.
+	isCandidate    bool
+	candidateState candidateState
 	// needsUnits is true while the claim waits for escrow.
 	needsUnits bool
 	// isBlockedByOrder is true if every younger waiter of this mode is blocked as well.
@@ -145,10 +156,13 @@ type claim struct {
 // Reset clears a released request and keeps its buffers.
 func (r *Request) Reset() {
 	steps, reads, claims := r.Steps, r.Reads, r.claims
-	if *r = (Request{}); steps == nil {
+	if *r = (Request{selector: r.selector}); steps == nil {
 		steps, claims = r.firstStep[:], r.firstClaim[:]
 	}
 	r.Steps, r.Reads, r.claims = steps[:0], reads[:0], claims[:0]
+	if r.selector != nil {
+		r.selector.resetSelector()
+	}
 }
 
 // PrefetchClaims starts to load the steps and claims that lie outside the request.
@@ -211,7 +225,7 @@ func (r *Request) NeedsHotKey() bool {
 // FindBlockingKey returns a key of the waiting request's steps whose lock or units it lacks, or "" if there is none.
 func (r *Request) FindBlockingKey() string {
 	for index := range r.claims {
-		if c := &r.claims[index]; c.firstStep != noStep && (c.isBlockedByOrder || c.needsUnits) {
+		if c := &r.claims[index]; (c.firstStep != noStep || c.isCandidate) && (c.isBlockedByOrder || c.needsUnits) {
 			return c.entry.Key
 		}
 	}
@@ -238,6 +252,28 @@ func (r *Request) isOlderThan(other *Request) bool { return compareAge(r, other)
 // addStep appends a step to the claim and raises the claim's mode to cover it.
 func (c *claim) addStep(stepIndex int32) {
 	step := &c.request.Steps[stepIndex]
+	if isDelta := step.Kind.GetAccess() == kv.AccessDelta; step.Kind.IsWrite() && (step.Role != StepSkipped || c.read == nil) {
+		c.raiseMode(isDelta || mutation.IsActive("set-bounds-takes-delta-lock") && step.Kind == kv.OperationSetBounds, step.Kind.HasField(kv.FieldBits))
+	} else if c.mode == ModeDelta {
+		c.mode = ModeExclusive
+	}
+	c.linkStep(stepIndex)
+}
+
+// raiseMode covers one more write. A delta lock needs only additions, or only bit operations.
+func (c *claim) raiseMode(isDelta, isBitOperation bool) {
+	isFirst := c.firstStep == noStep && !c.isCandidate
+	if isDelta && c.read == nil && (isFirst || c.mode == ModeDelta && c.hasBits == isBitOperation) {
+		c.mode = ModeDelta
+	} else {
+		c.mode = ModeExclusive
+	}
+	c.hasBits = c.hasBits || isBitOperation
+}
+
+// linkStep appends a step that the claim's mode covers.
+func (c *claim) linkStep(stepIndex int32) {
+	step := &c.request.Steps[stepIndex]
 	step.next = noStep
 	isFirst := c.firstStep == noStep
 	if isFirst {
@@ -246,18 +282,25 @@ func (c *claim) addStep(stepIndex int32) {
 		c.request.Steps[c.lastStep].next = stepIndex
 	}
 	c.lastStep = stepIndex
-	c.hasWrite = c.hasWrite || step.Kind.IsWrite()
+	c.hasWrite = c.hasWrite || step.Kind.IsWrite() && step.Role != StepSkipped
 	c.checksVersion = c.checksVersion || step.Kind == kv.OperationCheckVersion
-
-	isDecrease := step.Number < 0
-	isAddition := step.Kind.GetAccess() == kv.AccessDelta || mutation.IsActive("set-bounds-takes-delta-lock") && step.Kind == kv.OperationSetBounds
-	switch {
-	case isAddition && c.read == nil && (isFirst || c.mode == ModeDelta):
-		c.isMixed = c.isMixed || !isFirst && c.isDecrease != isDecrease
-		c.mode, c.isDecrease = ModeDelta, isDecrease
+	switch isDecrease := step.Number < 0; {
+	case c.mode != ModeDelta:
+	case c.hasBits:
+		c.isDecrease = !isFirst && c.isDecrease || step.Kind == kv.OperationClaimBits
+	default:
+		c.hasCondition = c.hasCondition || len(step.Value) > 0
+		c.isMixed = c.isMixed || c.hasCondition || !isFirst && c.isDecrease != isDecrease
+		c.isDecrease = isDecrease
 		c.delta += step.Number
-	case c.hasWrite:
-		c.mode = ModeExclusive
+	}
+}
+
+func (c *claim) listSteps() iter.Seq[*Step] {
+	return func(yield func(*Step) bool) {
+		for index := c.firstStep; index != noStep && yield(&c.request.Steps[index]); {
+			index = c.request.Steps[index].next
+		}
 	}
 }
 
@@ -271,7 +314,10 @@ func (c *claim) applySteps(row *kv.Row, timestamp uint64) kv.Failure {
 	for index := c.firstStep; index != noStep; {
 		step := &c.request.Steps[index]
 		if reason := row.Apply(&step.Operation, timestamp); reason != kv.FailureNone {
-			return kv.Failure{Reason: reason, OperationIndex: step.Index, Key: step.Key}
+			return step.newFailure(reason)
+		}
+		if step.Role == StepSkipped {
+			row.Version.DeltaCount--
 		}
 		index = step.next
 	}

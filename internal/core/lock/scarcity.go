@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/mutation"
+	"github.com/puckett-rail/puckett/kv"
 )
 
 // A counter is scarce once a delta has had to wait for its units. A request with a Deferral is then deferred: it
@@ -14,6 +15,8 @@ type scarcity struct {
 	isScarce bool
 	// isScarceForDecreases is the direction of the deltas that are deferred.
 	isScarceForDecreases bool
+	// abortCount and reviewCount apply to a bytes row. See countFinishedBitClaim.
+	abortCount, reviewCount uint8
 	// requestedUnits sums those deltas since the last review, up to the maximum of its type.
 	requestedUnits uint64
 }
@@ -24,15 +27,21 @@ type UnitHandler interface {
 	HandleFreeUnits()
 }
 
-// markScarce needs a contention score, because only the keys with one are reviewed.
 func (c *claim) markScarce() {
-	if !c.takesScarceUnits() && c.entry.contentionScore > 0 {
-		c.entry.scarcity = scarcity{isScarce: true, isScarceForDecreases: c.isDecrease, requestedUnits: math.MaxUint64}
+	if !c.takesScarceUnits() {
+		c.entry.beginScarcity(c.isDecrease)
+	}
+}
+
+// beginScarcity needs a contention score, because only the keys with one are reviewed.
+func (e *Entry) beginScarcity(isDecrease bool) {
+	if e.abortCount = 0; e.contentionScore > 0 {
+		e.scarcity = scarcity{isScarce: true, isScarceForDecreases: isDecrease, requestedUnits: math.MaxUint64}
 	}
 }
 
 func (c *claim) takesScarceUnits() bool {
-	return c.entry.isScarce && c.mode == ModeDelta && c.isDecrease == c.entry.isScarceForDecreases
+	return c.entry.isScarce && c.mode == ModeDelta && c.isDecrease == c.entry.isScarceForDecreases && (c.hasWrite || c.needsUnits)
 }
 
 func (c *claim) countRequestedUnits() {
@@ -43,16 +52,22 @@ func (c *claim) countRequestedUnits() {
 
 // reviewScarcity ends the scarcity of a counter that has units for all requests since the last review.
 func (e *Entry) reviewScarcity() {
+	if e.row.Kind == kv.RowBytes {
+		e.reviewCount++
+		e.isScarce = e.isScarce && e.reviewCount <= scarceBitReviewCount
+		return
+	}
 	e.isScarce = e.isScarce && e.requestedUnits > e.getHeadroom(e.isScarceForDecreases)
 	e.requestedUnits = 0
 }
 
-// getHeadroom returns the units that are not reserved, in one direction.
+// getHeadroom returns the units that are neither reserved nor excluded by an undecided condition, in one direction.
 func (e *Entry) getHeadroom(isDecrease bool) uint64 {
+	floor, ceiling := e.getEscrowLimits()
 	if isDecrease {
-		return uint64(e.row.Counter + e.pendingDecrease - e.row.Min)
+		return uint64(e.row.Counter + e.pendingDecrease - floor)
 	}
-	return uint64(e.row.Max - (e.row.Counter + e.pendingIncrease))
+	return uint64(ceiling - (e.row.Counter + e.pendingIncrease))
 }
 
 // IsDeferred reports whether the request cannot be granted before ResumeRequest.

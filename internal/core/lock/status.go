@@ -2,6 +2,7 @@ package lock
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -77,7 +78,7 @@ func (t *Table) CheckInvariants(reservations ...Reservation) error {
 }
 
 func (e *Entry) checkInvariants(reservations []Reservation) error {
-	expected := Entry{}
+	expected := Entry{row: e.row}
 	for index := range reservations {
 		reservations[index].addToEntry(&expected, 1)
 	}
@@ -91,15 +92,21 @@ func (e *Entry) checkInvariants(reservations []Reservation) error {
 		if holder.mode == ModeExclusive && index > 0 && !holder.request.Policy.AllowsHandoff {
 			return fmt.Errorf("%d exclusive holders outside a hand-off chain", len(e.holders))
 		}
+		if holder.mode == ModeDelta && holder.hasBits && expected.overlapsReservedBits(holder) {
+			return errors.New("two holders have reserved the same bit")
+		}
 		expected.reserveUnits(holder, 1)
+	}
+	if actual := cmp.Or(e.extension, new(escrowExtension)); !actual.isEqualTo(expected.getExtension()) {
+		return fmt.Errorf("reserved bits and conditions are %+v, expected %+v", *actual, *expected.extension)
 	}
 	if expected.pendingDecrease != e.pendingDecrease || expected.pendingIncrease != e.pendingIncrease {
 		return fmt.Errorf("escrow sums are %d and %d, expected %d and %d",
 			e.pendingDecrease, e.pendingIncrease, expected.pendingDecrease, expected.pendingIncrease)
 	}
 	lowest, highest := e.row.Counter+e.pendingDecrease, e.row.Counter+e.pendingIncrease
-	if e.getHolderMode() == ModeDelta && (lowest < e.row.Min || highest > e.row.Max || lowest > highest) {
-		return fmt.Errorf("escrow range [%d, %d] is outside the bounds [%d, %d]", lowest, highest, e.row.Min, e.row.Max)
+	if floor, ceiling := e.getEscrowLimits(); e.getHolderMode() == ModeDelta && (lowest < floor || highest > ceiling || lowest > highest) {
+		return fmt.Errorf("escrow range [%d, %d] is outside the bounds [%d, %d]", lowest, highest, floor, ceiling)
 	}
 	if claimCount := e.countHolders() + len(e.advisoryHolders); int(e.referenceCount) < max(claimCount, 1) {
 		return fmt.Errorf("reference count is %d with %d holders", e.referenceCount, claimCount)

@@ -56,6 +56,8 @@ type Table struct {
 	contendedEntries []*Entry
 	lastDecayTime    time.Duration
 	commitTime       time.Duration
+	// ownValue and mergedValue are the memory of a row's value after a request's own bit operations, and with the reserved bits.
+	ownValue, mergedValue []byte
 }
 
 // requestReference refers to a request that its user may release and reuse in the meantime.
@@ -111,7 +113,7 @@ func (t *Table) UnpinEntry(entry *Entry) {
 		t.entries.Remove(entry.hash, entry)
 		if cap(entry.valueBuffer) > maxPooledValueBytes {
 			// Pooled requests and batches still point to the entry.
-			entry.valueBuffer, entry.row.Value = nil, nil
+			entry.valueBuffer, entry.row.Value, entry.extension = nil, nil, nil
 		}
 		t.pool.Put(entry)
 	}
@@ -150,11 +152,16 @@ func (t *Table) BuildClaims(r *Request) {
 		}
 		c.read = &read.Token
 	}
-	for index := range r.Steps {
+	for index := 0; index < len(r.Steps); index++ {
 		step := &r.Steps[index]
+		if step.Kind.HasSelection() && step.isChoice() {
+			index += t.addChoice(r, index) - 1
+			continue
+		}
 		c := t.getClaim(r, step.Key)
 		c.addStep(int32(index))
-		c.entry.needsValue = c.entry.needsValue || t.needsValue(step)
+		step.claimIndex = uint16(c.entry.builderIndex)
+		c.entry.needsValue, c.entry.needsBits = c.entry.needsValue || t.needsValue(step), c.entry.needsBits || c.hasBits
 	}
 	for index := range r.claims {
 		c := &r.claims[index]
@@ -216,7 +223,7 @@ func (t *Table) AcquireLocks(r *Request, now time.Duration) Verdict {
 func (t *Table) RestoreLocks(r *Request) {
 	for index := range r.claims {
 		c := &r.claims[index]
-		if c.mode == ModeDelta && t.GetRow(c.entry).Kind != kv.RowCounter {
+		if c.mode == ModeDelta && !c.hasBits && t.GetRow(c.entry).Kind != kv.RowCounter {
 			c.mode = ModeExclusive
 		}
 	}
@@ -224,6 +231,9 @@ func (t *Table) RestoreLocks(r *Request) {
 }
 
 func (t *Table) grantLocks(r *Request) {
+	if r.HasChoices() {
+		r.finishChoices()
+	}
 	if r.HasFailed() {
 		t.lowerModes(r)
 	}
@@ -242,10 +252,11 @@ func (t *Table) grantLocks(r *Request) {
 // lowerModes reduces the locks of a failed request, which writes only its outcome row. Its reads and
 // its failed guard need only stay as they are until the decision. So do its control rows.
 func (t *Table) lowerModes(r *Request) {
+	keepsCandidates := r.hasFailedOnCandidate()
 	for index := range r.claims {
 		switch c := &r.claims[index]; {
 		case index == 0 && r.OutcomeKey != "":
-		case !r.keepsLocksOnFailure() || c.read == nil && c.entry.Key != r.Failure.Key && !t.getTraits(c.entry.Key).IsControlRow:
+		case !r.keepsLocksOnFailure() || c.read == nil && c.entry.Key != r.Failure.Key && (!c.isCandidate || !keepsCandidates) && !t.getTraits(c.entry.Key).IsControlRow:
 			c.mode = ModeNone
 		case c.entry.getHolderMode() != ModeExclusive:
 			c.mode = ModeShared
@@ -291,7 +302,7 @@ func (t *Table) CommitWrites(r *Request, timestamp uint64, beforeWrite func(Writ
 	for index := range r.claims {
 		c := &r.claims[index]
 		entry := c.entry
-		if c.mode != ModeShared {
+		if c.mode == ModeDelta || c.mode == ModeExclusive {
 			entry.lastWriterID = r.id
 		}
 		if c.read != nil {
@@ -303,6 +314,10 @@ func (t *Table) CommitWrites(r *Request, timestamp uint64, beforeWrite func(Writ
 		entry.writeRate++
 		write := Write{claim: c, gap: &t.gap}
 		beforeWrite(write, timestamp)
+		if c.hasBits && c.mode == ModeDelta {
+			c.commitBits(&t.gap)
+			continue
+		}
 		if c.isBlind() {
 			entry.isLoaded = true
 		}
@@ -329,6 +344,9 @@ func (t *Table) releaseLocks(r *Request, hasCommitted bool) {
 			if c := &r.claims[index]; c.mode != ModeNone {
 				t.notifySuccessors(c, hasCommitted)
 				c.entry.removeHolder(c)
+				if c.hasBits && c.isDecrease && c.mode == ModeDelta {
+					c.entry.countFinishedBitClaim(hasCommitted)
+				}
 				t.markChanged(c.entry)
 			}
 		}

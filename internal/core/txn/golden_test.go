@@ -32,15 +32,19 @@ func addStoredValues(suite *golden.Suite) {
 	for reason := kv.FailureBelowMinimum; reason <= kv.FailureRowReplaced; reason++ {
 		outcomes = append(outcomes, kv.Outcome{Status: kv.StatusRejected, Failure: kv.Failure{Reason: reason, OperationIndex: 1, Key: "k"}})
 	}
-	outcomes = append(outcomes, kv.Outcome{Status: kv.StatusCommitted, Selections: []kv.Selection{{OperationIndex: 1, Key: "k", Units: []int{5, 6, 2}}, {OperationIndex: 2, Key: "l"}}})
+	outcomes = append(outcomes, kv.Outcome{Status: kv.StatusCommitted, CommitTime: time.UnixMilli(1 << 40).UTC(), Selections: []kv.Selection{{OperationIndex: 1, Key: "k", Units: []int{5, 6, 2}}, {OperationIndex: 2, Key: "l"}}})
 	golden.AddType(suite, "outcome", format.AppendOutcome, format.ReadOutcome, outcomes...)
 	golden.AddType(suite, "feed", format.AppendFeed, func(r *codec.Reader, feed *format.Feed) { *feed = format.ReadFeed(r) }, sampleFeed, format.Feed{IsExpired: true})
 	golden.AddType(suite, "feed-entry", format.AppendFeedEntry, func(r *codec.Reader, entry *format.FeedEntry) { *entry = format.ReadFeedEntry(r) },
-		format.FeedEntry{Timestamp: 1, IsCommitted: true, TransactionID: "id", Outcome: []byte("outcome"), Operations: []byte("operations")})
+		format.FeedEntry{Timestamp: 1, IsCommitted: true, TransactionID: "id", Outcome: []byte("outcome"), Operations: []byte("operations")},
+		format.FeedEntry{IsCommitted: true, CommitTime: 2, Selections: []byte("selections")})
 	golden.AddType(suite, "hold-status", format.AppendHoldStatus, func(r *codec.Reader, status *kv.HoldStatus) { *status = *format.ReadHoldStatus(r) },
 		kv.HoldStatus{State: kv.HoldConfirmed}, kv.HoldStatus{State: kv.HoldReleased}, kv.HoldStatus{
 			State: kv.HoldExpired, Deadline: deadline, ExpiryTime: deadline.Add(time.Second),
 			FailedReversals: []kv.FailedReversal{{Key: "k", Delta: -1, Reason: kv.FailureRowAbsent, Timestamp: 2}},
+		}, kv.HoldStatus{
+			State: kv.HoldExpired, Deadline: deadline, ExpiryTime: deadline,
+			FailedReversals: []kv.FailedReversal{{Key: "k", Operation: new(kv.ReleaseBits("k", 8, 1, []int{2})), Reason: kv.FailureRowReplaced, Timestamp: 2}},
 		})
 	golden.AddType(suite, "active-hold", format.AppendActiveHold, func(r *codec.Reader, hold *format.ActiveHold) {
 		var err error
@@ -51,6 +55,7 @@ func addStoredValues(suite *golden.Suite) {
 		format.ActiveHold{Deadline: deadline, Timeout: time.Hour, Reversal: []kv.Operation{kv.Add("k", 2)}},
 		format.ActiveHold{Deadline: deadline, Timeout: time.Hour, IsUnguarded: true},
 		format.ActiveHold{Deadline: deadline, Timeout: time.Hour, ClockDeadline: deadline.Add(time.Second)},
+		format.ActiveHold{Deadline: deadline, Timeout: time.Hour, Reversal: []kv.Operation{kv.ReleaseBits("k", 8, 1, []int{2}), kv.Delete("l")}},
 	)
 }
 

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -32,7 +33,10 @@ func (i *importer) checkOverwrite(ctx context.Context, existing *kv.Row, record 
 		return nil
 	}
 	// Without an ID, the command may be a retry.
-	if hasAdditions(existing) && (put.Kind != kv.OperationPutCounter || put.Number != existing.Counter) {
+	if existing.Kind == kv.RowBytes && existing.Version.DeltaCount > 0 && (put.Kind != kv.OperationPut || !bytes.Equal(put.Value, existing.Value)) {
+		return fmt.Errorf("%w: key %q has had bit operations since it was last set, and the file would undo them", ErrPossibleRepeat, put.Key)
+	}
+	if existing.Kind == kv.RowCounter && hasAdditions(existing) && (put.Kind != kv.OperationPutCounter || put.Number != existing.Counter) {
 		return fmt.Errorf("%w: key %q has had additions since it was last set, and the file would undo them", ErrPossibleRepeat, put.Key)
 	}
 	switch isHeld, err := i.holds.isHeld(ctx, i.client, put.Key, existing); {

@@ -35,6 +35,7 @@ var allMutations = slices.Concat(
 	replicationMutations,
 	retentionMutations,
 	scarcityMutations,
+	selectionMutations,
 	sessionMutations,
 	snapshotMutations,
 	storageMutations,

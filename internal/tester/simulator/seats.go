@@ -30,7 +30,7 @@ const (
 )
 
 // supportedSeatFeatures are those that the store executes.
-const supportedSeatFeatures seatFeatures = 0
+const supportedSeatFeatures = featureBits | featureAddFirst | featureResultBounds | featureHeldPut
 
 // seatWorkload claims and releases a few bits, takes fares in order, and makes additions conditional.
 type seatWorkload struct {

@@ -56,8 +56,8 @@ func (r *Router) PredictRedirect(operations []kv.Operation) (shard keyspace.Shar
 	}
 	var latest *cachedRedirect
 	for index := range operations {
-		if operation := &operations[index]; operation.Kind == kv.OperationAdd {
-			additionHash := wire.HashAddition(operation.Key, operation.Number < 0)
+		if operation := &operations[index]; operation.Kind.GetAccess() == kv.AccessDelta {
+			additionHash := wire.HashAddition(operation.Key, operation.Number < 0 || operation.Kind == kv.OperationClaimBits)
 			entry := cache.getEntry(additionHash)
 			if entry.additionHash == additionHash && entry.useCount < maxRedirectUseCount && entry.expiry > now && (latest == nil || entry.expiry > latest.expiry) {
 				latest, shard = entry, r.config.Keyspace.GetShard(operation.Key)

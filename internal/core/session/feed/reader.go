@@ -295,7 +295,9 @@ func (f *Reader) DecodeBatch(entries []format.FeedEntry) (_ kv.FeedBatch, err er
 		if !entry.IsCommitted {
 			continue
 		}
-		if operations, err = entry.DecodeOperations(operations); err != nil {
+		transaction, selectionErr := entry.DecodeTransaction()
+		operations, err = entry.DecodeOperations(operations)
+		if err = cmp.Or(err, selectionErr); err != nil {
 			return kv.FeedBatch{}, fmt.Errorf("operations of transaction %q: %w", entry.TransactionID, err)
 		}
 		operations = operations[:start+len(format.ConvertToClientOperations(operations[start:]))]
@@ -304,7 +306,8 @@ func (f *Reader) DecodeBatch(entries []format.FeedEntry) (_ kv.FeedBatch, err er
 				operations[position].Version.ClusterID = f.client.router.GetClusterID()
 			}
 		}
-		batch.Transactions = append(batch.Transactions, kv.FeedTransaction{TransactionID: entry.TransactionID, Timestamp: entry.Timestamp, Operations: slices.Clip(operations[start:])})
+		transaction.Operations = slices.Clip(operations[start:])
+		batch.Transactions = append(batch.Transactions, transaction)
 	}
 	return batch, nil
 }

@@ -1,6 +1,7 @@
 package transact
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/puckett-rail/puckett/internal/core/format"
@@ -18,4 +19,21 @@ func ValidateOperations(operations []kv.Operation) error {
 		_, err = format.BuildReversal(reversal[:0], operations)
 	}
 	return err
+}
+
+// validateReadAfterChoice refuses a read of keys that would have to show the result of operation, which only the commit can know.
+func validateReadAfterChoice(operation *kv.Operation, keys []string) error {
+	if !operation.Kind.HasField(kv.FieldBits | kv.FieldCandidates) {
+		return nil
+	}
+	candidates := operation.GetKeys()
+	switch index := slices.IndexFunc(candidates, func(key string) bool { return slices.Contains(keys, key) }); {
+	case index < 0:
+		return nil
+	case len(candidates) > 1:
+		return fmt.Errorf("%w: key %q is read after a %v that may choose it; read it before that write", kv.ErrInvalid, candidates[index], operation.Kind)
+	default:
+		// kv.Row.Apply requires valid arguments.
+		return kv.ValidateOperations([]kv.Operation{{Kind: operation.Kind, Key: operation.Key, Value: operation.Value, Number: operation.Number}})
+	}
 }

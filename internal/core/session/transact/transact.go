@@ -195,9 +195,13 @@ func (a *Attempt) getRows(keys []string, reversals map[string][]kv.Operation) ([
 			operations = reversals[operations[0].Key]
 		}
 		for _, operation := range operations {
+			if err := validateReadAfterChoice(&operation, keys); err != nil {
+				a.fetchErr = err
+				return nil, err
+			}
 			if readIndex, found := a.readIndexes[operation.Key]; found && !operation.Kind.IsHoldKind() {
-				// As in the commit, the put of a counter that has been read does not replace it.
-				operation.IsUpdate = operation.Kind == kv.OperationPutCounter
+				// As in the commit, the put of a row that has been read does not replace it.
+				operation.IsUpdate = operation.Kind == kv.OperationPutCounter || operation.Kind == kv.OperationPut
 				// A failed guard leaves the row unchanged here, and rejects the commit.
 				entries[readIndex].Row.Apply(&operation, kv.UndecidedTimestamp)
 			}

@@ -29,7 +29,9 @@ const (
 	MaxBarrierReadBytes      = 1 << 20
 	maxTotalBarrierReadBytes = 16 << 20
 	// undoRecordBytes approximates an undoRecord, and rowOverheadBytes a row without its value.
-	undoRecordBytes, rowOverheadBytes = 40, 64
+	undoRecordBytes, rowOverheadBytes = 64, 64
+	// operationOverheadBytes approximates a bit operation without its value.
+	operationOverheadBytes = 96
 )
 
 // Reader answers barrier reads: reads of a few rows as of the timestamp of a barrier that covers
@@ -75,6 +77,8 @@ type undoRecord struct {
 	previousRow                    *kv.Row
 	delta                          int64
 	deltaCount, previousDeltaCount uint64
+	// bitOperations replace delta in a write of a bytes row.
+	bitOperations []kv.Operation
 }
 
 func (r *Reader) findRead(request *env.Request) *barrierRead {
@@ -162,6 +166,9 @@ func (r *Reader) ObserveWrite(entry *lock.Entry, write lock.Write, timestamp uin
 			if record = newUndoRecord(r.locks.GetRow(entry), write, timestamp); record.previousRow != nil {
 				byteCount += rowOverheadBytes + len(record.previousRow.Value)
 			}
+			for index := range record.bitOperations {
+				byteCount += operationOverheadBytes + len(record.bitOperations[index].Value)
+			}
 		}
 		*undoLog = append(*undoLog, record)
 		if r.addBytes(read, byteCount); read.byteCount > MaxBarrierReadBytes {
@@ -173,7 +180,10 @@ func (r *Reader) ObserveWrite(entry *lock.Entry, write lock.Write, timestamp uin
 
 func newUndoRecord(row *kv.Row, write lock.Write, timestamp uint64) undoRecord {
 	if delta, deltaCount := write.GetDelta(); deltaCount > 0 {
-		return undoRecord{timestamp: timestamp, delta: delta, deltaCount: deltaCount, previousDeltaCount: row.Version.DeltaCount}
+		record := undoRecord{timestamp: timestamp, delta: delta, deltaCount: deltaCount, previousDeltaCount: row.Version.DeltaCount, bitOperations: write.CopyBitOperations()}
+		if record.bitOperations == nil || !mutation.IsActive("barrier-read-restores-row-before-claim") {
+			return record
+		}
 	}
 	previousRow := *row
 	previousRow.Value = bytes.Clone(row.Value)
@@ -183,16 +193,24 @@ func newUndoRecord(row *kv.Row, write lock.Write, timestamp uint64) undoRecord {
 // rewindRow reverses the writes above the timestamp. Only deltas are applied out of timestamp order,
 // and they commute.
 func (read *barrierRead) rewindRow(entry *lock.Entry, row kv.Row) kv.Row {
+	isValueShared := true
 	for _, record := range slices.Backward(*read.undoLogs[entry]) {
 		switch {
 		case record.timestamp <= read.barrier.timestamp:
 		case record.previousRow != nil:
 			if !mutation.IsActive("barrier-read-keeps-later-put") {
-				row = *record.previousRow
+				row, isValueShared = *record.previousRow, true
 			}
 		default:
 			if !mutation.IsActive("barrier-read-keeps-later-delta") {
 				row.Counter -= record.delta
+			}
+			for index := range record.bitOperations {
+				if isValueShared {
+					row.Value, isValueShared = bytes.Clone(row.Value), false
+				}
+				bits := record.bitOperations[index].GetBits()
+				bits.ToggleUnits(row.Value)
 			}
 			row.Version.DeltaCount = lock.UndoDeltaCount(row.Version.DeltaCount, record.deltaCount, record.previousDeltaCount)
 		}

@@ -140,7 +140,8 @@ func newStagedValueIndex(values []protocol.StagedValue) (index stagedValueIndex)
 
 // findValue returns a record with the value of row, or nil.
 func (index stagedValueIndex) findValue(key string, row *kv.Row) *protocol.StagedValue {
-	if len(index) == 0 {
+	// A protocol.RecordPutStagedRow has no delta count or creation timestamp.
+	if len(index) == 0 || row.HasHadBitOperation() && !mutation.IsActive("staged-row-loses-its-creation") {
 		return nil
 	}
 	if staged := index[key]; staged != nil && (bytes.Equal(staged.Value, row.Value) || mutation.IsActive("staged-value-replaces-later-write") && len(row.Value) > 0) {

@@ -204,7 +204,9 @@ func (b *branch) repeatVote() {
 // nothing and only has to be true, so it waits like a read of bounds.
 func (b *branch) sendVote(v *protocol.Vote) {
 	p := b.participant
-	p.Scratch = v.AppendTo(p.Scratch[:0])
+	if p.Scratch = v.AppendTo(p.Scratch[:0]); v.Kind == protocol.VotePrepared {
+		p.Scratch = appendSelections(p.Scratch, &b.locks)
+	}
 	needsOnlyCheck := v.Kind == protocol.VoteFailed && b.allowsLeadershipCheck()
 	isPremature := mutation.IsActive("vote-before-prepare-is-durable") && v.Kind == protocol.VotePrepared
 	if v.Kind.CanDecideOutcome() && !needsOnlyCheck && !isPremature {

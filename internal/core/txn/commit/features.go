@@ -70,6 +70,8 @@ type Expansion interface {
 	GetTimeoutStart() (unixMicroseconds int64)
 	// ObserveFailures receives the failures that one shard found at timestamp in an attempt of Manager.StartInternalTransaction.
 	ObserveFailures(failures []kv.Failure, timestamp uint64)
+	// GetRequestedIndex returns the index in the client's request of the operation that the one at index stems from.
+	GetRequestedIndex(index int) int
 	// GetRefusal returns the response to the client after ReviewRefuse.
 	GetRefusal() *wire.Response
 	// ReviewAttempt precedes the decision of an attempt with operations. It may replace the failure and its timestamp.

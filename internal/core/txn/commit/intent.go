@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/format"
@@ -31,6 +32,8 @@ type intent struct {
 	ownVote, highestVote uint64
 	// batch adds the record.
 	batch uint64
+	// commitTime, in Unix milliseconds, is that of the outcome in the record.
+	commitTime int64
 }
 
 // suspension continues an attempt in phaseSyncingIntent or phaseWithdrawing once a batch is applied.
@@ -78,14 +81,14 @@ func (t *transaction) logIntentIfUseful() {
 
 // getCommitOutcome returns the outcome of a commit at timestamp.
 func (t *transaction) getCommitOutcome(timestamp uint64) kv.Outcome {
-	outcome := kv.Outcome{Status: kv.StatusCommitted, Timestamp: timestamp, AttemptCount: int(t.number)}
+	outcome := kv.Outcome{Status: kv.StatusCommitted, Timestamp: timestamp, AttemptCount: int(t.number), CommitTime: time.UnixMilli(t.intent.commitTime)}
 	t.describeRequest(&outcome)
 	return outcome
 }
 
 func (t *transaction) getRejectionOutcome() kv.Outcome {
 	outcome := t.getCommitOutcome(t.failureTimestamp)
-	outcome.Status, outcome.Failure = kv.StatusRejected, t.failure
+	outcome.Status, outcome.Failure, outcome.CommitTime = kv.StatusRejected, t.failure, time.Time{}
 	return outcome
 }
 
@@ -93,7 +96,7 @@ func (t *transaction) logIntent() {
 	c := t.coordinator
 	ownVote := c.log.TakeTimestamp()
 	t.setPhase(phaseIntent)
-	t.intent = intent{ownVote: ownVote, highestVote: ownVote, batch: c.log.GetOpenSequence()}
+	t.intent = intent{ownVote: ownVote, highestVote: ownVote, batch: c.log.GetOpenSequence(), commitTime: c.GetWallClock().UnixMilli()}
 	c.Scratch = t.appendIntentRecord(c.Scratch[:0])
 	t.intent.recordIndex = c.log.AddRecord(protocol.RecordIntent, c.Scratch)
 	c.log.ScheduleBatch(0)

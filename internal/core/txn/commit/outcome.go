@@ -75,11 +75,8 @@ func (t *transaction) takeDecisionTimestamp() uint64 {
 
 // deferDecision reports whether the attempt, which is ready to be decided at timestamp, must wait for Manager.ResumeDecision.
 func (t *transaction) deferDecision(timestamp uint64) (isDeferred bool) {
-	c, operations := t.coordinator, t.operations
-	if t.failure.Reason != kv.FailureNone {
-		operations = nil
-	}
-	if isDeferred = c.features.Barriers.DeferDecision(t.id, timestamp, operations); isDeferred {
+	c := t.coordinator
+	if isDeferred = c.features.Barriers.DeferDecision(t.id, timestamp, t.listDecidedWrites()); isDeferred {
 		c.admission.SuspendTransaction(&t.ticket, admission.ClassLockWait, "")
 	}
 	return isDeferred
@@ -95,7 +92,7 @@ func (t *transaction) decideOutcome() {
 	case t.replyTo.Method == wire.MethodResolve:
 		outcome.Status = kv.StatusAborted
 	case t.failure.Reason == kv.FailureNone:
-		outcome.Status = kv.StatusCommitted
+		outcome.Status, outcome.Selections, outcome.CommitTime = kv.StatusCommitted, t.listSelections(), c.GetWallClock()
 	default:
 		outcome.Status = kv.StatusRejected
 	}
@@ -152,7 +149,7 @@ func (t *transaction) recordResult(outcome *kv.Outcome, timestamp uint64) protoc
 	}
 	if feeds := c.features.Feeds; feeds.IsRecording() {
 		if c.operationScratch = c.operationScratch[:0]; result.IsCommitted {
-			c.operationScratch = format.AppendOperations(c.operationScratch, t.operations)
+			c.operationScratch = t.appendFeedOperations(c.operationScratch, result.Outcome)
 		}
 		feeds.AddEntry(t.getTransactionID(), c.operationScratch, result)
 	}

@@ -53,7 +53,9 @@ func (w *rowWriter) commitSteps(request *lock.Request, result *protocol.Decision
 			// The step has only the new deadline, but the batch gets the whole row.
 			w.log.AddPendingBytes(len(w.locks.GetRow(entry).Value))
 		}
-		isDerived := result.HasCommitRecord && (protocol.IsValueStep(write.GetLastOperation()) || mutation.IsActive("commit-record-replaces-every-row"))
+		// A replica would derive a put without the creation timestamp of its row.
+		isValueStep := protocol.IsValueStep(write.GetLastOperation()) && (!write.ContinuesBitRow() || mutation.IsActive("derived-row-loses-its-creation"))
+		isDerived := result.HasCommitRecord && (isValueStep || mutation.IsActive("commit-record-replaces-every-row"))
 		w.recordWrite(entry, write, timestamp, isDerived)
 		// A commit in one round was durable before its record.
 		if isOwnDecision && !result.HasCommitRecord {

@@ -31,7 +31,7 @@ func (table *Table) ReserveUnits(charges *[]protocol.Charge, shard keyspace.Shar
 		if mutation.IsActive("block-is-spent-before-its-vote") {
 			b = table.findBlock(shard, operation, blockRequested)
 		}
-		isAddition := operation.Kind == kv.OperationAdd || mutation.IsActive("block-serves-any-operation")
+		isAddition := operation.Kind == kv.OperationAdd && (!operation.HasResultBounds() || mutation.IsActive("block-ignores-result-bounds")) || mutation.IsActive("block-serves-any-operation")
 		if b == nil || !isAddition || operation.IsReversal() || !b.hasUnits(operation.Number) ||
 			slices.ContainsFunc((*charges)[start:], func(other protocol.Charge) bool { return table.getChargedBlock(other).key == b.key }) {
 			*charges = (*charges)[:start]

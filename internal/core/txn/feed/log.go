@@ -108,6 +108,11 @@ func (f *Log) AddEntry(transactionID string, operations []byte, result protocol.
 	if f.hasOutcomes {
 		entry.Outcome = result.Outcome
 	}
+	if result.IsCommitted && len(result.Outcome) == 0 { // An expiry has no outcome.
+		entry.CommitTime = f.GetWallClock().UnixMilli()
+	} else if result.IsCommitted {
+		entry.CommitTime, entry.Selections = format.SplitCommit(result.Outcome)
+	}
 	for index := range f.feeds {
 		if feed := &f.feeds[index]; !feed.IsExpired && feed.SelectsEntry(&entry) {
 			f.entries, f.highestTimestamp = format.AppendFeedEntry(f.entries, &entry), max(f.highestTimestamp, entry.Timestamp)

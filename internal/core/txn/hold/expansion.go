@@ -62,7 +62,7 @@ type expansion struct {
 	recheck *failureRecheck
 	// expiry is nil for the transaction of a client.
 	expiry *holdTimer
-	// failedReversals have Number 0 in the Reversal of the expiry's hold, until Expand removes them there.
+	// failedReversals have no Kind in the Reversal of the expiry's hold, until Expand removes them there.
 	failedReversals []kv.FailedReversal
 	// buffer is the memory of the keys and values of the hold rows in the current expansion.
 	buffer []byte
@@ -91,9 +91,7 @@ type failureRecheck struct {
 // ValidateOperations checks what kv.ValidateOperations cannot.
 func ValidateOperations(transactionID string, operations []kv.Operation) (err error) {
 	for index := 0; err == nil && index < len(operations); index++ {
-		if operation := &operations[index]; operation.Kind.HasField(kv.FieldBits|kv.FieldCandidates) || operation.IsHeld || operation.HasResultBounds() {
-			err = fmt.Errorf("operations[%d]: %w: this node does not support this form of %v", index, kv.ErrInvalid, operation.Kind)
-		} else if operation.Kind == kv.OperationHold {
+		if operations[index].Kind == kv.OperationHold {
 			var reversal [usualAdditionCount]kv.Operation
 			_, err = format.BuildReversal(reversal[:0], operations)
 		} else {
@@ -140,6 +138,9 @@ func (h *expansion) GetTimeoutStart() (unixMicroseconds int64) {
 	return cmp.Or(latest.UnixMicro(), 1)
 }
 
+// GetRequestedIndex implements commit.Expansion.
+func (h *expansion) GetRequestedIndex(index int) int { return h.requestedIndexes[index] }
+
 // GetRefusal implements commit.Expansion.
 func (h *expansion) GetRefusal() *wire.Response { return h.refusal }
 
@@ -150,9 +151,12 @@ func (h *expansion) ObserveFailures(failures []kv.Failure, timestamp uint64) {
 			continue
 		}
 		// An attempt that follows a wound has the same operations, and so reports a failure again.
-		if addition := &h.foundHolds[0].Reversal[failure.OperationIndex-holdEndOperationCount]; addition.Number != 0 {
-			h.failedReversals = append(h.failedReversals, kv.FailedReversal{Key: addition.Key, Delta: addition.Number, Reason: failure.Reason, Timestamp: timestamp})
-			addition.Number = 0
+		if reversal := &h.foundHolds[0].Reversal[failure.OperationIndex-holdEndOperationCount]; reversal.Kind.IsValid() {
+			failed := kv.FailedReversal{Key: reversal.Key, Delta: reversal.Number, Reason: failure.Reason, Timestamp: timestamp}
+			if reversal.Kind != kv.OperationAdd {
+				failed.Operation = &kv.Operation{Kind: reversal.Kind, Key: reversal.Key, Value: reversal.Value}
+			}
+			h.failedReversals, reversal.Kind = append(h.failedReversals, failed), 0
 		}
 	}
 }
@@ -236,8 +240,8 @@ func (h *expansion) appendReversal(index int, hold *format.ActiveHold) {
 	if h.isExpiry() {
 		_, shardTime, _ := h.expirer.peers.GetShardTime()
 		status = kv.HoldStatus{State: kv.HoldExpired, Deadline: hold.Deadline, ExpiryTime: shardTime, FailedReversals: h.failedReversals}
-		hold.Reversal = slices.DeleteFunc(hold.Reversal, func(addition kv.Operation) bool {
-			return addition.Number == 0 || mutation.IsActive("failed-reversal-skips-all-others") && len(h.failedReversals) > 0
+		hold.Reversal = slices.DeleteFunc(hold.Reversal, func(reversal kv.Operation) bool {
+			return !reversal.Kind.IsValid() || mutation.IsActive("failed-reversal-skips-all-others") && len(h.failedReversals) > 0
 		})
 	}
 	if mutation.IsActive("failed-reversal-is-silent") {
@@ -282,7 +286,7 @@ func (h *expansion) ReviewAttempt(operations []kv.Operation, failure *kv.Failure
 		return commit.ReviewDecide
 	case h.isExpiry():
 		// ObserveFailures has removed the failed reversals.
-	case !h.hasReads && h.reversesKey(failure.Key) && !mutation.IsActive("release-reports-second-reversal"):
+	case !h.hasReads && h.mayFollowFromReversal(failure) && !mutation.IsActive("release-reports-second-reversal"):
 		h.recheck, h.foundHolds = &failureRecheck{*failure, *failureTimestamp, len(h.foundHolds)}, nil
 	default:
 		return commit.ReviewDecide
@@ -302,7 +306,7 @@ func (h *expansion) chargeFoundHolds() commit.Review {
 	byteCount := 0
 	for _, hold := range h.foundHolds {
 		for index := range hold.Reversal {
-			byteCount += len(hold.Reversal[index].Key) + additionOverheadBytes
+			byteCount += len(hold.Reversal[index].Key) + len(hold.Reversal[index].Value) + additionOverheadBytes
 		}
 	}
 	switch {
@@ -331,13 +335,17 @@ func (h *expansion) reviewCommit() commit.Review {
 }
 
 // validateRelease returns an error if an operation after requested[releaseIndex], the release that was looked up last, puts a
-// counter of its reversal with a value that was computed from the row before the release.
+// row of its reversal with a value that was computed from the row before the release.
 func (h *expansion) validateRelease(releaseIndex int) error {
 	for index := releaseIndex + 1; index < len(h.requested); index++ {
-		if put := &h.requested[index]; put.IsUpdate && hasReversal(&h.foundHolds[len(h.foundHolds)-1], put.Key) {
-			return fmt.Errorf("operations[%d]: %w: put_counter would overwrite the units that the release of hold %q returns to key %q, "+
-				"which the transaction's read or check_version may not have seen; use add, or order the put_counter before the release_hold",
-				index, kv.ErrInvalid, h.requested[releaseIndex].Key, put.Key)
+		put := &h.requested[index]
+		if !put.IsUpdate {
+			continue
+		}
+		if reversal := findReversal(&h.foundHolds[len(h.foundHolds)-1], put.Key); reversal != nil && reversal.Kind != kv.OperationDelete {
+			return fmt.Errorf("operations[%d]: %w: %v would overwrite the units that the release of hold %q returns to key %q, "+
+				"which the transaction's read or check_version may not have seen; use add or claim_bits, or order the %[3]v before the release_hold",
+				index, kv.ErrInvalid, put.Kind, h.requested[releaseIndex].Key, put.Key)
 		}
 	}
 	return nil
@@ -350,12 +358,19 @@ func (h *expansion) addFoundHold(failure *kv.Failure) {
 	h.foundHolds = append(h.foundHolds, hold)
 }
 
-func (h *expansion) reversesKey(key string) bool {
-	return slices.ContainsFunc(h.foundHolds, func(hold format.ActiveHold) bool { return hasReversal(&hold, key) })
+// mayFollowFromReversal is true for every failure of a choice, which names only one of its keys.
+func (h *expansion) mayFollowFromReversal(failure *kv.Failure) bool {
+	return slices.ContainsFunc(h.foundHolds, func(hold format.ActiveHold) bool {
+		return h.requested[failure.OperationIndex].Kind.HasSelection() || findReversal(&hold, failure.Key) != nil
+	})
 }
 
-func hasReversal(hold *format.ActiveHold, key string) bool {
-	return slices.ContainsFunc(hold.Reversal, func(addition kv.Operation) bool { return addition.Key == key })
+// findReversal returns an operation of the reversal of hold on key, or nil.
+func findReversal(hold *format.ActiveHold, key string) *kv.Operation {
+	if index := slices.IndexFunc(hold.Reversal, func(reversal kv.Operation) bool { return reversal.Key == key }); index >= 0 {
+		return &hold.Reversal[index]
+	}
+	return nil
 }
 
 func mustDecodeActiveHold(value []byte) format.ActiveHold {

@@ -96,6 +96,7 @@ func (e *Expirer) CommitStep(step *lock.Step, result *protocol.DecisionResult) {
 	case kv.OperationHold:
 		counters.Holds++
 		e.newHoldCount++
+		format.ResolveHold(&step.Operation, result.Outcome)
 		e.startTimeout(step, result)
 	case kv.OperationExtendHold:
 		counters.ExtendedHolds++

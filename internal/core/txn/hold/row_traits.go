@@ -19,6 +19,9 @@ func GetRowTraits(key string) lock.RowTraits {
 		return lock.RowTraits{IsControlRow: true, ResidentBytes: activeRowHeaderBytes}
 	case strings.HasPrefix(key, keyspace.EndedHoldPrefix):
 		return lock.RowTraits{IsControlRow: true, ResidentBytes: math.MaxInt}
+	case keyspace.GetKeyClass(key) == keyspace.OutcomeKey:
+		// Selections can make an outcome large.
+		return lock.RowTraits{ResidentBytes: math.MaxInt}
 	default:
 		return lock.RowTraits{}
 	}

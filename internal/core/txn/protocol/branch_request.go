@@ -19,6 +19,8 @@ const (
 	ElementStagedValue
 	// ElementBlock follows the only step of an escrow block. It needs format.Version2.
 	ElementBlock
+	// ElementStepRole occurs only in a prepare record. It has the lock.StepRole of the preceding step, and needs format.Version5.
+	ElementStepRole
 )
 
 // YoungestOwner is wounded by every waiter. It is the owner in every record, which then compresses better: the
@@ -69,6 +71,11 @@ func AppendStep(buffer []byte, index int, operation *kv.Operation) []byte {
 	return format.AppendOperation(codec.AppendCount(append(buffer, elementStep), index), operation)
 }
 
+// AppendSelection appends one of the selections that follow a VotePrepared: the resolved operation at index of its transaction.
+func AppendSelection(buffer []byte, index int, resolved *kv.Operation) []byte {
+	return format.AppendOperation(codec.AppendCount(buffer, index), resolved)
+}
+
 // ReadBranchRequest fills a reset lock request from a branch request, whose memory it retains. staged
 // is nil for a message, and receives the references of a prepare record. It returns BranchHeader.IsPinned.
 func ReadBranchRequest(r *codec.Reader, locks *lock.Request, staged *[]StagedValue) (isPinned bool) {
@@ -88,6 +95,12 @@ func ReadBranchRequest(r *codec.Reader, locks *lock.Request, staged *[]StagedVal
 				break
 			}
 			*staged = append(*staged, StagedValue{Position: len(locks.Steps) - 1, RecordIndex: RecordIndex(r.ReadUint())})
+		case ElementStepRole:
+			if role := lock.StepRole(r.ReadBounded(int(lock.StepSkipped))); len(locks.Steps) > 0 {
+				locks.Steps[len(locks.Steps)-1].Role = role
+			} else {
+				r.Fail()
+			}
 		case ElementBlock:
 			if locks.Purpose = lock.PurposeBlock; len(locks.Steps) != 1 || r.HasMore() {
 				r.Fail()

@@ -5,12 +5,12 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-// markCounterUpdates sets IsUpdate in each put_counter whose transaction has read the row or checked its version.
-func (t *transaction) markCounterUpdates() {
+// markUpdates sets IsUpdate in each put and put_counter whose transaction has read the row or checked its version.
+func (t *transaction) markUpdates() {
 	hasPut, hasObservation := false, t.hasReads()
 	for index := range t.operations {
 		kind := t.operations[index].Kind
-		hasPut, hasObservation = hasPut || kind == kv.OperationPutCounter, hasObservation || kind == kv.OperationCheckVersion
+		hasPut, hasObservation = hasPut || kind == kv.OperationPut || kind == kv.OperationPutCounter, hasObservation || kind == kv.OperationCheckVersion
 	}
 	if !hasPut || !hasObservation {
 		return
@@ -25,6 +25,8 @@ func (t *transaction) markCounterUpdates() {
 			isObserved[operation.Key] = true
 		case kv.OperationPutCounter:
 			operation.IsUpdate = isObserved[operation.Key] && !mutation.IsActive("update-replaces-counter")
+		case kv.OperationPut:
+			operation.IsUpdate = isObserved[operation.Key] && !mutation.IsActive("update-replaces-bit-row")
 		default:
 		}
 	}
