@@ -54,7 +54,7 @@ func (n *node) GetStatus(ctx context.Context) (admin.Status, error) {
 		status.IsReady, status.Reason = false, "the disk is full"
 	}
 	status.Reason = fileutil.ResolveDescriptorPaths(status.Reason)
-	status.Credentials = n.credentials.GetStatus()
+	status.Credentials, status.FileScrub = n.credentials.GetStatus(), n.fileScrub.getStatus(n.GetUptime())
 	if n.injector != nil {
 		status.FaultEvidence = admin.FaultEvidence{
 			Disk: n.injector.GetEvidence(), SkewedClockReads: wallclock.GetShiftedReadCount(), ContinueSignals: n.continueSignalCount.Load(),

@@ -8,6 +8,8 @@ import (
 	"github.com/puckett-rail/puckett/internal/base/retry"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/replica"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/node/monitor"
 )
 
@@ -15,6 +17,8 @@ const (
 	// catchUpBytesPerCore is the rate that a host's nodes divide for each of its cores. If a third of them
 	// catch up together, that takes about a tenth of the CPU time. See journal/catch-up.md.
 	catchUpBytesPerCore = 8 << 20
+	// replacementsPerHost is the default of copies_per_host.
+	replacementsPerHost = 2
 	// minCatchUpBytesPerSecond lets a state transfer chunk arrive within the retransmission timeout.
 	minCatchUpBytesPerSecond = 1 << 20
 
@@ -32,8 +36,23 @@ const (
 // applyDefaultCatchUpRate sets catch_up_bytes_per_second, unless the cluster file does.
 func (n *node) applyDefaultCatchUpRate() {
 	if options := &n.tuning.Replica; options.CatchUpBytesPerSecond == 0 {
-		options.CatchUpBytesPerSecond = max(catchUpBytesPerCore*runtime.NumCPU()/CountHostNodes(n.Cluster, n.Self), minCatchUpBytesPerSecond)
+		options.CatchUpBytesPerSecond = max(catchUpBytesPerCore*runtime.NumCPU()/countRateShares(n.Cluster, n.Self, n.FollowsRetirement), minCatchUpBytesPerSecond)
 	}
+}
+
+// countRateShares returns the divisor of the machine's catch-up rate for self. Only a few replacements copy at once, so
+// together they get what a third of the machine's nodes would. All loopback addresses are one machine.
+func countRateShares(cluster *clusterfile.Config, self wire.Address, isReplacement bool) int {
+	shareCount, zoneHosts := CountHostNodes(cluster, self), map[string]bool{cluster.Nodes[self].Host: true}
+	if !isReplacement {
+		return shareCount
+	}
+	for _, other := range cluster.Nodes {
+		if other.Address.GetReplica() == self.GetReplica() && clusterfile.IsLoopback(other.Host) {
+			zoneHosts[other.Host] = true
+		}
+	}
+	return min(shareCount, keyspace.ReplicaCount*replacementsPerHost*len(zoneHosts))
 }
 
 // recoveryPacer limits the rate at which a starting node reads its log, for as long as its shard serves

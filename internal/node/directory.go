@@ -144,7 +144,7 @@ func (n *node) saveMachineRecord(recorder *datadir.Recorder, subject string, sav
 }
 
 func isCorruption(err error) bool {
-	return errors.Is(err, wal.ErrCorrupt) || errors.Is(err, storage.ErrCorrupt) || errors.Is(err, replica.ErrCorrupt)
+	return errors.Is(err, wal.ErrCorrupt) || errors.Is(err, storage.ErrCorrupt) || errors.Is(err, replica.ErrCorrupt) || errors.Is(err, replica.ErrRowsDiverged)
 }
 
 // quarantineFiles sets aside the files that cause reports as corrupt. A log that has joined stays if only the store is

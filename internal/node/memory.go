@@ -83,9 +83,14 @@ func (n *node) lowerMemoryShare(ctx context.Context, nodeCount int) error {
 	if err != nil {
 		return err
 	}
+	return n.handOverAndStop(ctx, loop, errReopen, func() { n.sharingNodeCount.Store(int64(nodeCount)) })
+}
+
+// handOverAndStop hands over leadership, calls beforeStop, and ends loop with reason.
+func (n *node) handOverAndStop(ctx context.Context, loop *eventLoop, reason error, beforeStop func()) error {
 	return n.HandOverReplica(func() error {
-		n.sharingNodeCount.Store(int64(nodeCount))
-		loop.requestStop(errReopen)
+		beforeStop()
+		loop.requestStop(reason)
 		select {
 		case <-loop.stopped:
 		case <-ctx.Done():

@@ -101,6 +101,7 @@ type node struct {
 	// sharingNodeCount is the number of nodes that divide the memory of the host, or 0 if memory_bytes is set.
 	sharingNodeCount atomic.Int64
 
+	fileScrub    fileScrubState
 	startedEmpty atomic.Bool
 	corruptions  atomic.Uint64
 	// lastCorruptionUnixSeconds is 0 until the first corruption.

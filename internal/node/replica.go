@@ -21,6 +21,7 @@ var errVMRestored = errors.New("the virtual machine was restored from a snapshot
 func (n *node) RunReplica(ctx context.Context) error {
 	n.startedEmpty.Store(n.directory.IsEmpty())
 	go n.measureHostLoad(ctx)
+	go n.scrubFilesPeriodically(ctx, n.tuning.Replica)
 	for {
 		guard := &datadir.GuardedFS{FS: n.fs}
 		err := n.runLoop(ctx, guard)

@@ -171,6 +171,10 @@ type Options struct {
 	// CatchUpBytesPerSecond is the least rate at which a follower of a busy leader reduces its backlog
 	// of entries, or stages a state transfer. It defaults to 16 MiB, but a node derives it from its host.
 	CatchUpBytesPerSecond int `yaml:"catch_up_bytes_per_second"`
+	// ScrubInterval is the time within which the replicas compare all their rows, and a node verifies all its files, if either
+	// takes at most half of it at ScrubBytesPerSecond. The defaults are 24 h and 4 MiB.
+	ScrubInterval       time.Duration `yaml:"scrub_interval"`
+	ScrubBytesPerSecond int           `yaml:"scrub_bytes_per_second"`
 }
 
 func (o Options) applyDefaults() Options {
@@ -186,6 +190,7 @@ func (o Options) applyDefaults() Options {
 	o.MessageBytes = cmp.Or(o.MessageBytes, 256<<10)
 	o.MaxAppendBytes = min(cmp.Or(o.MaxAppendBytes, MaxMessageDataBytes), MaxMessageDataBytes)
 	o.CatchUpBytesPerSecond = cmp.Or(o.CatchUpBytesPerSecond, 16<<20)
+	o.ScrubInterval, o.ScrubBytesPerSecond = o.GetScrubPace()
 	return o
 }
 

@@ -98,6 +98,9 @@ func TestReplicaMessagesMatchTheirGoldenFiles(t *testing.T) {
 		chunk{id: streamID{1, 2}, sequence: 3, isLast: true, data: []byte("data")})
 	addDecodedType(&suite, "exclusion-report", (*exclusionReport).encodeBody, decodeExclusionReport,
 		exclusionReport{state: makeExclusionState(1, phaseConfirmed), term: 2, last: position{3, 4}})
+	addDecodedType(&suite, "scrub-digest", func(digest *rangeDigest) []byte { return digest.appendTo(nil) },
+		func(reader *codec.Reader) (rangeDigest, error) { return readRangeDigest(reader), reader.Finish() },
+		rangeDigest{scrubRange{1, "start", 3}, 4, rangeContent{"next", 5, 6}, 2})
 	suite.CheckFiles(t, golden.ReplicaMessages, int(format.CurrentVersion))
 }
 

@@ -39,6 +39,9 @@ const (
 	kindAbandonment
 	kindLatencyProbe
 	kindLatencyEcho
+	// kindScrubRequest has a scrubRange, and kindScrubDigest a rangeDigest.
+	kindScrubRequest
+	kindScrubDigest
 )
 
 // transferContext is the Context with which etcd raft marks the vote requests of a leadership transfer.

@@ -50,6 +50,7 @@ var kindNames = map[wire.Kind]string{
 	kindExclusionReport: "exclusion-report", kindProgressNotice: "progress-notice",
 	kindAbandonment: "abandonment", kindLeadershipCheck: "leadership-check", kindLeadershipConfirmation: "leadership-confirmation",
 	kindLatencyProbe: "latency-probe", kindLatencyEcho: "latency-echo", kindAppendFragment: "append-fragment", kindAppendFragmentAck: "append-fragment-ack",
+	kindScrubRequest: "scrub-request", kindScrubDigest: "scrub-digest",
 }
 
 func (m *handshakeMessage) getName() string {

@@ -170,7 +170,7 @@ func (r *Replica) handleAbandonment(from int, reader *codec.Reader) {
 	}
 }
 
-// Err returns ErrLogDiverged once the replica cannot continue, and otherwise nil.
+// Err wraps ErrLogDiverged or ErrRowsDiverged once the replica cannot continue, and otherwise nil.
 func (r *Replica) Err() error { return r.err }
 
 // GetRecoveryEpoch returns the recovery epoch of the replica's term.

@@ -96,6 +96,7 @@ type Status struct {
 	// LastTransferReason says why this replica last began to give up leadership. TransferCounts divides TransferCount by reason.
 	LastTransferReason health.Reason            `json:"last_transfer_reason,omitempty"`
 	TransferCounts     map[health.Reason]uint64 `json:"transfer_counts,omitempty"`
+	Scrub              ScrubStatus              `json:"scrub"`
 	Counters
 }
 
@@ -118,6 +119,7 @@ func (r *Replica) GetStatus(now time.Duration) Status {
 		SchedulingDelayMS:  float64(r.delay.peak) / float64(time.Millisecond),
 		HostLoad:           r.history.GetHostLoad(),
 		LastTransferReason: r.lastTransferReason,
+		Scrub:              r.scrubber.getStatus(),
 		Counters:           r.counters,
 	}
 	for replica, latency := range r.prober.getObservations(r.self) {

@@ -71,6 +71,7 @@ type Status struct {
 	Transport   transport.Statistics `json:"transport"`
 	Loop        eventloop.Statistics `json:"loop"`
 	Process     Process              `json:"process"`
+	FileScrub   FileScrub            `json:"file_scrub"`
 	Credentials pki.CredentialStatus `json:"credentials,omitzero"`
 
 	// InDoubtIDs identifies all the attempts that Txn.InDoubtCount counts.
@@ -93,6 +94,17 @@ func (s *Status) GetAcknowledgementAge(feed *txn.FeedStatus) time.Duration {
 		return s.Process.Uptime
 	}
 	return max(s.Process.WallClock.Sub(time.UnixMilli(feed.AcknowledgeTime)), 0)
+}
+
+// FileScrub describes the verification of a node's tables and log. Its counters last as long as the process.
+type FileScrub struct {
+	// PassAge is the time since all files were last found intact, or the uptime if PassCount is 0.
+	PassAge       time.Duration `json:"pass_age"`
+	PassCount     uint64        `json:"pass_count"`
+	VerifiedBytes uint64        `json:"verified_bytes"`
+	// Damage describes a file that awaits its repair, or is empty. IsRepairing is true if the replica may stop for that at any time.
+	Damage      string `json:"damage,omitempty"`
+	IsRepairing bool   `json:"is_repairing,omitempty"`
 }
 
 // Process describes the operating system process of a node. Its counters last as long as the process.

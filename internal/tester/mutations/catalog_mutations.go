@@ -5,6 +5,7 @@ import "context"
 var (
 	catalogDetector    = newTestDetector("catalog", "./internal/ops/catalog", "-test.run=MemoryStore")
 	controllerDetector = newTestDetector("controller", "./internal/ops/controller")
+	scrubDetector      = newTestDetector("scrub tests", replicaPackage, "-test.run", "TestScrub")
 	agentDetector      = &detector{"agent", getAgentCommand, summarizeTests}
 )
 
@@ -22,5 +23,11 @@ var catalogMutations = []definition{
 	{name: "catalog-skips-version-check", promise: 1, detectors: []*detector{catalogDetector}},
 	{name: "replace-without-retirement", promise: 1, detectors: []*detector{controllerDetector, simulatorDetector}},
 	{name: "agent-deletes-before-rejoin", promise: 1, detectors: []*detector{agentDetector}},
+	{name: "scrub-hashes-before-its-index", promise: 1, detectors: []*detector{scrubDetector}},
+	{name: "scrub-hashes-after-its-index", promise: 1, detectors: []*detector{scrubDetector}},
+	{name: "scrub-compares-any-digests", promise: 1, detectors: []*detector{scrubDetector}},
+	{name: "scrub-ignores-values", promise: 1, detectors: []*detector{scrubDetector}},
+	{name: "scrub-repairs-without-a-majority", promise: 1, detectors: []*detector{scrubDetector}},
+	{name: "scrub-counts-a-copy-as-a-witness", promise: 1, detectors: []*detector{scrubDetector}},
 	{name: "cancel-beside-a-successor", promise: 1, detectors: []*detector{controllerDetector}},
 }

@@ -85,8 +85,10 @@ type Cluster struct {
 	clients []*Client
 	rules   []*Rule
 	// arrivalTimes has the arrival time of the last ordered message of each link.
-	arrivalTimes       map[link]time.Duration
-	hasClockJump       bool
+	arrivalTimes map[link]time.Duration
+	hasClockJump bool
+	// hasCorruptRows is true after Node.CorruptRow.
+	hasCorruptRows     bool
 	isFinalized        bool
 	lastDelayedArrival time.Duration
 	// wipeCount is the LogID of the latest log.

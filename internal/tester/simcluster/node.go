@@ -30,6 +30,9 @@ type Node struct {
 	// WarmupDuration replaces Config.WarmupDuration from the next Start on.
 	WarmupDuration time.Duration
 
+	// DiscardedStoreCount counts the restarts after replica.ErrRowsDiverged.
+	DiscardedStoreCount int
+
 	// loopHandler is nil while the process is stopped.
 	loopHandler   *nodeHandler
 	log           simulatedLog

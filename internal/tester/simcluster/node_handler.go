@@ -41,11 +41,15 @@ func (h *nodeHandler) Advance() (next time.Duration) {
 	h.transport.deliverRelayed(h.wakeTime, h.loop.HandleMessage)
 	node := h.node
 	deadline, err := h.loop.Advance()
+	if errors.Is(err, replica.ErrRowsDiverged) {
+		node.discardDivergedStore(err)
+		return math.MaxInt64
+	}
 	if errors.Is(err, replica.ErrLogDiverged) {
 		node.discardAbandonedDisk(err)
 		return math.MaxInt64
 	}
-	if err = errors.Join(err, node.Replica.CheckInvariants(), node.Engine.CheckInvariants()); err != nil {
+	if err = errors.Join(err, node.Replica.CheckInvariants(), node.Engine.CheckInvariants(), node.checkScrub()); err != nil {
 		node.cluster.Fail(fmt.Errorf("invariant of node %v: %w", node.Address, err))
 	}
 	node.trackRecoveryEpoch()
