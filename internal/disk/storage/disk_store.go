@@ -35,6 +35,8 @@ type DiskStore struct {
 	isInsertingSmallRows bool
 	// warmup is nil unless one is in progress.
 	warmup *warmup
+	// refresh is nil unless one is in progress.
+	refresh *filterRefresh
 	// outcomeGets is separate, so that a transaction whose rows are cached does not queue behind cold rows.
 	gets, outcomeGets, scans, chunks readQueue
 	tombstones                       tombstoneCollector
@@ -146,6 +148,7 @@ func (s *DiskStore) releaseResources() error {
 	}
 	s.jobs.Wait()
 	s.endWarmup()
+	s.endRefresh()
 	s.active.releaseMemory()
 	s.immutable.releaseMemory()
 	s.cache.buckets.releaseMemory()
@@ -170,6 +173,9 @@ func (s *DiskStore) Poll() {
 	s.pollSpills()
 	if s.warmup != nil && s.install == nil {
 		s.pollWarmup()
+	}
+	if s.refresh != nil && s.install == nil {
+		s.pollRefresh()
 	}
 	// During an installation a lookup may have read the state transfer's rows, which are not current yet.
 	if s.install == nil {

@@ -24,7 +24,7 @@ func (s *DiskStore) GetCached(key string) (value []byte, presence rowstore.Prese
 // PrefetchRow implements Store.
 func (s *DiskStore) PrefetchRow(key string) {
 	if hash := xxhash.Sum64String(key); isOutcomeKey(key) {
-		s.filters[outcomeFilter].prefetchBlock(hash)
+		s.filters[outcomeFilter].prefetchAllBlocks(hash)
 	} else {
 		s.cache.prefetchBucket(hash, true)
 	}
@@ -38,7 +38,7 @@ func (s *DiskStore) findInMemory(hash uint64, key string) (value []byte, presenc
 			return value, rowstore.Present
 		}
 	}
-	if filter := s.filters.selectFilter(key); filter.isComplete && !filter.mayContain(hash) || key >= rowstore.KeyLimit {
+	if s.filters.selectFilter(key).lacksKey(hash, key) || key >= rowstore.KeyLimit {
 		return nil, rowstore.Absent
 	}
 	for _, buffer := range [...]*writeBuffer{s.active, s.immutable} {

@@ -2,9 +2,11 @@ package storage
 
 import (
 	"math/rand/v2"
+	"time"
 	"unsafe"
 
 	"github.com/puckett-rail/puckett/internal/base/prefetch"
+	"github.com/puckett-rail/puckett/internal/core/rowstore"
 )
 
 const (
@@ -17,7 +19,7 @@ const (
 	segmentBitsPerKey = 18
 	// degradedBitsPerKey is the density at which 3% of absent keys pass.
 	degradedBitsPerKey = 8
-	// saturatedBitsPerKey is the density at which about half of them pass. Keys that pass are not counted.
+	// saturatedBitsPerKey is the density at which about half of them pass, so that the filter saves no time.
 	saturatedBitsPerKey = 4
 	// mergeStepBlockCount is the number of blocks that one step of a merge reads, in about 0.1 ms.
 	mergeStepBlockCount = 8192
@@ -64,12 +66,18 @@ func (s *filterSegment) hasFewerBitsPerKey(bitCount int) bool {
 // its memory bound it adds no segment, and false positives rise with the key count.
 type keyFilter struct {
 	segments []filterSegment
-	// isComplete is true if the filter has every key of its class in the store.
-	isComplete bool
+	// isComplete is true if the filter has every key of its class in the store, except in omittedRanges.
+	isComplete    bool
+	omittedRanges keyRanges
+	// replacement, unless it is nil, receives each added hash too. See filterRefresh.
+	replacement *keyFilter
+	// addCount counts the calls of addHash, and must reach minRefreshAddCount before a refresh.
+	addCount, minRefreshAddCount int
+	creationTime                 time.Time
 	// next follows the last segment. It is allocated early, so that its pages are resident in time.
 	next region[filterBlock]
-	// remainingBytes is the part of the bound that is not allocated.
-	remainingBytes int
+	// remainingBytes is the part of maxBytes that is not allocated.
+	maxBytes, remainingBytes int
 	// expansionKeyCount is the key count of the last segment at which expandSegments has work.
 	expansionKeyCount int
 	// mergedBlockCount is the progress of moveBlocks in the last segment.
@@ -81,6 +89,9 @@ const (
 	clientFilter = iota
 	outcomeFilter
 )
+
+// filterRanges has the keys of each filter.
+var filterRanges = [...]struct{ startKey, endKey string }{clientFilter: {minKey, minOutcomeKey}, outcomeFilter: {minOutcomeKey, rowstore.KeyLimit}}
 
 // keyFilters has one filter for outcome rows and one for all others. Every new transaction looks up
 // an absent outcome row, so no number of client rows may saturate that filter.
@@ -104,7 +115,7 @@ func (f *keyFilters) releaseMemory() {
 }
 
 func newKeyFilter(maxBytes int) *keyFilter {
-	filter := &keyFilter{remainingBytes: maxBytes}
+	filter := &keyFilter{maxBytes: maxBytes, remainingBytes: maxBytes, creationTime: time.Now()}
 	filter.segments = []filterSegment{{region: filter.allocateSegment(firstSegmentBytes)}}
 	return filter
 }
@@ -125,10 +136,13 @@ func (f *keyFilter) isDegraded() bool {
 	return f.getLastSegment().hasFewerBitsPerKey(degradedBitsPerKey)
 }
 
-// isSaturated reports whether the filter rejects too few absent keys to save time.
-func (f *keyFilter) isSaturated() bool {
-	return f.getLastSegment().hasFewerBitsPerKey(saturatedBitsPerKey)
+// isFull reports whether the filter is at its bound, so that each further key raises its false positives.
+func (f *keyFilter) isFull() bool {
+	return f.remainingBytes == 0 && f.next.mapping == nil && f.getLastSegment().hasFewerBitsPerKey(segmentBitsPerKey)
 }
+
+// getKeyCount returns the number of keys that the filter has at its bound with a density of bitsPerKey.
+func (f *keyFilter) getKeyCount(bitsPerKey int) int { return f.maxBytes * 8 / bitsPerKey }
 
 func (f *keyFilter) getByteCount() int {
 	byteCount := len(f.next.mapping)
@@ -143,7 +157,17 @@ func (f *keyFilter) prefetchBlock(hash uint64) {
 	prefetch.LoadLines(unsafe.Pointer(f.getLastSegment().getBlock(hash)), 1)
 }
 
+// prefetchAllBlocks starts to load the blocks that mayContain reads.
+func (f *keyFilter) prefetchAllBlocks(hash uint64) {
+	for index := range f.segments {
+		prefetch.LoadLines(unsafe.Pointer(f.segments[index].getBlock(hash)), 1)
+	}
+}
+
 func (f *keyFilter) addHash(hash uint64) {
+	if f.addCount++; f.replacement != nil {
+		f.replacement.addHash(hash)
+	}
 	segment, mask := f.getLastSegment(), getFilterMask(hash)
 	if block := segment.getBlock(hash); !block.hasBits(mask) {
 		block.addBits(mask)
@@ -184,6 +208,11 @@ func (f *keyFilter) mayContain(hash uint64) bool {
 	return false
 }
 
+// lacksKey returns true only if the store does not have key.
+func (f *keyFilter) lacksKey(hash uint64, key string) bool {
+	return f.isComplete && !f.mayContain(hash) && !f.omittedRanges.containsKey(key)
+}
+
 // moveBlocks moves a bounded part of source, which has the same memory bound, into f. Once it
 // returns true, f has all hashes of source, and is complete. Only releaseMemory and moveBlocks may be called on source.
 func (f *keyFilter) moveBlocks(source *keyFilter) (isDone bool) {
@@ -206,7 +235,7 @@ func (f *keyFilter) moveBlocks(source *keyFilter) (isDone bool) {
 		from.releaseMemory()
 		source.segments, source.mergedBlockCount = source.segments[:index], 0
 	}
-	f.isComplete = len(source.segments) == 0
+	f.isComplete, f.omittedRanges = len(source.segments) == 0, source.omittedRanges
 	return f.isComplete
 }
 

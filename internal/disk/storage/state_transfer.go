@@ -187,6 +187,9 @@ func (w *diskStateTransferWriter) BeginInstall(onDone func()) {
 	if s.warmup != nil {
 		supersededJobs = append(supersededJobs, s.warmup.job)
 	}
+	if s.refresh != nil {
+		supersededJobs = append(supersededJobs, s.refresh.job)
+	}
 	s.install = &stateTransferInstall{checkpoint: w.checkpoint, callbacks: []func(){onDone}}
 	s.install.job = s.startJob("install state transfer", func(ctx context.Context) error {
 		for _, superseded := range supersededJobs {
@@ -207,6 +210,7 @@ func (s *DiskStore) pollInstall() {
 		return
 	}
 	s.endWarmup()
+	s.endRefresh()
 	s.endCheckpoint(install.checkpoint)
 	s.drainWrites()
 	s.active.removeAllRecords(s.bufferCapacityBytes)

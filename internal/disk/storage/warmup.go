@@ -7,10 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/puckett-rail/puckett/internal/core/rowstore"
 )
 
 const (
@@ -18,9 +15,6 @@ const (
 	warmupPageRowCount = 2048
 	// warmupQueueLength is the number of pages that one Poll may have to cache.
 	warmupQueueLength = 8
-	// idleWarmupPauseRatio limits a warm-up that no reader waits for to an eighth of a core, which
-	// leaves the CPUs to log replay and to the other nodes of the machine.
-	idleWarmupPauseRatio = 7
 )
 
 // warmup loads the row cache and the key filter from the checkpoint on disk, after Open or after
@@ -30,10 +24,8 @@ type warmup struct {
 	// pages carries cacheable rows to the event loop.
 	pages chan rowBatch
 	wake  func()
-	// minPause enforces Config.WarmupBytesPerSecond.
-	minPause time.Duration
-	// isUrgent is set once a lookup has had to read from Pebble. Followers do no lookups.
-	isUrgent atomic.Bool
+	// The loader is urgent once a lookup has had to read from Pebble. Followers do no lookups.
+	*filterLoader
 	isPaused atomic.Bool
 
 	// The job owns the remaining fields until it ends.
@@ -47,6 +39,7 @@ type warmup struct {
 func (s *DiskStore) beginWarmup() {
 	started := &warmup{
 		pages:               make(chan rowBatch, warmupQueueLength),
+		filterLoader:        newFilterLoader(recentIDAge),
 		wake:                s.config.Wake,
 		remainingCacheBytes: s.memory.cacheBytes,
 		filters:             newKeyFilters(s.memory),
@@ -54,47 +47,29 @@ func (s *DiskStore) beginWarmup() {
 	if rate := s.config.WarmupBytesPerSecond; rate > 0 {
 		started.minPause = chunkBytes * time.Second / time.Duration(rate)
 	}
-	clientRows, outcomeRows := s.openRangeIterator(minKey, minOutcomeKey), s.openRangeIterator(minOutcomeKey, rowstore.KeyLimit)
-	started.job = s.startJob("load row cache", func(ctx context.Context) error {
-		// The iterators keep the tables that a rewrite has replaced.
-		if interval := s.config.Options.RewriteInterval; interval > 0 {
-			defer time.AfterFunc(interval, func() { started.isUrgent.Store(true) }).Stop()
+	var iterators [len(filterRanges)]*pebble.Iterator
+	for index, keys := range filterRanges {
+		iterators[index] = s.openRangeIterator(keys.startKey, keys.endKey)
+	}
+	started.job = s.startLoaderJob("load row cache", started.filterLoader, func(ctx context.Context) (err error) {
+		for index, filter := range started.filters {
+			err = errors.Join(err, started.readRows(ctx, iterators[index], filter))
 		}
-		return errors.Join(
-			started.readRows(ctx, clientRows, started.filters[clientFilter]), started.readRows(ctx, outcomeRows, started.filters[outcomeFilter]))
+		return err
 	})
 	s.warmup = started
 }
 
-// readRows ends early if filter saturates, which bounds the work for data of any size.
 func (w *warmup) readRows(ctx context.Context, stored *pebble.Iterator, filter *keyFilter) error {
-	pacer := newReadPacer(ctx, w.getPause)
-	// A hash is added one row late, when its block has been prefetched.
-	var previousHash uint64
-	filter.isComplete = true
-	err := mergeRows(newRecordIterator(""), stored, nil, func(key string, value []byte) bool {
-		hash := xxhash.Sum64String(key)
-		filter.prefetchBlock(hash)
-		filter.addHash(previousHash)
-		previousHash = hash
-		if w.remainingCacheBytes > 0 && !isOutcomeKey(key) && isCachedOnWrite(key, value) {
+	defer w.sendPage(ctx)
+	return w.loadFilter(ctx, stored, filter, filter.getKeyCount(saturatedBitsPerKey), func(hash uint64, key string, value []byte) (isCached bool) {
+		if isCached = w.remainingCacheBytes > 0 && !isOutcomeKey(key) && isCachedOnWrite(key, value); isCached {
 			if w.page.addRow(hash, key, value, false); len(w.page.rows) == warmupPageRowCount {
 				w.sendPage(ctx)
 			}
 		}
-		filter.isComplete = !filter.isSaturated() && pacer.paceRow(key, value)
-		return filter.isComplete
+		return isCached
 	})
-	filter.addHash(previousHash)
-	w.sendPage(ctx)
-	return err
-}
-
-func (w *warmup) getPause(chunkTime time.Duration) time.Duration {
-	if w.isUrgent.Load() {
-		return 0
-	}
-	return max(min(idleWarmupPauseRatio*chunkTime, maxReadDelay), w.minPause)
 }
 
 // SetWarmupPaused stops or resumes the warm-up in progress. A lookup that reads from Pebble overrides it.

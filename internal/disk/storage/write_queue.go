@@ -63,7 +63,7 @@ func (s *DiskStore) drainWrites() {
 }
 
 // writeRow usually touches only one of the cache and the filter, each of which costs a CPU cache miss.
-// A complete filter has every cached key.
+// A complete filter lacks no cached key.
 func (s *DiskStore) writeRow(hash uint64, key string, value []byte, isDeleted bool) {
 	s.active.putRecord(hash, key, value, isDeleted)
 	filter := s.filters.selectFilter(key)
@@ -77,7 +77,7 @@ func (s *DiskStore) writeRow(hash uint64, key string, value []byte, isDeleted bo
 		if s.isInsertingSmallRows = !wasCached || !isFilterComplete; !s.isInsertingSmallRows {
 			return
 		}
-	case !isFilterComplete || filter.mayContain(hash):
+	case !isFilterComplete || !filter.lacksKey(hash, key):
 		s.cache.putRow(hash, key, value, maxWrittenRowBytes)
 	}
 	filter.addHash(hash)
