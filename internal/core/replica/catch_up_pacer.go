@@ -19,6 +19,14 @@ const (
 	// costs about as much CPU time as firstApplyBytes of entries.
 	firstApplyBytes = 8 << 20
 	maxStartOffset  = 10 * time.Second
+
+	// A state transfer may receive in accelerationTime as much as it has so far, up to maxTransferRate in bytes a second.
+	// So a small one keeps the usual pace, and a large one takes little longer. See journal/large-stores.md.
+	accelerationTime, maxTransferRate = 8 * time.Second, 128 << 20
+	// While CPU time is short, each byte takes back decelerationFactor bytes of that progress.
+	decelerationFactor = 2
+	// A byte of the entries that follow the transfer costs about as much CPU time as entryCostFactor bytes of its rows.
+	entryCostFactor = 8
 )
 
 // writeRateMeter measures the bytes that a leader proposes in a second.
@@ -51,6 +59,27 @@ type catchUpPacer struct {
 	pacingEnd time.Duration
 	// firstApplyTime is the earliest paced application of a backlog. It is 0 until there is one.
 	firstApplyTime time.Duration
+	// transferBytes is the progress of a state transfer, which raises the limit until accelerationEnd.
+	transferBytes   int
+	accelerationEnd time.Duration
+	// isTransferring is true if the last bytes were those of a state transfer.
+	isTransferring bool
+}
+
+func (p *catchUpPacer) isCPUTimeShort() bool {
+	return p.delay.getGroupPeak(p.now) > health.NormalSchedulingDelay
+}
+
+// getAcceleratedRate returns the extra rate that transferBytes permit.
+func (p *catchUpPacer) getAcceleratedRate() int {
+	if p.now >= p.accelerationEnd {
+		p.transferBytes = 0
+	}
+	rate := p.transferBytes / int(accelerationTime/time.Second)
+	if p.isTransferring {
+		return rate
+	}
+	return rate / entryCostFactor
 }
 
 // getResumeTime returns the time from which more bytes may be handled.
@@ -59,8 +88,8 @@ func (p *catchUpPacer) getResumeTime() time.Duration {
 		p.excessBytes = 0
 		return p.now
 	}
-	extraRate := max(p.writeRate, p.options.CatchUpBytesPerSecond)
-	if p.delay.getGroupPeak(p.now) > health.NormalSchedulingDelay {
+	extraRate := max(p.writeRate, p.options.CatchUpBytesPerSecond, p.getAcceleratedRate())
+	if p.isCPUTimeShort() {
 		extraRate /= 2
 	}
 	rate := float64(p.writeRate + extraRate)
@@ -91,10 +120,20 @@ func (p *catchUpPacer) getApplyTime() time.Duration {
 
 // recordPause records that the caller has work left until resumeTime.
 func (p *catchUpPacer) recordPause(resumeTime time.Duration) {
-	p.pacingEnd = resumeTime + p.options.ElectionTimeout
+	p.pacingEnd, p.accelerationEnd = resumeTime+p.options.ElectionTimeout, resumeTime+accelerationTime
 }
 
 // recordBytes follows a call of getResumeTime. The limit bounds the pause after one huge entry.
 func (p *catchUpPacer) recordBytes(byteCount int) {
 	p.excessBytes += float64(min(byteCount, 2*p.options.MessageBytes))
+	p.isTransferring = false
+}
+
+// recordTransferBytes is recordBytes for a chunk of a state transfer.
+func (p *catchUpPacer) recordTransferBytes(byteCount int) {
+	if p.recordBytes(byteCount); p.isCPUTimeShort() {
+		byteCount *= -decelerationFactor
+	}
+	p.transferBytes = min(max(p.transferBytes+byteCount, 0), maxTransferRate*int(accelerationTime/time.Second))
+	p.isTransferring, p.accelerationEnd = true, p.now+accelerationTime
 }

@@ -190,3 +190,17 @@ func TestFollowersWarmUpAfterTheirLeader(t *testing.T) {
 	}
 	g.waitUntil("the followers warm up", warmupDuration, func() bool { return g.nodes[1].Replica.MayWarmUp() && g.nodes[2].Replica.MayWarmUp() })
 }
+
+func TestLargeStateTransferAccelerates(t *testing.T) {
+	// At twice the rate of the load, the rows of this outage and the entries after them would take as long again.
+	const longOutage = 100 * time.Second
+	g, _ := startLaggingGroup(t, simcluster.Config{CheckpointWriteCount: 100, Options: replica.Options{RetainedLogBytes: 10 << 20}})
+	g.RunFor(longOutage)
+	g.nodes[2].Start()
+	if duration := g.measureCatchUp(); duration > longOutage/2 {
+		t.Errorf("catch-up took %v, expected at most %v", duration, longOutage/2)
+	}
+	if count := g.nodes[0].GetStatus().StateTransferSendCount; count != 1 {
+		t.Errorf("%d state transfers, expected 1", count)
+	}
+}

@@ -156,7 +156,7 @@ func (s *incomingStateTransfer) writeQueuedChunks(store rowstore.Store, pacer *c
 				return fmt.Errorf("write chunk %d: %w", s.writtenCount, err)
 			}
 		}
-		pacer.recordBytes(len(chunk))
+		pacer.recordTransferBytes(len(chunk))
 		s.queue[0], s.queue = nil, s.queue[1:]
 		s.writtenCount++
 	}
