@@ -14,13 +14,13 @@ const (
 	fullDelayFillPercent, noDelayFillPercent = 60, 90
 )
 
-// diskCongestion makes checkpoints yield to the logs while their disk is saturated. Commits wait for the logs, and
+// diskCongestion makes checkpoints and compactions yield to the logs while their disk is saturated. Commits wait for the logs, and
 // a checkpoint can be late for as long as the next buffer has capacity. See journal/one-machine.md.
 type diskCongestion struct {
-	// fillPercent is that of the active buffer during a checkpoint.
+	// fillPercent is that of the active buffer during a checkpoint, and 0 for compactions.
 	fillPercent atomic.Int64
 
-	// The checkpoint job owns the remaining fields. minWriteTime is 0 before the first chunk.
+	// The writing goroutine owns the remaining fields. minWriteTime is 0 before the first chunk.
 	minWriteTime time.Duration
 	// isYielding and wasYielding are true if the last result of getDelay, and the one before, were a pause.
 	isYielding, wasYielding bool

@@ -78,3 +78,17 @@ func TestOnlyTheLagOfPausesIsExcused(t *testing.T) {
 		}
 	}
 }
+
+func TestCompactionsYieldUnlessTheyAreUrgent(t *testing.T) {
+	store := openStore(t, getTestConfig(vfs.NewMem()))
+	defer func() { requireNoError(t, store.Close()) }()
+	pacer := store.newCompactionPacer()
+	if normalDelay, congestedDelay := pacer.getMinDelay(time.Millisecond), pacer.getMinDelay(time.Second); normalDelay != 0 || congestedDelay != maxCongestionDelay {
+		t.Errorf("the delay is %v after a normal write and %v after a slow one, expected 0 and %v", normalDelay, congestedDelay, maxCongestionDelay)
+	}
+	store.config.Options.RewriteInterval = time.Minute
+	store.rewriteStartTime.Store(new(time.Now().Add(-time.Minute)))
+	if delay := pacer.getMinDelay(time.Second); delay != 0 {
+		t.Errorf("the delay of an overdue rewrite is %v, expected 0", delay)
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -161,9 +162,8 @@ func classifyOpenError(err error) error {
 
 func (s *DiskStore) getDatabaseOptions(scheduler pebble.CompactionScheduler) *pebble.Options {
 	compactionSublevelCount := minCompactionSublevelCount + rand.IntN(maxCompactionSublevelCount-minCompactionSublevelCount+1)
-	pacer := writePacer{ctx: s.ctx, chunkBytes: chunkBytes, maxDelay: maxWriteDelay, getBacklogPercent: s.getCompactionBacklogPercent, credits: s.compactionCredits, byteCount: &s.compactionBytes}
 	options := &pebble.Options{
-		FS:                 &checkedFS{FS: tablefile.FS{FS: &pacedFS{FS: s.config.FS, pacer: pacer}}, abandonDatabase: s.abandonDatabase},
+		FS:                 &checkedFS{FS: tablefile.FS{FS: &pacedFS{FS: s.config.FS, pacer: s.newCompactionPacer()}}, abandonDatabase: s.abandonDatabase},
 		FormatMajorVersion: pebbleFormat,
 		DisableWAL:         true,
 		DisableTableStats:  true,
@@ -217,6 +217,22 @@ func (s *DiskStore) getDatabaseOptions(scheduler pebble.CompactionScheduler) *pe
 // getSublevelCount may be called on any goroutine.
 func (s *DiskStore) getSublevelCount() int {
 	return int(s.database.Metrics().Levels[0].Sublevels)
+}
+
+// newCompactionPacer returns the pacer of all compactions, which run one at a time.
+func (s *DiskStore) newCompactionPacer() writePacer {
+	var congestion diskCongestion
+	return writePacer{
+		ctx: s.ctx, chunkBytes: chunkBytes, maxDelay: maxWriteDelay, credits: s.compactionCredits, byteCount: &s.compactionBytes,
+		getBacklogPercent: s.getCompactionBacklogPercent,
+		getMinDelay: func(writeTime time.Duration) time.Duration {
+			delay := congestion.getDelay(writeTime)
+			if delay == 0 {
+				return 0
+			}
+			return delay * time.Duration(100-min(max(s.getCompactionBacklogPercent(), 0), 100)) / 100
+		},
+	}
 }
 
 func (s *DiskStore) getCompactionBacklogPercent() int {
