@@ -32,7 +32,7 @@ The simulator sends releases at any time, so it records them at the end of the r
 
 ## Stock that lasts
 
-A train of 1,040 seats lasts about 12 ms as the hottest of a crush. Loading enough coaches for one departure would make a claim search thousands of them, and a random
+A train of 1,040 seats lasts a few milliseconds as the hottest of a crush. Loading enough coaches for one departure would make a claim search thousands of them, and a random
 departure for each buyer would remove the contention. So a train has as many departures as its demand needs, and all its buyers ask for the current one.
 They share the train's hash tag, so the hottest train stays on one shard.
 

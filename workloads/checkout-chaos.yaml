@@ -1,12 +1,17 @@
-# Holds under the faults of chaos.yaml. A quarter of the payments come after the timeout.
+# Holds of unassigned and of assigned seats under the faults of chaos.yaml. A quarter of the payments come after the timeout.
 name: checkout-chaos
-dataset: {hot_seats_per_row: 100}
+dataset: {hot_seats_per_row: 100, seating: {fare_tiers: 3}}
 network: {round_trip: 2ms, jitter: 2ms}
 clients: {timeout: 2s, duplicate_fraction: 0.05, duplicate_delay: 8s}
 streams:
   - {name: normal, kind: checkout, duration: 120s, rate: 3000, hold_timeout: 6s, payment_delay: 8s}
   - {name: release, kind: checkout, start: 2s, duration: 5s, count: 250000, hot_fraction: 1.0, hot_zipf: 0.6}
   - {name: latecomers, kind: checkout, start: 5s, duration: 115s, rate: 2000, hot_fraction: 1.0, hot_zipf: 0.6}
+  - {name: seat_release, kind: checkout, assigned_seats: true, start: 2s, duration: 5s, count: 60000, hot_fraction: 1.0, hot_zipf: 0.6,
+     exact_fraction: 0.1}
+  - {name: seat_latecomers, kind: checkout, assigned_seats: true, start: 5s, duration: 115s, rate: 1500, hot_fraction: 0.7, hot_zipf: 0.6,
+     exact_fraction: 0.1, hold_timeout: 6s, payment_delay: 8s}
+  - {name: seat_buyers, kind: seat_purchase, duration: 120s, rate: 1000, hot_fraction: 0.5}
   - {name: refunds, kind: refund, start: 10s, duration: 110s, rate: 1000}
   - {name: browsers, kind: availability, duration: 120s, rate: 2000, hot_fraction: 0.8}
 faults:

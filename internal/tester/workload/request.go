@@ -129,7 +129,7 @@ func (b *Builder) BuildReadKeys(request *Request) []string {
 	b.keys = b.keys[:0]
 	for _, leg := range request.Legs {
 		if request.HasAssignedSeats() {
-			b.keys = b.rail.AppendCoachKeys(b.keys, int(b.layout.getTrain(leg.Row)), int(leg.Departure), b.layout.Seating.CoachCount)
+			b.addSeatKeys(&leg, request.Stream.Kind)
 		} else {
 			b.keys = append(b.keys, b.layout.formatStockKey(&b.rail, leg.Row))
 		}

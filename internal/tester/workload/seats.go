@@ -98,8 +98,10 @@ func (s *Stream) validateSeats(seating *Seating) error {
 		return errors.New("segments and exact_fraction need kind seat_purchase, or assigned_seats: true")
 	case !s.HasAssignedSeats:
 		return nil
-	case s.Kind != KindSeatPurchase && s.Kind != KindCheckout && s.Kind != KindStrictRead && s.Kind != KindWatch:
+	case !s.Kind.hasLegs() || s.Kind == KindPurchase || s.Kind == KindRestock:
 		return fmt.Errorf("assigned_seats does not apply to kind %s; a purchase of assigned seats has kind %s", s.Kind, KindSeatPurchase)
+	case s.Kind == KindAvailability && seating.FareTierCount == 0:
+		return errors.New("the availability of assigned seats is that of their fares, but dataset.seating.fare_tiers is 0")
 	case s.IsSameTrain || s.ShardCount != 0:
 		return errors.New("same_train and shards do not apply to assigned seats; segments gives the length of a leg")
 	}
@@ -247,5 +249,17 @@ func (b *Builder) buildSeatLeg(built *rail.SeatLeg, request *Request, legIndex i
 		if !request.Assignments.IsSet || tier == int(assignment.Tier) {
 			built.Fares = append(built.Fares, rail.Fare{Key: b.rail.FormatFareKey(train, departure, tier)})
 		}
+	}
+}
+
+// addSeatKeys adds the keys that a read of kind has for leg: its fares for KindAvailability, and otherwise its coaches.
+func (b *Builder) addSeatKeys(leg *Leg, kind StreamKind) {
+	train, seating := int(b.layout.getTrain(leg.Row)), &b.layout.Seating
+	if kind != KindAvailability {
+		b.keys = b.rail.AppendCoachKeys(b.keys, train, int(leg.Departure), seating.CoachCount)
+		return
+	}
+	for tier := range seating.FareTierCount {
+		b.keys = append(b.keys, b.rail.FormatFareKey(train, int(leg.Departure), tier))
 	}
 }

@@ -117,6 +117,7 @@ func TestInvalidSeatSettingsNameTheirField(t *testing.T) {
 		{"", "kind: seat_purchase, legs: {4: 1}"}:        "a key of legs is 4",
 		{"", "kind: seat_purchase, segments: {11: 1}"}:   "a key of segments is 11",
 		{"", "kind: seat_purchase, same_train: true"}:    "same_train and shards do not apply",
+		{"", "kind: availability, assigned_seats: true"}: "fare_tiers is 0",
 		{"", "kind: purchase, assigned_seats: true"}:     "has kind seat_purchase",
 		{"", "kind: checkout, exact_fraction: 0.5"}:      "assigned_seats: true",
 	} {
