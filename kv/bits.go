@@ -5,7 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
-	"math"
+	mathbits "math/bits"
 	"slices"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
@@ -104,19 +104,15 @@ func (b *Bits) ListUnits() iter.Seq[int] {
 // GetUnits returns the exact units, or nil.
 func (b *Bits) GetUnits() []int { return slices.Collect(b.ListUnits()) }
 
+// getSizeLog returns the binary logarithm of the bytes of a unit.
+func (b *Bits) getSizeLog() int { return mathbits.TrailingZeros(uint(b.UnitBits)>>3) & 3 }
+
 // CountUnits returns the number of whole units in value.
-func (b *Bits) CountUnits(value []byte) int { return len(value) / (b.UnitBits / 8) }
+func (b *Bits) CountUnits(value []byte) int { return len(value) >> b.getSizeLog() }
 
 // GetMaskedUnit returns the bits of Mask that are set in a unit of value.
-func (b *Bits) GetMaskedUnit(value []byte, unit int) (set uint64) {
-	for index, part := range b.getUnitBytes(value, unit) {
-		set |= uint64(part) << (8 * index)
-	}
-	return set & b.Mask
-}
-
-func (b *Bits) getUnitBytes(value []byte, unit int) []byte {
-	return value[unit*b.UnitBits/8:][:b.UnitBits/8]
+func (b *Bits) GetMaskedUnit(value []byte, unit int) uint64 {
+	return loadWord(value[unit<<b.getSizeLog():]) & b.Mask
 }
 
 // ToggleUnits inverts Mask in the exact units of value. That both applies and undoes an operation that succeeds.
@@ -134,7 +130,7 @@ func (b *Bits) SetUnits(value []byte, isSet bool) {
 // changeUnits clears clearMask in each exact unit of value, and then inverts toggleMask.
 func (b *Bits) changeUnits(value []byte, clearMask, toggleMask uint64) {
 	for unit := range b.ListUnits() {
-		unitBytes := b.getUnitBytes(value, unit)
+		unitBytes := value[unit<<b.getSizeLog():][:b.UnitBits>>3]
 		for index := range unitBytes {
 			unitBytes[index] = unitBytes[index]&^byte(clearMask>>(8*index)) ^ byte(toggleMask>>(8*index))
 		}
@@ -161,31 +157,39 @@ func (b *Bits) CheckUnits(kind OperationKind, value []byte) (reason FailureReaso
 
 // FindFreeUnits returns the first of the lowest Count consecutive units of one group of value that have no bit of Mask.
 func (b *Bits) FindFreeUnits(value []byte) (firstUnit int, found bool) {
-	unitCount, wordUnitCount := b.CountUnits(value), 64/b.UnitBits
-	// lowBits has the lowest bit of each unit of a word.
-	lowBits := math.MaxUint64 / (uint64(1)<<b.UnitBits - 1)
+	sizeLog := b.getSizeLog()
+	unitCount, wordUnitCount, lowBits := len(value)>>sizeLog, 8>>sizeLog, lowBitsBySizeLog[sizeLog]
+	masks, highBits := lowBits*b.Mask, lowBits<<(b.UnitBits-1)
 	for wordStart := 0; wordStart < unitCount; wordStart += wordUnitCount {
-		if rest := value[wordStart*b.UnitBits/8:]; len(rest) >= 8 {
-			// The subtraction borrows from the highest bit of a unit that is 0, so this skips a word without free units.
-			if set := binary.LittleEndian.Uint64(rest) & (lowBits * b.Mask); (set-lowBits)&^set&(lowBits<<(b.UnitBits-1)) == 0 {
-				firstUnit = wordStart + wordUnitCount
-				continue
-			}
+		set := loadWord(value[wordStart<<sizeLog:]) & masks
+		// The subtraction borrows from the highest bit of a unit that is 0, so this skips a word without free units.
+		if (set-lowBits)&^set&highBits == 0 {
+			firstUnit = wordStart + wordUnitCount
+			continue
 		}
-		for unit := wordStart; unit < min(wordStart+wordUnitCount, unitCount); unit++ {
-			if b.GetMaskedUnit(value, unit) != 0 {
+		for unit := wordStart; unit < min(wordStart+wordUnitCount, unitCount); unit, set = unit+1, set>>(b.UnitBits&63) {
+			if set&b.Mask != 0 {
 				firstUnit = unit + 1
-				continue
-			}
-			if b.GroupSize > 0 && unit%b.GroupSize == 0 && !mutation.IsActive("claim-crosses-a-group") {
-				firstUnit = unit
-			}
-			if unit+1-firstUnit == b.Count {
-				return firstUnit, true
+			} else if unit+1-firstUnit >= b.Count && (b.GroupSize == 0 || unit%b.GroupSize+1 >= b.Count || mutation.IsActive("claim-crosses-a-group")) {
+				return unit + 1 - b.Count, true
 			}
 		}
 	}
 	return 0, false
+}
+
+// lowBitsBySizeLog has the lowest bit of each unit of a word.
+var lowBitsBySizeLog = [...]uint64{0x0101010101010101, 0x0001000100010001, 0x0000000100000001, 1}
+
+// loadWord returns the first 8 bytes of value, or all of a shorter one, as a little-endian number.
+func loadWord(value []byte) (word uint64) {
+	if len(value) >= 8 {
+		return binary.LittleEndian.Uint64(value)
+	}
+	for index, part := range value {
+		word |= uint64(part) << (8 * index)
+	}
+	return word
 }
 
 // CheckBitRow returns the failure of a claim_bits or release_bits that does not depend on the bits of the row.

@@ -151,3 +151,16 @@ func FuzzValidOperationAppliesToAnyRow(f *testing.F) {
 		}
 	})
 }
+
+func BenchmarkValidateSeatPurchase(b *testing.B) {
+	coaches := make([]string, 13)
+	for index := range coaches {
+		coaches[index] = fmt.Sprint("c/{1234}/17/", index)
+	}
+	operations := []kv.Operation{kv.ClaimBits(coaches, 16, 0x1e, 2, 0), kv.Add("w/12345678", -100), kv.Put("order/{1}", nil), kv.Add("r/1234", 2)}
+	for b.Loop() {
+		if err := kv.ValidateOperations(operations); err != nil {
+			b.Fatal(err)
+		}
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
 )
@@ -123,18 +124,28 @@ func validateSelections(operations []Operation) error {
 	return nil
 }
 
+// validateCandidates is fast for the usual keys, which have the same text up to the end of their tag, and end with ascending numbers.
 func validateCandidates(keys []string) error {
-	firstTag, _ := GetHashTag(keys[0])
+	firstTag, hasFirstTag := GetHashTag(keys[0])
+	tagPrefix, isAscending := keys[0][:strings.IndexByte(keys[0], '{')+1], true
+	if hasFirstTag {
+		tagPrefix = keys[0][:len(tagPrefix)+len(firstTag)+1]
+	}
 	for index, key := range keys {
 		if err := ValidateKey(key); err != nil {
 			return fmt.Errorf("keys[%d]: %w", index, err)
 		}
-		switch tag, hasTag := GetHashTag(key); {
+		tag, hasTag := firstTag, hasFirstTag
+		if !strings.HasPrefix(key, tagPrefix) {
+			tag, hasTag = GetHashTag(key)
+		}
+		isAscending = isAscending && (index == 0 || len(key) > len(keys[index-1]) || len(key) == len(keys[index-1]) && key > keys[index-1])
+		switch {
 		case !hasTag && len(keys) > 1:
 			return fmt.Errorf("%w: keys[%d] %q has no hash tag; several keys must have the same {tag}", ErrInvalid, index, key)
 		case tag != firstTag:
 			return fmt.Errorf("%w: keys[%d] %q has the hash tag %q, expected %q as in keys[0]", ErrInvalid, index, key, tag, firstTag)
-		case slices.Contains(keys[:index], key):
+		case !isAscending && slices.Contains(keys[:index], key):
 			return fmt.Errorf("%w: key %q is listed twice", ErrInvalid, key)
 		}
 	}
