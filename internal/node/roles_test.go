@@ -23,6 +23,7 @@ var methodRoles = map[wire.Method]requiredRoles{
 	wire.MethodRelease:         {wire.RoleRead, wire.RoleRead},
 	wire.MethodBounds:          {wire.RoleRead, wire.RoleRead},
 	wire.MethodScan:            {wire.RoleRead, wire.RoleRead},
+	wire.MethodWatch:           {wire.RoleRead, wire.RoleRead},
 	wire.MethodGetOutcome:      {wire.RoleRead, wire.RoleRead},
 	wire.MethodCommit:          {wire.RoleWrite, wire.RoleWrite},
 	wire.MethodResolve:         {wire.RoleWrite, wire.RoleWrite},

@@ -14,6 +14,7 @@
 //	cut       cuts, snapshots and restore points
 //	scan      scans of rows and holds
 //	deletion  deletion by prefix
+//	watch     watches of prefixes
 //
 // A purchase uses only the first two.
 package session
@@ -31,6 +32,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/session/feed"
 	"github.com/puckett-rail/puckett/internal/core/session/scan"
 	"github.com/puckett-rail/puckett/internal/core/session/transact"
+	"github.com/puckett-rail/puckett/internal/core/session/watch"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -44,6 +46,7 @@ type Session struct {
 	*cut.Opener
 	*feed.Client
 	*deletion.Deleter
+	*watch.Poller
 
 	router       *exchange.Router
 	barrierReads *barrier.ReadScheduler
@@ -59,6 +62,7 @@ func NewWithRouter(router *exchange.Router) *Session {
 	s.Committer, s.Runner = commit.NewCommitter(router), transact.NewRunner(router, s.barrierReads)
 	s.Scanner, s.Opener = scan.NewScanner(router, s.snapshots), cut.NewOpener(s.snapshots)
 	s.Client, s.Deleter = feed.NewClient(router), deletion.NewDeleter(router, s.Scanner, s.Runner)
+	s.Poller = watch.NewPoller(router)
 	return s
 }
 
@@ -68,9 +72,10 @@ func (s *Session) Advance() (next time.Duration) {
 	now := s.router.GetTime()
 	s.router.AdvanceExchanges(now)
 	s.barrierReads.StartDueReads(now)
+	s.AdvanceWatches(now)
 	s.router.AdvanceRoutes(now)
 	s.SendSharedRequests()
-	return min(s.router.GetDueTime(), s.barrierReads.GetDueTime())
+	return min(s.router.GetDueTime(), s.barrierReads.GetDueTime(), s.GetWatchDueTime())
 }
 
 // Close ends every unfinished call as refused or unknown. Later calls are refused.
@@ -78,6 +83,7 @@ func (s *Session) Close() {
 	s.router.Close()
 	s.SendSharedRequests()
 	s.barrierReads.StartDueReads(Never)
+	s.AdvanceWatches(Never)
 }
 
 // Read is transact.Runner.Read, unless options are from AtSnapshot.
@@ -107,9 +113,10 @@ func (s *Session) HandleMessage(from wire.Address, payload []byte) {
 // HandleDisconnect is exchange.Router.HandleDisconnect.
 func (s *Session) HandleDisconnect(peer wire.Address) { s.router.HandleDisconnect(peer) }
 
-// HandleDenial is exchange.Router.HandleDenial.
+// HandleDenial is exchange.Router.HandleDenial, and ends the watches of shard.
 func (s *Session) HandleDenial(shard keyspace.ShardID, reason string) {
 	s.router.HandleDenial(shard, reason)
+	s.FailWatches(shard, exchange.GetError(&wire.Response{Code: wire.CodeDenied, Message: reason}))
 }
 
 // GetOverload is exchange.Router.GetOverload.

@@ -143,7 +143,7 @@ func newValidRequest(method wire.Method) wire.Request {
 	operations := []kv.Operation{kv.Add(stockKey, -1), kv.AddOrCreate("k", 1, 0, 1), kv.Put(walletKey, nil), kv.CheckVersion(walletKey, kv.Version{})}
 	return wire.Request{Timeout: time.Second, Body: wiretest.NewBody(method, wiretest.Fields{
 		"TransactionID": getKey("id", 1), "Operations": operations, "Keys": []string{stockKey}, "Limit": 2,
-		"Reads": []lock.ReadStamp{{Key: stockKey}}, "CutTimestamp": 1 << 20, "Name": "f",
+		"Reads": []lock.ReadStamp{{Key: stockKey}}, "CutTimestamp": 1 << 20, "Name": "f", "Prefix": "{" + stockKey + "}",
 	})}
 }
 

@@ -43,6 +43,8 @@ func (e *Engine) validateRequest(request *wire.Request) error {
 		return env.ValidateReads(body.Reads, e.validateOwnKey)
 	case *wire.ScanRequest:
 		return validatePage(body)
+	case *wire.WatchRequest:
+		return cmp.Or(wire.ValidateWatchPrefix(body.Prefix), e.env.ValidateOwnership(body.Prefix))
 	case *wire.CutScanRequest:
 		return validatePage(&body.Page)
 	}

@@ -78,6 +78,10 @@ type Response struct {
 	NextKey    string
 	MinIDTime  uint64
 
+	// These belong to layoutWatch, with StoredRows. HasAllRows is false if those are only the changed rows.
+	WatchPosition WatchPosition
+	HasAllRows    bool
+
 	// These belong to layoutBarrier. The leader defers a decision above Threshold for up to DeferralTimeout.
 	Threshold       uint64
 	DeferralTimeout time.Duration
@@ -109,6 +113,7 @@ const (
 	layoutRows
 	layoutBounds
 	layoutPage
+	layoutWatch
 	layoutBarrier
 	layoutFeed
 	layoutStatus
@@ -170,6 +175,8 @@ func (p *Response) codeFields(c *coder) {
 		p.codeBounds(c)
 	case layoutPage:
 		p.codePage(c)
+	case layoutWatch:
+		p.codeWatchedRows(c)
 	case layoutBarrier:
 		c.codeUint(&p.Threshold)
 		c.codeTimeout(&p.DeferralTimeout)
@@ -241,11 +248,15 @@ func (p *Response) codeBounds(c *coder) {
 	}
 }
 
-func (p *Response) codePage(c *coder) {
+func (p *Response) codeStoredRows(c *coder) {
 	for index := range codeLength(c, &p.StoredRows, kv.MaxScanRowCount) {
 		c.codeString(&p.StoredRows[index].Key)
 		c.codeBytes(&p.StoredRows[index].Value)
 	}
+}
+
+func (p *Response) codePage(c *coder) {
+	p.codeStoredRows(c)
 	c.codeString(&p.NextKey)
 	c.codeUint(&p.MinIDTime)
 }

@@ -59,7 +59,7 @@ func (c *Call) reserveBytes(class Class, byteCount int64) (isReserved bool) {
 func (c *Call) reserveOverhead() (isReserved bool) {
 	reserveIn := func(class Class) bool {
 		byteCount := classDescriptors[class].overheadBytes
-		if class != ClassStream {
+		if !class.isLimitedByCount() {
 			byteCount += max(countHeaderBytes(c.request)-SmallMessageBytes, 0)
 		}
 		return c.reserveBytes(class, byteCount)
@@ -148,7 +148,7 @@ func (c *Call) beginSending(isLarge bool) {
 	switch kind := c.getKind(); {
 	case c.writeTimer != nil:
 		c.writeTimer.Reset(httpserver.WriteTimeout)
-	case kind == kindStream || kind == kindUnary && isLarge:
+	case kind == kindStream || kind == kindServerStream || kind == kindUnary && isLarge:
 		c.writeTimer = time.AfterFunc(httpserver.WriteTimeout, func() { c.sending.evictIfStalled(time.Now()) })
 	}
 }

@@ -22,6 +22,9 @@ const (
 	ClassBoundsBatch
 	// ClassStream has only the overhead of the bidirectional streams, so that their number leaves capacity for their requests.
 	ClassStream
+	// ClassWatch is that for the calls of Watch, and classWatchUpdate has the updates that they are sending.
+	ClassWatch
+	classWatchUpdate
 	// classLargeMessage has the requests and responses of LargeMessageBytes or more, of all other classes.
 	classLargeMessage
 	classCount
@@ -39,6 +42,8 @@ const (
 	// kindUnary calls Call.ReceiveRequest, and kindStream Call.OpenStream. Both return the refusal if the class is full.
 	kindUnary
 	kindStream
+	// kindServerStream calls Call.OpenServerStream, which does the same, and then reads a small request directly.
+	kindServerStream
 )
 
 // classDescriptor has the parameters of the policy for one class.
@@ -47,8 +52,11 @@ type classDescriptor struct {
 	// overheadBytes is reserved for each request, besides its headers and messages.
 	overheadBytes int64
 	// The class may hold 1/shareDivisor of the free memory. So alone it gets memoryLimitBytes/(shareDivisor+1).
+	// It is 0 for a class of streams, whose number is limited instead.
 	shareDivisor int64
 }
+
+func (c Class) isLimitedByCount() bool { return classDescriptors[c].shareDivisor == 0 }
 
 // These divisors give a class up to 16, 64 and 128 MiB.
 const smallShareDivisor, defaultShareDivisor, largeShareDivisor = 31, 7, 3
@@ -63,5 +71,7 @@ var classDescriptors = [classCount]classDescriptor{
 	ClassCommitBatch:  {kindUnary, CallOverheadBytes, defaultShareDivisor},
 	ClassBoundsBatch:  {kindUnary, CallOverheadBytes, defaultShareDivisor},
 	ClassStream:       {kind: kindStream, overheadBytes: streamOverheadBytes},
+	ClassWatch:        {kind: kindServerStream, overheadBytes: streamOverheadBytes},
+	classWatchUpdate:  {shareDivisor: defaultShareDivisor},
 	classLargeMessage: {shareDivisor: largeShareDivisor},
 }

@@ -21,7 +21,7 @@ const (
 // ledger records the memory that each call has reserved.
 type ledger struct {
 	limitBytes int64
-	// maxStreamCount replaces the share of ClassStream, whose memory follows the connection limit and is not in usedBytes.
+	// maxStreamCount replaces the share of each class of streams, whose memory follows the connection limit and is not in usedBytes.
 	maxStreamCount int
 
 	mutex     sync.Mutex
@@ -55,7 +55,7 @@ func (l *ledger) getUsage(class Class) (usedBytes, availableBytes int64) {
 // computeAvailableBytes requires l.mutex.
 func (l *ledger) computeAvailableBytes(class Class) int64 {
 	classBytes, divisor := l.accounts[class].usedBytes, classDescriptors[class].shareDivisor
-	if class == ClassStream {
+	if class.isLimitedByCount() {
 		return int64(l.maxStreamCount)*streamOverheadBytes - classBytes
 	}
 	return (l.limitBytes - l.usedBytes - divisor*classBytes) / (divisor + 1)
@@ -73,7 +73,7 @@ func (l *ledger) addIfAvailable(call *Call, class Class, byteCount int64) (isAdd
 // addBytes requires l.mutex.
 func (l *ledger) addBytes(call *Call, class Class, byteCount int64) {
 	a := &l.accounts[class]
-	if a.usedBytes += byteCount; class != ClassStream {
+	if a.usedBytes += byteCount; !class.isLimitedByCount() {
 		l.usedBytes += byteCount
 	}
 	if a.reservations == nil {

@@ -49,6 +49,29 @@ func (c *Call) OpenStream(itemClass Class) error {
 	return nil
 }
 
+// OpenServerStream begins a call of ClassWatch, unless the server has its limit of those.
+func (c *Call) OpenServerStream() error {
+	if c.isRefused {
+		return fmt.Errorf("%w: the server has its limit of %d open watches; use another server", session.ErrOverloaded, c.controller.memory.maxStreamCount)
+	}
+	return nil
+}
+
+// SendUpdate calls send, which writes a message of byteCount bytes of a watch, unless that has no memory now.
+func (c *Call) SendUpdate(byteCount int, send func() error) (isSent bool, _ error) {
+	if isLarge := byteCount > CallOverheadBytes; isLarge {
+		// The encoded message may be shared, but the response has a copy.
+		reservedBytes := 2 * int64(byteCount)
+		if !c.reserveBytes(classWatchUpdate, reservedBytes) {
+			return false, nil
+		}
+		c.isHeavy.Store(true)
+		defer c.isHeavy.Store(false)
+		defer c.controller.memory.releaseBytes(c, classWatchUpdate, reservedBytes)
+	}
+	return true, send()
+}
+
 // InterruptReceive makes the current and all later calls of ReceiveMessage fail instead of waiting. It may follow the end of the call.
 func (c *Call) InterruptReceive() { c.receiving.expireReadDeadline() }
 

@@ -1,0 +1,195 @@
+// Package watch follows the rows of prefixes. It polls one replica of each shard for the rows that have changed
+// since the last answer, and changes the replica when that one is silent, not ready or behind. See journal/watch.md.
+package watch
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/session/exchange"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+const (
+	// PollInterval is the time over which changes are coalesced.
+	PollInterval = 100 * time.Millisecond
+	// HeartbeatInterval is the time without a change after which a State is published again.
+	HeartbeatInterval = time.Second
+)
+
+// State is the rows of a prefix as its shard had applied them at Position. It never changes, and neither do its slices.
+type State struct {
+	Position wire.WatchPosition
+	// Entries has all rows, and Changes those that differ from the previous State, deleted ones included. Both are in key order.
+	Entries, Changes []kv.Entry
+	// Staleness is the age of the last poll that a ready replica has answered.
+	Staleness time.Duration
+}
+
+// Callback receives each State of a watch. An error ends the watch.
+type Callback func(*State, error)
+
+// Poller runs the watches of one session.
+type Poller struct {
+	router *exchange.Router
+	shards []shardWatches
+	// dueTime is the earliest dueTime of the shards that have watches.
+	dueTime time.Duration
+}
+
+// shardWatches are polled together, so that they share packets.
+type shardWatches struct {
+	replicaChoice
+	watches []*Watch
+	dueTime time.Duration
+}
+
+// Watch follows one prefix.
+type Watch struct {
+	poller   *Poller
+	shard    keyspace.ShardID
+	callback Callback
+	// request has the position of entries.
+	request wire.WatchRequest
+	entries []kv.Entry
+	// pollTime is the start of the last poll, and confirmationTime that of the last successful one.
+	pollTime, confirmationTime, publicationTime time.Duration
+	// lastRefusal is that of the last poll that has failed.
+	lastRefusal                    kv.RefusalReason
+	hasState, isPolling, isStopped bool
+}
+
+// NewPoller returns a Poller that sends its requests through router.
+func NewPoller(router *exchange.Router) *Poller {
+	return &Poller{router: router, shards: make([]shardWatches, router.GetShardCount()), dueTime: exchange.Never}
+}
+
+// StartWatch passes callback a State whenever the rows with prefix have changed, and at least every HeartbeatInterval.
+// An unavailable shard delays the first State, and raises the Staleness of later ones. prefix must pass wire.ValidateWatchPrefix.
+func (p *Poller) StartWatch(prefix string, callback Callback) *Watch {
+	w := &Watch{poller: p, shard: p.router.GetKeyspace().GetShard(prefix), callback: callback, request: wire.WatchRequest{Prefix: prefix}}
+	shard := &p.shards[w.shard]
+	if len(shard.watches) == 0 {
+		shard.dueTime = p.computeNextPollTime(w.shard)
+	}
+	shard.watches, p.dueTime = append(shard.watches, w), min(p.dueTime, shard.dueTime)
+	w.startPoll()
+	return w
+}
+
+// computeNextPollTime spreads the shards over the interval, so that the readers of a server are not all woken at once.
+func (p *Poller) computeNextPollTime(shard keyspace.ShardID) time.Duration {
+	now, phase := p.router.GetTime(), PollInterval*time.Duration(shard)/time.Duration(len(p.shards))
+	return (now + PollInterval - phase).Truncate(PollInterval) + phase
+}
+
+// GetWatchDueTime returns the time at which AdvanceWatches must run again, or exchange.Never.
+func (p *Poller) GetWatchDueTime() time.Duration { return p.dueTime }
+
+// AdvanceWatches starts the polls and publishes the heartbeats that are due.
+func (p *Poller) AdvanceWatches(now time.Duration) {
+	if now < p.dueTime {
+		return
+	}
+	p.dueTime = exchange.Never
+	for index := range p.shards {
+		shard := &p.shards[index]
+		if len(shard.watches) > 0 && now >= shard.dueTime {
+			shard.dueTime = p.computeNextPollTime(keyspace.ShardID(index))
+			for _, w := range shard.watches {
+				w.advanceWatch(now)
+			}
+			shard.watches = slices.DeleteFunc(shard.watches, func(w *Watch) bool { return w.isStopped })
+		}
+		if len(shard.watches) > 0 {
+			p.dueTime = min(p.dueTime, shard.dueTime)
+		}
+	}
+}
+
+// FailWatches ends the watches of shard with err.
+func (p *Poller) FailWatches(shard keyspace.ShardID, err error) {
+	for _, w := range p.shards[shard].watches {
+		w.failWatch(err)
+	}
+}
+
+// Stop ends the watch without a further call of its callback.
+func (w *Watch) Stop() { w.isStopped, w.entries = true, nil }
+
+// GetRefusal returns why the watch has no State yet.
+func (w *Watch) GetRefusal() error {
+	reason := kv.RefusalUnavailable
+	if w.lastRefusal == kv.RefusalOverloaded {
+		reason = w.lastRefusal
+	}
+	return fmt.Errorf("no replica of shard %d serves the watch: %w", w.shard, &exchange.RefusedError{Reason: reason})
+}
+
+func (w *Watch) failWatch(err error) {
+	if !w.isStopped {
+		w.Stop()
+		w.callback(nil, err)
+	}
+}
+
+func (w *Watch) advanceWatch(now time.Duration) {
+	if w.poller.router.IsClosed() {
+		w.failWatch(&exchange.RefusedError{Reason: kv.RefusalUnavailable})
+	}
+	if w.hasState && !w.isStopped && now-w.publicationTime > HeartbeatInterval-PollInterval {
+		w.publishState(nil)
+	}
+	if !w.isStopped && !w.isPolling {
+		w.startPoll()
+	}
+}
+
+func (w *Watch) startPoll() {
+	router, shard := w.poller.router, &w.poller.shards[w.shard]
+	w.isPolling, w.pollTime = true, router.GetTime()
+	replica := shard.selectReplica(w.pollTime, router.GetLeader(w.shard))
+	scope := router.NewScope(exchange.Options{Timeout: shard.getTimeout()})
+	// A watch has one small request at a time, so it is exempt from the memory limit.
+	router.StartExchange(exchange.Spec{Scope: scope, Shard: w.shard, Handler: w, IsDirect: true, IsContinuation: true, GroupIndex: int32(replica)}, &wire.Request{Body: &w.request})
+}
+
+// HandleResponse implements exchange.Handler.
+func (w *Watch) HandleResponse(replica int, response *wire.Response, _ bool) {
+	router, shard := w.poller.router, &w.poller.shards[w.shard]
+	now := router.GetTime()
+	switch w.isPolling = false; {
+	case w.isStopped:
+	case response.Code == wire.CodeRefused:
+		w.lastRefusal = response.Outcome.Refusal
+		shard.recordFailure(now, replica, now-w.pollTime >= minPollTimeout)
+	case response.Code != wire.CodeOK:
+		w.failWatch(exchange.GetError(response))
+	default:
+		shard.recordLatency(now - w.pollTime)
+		w.applyResponse(response)
+	}
+}
+
+func (w *Watch) applyResponse(response *wire.Response) {
+	received, err := decodeRows(response.StoredRows, w.poller.router.GetClusterID())
+	if err != nil {
+		w.failWatch(err)
+		return
+	}
+	var changes []kv.Entry
+	w.entries, changes = mergeRows(w.entries, received, response.HasAllRows)
+	w.request.Position, w.confirmationTime = response.WatchPosition, w.pollTime
+	if len(changes) > 0 || !w.hasState {
+		w.hasState = true
+		w.publishState(changes)
+	}
+}
+
+func (w *Watch) publishState(changes []kv.Entry) {
+	w.publicationTime = w.poller.router.GetTime()
+	w.callback(&State{Position: w.request.Position, Entries: w.entries, Changes: changes, Staleness: w.publicationTime - w.confirmationTime}, nil)
+}
