@@ -42,6 +42,8 @@ type ScrubStatus struct {
 	PassAge       time.Duration `json:"pass_age"`
 	PassCount     uint64        `json:"pass_count"`
 	ComparedBytes uint64        `json:"compared_bytes"`
+	// MismatchCount counts the rounds in which any two digests differed.
+	MismatchCount uint64 `json:"mismatch_count"`
 	// Mismatch describes a difference that no replica repairs, or is empty.
 	Mismatch string `json:"mismatch,omitempty"`
 }
@@ -119,15 +121,14 @@ func (s *scrubber) acceptRequest(requested scrubRange, applied position) {
 	s.handleApplied(applied)
 }
 
-// handleApplied follows each entry. A replica that is already past the requested index leaves the round to its timeout.
+// handleApplied follows each entry. A replica that is already past the requested index reports its own, so no peer compares that digest.
 func (s *scrubber) handleApplied(applied position) {
 	if s.requested == nil || applied.index < s.requested.index && !mutation.IsActive("scrub-hashes-before-its-index") {
 		return
 	}
-	if applied.index <= s.requested.index || mutation.IsActive("scrub-hashes-after-its-index") {
-		s.scan = newRangeScan(s.store.OpenView(), rangeDigest{scrubRange: *s.requested, term: applied.term, copySource: s.copySource})
-	}
-	s.requested = nil
+	digest := rangeDigest{scrubRange: *s.requested, term: applied.term, copySource: s.copySource}
+	digest.index = max(digest.index, applied.index)
+	s.requested, s.scan = nil, newRangeScan(s.store.OpenView(), digest)
 }
 
 func (s *scrubber) handleDigest(from int, reader *codec.Reader) {
@@ -174,6 +175,7 @@ func (s *scrubber) completeRange(own *rangeDigest) {
 
 // handleMismatch leaves nextKey unchanged, so the range is compared again until it is repaired. Its text has no key, which is user data.
 func (s *scrubber) handleMismatch(digests [keyspace.ReplicaCount]*rangeDigest) error {
+	s.status.MismatchCount++
 	minority, reason := findMinority(digests)
 	if minority == s.self {
 		return fmt.Errorf("%w at log index %d", ErrRowsDiverged, digests[s.self].index)

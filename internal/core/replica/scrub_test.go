@@ -142,16 +142,23 @@ func TestScrubCountsACopyAfterAPass(t *testing.T) {
 	g.expectDiscardedStores(0, 1, 0)
 }
 
-// A follower that gets a request after its index has other rows than the request means.
-func TestScrubIgnoresALateRequest(t *testing.T) {
+// A replica that misses one digest of a round keeps the other, which describes another range than that of the next round.
+func TestScrubCompletesAPassWhileDigestsAreLost(t *testing.T) {
 	g := startScrubbedGroup(t, simcluster.Config{})
-	g.keyCount = -1_000_000
-	g.startLoad(5 * time.Millisecond)
-	g.DelayMessages(200*time.Millisecond, simcluster.MatchName("scrub-request"))
-	g.RunFor(10 * time.Second)
-	if status := g.nodes[0].GetStatus().Scrub; status.ComparedBytes > 0 {
-		t.Errorf("the status is %+v, expected no comparison", status)
+	for step := range 100 {
+		loss := g.DropMessages(simcluster.MatchName("scrub-digest"), simcluster.MatchFrom(g.nodes[step%2*2].Address), simcluster.MatchTo(1))
+		g.RunFor(250 * time.Millisecond)
+		loss.Remove()
 	}
+	g.waitForScrubPass()
+}
+
+func TestScrubFindsAValueOfTheRightLength(t *testing.T) {
+	g := startScrubbedGroup(t, simcluster.Config{})
+	for index, value := range []string{"right", "wrong", "right"} {
+		g.nodes[index].CorruptRow(corruptKey, []byte(value))
+	}
+	g.waitUntil("node 0.1 discards its store", time.Minute, func() bool { return g.nodes[1].DiscardedStoreCount > 0 })
 }
 
 // Each leader continues the pass of the previous one, none of which lasts for a whole pass.

@@ -24,7 +24,6 @@ var catalogMutations = []definition{
 	{name: "replace-without-retirement", promise: 1, detectors: []*detector{controllerDetector, simulatorDetector}},
 	{name: "agent-deletes-before-rejoin", promise: 1, detectors: []*detector{agentDetector}},
 	{name: "scrub-hashes-before-its-index", promise: 1, detectors: []*detector{scrubDetector}},
-	{name: "scrub-hashes-after-its-index", promise: 1, detectors: []*detector{scrubDetector}},
 	{name: "scrub-compares-any-digests", promise: 1, detectors: []*detector{scrubDetector}},
 	{name: "scrub-ignores-values", promise: 1, detectors: []*detector{scrubDetector}},
 	{name: "scrub-repairs-without-a-majority", promise: 1, detectors: []*detector{scrubDetector}},

@@ -14,7 +14,7 @@ func DrawOne[T any](random *rand.Rand, choices ...T) T { return choices[random.I
 // tiny, so that a short run truncates logs, fills stores and sends state transfers of many chunks.
 func DrawConfig(seed uint64) Config {
 	random := rand.New(rand.NewPCG(seed, 1))
-	return Config{
+	config := Config{
 		Seed:                 seed,
 		NetworkLatency:       DrawOne(random, 100*time.Microsecond, time.Millisecond, 5*time.Millisecond),
 		SyncLatency:          DrawOne(random, 200*time.Microsecond, 2*time.Millisecond, 10*time.Millisecond),
@@ -39,4 +39,9 @@ func DrawConfig(seed uint64) Config {
 		// Most runs lack that evidence, because an unnoticed rollback is the harder case.
 		KeepsWriteRecords: random.IntN(4) == 0,
 	}
+	// The replicas compare their rows several times in such a run, and any difference fails it.
+	if random.IntN(4) == 0 {
+		config.Options.ScrubInterval, config.Options.ScrubBytesPerSecond = 500*time.Millisecond, DrawOne(random, 0, 8000)
+	}
+	return config
 }

@@ -14,8 +14,8 @@ func (n *Node) CorruptRow(key string, value []byte) {
 
 // checkScrub fails if replicas that have only applied their log report different rows.
 func (n *Node) checkScrub() error {
-	if mismatch := n.Replica.GetScrubStatus().Mismatch; mismatch != "" && !n.cluster.hasCorruptRows {
-		return errors.New("no row was corrupted, but " + mismatch)
+	if n.Replica.GetScrubStatus().MismatchCount > 0 && !n.cluster.hasCorruptRows {
+		return errors.New("the digests of its shard differ, although no row was corrupted")
 	}
 	return nil
 }
