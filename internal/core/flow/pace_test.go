@@ -97,8 +97,8 @@ func TestBusyHostHasLongerEpochsWithOneWrite(t *testing.T) {
 		wakeDelay, expectedEpoch time.Duration
 		expectedWriteCount       int
 	}{
-		{wakeDelayPerWrite * 3 / 2, idleEpoch + extensionFactor*(wakeDelayPerWrite*3/2-idleWakeDelay), 2},
-		{time.Millisecond, idleEpoch + extensionFactor*(time.Millisecond-idleWakeDelay), 1},
+		{idleWakeDelay * 9 / 4, idleEpoch * 3 / 2, 2},
+		{4 * idleWakeDelay, 2 * idleEpoch, 1},
 		{time.Hour, idleEpoch + maxEpochExtension, 1},
 		{0, idleEpoch, maxWakesPerEpoch},
 	} {
