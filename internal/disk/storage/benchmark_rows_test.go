@@ -30,9 +30,12 @@ var purchaseShapes = []purchaseShape{
 	{"uuidv7_json", appendUUIDv7, appendJSONOrder},
 }
 
+// firstIDTime, in Unix milliseconds, is that of the first purchase, in 2025.
+const firstIDTime = 1_750_000_000_000
+
 // drawTimeOrderedID has 8 purchases in a millisecond, which arrive up to 30 ms late.
 func drawTimeOrderedID(random *rand.Rand, number int) (id [16]byte) {
-	binary.BigEndian.PutUint64(id[:], uint64(1.8e12+number/8-random.IntN(30))<<16|random.Uint64()>>48)
+	binary.BigEndian.PutUint64(id[:], uint64(firstIDTime+number/8-random.IntN(30))<<16|random.Uint64()>>48)
 	binary.BigEndian.PutUint64(id[8:], random.Uint64())
 	return id
 }
