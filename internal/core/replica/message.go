@@ -39,6 +39,7 @@ const (
 	kindAbandonment
 	kindLatencyProbe
 	kindLatencyEcho
+	kindShipmentChunk
 	// kindScrubRequest has a scrubRange, and kindScrubDigest a rangeDigest.
 	kindScrubRequest
 	kindScrubDigest

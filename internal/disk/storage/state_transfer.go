@@ -175,6 +175,7 @@ func (w *diskStateTransferWriter) removeStagedFiles() error {
 type stateTransferInstall struct {
 	job        *job
 	checkpoint rowstore.Checkpoint
+	isShipment bool
 	// callbacks run once the store has the state transfer.
 	callbacks []func()
 }
@@ -219,7 +220,9 @@ func (s *DiskStore) pollInstall() {
 	evictionCount := s.cache.evictionCount
 	s.cache, s.filters = newRowCache(s.memory.cacheBytes), newKeyFilters(s.memory)
 	s.cache.evictionCount, s.install = evictionCount, nil
-	s.beginWarmup()
+	if s.needsWarmup = install.isShipment; !s.needsWarmup {
+		s.beginWarmup()
+	}
 	for _, callback := range install.callbacks {
 		callback()
 	}
