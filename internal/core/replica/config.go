@@ -163,8 +163,6 @@ type Options struct {
 	// CachedLogBytes bounds the synced entries that stay in memory for a replica that lacks them.
 	// Older ones are read from the disk. It defaults to 4 MiB.
 	CachedLogBytes int `yaml:"cached_log_bytes"`
-	// ShipsTables makes one follower install the checkpoints of its leader instead of applying entries. See journal/table-shipping.md.
-	ShipsTables bool `yaml:"ships_tables"`
 	// MessageBytes is the target size of a catch-up append or state transfer chunk. It defaults to 256 KiB,
 	// and must not exceed MaxMessageDataBytes.
 	MessageBytes int `yaml:"message_bytes"`

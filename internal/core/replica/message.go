@@ -39,7 +39,6 @@ const (
 	kindAbandonment
 	kindLatencyProbe
 	kindLatencyEcho
-	kindShipmentChunk
 	// kindScrubRequest has a scrubRange, and kindScrubDigest a rangeDigest.
 	kindScrubRequest
 	kindScrubDigest

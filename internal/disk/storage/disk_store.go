@@ -35,8 +35,6 @@ type DiskStore struct {
 	isInsertingSmallRows bool
 	// warmup is nil unless one is in progress.
 	warmup *warmup
-	// needsWarmup is true from a shipment until the next write.
-	needsWarmup bool
 	// refresh is nil unless one is in progress.
 	refresh *filterRefresh
 	// outcomeGets is separate, so that a transaction whose rows are cached does not queue behind cold rows.
@@ -70,8 +68,6 @@ type DiskStore struct {
 	tableWriterCount      atomic.Uint64
 	// checkpointBytes and compactionBytes are those of Statistics.
 	checkpointBytes, compactionBytes atomic.Uint64
-	isShipping                       atomic.Bool
-	shipment                         atomic.Pointer[rowstore.Shipment]
 	// readWorkerCount sums the workers of all read queues.
 	readWorkerCount atomic.Int32
 	// checkpointDuePercent is the part of the checkpoint in progress that must have been written by now, given the

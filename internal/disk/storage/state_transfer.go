@@ -175,7 +175,6 @@ func (w *diskStateTransferWriter) removeStagedFiles() error {
 type stateTransferInstall struct {
 	job        *job
 	checkpoint rowstore.Checkpoint
-	isShipment bool
 	// callbacks run once the store has the state transfer.
 	callbacks []func()
 }
@@ -220,9 +219,7 @@ func (s *DiskStore) pollInstall() {
 	evictionCount := s.cache.evictionCount
 	s.cache, s.filters = newRowCache(s.memory.cacheBytes), newKeyFilters(s.memory)
 	s.cache.evictionCount, s.install = evictionCount, nil
-	if s.needsWarmup = install.isShipment; !s.needsWarmup {
-		s.beginWarmup()
-	}
+	s.beginWarmup()
 	for _, callback := range install.callbacks {
 		callback()
 	}

@@ -33,10 +33,6 @@ func (s *DiskStore) Delete(key string) { s.queueWrite(key, nil, true) }
 // cache misses of several writes overlap. Every read of the store drains the queue first.
 func (s *DiskStore) queueWrite(key string, value []byte, isDeleted bool) {
 	checkKey(key)
-	if s.needsWarmup {
-		s.needsWarmup = false
-		s.beginWarmup()
-	}
 	hash := xxhash.Sum64String(key)
 	s.active.prefetchSlot(hash)
 	// A small row is usually cached already, and a large one is usually new. See writeRow.
