@@ -10,6 +10,8 @@ import (
 const (
 	// leaderMargin is the least gain in latency for which a leader moves, and followerMargin that for which the followers swap.
 	leaderMargin, followerMargin = 4 * time.Millisecond, 2 * time.Millisecond
+	// lateVoteMarginPermille is the least excess of late votes for which a leader moves.
+	lateVoteMarginPermille = 15
 	// A disk is slow if its syncs take slowSyncLatency, and slowSyncFactor times as long as the alternative's.
 	slowSyncLatency = 50 * time.Millisecond
 	slowSyncFactor  = 4
@@ -35,15 +37,20 @@ type Member struct {
 	ReachesMoreShards bool
 }
 
+// Comparison sets a leader against those of the other shards. The zero value means that too few have reported.
+type Comparison struct {
+	HasOtherLeaders bool
+	// Usual has the medians of the other leaders.
+	Own, Usual LeaderReport
+}
+
 // Group is what a leader knows of its shard.
 type Group struct {
 	Members           [keyspace.ReplicaCount]Member
 	Leader, Preferred int
 	// Load is that of the leader.
 	Load HostLoad
-	// UsualJitter is the median GetLeaderJitter of the other shards.
-	UsualJitter    time.Duration
-	HasUsualJitter bool
+	Comparison
 	// HasLeaderZone is true if the applications and the other leaders are in the zone of Preferred.
 	HasLeaderZone bool
 	// IsStoreFull and HasUnreachableShards describe the leader.
@@ -89,8 +96,8 @@ func (g *Group) GetLeaderJitter() (jitter time.Duration, isKnown bool) {
 // far longer than its followers, so it is compared with the other leaders. A small cluster has only the load of that host.
 func (g *Group) isLoadBound(target int) bool {
 	isUsual := g.Members[target].isSaturated()
-	if jitter, _ := g.GetLeaderJitter(); g.HasUsualJitter && !mutation.IsActive("leader-ignores-other-leaders") {
-		isUsual = jitter < g.UsualJitter*5/2+leaderMargin/2
+	if g.HasOtherLeaders && !mutation.IsActive("leader-ignores-other-leaders") {
+		isUsual = g.Own.Jitter < g.Usual.Jitter*5/2+leaderMargin/2
 	}
 	return (isUsual || g.Load.UsedCores >= busyLeaderCores) && !mutation.IsActive("load-counts-as-slowness")
 }
@@ -132,6 +139,13 @@ func (g *Group) hasHigherLatency(target int) bool {
 	// A starved replica is a poor observer too.
 	isTargetStarved := g.Members[target].SchedulingDelay > max(2*NormalSchedulingDelay, g.Members[g.Leader].SchedulingDelay/3)
 	return (g.hasSlowerLink(target) || g.hasSlowerProcess(target)) && !isTargetStarved && g.improvesOnLastTerm(target)
+}
+
+// hasMoreLateVotes cannot be known of target, so only a replica that has not recently failed as leader is tried.
+// A leader stays in a leader zone, because elsewhere all its votes would be slow.
+func (g *Group) hasMoreLateVotes(target int) bool {
+	return g.HasOtherLeaders && g.Own.LateVotePermille >= 2*g.Usual.LateVotePermille+lateVoteMarginPermille && !g.Members[target].IsBackingOff &&
+		g.Load.UsedCores < busyLeaderCores && !g.HasLeaderZone
 }
 
 // improvesOnLastTerm ends the moves of a leader that is equally slow on every replica.

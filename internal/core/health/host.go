@@ -99,7 +99,7 @@ func (h *History) RecordDeparture(now time.Duration, decision Decision) {
 	case ReasonSaturatedHost:
 		h.requiredUnusedPercent = min(recoveredPercent+h.load.getLeadershipPercent(), 100-saturatedPercent)
 		fallthrough
-	case ReasonHighLatency:
+	case ReasonHighLatency, ReasonLateVotes:
 		h.backoff.BeginPeriod(now)
 		h.leaderLatency = decision.LeaderLatency
 	default:

@@ -17,6 +17,7 @@ const (
 	ReasonUnreachableShard Reason = "unreachable_shard"
 	ReasonFullStore        Reason = "full_store"
 	ReasonHighLatency      Reason = "high_latency"
+	ReasonLateVotes        Reason = "late_votes"
 	ReasonSlowDisk         Reason = "slow_disk"
 	ReasonSaturatedHost    Reason = "saturated_host"
 	ReasonReturn           Reason = "return"
@@ -24,7 +25,7 @@ const (
 
 // Reasons lists every Reason.
 var Reasons = [...]Reason{
-	ReasonHandOver, ReasonUnreachableShard, ReasonFullStore, ReasonHighLatency, ReasonSlowDisk, ReasonSaturatedHost, ReasonReturn,
+	ReasonHandOver, ReasonUnreachableShard, ReasonFullStore, ReasonHighLatency, ReasonLateVotes, ReasonSlowDisk, ReasonSaturatedHost, ReasonReturn,
 }
 
 // These are the times for which a reason must last.
@@ -62,6 +63,7 @@ var rules = [...]rule{
 	{ReasonHighLatency, (*Group).hasHigherLatency, func(g *Group, follower int) bool {
 		return g.isSuitable(follower) && (g.hasSlowerLink(follower) || g.isNoWorse(follower))
 	}},
+	{ReasonLateVotes, (*Group).hasMoreLateVotes, (*Group).isNoWorse},
 	{ReasonSlowDisk, (*Group).hasSlowerDisk, func(g *Group, follower int) bool {
 		return !g.isSlowerReplica(follower, g.Leader, g.getMargin(follower))
 	}},
@@ -115,6 +117,7 @@ func (j *Judge) FindTransfer(now time.Duration, g *Group) (decision Decision) {
 
 func isRuleRemoved(reason Reason) bool {
 	return reason == ReasonUnreachableShard && mutation.IsActive("leader-ignores-unreachable-shard") ||
+		reason == ReasonLateVotes && mutation.IsActive("leader-ignores-late-votes") ||
 		reason == ReasonSlowDisk && mutation.IsActive("leader-ignores-slow-disk") ||
 		reason == ReasonSaturatedHost && mutation.IsActive("leader-ignores-saturated-host")
 }
@@ -128,6 +131,8 @@ func (j *Judge) getDelay(g *Group, reason Reason) time.Duration {
 			return 0
 		}
 		return highLatencyDelay + roundTripsPerDelay*g.getLeastFloor() + scaleDuration(slowSpread, j.position)
+	case ReasonLateVotes:
+		return lateVoteTime + scaleDuration(slowSpread, j.position)
 	case ReasonSlowDisk:
 		return slowDiskDelay
 	case ReasonSaturatedHost:

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/health"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/replica/rejoin"
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
@@ -29,7 +30,7 @@ type Engine interface {
 	BeginLeadershipCheck() (sequence uint64)
 	ConfirmLeadership(sequence uint64)
 	GetUnreachableShards() []keyspace.ShardID
-	ExchangeJitter(ownJitter time.Duration) (usualJitter time.Duration, isKnown bool)
+	CompareWithOtherLeaders(ownJitter time.Duration) health.Comparison
 	SetSupportedFormat(version format.Version)
 }
 

@@ -42,6 +42,8 @@ type electionTimer struct {
 	appendTime, previousAppendTime time.Duration
 	// isExtended is true if deadline was postponed because this process did not run.
 	isExtended bool
+	// isLeaderSuspected is true if recordUnusableLeader has handled the last message of the leader.
+	isLeaderSuspected bool
 }
 
 // getRank returns the order of replica among the candidates, which is 0 for the preferred leader.
@@ -78,11 +80,11 @@ func (t *electionTimer) recordNewTerm() {
 	t.termDeadline = t.deadline
 }
 
-func (t *electionTimer) recordLeaderMessage(leader int, header *header, hasEntries bool) {
-	if header.lacksResponses && t.termCount == 0 {
-		t.recordUnansweredLeader(leader)
+func (t *electionTimer) recordLeaderMessage(leader int, timeoutExtension time.Duration, hasEntries bool) {
+	if t.termCount == 0 && t.prober.isLeaderUnusable(leader) {
+		t.recordUnusableLeader(leader)
 	} else {
-		t.recordLeaderContact(leader, header.timeoutExtension, hasEntries)
+		t.recordLeaderContact(leader, timeoutExtension, hasEntries)
 	}
 }
 
@@ -104,11 +106,18 @@ func (t *electionTimer) recordLeaderContact(leader int, timeoutExtension time.Du
 	}
 }
 
-// recordUnansweredLeader handles a message of a leader that receives no answers. Unless its next message revokes that, the
-// followers replace it. Each of its messages also ends a pre-vote, so they do not if their own round trip is long.
-func (t *electionTimer) recordUnansweredLeader(leader int) {
-	expiry := t.now + 3*t.options.HeartbeatInterval/2
+// recordUnusableLeader leaves time for the echoes that follow the first message after a pause.
+func (t *electionTimer) recordUnusableLeader(leader int) {
+	expiry := t.now + t.options.HeartbeatInterval/4
+	t.isLeaderSuspected = true
 	t.deadline, t.leaseExpiry = min(t.deadline, expiry+t.drawCampaignDelay(leader)), min(t.leaseExpiry, expiry)
+}
+
+// recordLeaderEcho undoes recordUnusableLeader if the leader has answered enough probes.
+func (t *electionTimer) recordLeaderEcho(leader int) {
+	if t.isLeaderSuspected && t.termCount == 0 && !t.prober.isLeaderUnusable(leader) {
+		t.recordLeaderContact(leader, t.timeoutExtension, false)
+	}
 }
 
 // getLeaderAllowance returns what is added to the deadline and the lease. It is read when they expire,

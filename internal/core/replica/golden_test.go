@@ -41,7 +41,7 @@ func addHeaders(suite *golden.Suite) {
 			standing: health.Standing{HasHostLoad: true, SparePercent: 11, LeaderLatency: 12 * time.Millisecond},
 		},
 		header{canLead: true}, header{prefersToLead: true}, header{hasContactWithThird: true}, header{hasContactWithReceiver: true},
-		header{hasApplyBacklog: true}, header{isWarm: true}, header{isOutOfSpace: true}, header{lacksResponses: true}, header{standing: health.Standing{IsBackingOff: true}})
+		header{hasApplyBacklog: true}, header{isWarm: true}, header{isOutOfSpace: true}, header{standing: health.Standing{IsBackingOff: true}})
 }
 
 func addHandshakes(suite *golden.Suite) {

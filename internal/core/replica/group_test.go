@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/health"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
 	"github.com/puckett-rail/puckett/internal/core/wire"
@@ -57,15 +58,17 @@ func (e *keyEngine) Restore(metadata []byte) error {
 	return nil
 }
 
-func (e *keyEngine) EncodeMetadata() []byte                           { return e.metadata }
-func (*keyEngine) HandleMessage(time.Duration, wire.Address, []byte)  {}
-func (*keyEngine) NeedsLeadershipCheck() bool                         { return false }
-func (*keyEngine) BeginLeadershipCheck() uint64                       { return 0 }
-func (*keyEngine) ConfirmLeadership(uint64)                           {}
-func (*keyEngine) HandleDisconnect(time.Duration, wire.Address)       {}
-func (*keyEngine) Advance(time.Duration) time.Duration                { return math.MaxInt64 }
-func (*keyEngine) ExchangeJitter(time.Duration) (time.Duration, bool) { return 0, false }
-func (*keyEngine) CheckInvariants() error                             { return nil }
+func (e *keyEngine) EncodeMetadata() []byte                          { return e.metadata }
+func (*keyEngine) HandleMessage(time.Duration, wire.Address, []byte) {}
+func (*keyEngine) NeedsLeadershipCheck() bool                        { return false }
+func (*keyEngine) BeginLeadershipCheck() uint64                      { return 0 }
+func (*keyEngine) ConfirmLeadership(uint64)                          {}
+func (*keyEngine) HandleDisconnect(time.Duration, wire.Address)      {}
+func (*keyEngine) Advance(time.Duration) time.Duration               { return math.MaxInt64 }
+func (*keyEngine) CompareWithOtherLeaders(time.Duration) health.Comparison {
+	return health.Comparison{}
+}
+func (*keyEngine) CheckInvariants() error { return nil }
 
 // group controls shard 0 of a simulated cluster. Its preferred leader is nodes[0], whose eager
 // follower is nodes[1].

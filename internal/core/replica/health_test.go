@@ -117,6 +117,17 @@ func TestHealthKeepsLeadershipFromHostThatStallsInLongPauses(t *testing.T) {
 	}
 }
 
+// The queue of a narrow link grows faster than the leader can transfer leadership through it.
+func TestHealthReplacesLeaderBehindGrowingQueue(t *testing.T) {
+	for seed := range uint64(10) {
+		g := startGroupOnHosts(t, simcluster.Config{Seed: seed})
+		for step := range 100 {
+			g.ScheduleAction(time.Duration(step)*50*time.Millisecond, func() { g.nodes[0].SetLinkDelay(time.Duration(step) * 30 * time.Millisecond) })
+		}
+		g.waitUntil("another node leads", 2500*time.Millisecond, func() bool { return g.FindLeader(0) != nil && g.FindLeader(0) != g.nodes[0] })
+	}
+}
+
 func TestHealthFindsTheOnlyHealthyReplica(t *testing.T) {
 	for name, c := range slownesses {
 		t.Run(name, func(t *testing.T) {

@@ -1,10 +1,12 @@
 package replica
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/health"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 )
@@ -20,11 +22,14 @@ type latencyProber struct {
 	*environment
 	sender *peerSender
 	// intervalRandom keeps the probes from having a fixed phase in a periodic stall.
-	intervalRandom *rand.Rand
-	nextProbeTime  time.Duration
-	meters         [keyspace.ReplicaCount]health.Meter
+	intervalRandom               *rand.Rand
+	lastProbeTime, nextProbeTime time.Duration
+	meters                       [keyspace.ReplicaCount]health.Meter
 	// distances has the least round trip to each peer, or 0 before the first.
 	distances [keyspace.ReplicaCount]time.Duration
+	// unansweredTimes has the latest possible send time of each peer's oldest probe without an echo, or 0.
+	// roundTrips has that of its last echo.
+	unansweredTimes, roundTrips [keyspace.ReplicaCount]time.Duration
 	// reports has the observations in each peer's last probe, which are valid until reportExpiries.
 	reports        [keyspace.ReplicaCount]observations
 	reportExpiries [keyspace.ReplicaCount]time.Duration
@@ -87,7 +92,9 @@ func (p *latencyProber) sendProbes() (next time.Duration) {
 		interval := min(p.options.HeartbeatInterval, maxProbeInterval)
 		p.nextProbeTime = p.now + interval/2 + time.Duration(p.intervalRandom.Int64N(int64(interval)))
 		probe := latencyProbe{sendTime: p.now, observed: p.getObservations(p.self)}
+		p.lastProbeTime = p.now
 		for _, peer := range p.getPeers() {
+			p.unansweredTimes[peer] = cmp.Or(p.unansweredTimes[peer], p.now)
 			p.sender.sendPayload(peer, probe.appendTo(append(p.sender.buffer[:0], byte(kindLatencyProbe))))
 		}
 	}
@@ -107,10 +114,26 @@ func (p *latencyProber) answerProbe(from int, reader *codec.Reader) {
 func (p *latencyProber) recordEcho(from int, reader *codec.Reader) {
 	if sendTime := time.Duration(reader.ReadInt()); reader.Finish() == nil && sendTime < p.now {
 		p.meters[from].RecordSample(sendTime, p.now)
+		p.roundTrips[from], p.unansweredTimes[from] = p.now-sendTime, 0
+		if sendTime < p.lastProbeTime {
+			p.unansweredTimes[from] = min(sendTime+3*maxProbeInterval/2, p.lastProbeTime)
+		}
 		if p.distances[from] == 0 || p.now-sendTime < p.distances[from] {
 			p.distances[from] = p.now - sendTime
 		}
 	}
+}
+
+func (p *latencyProber) getUnansweredAge(peer int) time.Duration {
+	return p.now - cmp.Or(p.unansweredTimes[peer], p.now)
+}
+
+// isLeaderUnusable reports whether a leader whose messages arrive leaves probes unanswered that the other follower has long
+// answered. It receives nothing, or its own transfer would take several very long round trips.
+func (p *latencyProber) isLeaderUnusable(leader int) bool {
+	third := p.getThirdReplica(leader)
+	margin := max(2*p.options.ElectionTimeout/5, 2*p.options.HeartbeatInterval) + 2*p.distances[leader] + p.getDelayAllowance()
+	return p.getUnansweredAge(leader) >= 4*max(p.getUnansweredAge(third), p.roundTrips[third])+margin && !mutation.IsActive("followers-wait-for-unusable-leader")
 }
 
 // advanceProbes spares an idle group its probes, unless its preferred leader does not lead.
@@ -120,6 +143,7 @@ func (r *Replica) advanceProbes() (next time.Duration) {
 		lastEntryTime = r.leadership.lastProposalTime
 	}
 	if r.node == nil || r.leader == r.getPreferredLeader() && r.now-lastEntryTime >= idleAfterHeartbeats*r.options.HeartbeatInterval {
+		clear(r.prober.unansweredTimes[:])
 		return never
 	}
 	return r.prober.sendProbes()

@@ -42,7 +42,7 @@ func (l *leadership) describeGroup() health.Group {
 func (l *leadership) applyHealthModel() {
 	group := l.describeGroup()
 	if jitter, isKnown := group.GetLeaderJitter(); isKnown {
-		group.UsualJitter, group.HasUsualJitter = l.engine.ExchangeJitter(jitter)
+		group.Comparison = l.engine.CompareWithOtherLeaders(jitter)
 	}
 	l.appends.avoidSlowFollower(&group)
 	decision := l.judge.FindTransfer(l.now, &group)
@@ -50,9 +50,9 @@ func (l *leadership) applyHealthModel() {
 		return
 	}
 	target, third := &group.Members[decision.Target], &group.Members[l.getThirdReplica(decision.Target)]
-	l.transfer.beginTransfer(l.followers.getFollower(decision.Target), decision.Reason,
+	l.transfer.beginTransfer(l.followers.getFollower(decision.Target), decision.Reason, decision.LeaderLatency,
 		"latency_at_target", target.Observed[l.self], "latency_at_third", third.Observed[l.self], "target_latency_at_third", third.Observed[decision.Target],
-		"usual_jitter", group.UsualJitter, "sync_latency", group.Members[l.self].SyncLatency, "load", group.Load, "target_spare_percent", target.SparePercent)
+		"leaders", group.Comparison, "sync_latency", group.Members[l.self].SyncLatency, "load", group.Load, "target_spare_percent", target.SparePercent)
 	if l.history.RecordDeparture(l.now, decision); decision.Reason == health.ReasonUnreachableShard {
 		l.pinger.blockShards(l.probe.exclusiveShards[decision.Target])
 	}
@@ -68,7 +68,7 @@ func (l *leadership) beginHandOver() {
 		target = other
 	}
 	if l.isEligibleToLead(target) {
-		l.transfer.beginTransfer(target, health.ReasonHandOver)
+		l.transfer.beginTransfer(target, health.ReasonHandOver, group.Members[l.self].Observed[target.replica].GetMean())
 	}
 }
 

@@ -67,8 +67,6 @@ type header struct {
 	canLead, prefersToLead bool
 	// timeoutExtension, from a leader, is added to the receiver's election timeout.
 	timeoutExtension time.Duration
-	// lacksResponses, from a leader, is true while neither follower answers it.
-	lacksResponses bool
 	// writeRate, from a leader, is in bytes a second. It is 0 if the receiver must catch up at full speed.
 	writeRate int
 	// hasApplyBacklog asks the leader to send no further old entries.
@@ -87,7 +85,7 @@ func (h *header) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(buffer, uint64(h.activeFormat)), h.retainIndex)
 	buffer = codec.AppendInt(codec.AppendInt(buffer, h.syncLatency.Milliseconds()), h.timeoutExtension.Milliseconds())
 	buffer = codec.AppendCount(codec.AppendInt(buffer, h.schedulingDelay.Milliseconds()), h.writeRate)
-	return codec.AppendFlags(h.standing.AppendTo(buffer), h.canLead, h.prefersToLead, h.hasContactWithThird, h.hasApplyBacklog, h.isWarm, h.isOutOfSpace, h.hasContactWithReceiver, h.lacksResponses)
+	return codec.AppendFlags(h.standing.AppendTo(buffer), h.canLead, h.prefersToLead, h.hasContactWithThird, h.hasApplyBacklog, h.isWarm, h.isOutOfSpace, h.hasContactWithReceiver)
 }
 
 func readHeader(reader *codec.Reader) header {
@@ -99,7 +97,7 @@ func readHeader(reader *codec.Reader) header {
 	h.syncLatency, h.timeoutExtension, h.schedulingDelay = readMilliseconds(reader), readMilliseconds(reader), readMilliseconds(reader)
 	h.writeRate = reader.ReadBounded(math.MaxInt / 2)
 	h.standing = health.ReadStanding(reader)
-	reader.ReadFlags(&h.canLead, &h.prefersToLead, &h.hasContactWithThird, &h.hasApplyBacklog, &h.isWarm, &h.isOutOfSpace, &h.hasContactWithReceiver, &h.lacksResponses)
+	reader.ReadFlags(&h.canLead, &h.prefersToLead, &h.hasContactWithThird, &h.hasApplyBacklog, &h.isWarm, &h.isOutOfSpace, &h.hasContactWithReceiver)
 	return h
 }
 

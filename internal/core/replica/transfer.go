@@ -34,14 +34,14 @@ type leaderTransfer struct {
 
 func (t *leaderTransfer) canBegin() bool { return t.target == nil && t.now >= t.retryTime }
 
-// beginTransfer requires canBegin.
-func (t *leaderTransfer) beginTransfer(target *follower, reason health.Reason, logAttributes ...any) {
+// beginTransfer requires canBegin. roundTrip is that to target, which follows a new delay sooner than the commit latency.
+func (t *leaderTransfer) beginTransfer(target *follower, reason health.Reason, roundTrip time.Duration, logAttributes ...any) {
 	t.logger.Info("transferring leadership", append([]any{"target", target.replica, "reason", reason}, logAttributes...)...)
 	t.counters.TransferCount++
 	t.transferCounts[slices.Index(health.Reasons[:], reason)]++
 	t.lastTransferReason = reason
 	t.target, t.hasSignalled = target, false
-	t.deadline = t.now + t.options.ElectionTimeout/2 + 2*(*t.commitLatency+target.report.syncLatency+t.delay.getGroupPeak(t.now))
+	t.deadline = t.now + t.options.ElectionTimeout/2 + 2*(*t.commitLatency+target.report.syncLatency+t.delay.getGroupPeak(t.now)+roundTrip)
 }
 
 func (t *leaderTransfer) advanceTransfer() (next time.Duration) {

@@ -6,6 +6,8 @@ var machineDetector = newTestDetector("slow-machine scenarios", scenarioPackage,
 
 var healthMutations = []definition{
 	{name: "leader-ignores-other-leaders", promise: 6, detectors: []*detector{machineDetector}},
+	{name: "leader-ignores-late-votes", promise: 6, detectors: []*detector{machineDetector}},
+	{name: "followers-wait-for-unusable-leader", promise: 6, detectors: []*detector{healthDetector}},
 	{name: "new-leader-stays-unannounced", promise: 6, detectors: []*detector{machineDetector}},
 	{name: "leader-steps-down-at-first-silence", promise: 6, detectors: []*detector{slowLinkDetector}},
 	{name: "leader-ignores-slow-link", promise: 6, detectors: []*detector{healthDetector}},

@@ -81,7 +81,7 @@ func TestRoundTripJumpWithoutElectionsIsNotOverload(t *testing.T) {
 	}
 }
 
-// For one round trip the leaders receive no answer, and then the followers learn of that.
+// For one round trip the leaders receive no answer.
 func TestRoundTripJumpCausesNoElection(t *testing.T) {
 	t.Parallel()
 	runRoundTripJump(t, replica.Options{}, func(f *fixture, l *load) {

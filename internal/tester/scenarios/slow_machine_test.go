@@ -1,7 +1,6 @@
 package scenarios
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -42,12 +41,8 @@ func (l *load) requireLatency(duration, limit time.Duration) {
 	l.f.requireTrue(commitCount > 0 && maxLatency <= limit, "%d commits and a latency of %v, expected at most %v", commitCount, maxLatency, limit)
 }
 
-func (f *fixture) listZone(zone int) []*simcluster.Node {
-	return slices.DeleteFunc(slices.Clone(f.GetNodes()), func(node *simcluster.Node) bool { return node.Address.GetReplica() != zone })
-}
-
 func (f *fixture) countLeaders(zone int) (count int) {
-	for _, node := range f.listZone(zone) {
+	for _, node := range f.ListZone(zone) {
 		if f.FindLeader(node.Address.GetShard()) == node {
 			count++
 		}
@@ -64,7 +59,7 @@ func TestSlowMachineDelaysBuyersOnlyUntilItIsDetected(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runOnMachines(t, simcluster.Config{}, func(f *fixture, l *load) {
-				for _, node := range f.listZone(1) {
+				for _, node := range f.ListZone(1) {
 					injectFault(node)
 				}
 				f.RunFor(2500 * time.Millisecond)
@@ -74,13 +69,38 @@ func TestSlowMachineDelaysBuyersOnlyUntilItIsDetected(t *testing.T) {
 	}
 }
 
+// Each connection stalls too rarely for the probes within the shard.
+func TestSlowMachineThatLosesPacketsLosesItsLeader(t *testing.T) {
+	runOnMachines(t, simcluster.Config{}, func(f *fixture, _ *load) {
+		var shard keyspace.ShardID
+		wideLoad := f.startOpenLoop(2*time.Millisecond, func() *call {
+			var puts []kv.Operation
+			for participant := range keyspace.ShardID(machineShardCount) {
+				puts = append(puts, kv.Put(f.NewKey("row/", participant), nil))
+			}
+			shard = (shard + 1) % machineShardCount
+			return f.client.Commit(f.NewTransactionID(shard), puts...)
+		})
+		defer wideLoad.stopCalls()
+		f.RunFor(time.Second)
+		leader := f.FindLeader(4)
+		leader.SetRetransmissionFraction(0.001)
+		f.RunFor(4 * time.Second)
+		for _, node := range f.GetNodes() {
+			counts := node.GetStatus().TransferCounts
+			f.requireTrue(node == leader && counts[health.ReasonLateVotes] == 1 || node != leader && len(counts) == 0,
+				"node %v has the transfers %v, expected only one of %v for late votes", node.Address, counts, leader.Address)
+		}
+	})
+}
+
 // A saturated host explains the latency of a leader only if the other leaders have it too.
 func TestSlowMachineAmongSaturatedOnesLosesItsLeaders(t *testing.T) {
 	runOnMachines(t, simcluster.Config{}, func(f *fixture, _ *load) {
 		for _, node := range f.GetNodes() {
 			node.Replica.SetHostLoad(node.GetClock(), health.HostLoad{SparePercent: 15, UsedCores: 0.3, CoreCount: 8})
 		}
-		for _, node := range f.listZone(1) {
+		for _, node := range f.ListZone(1) {
 			node.StartStalls(10*time.Millisecond, 30*time.Millisecond)
 		}
 		f.RunFor(2500 * time.Millisecond)
@@ -104,13 +124,13 @@ func TestLeaderChangeThatIsPlannedDelaysBuyersBriefly(t *testing.T) {
 	runOnMachines(t, simcluster.Config{}, func(f *fixture, l *load) {
 		l.requireLatency(time.Second, 25*time.Millisecond)
 		for zone := range keyspace.ReplicaCount {
-			for _, node := range f.listZone(zone) {
+			for _, node := range f.ListZone(zone) {
 				node.Replica.BeginHandOver()
 				node.Wake()
 			}
 			l.requireLatency(500*time.Millisecond, 40*time.Millisecond)
 			f.requireTrue(f.countLeaders(zone) == 0, "zone %d has %d leaders, expected none", zone, f.countLeaders(zone))
-			for _, node := range f.listZone(zone) {
+			for _, node := range f.ListZone(zone) {
 				node.Replica.CancelHandOver()
 			}
 			l.requireLatency(2500*time.Millisecond, 40*time.Millisecond)
@@ -120,7 +140,7 @@ func TestLeaderChangeThatIsPlannedDelaysBuyersBriefly(t *testing.T) {
 
 func TestLeaderChangeAfterSilentLossOfAZoneIsQuick(t *testing.T) {
 	runOnMachines(t, simcluster.Config{}, func(f *fixture, l *load) {
-		for _, node := range f.listZone(1) {
+		for _, node := range f.ListZone(1) {
 			node.LosePower()
 		}
 		l.requireLatency(2*time.Second, 300*time.Millisecond)
@@ -146,7 +166,7 @@ func TestLeaderZoneCommitsInTwoLongRoundTripsAndSurvivesItsRegion(t *testing.T) 
 	cluster := simcluster.Config{ZoneDelays: [3]time.Duration{delay, delay, delay}, ClientZone: 1, Options: replica.Options{LeaderZone: "1"}}
 	runOnMachines(t, cluster, func(f *fixture, l *load) {
 		l.requireLatency(2*time.Second, 4*delay+25*time.Millisecond)
-		for _, node := range f.listZone(1) {
+		for _, node := range f.ListZone(1) {
 			node.LosePower()
 		}
 		l.requireLatency(2*time.Second, time.Second)

@@ -207,9 +207,7 @@ func (c *Cluster) HealFaults() {
 		c.rules[0].Remove()
 	}
 	for _, node := range c.nodes {
-		node.SetSyncDelay(0)
-		node.SetLinkDelay(0)
-		node.stopStalls()
+		node.endSlowness()
 		node.SetDiskStalled(false)
 		node.Resume()
 		node.Start()

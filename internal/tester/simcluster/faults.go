@@ -18,7 +18,7 @@ var faultKinds = []faultKind{
 	(*faultInjector).isolateNode, (*faultInjector).isolateFromGroup, (*faultInjector).isolateFromShards, (*faultInjector).isolateFromClients,
 	(*faultInjector).partitionOneWay, (*faultInjector).partitionNodes, (*faultInjector).partitionShards,
 	(*faultInjector).deferMessages, (*faultInjector).dropMessageName, (*faultInjector).addNoise,
-	(*faultInjector).stallDisk, (*faultInjector).delaySyncs, (*faultInjector).loseData, (*faultInjector).loseData,
+	(*faultInjector).stallDisk, (*faultInjector).delaySyncs, (*faultInjector).slowNodeOrZone, (*faultInjector).loseData, (*faultInjector).loseData,
 	(*faultInjector).loseDataDuringFailover, (*faultInjector).replayMessages, (*faultInjector).deposeLeader,
 	(*faultInjector).rebootDuringExclusion, (*faultInjector).rebootDuringExclusion, (*faultInjector).rollBackMachine,
 	(*faultInjector).moveReplica, (*faultInjector).retireReplica, (*faultInjector).deposeCoordinator, (*faultInjector).deposeCoordinator,
@@ -289,12 +289,20 @@ func (f *faultInjector) deposeLeader() func() {
 	node := f.drawNode()
 	group := f.selectAddresses(func(a wire.Address) bool { return a.GetShard() == node.Address.GetShard() })
 	cut := f.DropMessages(MatchBetween([]wire.Address{node.Address}, group))
+	f.scheduleUndoAfter(time.Second, f.dropAnnouncements(node.Address).Remove)
 	node.Pause()
 	f.scheduleUndoAfter(time.Duration(600+f.random.IntN(400))*time.Millisecond, func() {
 		node.Resume()
 		f.scheduleUndo(cut.Remove)
 	})
 	return nil
+}
+
+// dropAnnouncements keeps the other shards from learning at once of a successor of leader.
+func (f *faultInjector) dropAnnouncements(leader wire.Address) *Rule {
+	return f.DropMessages(func(m *Message) bool {
+		return !m.From.IsClient() && m.From != leader && m.From.GetShard() == leader.GetShard() && m.To.GetShard() != leader.GetShard()
+	}, MatchName("shard-pong"))
 }
 
 // deposeCoordinator replaces a leader during a commit, and delays the messages between it and one
@@ -311,6 +319,7 @@ func (f *faultInjector) deposeCoordinator() func() {
 		peers := f.selectAddresses(func(a wire.Address) bool { return a.GetShard() == coordinator.GetShard() && a != coordinator })
 		f.scheduleUndoAfter(f.drawDuration(30*time.Millisecond), func() {
 			cut := f.DropMessages(MatchBetween([]wire.Address{coordinator}, peers))
+			f.scheduleUndoAfter(200*time.Millisecond, f.dropAnnouncements(coordinator).Remove)
 			for index, peer := range peers {
 				f.scheduleUndoAfter(time.Duration(10+20*index)*time.Millisecond, func() { f.nodes[peer].JumpClock(time.Minute) })
 			}

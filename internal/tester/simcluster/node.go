@@ -67,11 +67,12 @@ type Node struct {
 	// appliedEpoch is the recovery epoch of the last entry that a process has applied.
 	appliedEpoch format.RecoveryEpoch
 
-	wallClockOffset      time.Duration
-	syncDelay, linkDelay time.Duration
-	isDiskStalled        bool
-	isDiskFull           bool
-	stalledCompletions   []func()
+	wallClockOffset        time.Duration
+	syncDelay, linkDelay   time.Duration
+	isDiskStalled          bool
+	isDiskFull             bool
+	stalledCompletions     []func()
+	retransmissionFraction float64
 	// stallSeries identifies the call of StartStalls that is in effect.
 	stallSeries int
 }

@@ -1,9 +1,27 @@
 package simcluster
 
-import "time"
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+)
 
 // SetLinkDelay adds delay to each message that the node sends or receives.
 func (n *Node) SetLinkDelay(delay time.Duration) { n.linkDelay = delay }
+
+// SetRetransmissionFraction delays that share of the node's messages by a TCP retransmission timeout, and so those behind them.
+func (n *Node) SetRetransmissionFraction(fraction float64) { n.retransmissionFraction = fraction }
+
+const retransmissionTimeout = 200 * time.Millisecond
+
+func (n *Node) drawLinkDelay() time.Duration {
+	if n.retransmissionFraction > 0 && n.cluster.random.Float64() < n.retransmissionFraction {
+		return n.linkDelay + retransmissionTimeout
+	}
+	return n.linkDelay
+}
 
 // StartStalls lets the process run for runTime between pauses, as a quota or a hypervisor does, until stopStalls or HealFaults.
 func (n *Node) StartStalls(runTime, pause time.Duration) (stopStalls func()) {
@@ -27,13 +45,80 @@ func (n *Node) stopStalls() { n.stallSeries++ }
 func (c *Cluster) getExtraDelay(message *Message) (delay time.Duration) {
 	fromZone, toZone := c.config.ClientZone, c.config.ClientZone
 	if !message.From.IsClient() {
-		fromZone, delay = message.From.GetReplica(), c.nodes[message.From].linkDelay
+		fromZone, delay = message.From.GetReplica(), c.nodes[message.From].drawLinkDelay()
 	}
 	if !message.To.IsClient() {
-		toZone, delay = message.To.GetReplica(), delay+c.nodes[message.To].linkDelay
+		toZone, delay = message.To.GetReplica(), delay+c.nodes[message.To].drawLinkDelay()
 	}
 	if fromZone != toZone {
 		delay += c.config.ZoneDelays[fromZone+toZone-1]
 	}
 	return delay
+}
+
+// slowNodes gives nodes one kind of slowness.
+func (c *Cluster) slowNodes(random *rand.Rand, nodes ...*Node) (undo func()) {
+	kind, delay := random.IntN(4), 160*time.Millisecond>>random.IntN(6)
+	for _, node := range nodes {
+		c.Logf("%v has slowness %d of %v", node.Address, kind, delay)
+		switch kind {
+		case 0:
+			node.SetLinkDelay(delay / 2)
+		case 1:
+			node.SetSyncDelay(delay)
+		case 2:
+			node.StartStalls(delay/3, delay)
+		default:
+			node.SetRetransmissionFraction(0.01)
+		}
+	}
+	return func() {
+		for _, node := range nodes {
+			node.endSlowness()
+		}
+	}
+}
+
+func (n *Node) endSlowness() {
+	n.SetSyncDelay(0)
+	n.SetLinkDelay(0)
+	n.SetRetransmissionFraction(0)
+	n.stopStalls()
+}
+
+// ListZone returns the nodes of a zone, which is also one host of a cluster of three.
+func (c *Cluster) ListZone(zone int) []*Node {
+	return slices.DeleteFunc(slices.Clone(c.nodes), func(node *Node) bool { return node.Address.GetReplica() != zone })
+}
+
+func (f *faultInjector) slowNodeOrZone() func() {
+	nodes := []*Node{f.drawNode()}
+	if f.random.IntN(2) == 0 {
+		nodes = f.ListZone(nodes[0].Address.GetReplica())
+	}
+	f.scheduleUndoAfter(f.drawDelay(4*time.Second), f.slowNodes(f.random, nodes...))
+	return nil
+}
+
+// InjectMinorityFault slows, stops or isolates one zone until HealFaults. Every shard keeps two healthy replicas.
+func (c *Cluster) InjectMinorityFault(random *rand.Rand) {
+	nodes, kind := c.ListZone(random.IntN(keyspace.ReplicaCount)), random.IntN(10)
+	if kind >= 5 {
+		c.slowNodes(random, nodes...)
+		return
+	}
+	for _, node := range nodes {
+		switch kind {
+		case 0:
+			node.LosePower()
+		case 1:
+			node.Pause()
+		case 2:
+			node.SetDiskStalled(true)
+		case 3:
+			c.DropMessages(MatchTo(node.Address))
+		default:
+			c.DropMessages(MatchFrom(node.Address))
+		}
+	}
 }

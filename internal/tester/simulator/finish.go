@@ -165,7 +165,7 @@ func (s *Scenario) expectAnswers(calls ...*Call) bool {
 		// A Transact that declines after a change of leader cannot know the outcome of its earlier attempt.
 		isUnknown := call.Outcome.Status == kv.StatusUnknown && !call.isDeclined
 		if (isRefused || isUnknown || call.Outcome.Status == kv.StatusRefused) && !errors.Is(call.Err, session.ErrIDExpired) {
-			s.Fail(fmt.Errorf("liveness: without faults, %s ended with status %v, refusal %v and error %q",
+			s.Fail(fmt.Errorf("liveness: with a healthy majority, %s ended with status %v, refusal %v and error %q",
 				call.name, call.Outcome.Status, call.Outcome.Refusal, fmt.Sprint(call.Err)))
 		}
 	}

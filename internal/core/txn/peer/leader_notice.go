@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/mutation"
+	"github.com/puckett-rail/puckett/internal/core/health"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/txn/env"
 	"github.com/puckett-rail/puckett/internal/core/wire"
@@ -14,12 +15,12 @@ const (
 	// A client that searches for a leader repeats its probes within searchLifetime. A replica remembers up to maxSearchCount.
 	searchLifetime = 150 * time.Millisecond
 	maxSearchCount = 4096
-	// A leader compares itself with the jitter of the last jitterSampleCount reports of other leaders, if it has
-	// minJitterSampleCount that are younger than jitterLifetime.
-	jitterSampleCount, minJitterSampleCount = 15, 5
-	jitterLifetime                          = 2 * time.Second
-	// jitterReportCount makes the median follow a surge of all leaders before any of them has the evidence to leave.
-	jitterReportCount = 3
+	// A leader compares itself with the last maxReportCount reports of other leaders, if minReportCount of them
+	// are younger than reportLifetime.
+	maxReportCount, minReportCount = 15, 5
+	reportLifetime                 = 2 * time.Second
+	// reportsPerExchange makes the medians follow a surge of all leaders before any of them has the evidence to leave.
+	reportsPerExchange = 3
 )
 
 // leaderNotices is what leaders tell each other, and clients, without being asked.
@@ -31,11 +32,12 @@ type leaderNotices struct {
 	// hasNewLeader is the next result of TakeNewLeader.
 	hasNewLeader bool
 
-	// ownJitter is this leader's, and lastOffset the distance to the shard that received its last report.
-	ownJitter  time.Duration
+	votes health.VoteMeter
+	// ownReport is this leader's, and lastOffset the distance to the shard that last received it.
+	ownReport  health.LeaderReport
 	lastOffset int
-	// jitterSamples is oldest first.
-	jitterSamples []jitterSample
+	// reports is oldest first.
+	reports []receivedReport
 }
 
 type search struct {
@@ -43,7 +45,10 @@ type search struct {
 	arrivalTime time.Duration
 }
 
-type jitterSample struct{ jitter, arrivalTime time.Duration }
+type receivedReport struct {
+	health.LeaderReport
+	arrivalTime time.Duration
+}
 
 // RecordOwnLeader follows each change of Environment.LeaderReplica.
 func (t *Table) RecordOwnLeader() {
@@ -88,29 +93,32 @@ func (t *Table) TakeNewLeader() (hasNewLeader bool) {
 	return hasNewLeader
 }
 
-// ExchangeJitter reports this leader's jitter to the next shards in turn, and returns the median of the other leaders' recent reports.
-func (t *Table) ExchangeJitter(ownJitter time.Duration) (usualJitter time.Duration, isKnown bool) {
-	if len(t.peers) <= minJitterSampleCount {
-		return 0, false
+// CompareWithOtherLeaders reports on this leader to the next shards in turn, and returns what the others have recently reported.
+func (t *Table) CompareWithOtherLeaders(ownJitter time.Duration) health.Comparison {
+	if len(t.peers) <= minReportCount {
+		return health.Comparison{}
 	}
 	n := &t.notices
-	n.ownJitter = ownJitter
-	for range jitterReportCount {
+	n.ownReport = health.LeaderReport{Jitter: ownJitter, LateVotePermille: n.votes.UpdateShare(t.Now)}
+	for range reportsPerExchange {
 		n.lastOffset = n.lastOffset%(len(t.peers)-1) + 1
 		t.sendPong(t.peers[(int(t.Shard)+n.lastOffset)%len(t.peers)].leader, 0, 0, false)
 	}
 	var jitters []time.Duration
-	for _, sample := range n.jitterSamples {
-		if t.Now-sample.arrivalTime < jitterLifetime {
-			jitters = append(jitters, sample.jitter)
+	var shares []int
+	for _, report := range n.reports {
+		if t.Now-report.arrivalTime < reportLifetime {
+			jitters, shares = append(jitters, report.Jitter), append(shares, report.LateVotePermille)
 		}
 	}
-	if slices.Sort(jitters); len(jitters) < minJitterSampleCount {
-		return 0, false
+	if len(jitters) < minReportCount {
+		return health.Comparison{}
 	}
-	return jitters[len(jitters)/2], true
+	slices.Sort(jitters)
+	slices.Sort(shares)
+	return health.Comparison{HasOtherLeaders: true, Own: n.ownReport, Usual: health.LeaderReport{Jitter: jitters[len(jitters)/2], LateVotePermille: shares[len(shares)/2]}}
 }
 
-func (n *leaderNotices) addJitterSample(sample jitterSample) {
-	n.jitterSamples = append(n.jitterSamples[max(len(n.jitterSamples)+1-jitterSampleCount, 0):], sample)
+func (n *leaderNotices) addReport(report receivedReport) {
+	n.reports = append(n.reports[max(len(n.reports)+1-maxReportCount, 0):], report)
 }

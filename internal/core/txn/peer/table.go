@@ -6,6 +6,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/core/flow"
+	"github.com/puckett-rail/puckett/internal/core/health"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/txn/env"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
@@ -68,7 +69,7 @@ func NewTable(env *env.Environment) *Table {
 
 // ResetWatches forgets the outstanding work, which ends with a leader's term.
 func (t *Table) ResetWatches() {
-	t.isProbing = false
+	t.isProbing, t.notices.votes = false, health.NewVoteMeter(len(t.peers))
 	for index := range t.peers {
 		t.peers[index].peerWatch = peerWatch{voteLimit: flow.NewPeerLimit()}
 	}
@@ -224,6 +225,7 @@ func (t *Table) RecordVoteDelay(shard keyspace.ShardID, delay, target time.Durat
 	if !isResent {
 		t.peers[shard].voteLimit.RecordLatency(delay, target)
 	}
+	t.notices.votes.RecordVote(t.Now, int(shard), delay)
 	t.Stages.OneVote.RecordDuration(delay)
 	t.voteDelayExpiry = t.Now + 2*maxRoundTrip
 	t.voteDelay += (min(delay, maxRoundTrip) - t.voteDelay) / voteDelayWeight
@@ -264,7 +266,8 @@ func (t *Table) sendPong(to wire.Address, pingTime, clock uint64, isAnnouncement
 	t.anchorWallClock()
 	message := codec.AppendUint(codec.AppendUint(append(t.Scratch[:0], byte(protocol.KindPong)), pingTime), t.Term)
 	message = codec.AppendUint(codec.AppendUint(message, clock), t.GetUnixMilliseconds())
-	message = codec.AppendInt(codec.AppendCount(message, t.LeaderReplica-wire.NoLeader), t.notices.ownJitter.Microseconds())
+	message = codec.AppendInt(codec.AppendCount(message, t.LeaderReplica-wire.NoLeader), t.notices.ownReport.Jitter.Microseconds())
+	message = codec.AppendCount(message, t.notices.ownReport.LateVotePermille)
 	t.SendMessage(to, codec.AppendFlags(message, t.IsServing, t.IsBlockedByFullDisk, isAnnouncement))
 }
 
@@ -272,7 +275,7 @@ func (t *Table) sendPong(to wire.Address, pingTime, clock uint64, isAnnouncement
 func (t *Table) HandlePong(from wire.Address, r *codec.Reader) uint64 {
 	pingTime, term, clock, wallClock := time.Duration(r.ReadUint()), r.ReadUint(), r.ReadUint(), r.ReadUint()
 	leaderReplica := r.ReadBounded(keyspace.ReplicaCount) + wire.NoLeader
-	jitter := time.Duration(r.ReadInt()) * time.Microsecond
+	report := health.LeaderReport{Jitter: time.Duration(r.ReadInt()) * time.Microsecond, LateVotePermille: r.ReadBounded(1000)}
 	var isServing, hasFullDisk, isAnnouncement bool
 	r.ReadFlags(&isServing, &hasFullDisk, &isAnnouncement)
 	if r.Finish() != nil {
@@ -298,7 +301,7 @@ func (t *Table) HandlePong(from wire.Address, r *codec.Reader) uint64 {
 		t.RecordReply(from)
 	case !isAnnouncement:
 		// This report proves nothing about the messages to its sender.
-		t.notices.addJitterSample(jitterSample{jitter, t.Now})
+		t.notices.addReport(receivedReport{report, t.Now})
 	case from == p.leader:
 		t.recordLoss(p)
 		t.RecordReply(from)

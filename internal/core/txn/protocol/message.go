@@ -17,7 +17,7 @@ import (
 const (
 	// KindPing has the sender's time.
 	KindPing = wire.FirstShardKind + iota
-	// KindPong has the ping's time, the sender's term, clock and wall clock, its shard's leader, its jitter as a leader,
+	// KindPong has the ping's time, the sender's term, clock and wall clock, its shard's leader, its health.LeaderReport,
 	// whether the sender serves, whether its disk is full, and whether it has just begun to serve.
 	KindPong
 	// KindPrepare has the coordinator's clock, the time until the client's deadline, and a branch request.

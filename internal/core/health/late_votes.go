@@ -1,0 +1,66 @@
+package health
+
+import "time"
+
+const (
+	// A vote is late after twice the usual delay plus lateVoteMargin.
+	lateVoteMargin = 40 * time.Millisecond
+	// lateVoteTime is the time constant of the counts, and how long a shard with a late vote counts as affected.
+	lateVoteTime = 1500 * time.Millisecond
+	// A share needs minVoteCount votes, and late ones from one shard in affectedShardDivisor.
+	minVoteCount, affectedShardDivisor = 200, 4
+)
+
+// LeaderReport describes a leader to the other leaders. The zero value describes a healthy one.
+type LeaderReport struct {
+	// Jitter is Group.GetLeaderJitter, and LateVotePermille is VoteMeter.UpdateShare.
+	Jitter           time.Duration
+	LateVotePermille int
+}
+
+// VoteMeter measures the share of a coordinator's votes that are late. On a link that loses packets each connection
+// stalls too rarely for the probes of one shard, but the votes use the connections to all hosts.
+type VoteMeter struct {
+	// lateTimes has the time of each shard's last late vote.
+	lateTimes []time.Duration
+	// usualDelay follows the average of intervalSum over intervalCount, which UpdateShare resets.
+	usualDelay, intervalSum, updateTime time.Duration
+	intervalCount                       int
+	voteCount, lateCount                float64
+}
+
+// NewVoteMeter returns a meter without votes.
+func NewVoteMeter(shardCount int) VoteMeter {
+	return VoteMeter{lateTimes: make([]time.Duration, shardCount)}
+}
+
+// RecordVote records the time from a prepare to the vote of shard.
+func (m *VoteMeter) RecordVote(now time.Duration, shard int, delay time.Duration) {
+	limit := 2*m.usualDelay + lateVoteMargin
+	m.intervalSum, m.intervalCount = m.intervalSum+min(delay, limit), m.intervalCount+1
+	if delay > limit {
+		m.lateTimes[shard] = now
+		m.lateCount++
+	}
+}
+
+// UpdateShare returns the recent share in permille. It is 0 if few shards are affected, because they are then the cause.
+// The caller repeats it about every 100 ms.
+func (m *VoteMeter) UpdateShare(now time.Duration) (permille int) {
+	if m.intervalCount > 0 {
+		m.usualDelay += (m.intervalSum/time.Duration(m.intervalCount) - m.usualDelay) / 8
+	}
+	decay := float64(lateVoteTime) / float64(lateVoteTime+now-m.updateTime)
+	m.voteCount, m.lateCount = (m.voteCount+float64(m.intervalCount))*decay, m.lateCount*decay
+	m.intervalSum, m.intervalCount, m.updateTime = 0, 0, now
+	affectedCount := 0
+	for _, lateTime := range m.lateTimes {
+		if lateTime > 0 && now-lateTime < lateVoteTime {
+			affectedCount++
+		}
+	}
+	if m.voteCount < minVoteCount || affectedCount*affectedShardDivisor < len(m.lateTimes) {
+		return 0
+	}
+	return min(int(1000*m.lateCount/m.voteCount), 1000)
+}
