@@ -58,7 +58,8 @@ Second series, with grouped prepares. The host stole up to 0.4 cores at 40,000/s
 | The same with two entries in flight | | | 40.3 / 82, 22.5 |
 | 11, one | | | 35.7 / 52, 20.8 |
 
-The constants give about 7.2 ms with three writes at 40,000/s, 8.4 with two at 250,000, 10 with two at 400,000, and 13 with one at 500,000.
+An epoch now grows with the square root of the wake delay. That gives 6.8 ms with three writes at 40,000/s, 7.8 with two or three at 250,000, 9.6 with two at 400,000, and 12 with one at 500,000.
+A linear rule fitted the same points. But steal time delays a relay too, and at 1 ms it would have given 18 ms to a server with four leaders and idle cores.
 
 ## Wrong guesses
 

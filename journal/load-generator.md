@@ -37,7 +37,7 @@ Under load the worker takes about twice the benchmark's time; the profile puts t
 a call that another core wrote last. At a low rate the cost is one socket write per request, not generation.
 
 **Worker count.** With 440,000 requests a second, one worker and one SDK loop gave a p50 of 2.0 s although the worker's
-lag was only 152 ms: the SDK loop was the limit. Three gave 14 ms. The default is one of each per 150,000 a second.
+lag was only 152 ms: the SDK loop was the limit. Three gave 14 ms. The default was one of each per 150,000 a second. At 500,000 that kept each loop busy for more than half of its time, beside a third spent waiting for a core, so it is now one per 100,000.
 The SDK divides the shards among its loops, so more loops do not add packets.
 
 **The hot write fraction is computed from the history afterwards.** A shared array of 38 million counters would add a

@@ -16,7 +16,7 @@ const (
 	// The time between two probes is random, so that it follows no periodic pause, and at most maxHealthProbeInterval.
 	maxHealthProbeInterval = 100 * time.Millisecond
 	// healthProbeDuration is the time after its last use of a relay for which a node probes.
-	healthProbeDuration = time.Second
+	healthProbeDuration = 300 * time.Millisecond
 	// slowRelayMargin is the least gain that justifies a change. It exceeds the time between two reads of a busy relay.
 	slowRelayMargin = 5 * time.Millisecond
 	// slowRelayDuration is how long a relay must have been slower than another.
