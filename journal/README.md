@@ -29,6 +29,7 @@ The [manual](../docs/architecture.md) describes the present.
 | [trials](trials.md) | Rejecting transactions that read a hot key without a turn for each |
 | [early-commit](early-commit.md) | Why a failed vote needs no sync, and a participant may hear of a commit before its record |
 | [mixed-deltas](mixed-deltas.md) | Cart changes and "sold out" from a function on a hot row |
+| [assigned-seats](assigned-seats.md) | Letting the leader choose seats and fares: escrow by bit, and conditions |
 | [scarce-units](scarce-units.md) | Keeping transactions that will fail from starving those that can commit |
 | [escrow-blocks](escrow-blocks.md) | A counter that outgrows one leader |
 

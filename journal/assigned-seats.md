@@ -1,0 +1,82 @@
+# Assigned seats, fares and conditions
+
+Paths are below `internal/core`. [Checking choices](checking-choices.md) has the tester's side, and [grouped prepares](grouped-prepares.md) the members.
+
+## Problem
+
+Most riders ask for "the best four adjacent seats from stop 3 to stop 7". A client had to read, choose, commit and repeat, and all clients chose the same seats.
+These figures are from an application on ac32cf6: 1,000 such buyers of one train of 1,040 seats, on 4 shards of a busy machine.
+
+| Method | p99 | Rejections |
+|---|--:|--:|
+| Control: unassigned seats in counters | 30 to 61 ms | |
+| A counter for each seat and segment, best seat first | 12.8 to 14.9 s | about 60,000 |
+| The same, with a random seat | 1.2 to 2.9 s | about 850 |
+| One bitmap row in `Transact` | 2.0 to 2.3 s | |
+| The application's own allocator process, a single point of failure | 46 to 99 ms | |
+
+So the commit path was fast enough, and only the choice had to move into the store. With `claim_bits`, the workload `seat-storm` needs one call for each buyer.
+On a busy machine its p99 was 1.2 times that of the unassigned control in the same run.
+
+## The data model
+
+A coach is a bytes row with one bit for each seat and segment. A list of candidate counters would have needed about 5,000 keys for one train.
+
+| Question | Choice | What lost |
+|---|---|---|
+| Where do the arguments live? | Encoded in `Operation.Value`, with the first key in `Key` | Fields would have grown every operation from 96 to at least 128 bytes, and slices of keys and units need an allocation in each decoding. Routing, byte limits and all code that copies an operation work unchanged. |
+| What does an absent candidate do? | It rejects the claim if the search reaches it. | Skipping it hides a misspelled coach until the train sells out. Requiring all candidates needs a lock on each, so one `Transact` on a coach would wait for the whole train. |
+| May a hold release bits? | No | Its reversal would be a claim, which can fail, and a permanent release could make the reversal of a claim free another rider's seat. |
+| Which rows keep a creation timestamp? | Only bytes rows that have had a bit operation | Every put of a `Transact` would have grown by it, and followers could no longer derive such a row from its prepare record. |
+
+## Escrow by bit
+
+Each holder reserves the bits that it changes, and no two reserve the same bit. One bitmap for each row then suffices, for claims and releases alike: a reserved bit may have
+either value, and any other is certain. A claim is granted units that are clear in `value | reserved`, is rejected if none is clear in `value &^ reserved`, and otherwise waits. No step visits the holders.
+
+The table *resolves* a choice at each evaluation, to steps on single keys, and the grant makes the last resolution final (`lock/choice.go`). A holder therefore looks like any other, and
+commits, cuts, scans, the prepare record and a new leader's restoration need no knowledge of candidates. Only a rejected `Transact` logs its unresolved steps, because it must lock every candidate.
+
+Rules that I had not expected:
+
+- **A preference must not cause a rejection.** A transaction claims any seat, and then seat 1. If seat 0 is reserved, the first claim prefers seat 1, and the second fails because of an undecided transaction.
+  After such a failure the table resolves again without passing over anything, and the request waits if that is uncertain. So every rejection is one of the exact search, which is also what a checker can verify.
+- **Younger claims pass a waiter.** Behind an addition that waits for units, all younger ones wait. For bits that would stop a coach for each contested exact seat. They stop only once a drain is strict, and the waiter has lasted through it.
+- **Bots cause no wait.** A counter becomes scarce when someone waits for its units. Claims pass over reserved seats, so bots with empty wallets kept the best ones without that signal. A row therefore also becomes
+  scarce after four more aborts than commits. It ends after 500 ms, since the free units of a row depend on the mask. The mutation `aborted-claims-cause-no-scarcity` is the design without this rule.
+- **A claim is in doubt only if all that it waits for is.** Otherwise one unreachable coordinator would refuse buyers whom another coach could still serve.
+
+## Conditions
+
+An addition with `result_min` is granted if it passes at both ends of the counter's range. A later addition may commit before it, so the range must stay above the holder's *floor* until its decision (`lock/condition.go`).
+An entry keeps a sorted multiset of floors, and one of ceilings. Holders share a few values, so no release scans them. The limits narrow the headroom, which members of groups already respect.
+
+The design gave the keys that `add_first` skips a shared lock. That conflicts with every addition: a buyer of one seat would wait for all parties of two that have skipped the last cheap seat, and a request would change
+queues whenever its choice changes. But "the delta does not fit" is only a `result_max` on an addition of 0. So a skipped key is such a step that writes nothing, in the delta mode. Buyers of all fares run concurrently,
+a refund waits only if it is large enough to matter, and drains and restoration were already there.
+
+Several additions to one key needed nothing new: they are [mixed deltas](mixed-deltas.md), and a claim with a condition takes that path.
+
+## The time of a commit
+
+An outcome and a feed entry have the coordinator's wall clock in milliseconds, as a varint of 6 bytes before the variable fields. Neighbouring outcomes share most of them, which the tables' columns remove.
+A commit in one round takes it when it logs its intent, so that a recovering leader reports the same time.
+
+## Cost
+
+A purchase with 1.3 legs of 13 coaches, at 40,000 a second on 6 shards of a busy machine, in microseconds of CPU time:
+
+| | Leaders | Followers | Generator | Bytes that leaders send |
+|---|--:|--:|--:|--:|
+| Counters, as members | 50 | 32 | 10 | 532 |
+| Claims, as branches | 83 | 38 | 17 | 1,028 |
+
+`BenchmarkClaim` takes 2.1 to 2.8 us there without an allocation, also for a sold-out train. Two fifths of it pin the 13 candidates, which a member avoids. The search skips a word of units without a free one in four instructions.
+The keys are most of the additional bytes. Front coding would remove four fifths of them, but a node could no longer use a key in place. It is untried.
+
+## Evidence
+
+`TestChoicesAndConditionsMatchASerialExecution` compares the lock table with a serial execution, across restorations. The scenarios `TestClaim*` and `TestFare*` have one script for each rule, and `selection_mutations.go` their mutations.
+The first 8,000 simulations with the independent checker found no violation. One mutation survived at first: an `add_first` that skipped an uncertain key was still stopped by the condition on that key, until the mutation dropped that too.
+
+Running the older model test of the lock table 20,000 times found a delay from before this work: an addition of 0 stayed behind a waiter that had left, until the next decision on its counter.
