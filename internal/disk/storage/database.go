@@ -44,8 +44,8 @@ const (
 	memtableBytes = 64 << 10
 	// This size and the following ones are those before compression, which leaves a quarter to two thirds.
 	blockBytes = 8 << 10
-	// seldomReadBlockBytes is for the checkpoints of a store that fits in memory. Larger blocks take less CPU time to write.
-	seldomReadBlockBytes = 32 << 10
+	// seldomReadBlockBytes is for the checkpoints without a filter. Larger blocks take less CPU time to write.
+	seldomReadBlockBytes = 16 << 10
 	targetFileBytes      = 64 << 20
 	baseLevelBytes       = 256 << 20
 )
@@ -56,8 +56,8 @@ var indexCompression = sstable.CompressionProfile{
 	OtherBlocks: sstable.SnappyCompression.OtherBlocks, MinReductionPercent: sstable.SnappyCompression.MinReductionPercent,
 }
 
-// tableFilterPolicy lets a lookup skip the checkpoints that lack its key. Only stores that exceed
-// their memory write these filters. Compacted tables have none, because a filter is read whole, and
+// tableFilterPolicy lets a lookup skip the checkpoints that lack its key. A store writes these filters only if it
+// exceeds its memory, or if its orders and outcomes are not appended. Compacted tables have none, because a filter is read whole, and
 // theirs would not fit in the block cache.
 const tableFilterPolicy = bloom.FilterPolicy(10)
 

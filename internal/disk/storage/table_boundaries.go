@@ -30,6 +30,8 @@ type tableBoundaries struct {
 	storedTables    []pebble.SSTableInfo
 	minSkippedBytes uint64
 	previousKey     string
+	// hasScatteredRows is true if many rows that the cache does not admit lie outside the appended ranges, as those of random IDs do.
+	hasScatteredRows bool
 }
 
 // findTableBoundaries reads a few blocks of each table in level 0. It may be called on any goroutine.
@@ -48,13 +50,15 @@ func (s *DiskStore) findTableBoundaries(records sortedRecords) (*tableBoundaries
 	if err != nil {
 		return nil, err
 	}
-	boundaries.startKeys = findAppendedRanges(sampleRows(records), stored)
+	samples := sampleRows(records)
+	boundaries.startKeys = findAppendedRanges(samples, stored)
+	boundaries.hasScatteredRows = countScatteredSamples(samples, boundaries.startKeys)*rowsPerSample >= minAppendedRowCount
 	return boundaries, errors.Join(stored.Error(), stored.Close())
 }
 
 type sampledRow struct {
-	key       string
-	isDeleted bool
+	key                 string
+	isDeleted, isCached bool
 }
 
 // sampleRows returns one in rowsPerSample records, in key order.
@@ -62,8 +66,9 @@ func sampleRows(records sortedRecords) []sampledRow {
 	samples := make([]sampledRow, len(records.offsets)/rowsPerSample)
 	for index := range samples {
 		offset := records.offsets[index*rowsPerSample]
-		samples[index].key = records.records.getKey(offset)
-		_, samples[index].isDeleted = records.records.getValue(offset)
+		key := records.records.getKey(offset)
+		value, isDeleted := records.records.getValue(offset)
+		samples[index] = sampledRow{key: key, isDeleted: isDeleted, isCached: !isOutcomeKey(key) && isCachedOnWrite(key, value)}
 	}
 	slices.SortFunc(samples, func(a, b sampledRow) int { return strings.Compare(a.key, b.key) })
 	return samples
@@ -92,6 +97,17 @@ func findAppendedRanges(samples []sampledRow, stored *pebble.Iterator) (boundary
 		previousEnd, probe = last+1, last+1-probeLength
 	}
 	return boundaryKeys
+}
+
+// countScatteredSamples counts the uncached samples outside the ranges of findAppendedRanges.
+func countScatteredSamples(samples []sampledRow, boundaryKeys []string) (count int) {
+	for _, row := range samples {
+		passedCount := sort.Search(len(boundaryKeys), func(index int) bool { return boundaryKeys[index] > row.key })
+		if passedCount%2 == 0 && !row.isCached {
+			count++
+		}
+	}
+	return count
 }
 
 // findRangeEnd returns the first stored or sampled key after samples[last]. The next checkpoint will append to the

@@ -151,3 +151,28 @@ func TestRewriteErasesRowsOfSplitTables(t *testing.T) {
 	waitUntil(t, "the removal of "+path, func() bool { _, err := fs.Stat(path); return errors.Is(err, os.ErrNotExist) })
 	requireRowsAfterCrash(t, store, fs, model)
 }
+
+func TestOnlyScatteredRowsGetTableFilters(t *testing.T) {
+	for _, isScattered := range []bool{false, true} {
+		config := getTestConfig(vfs.NewMem())
+		config.Options.MemoryBytes = DefaultMemoryBytes
+		store, random := openStore(t, config), rand.New(rand.NewPCG(1, 2))
+		for number := range 3 * 2 * minAppendedRowCount {
+			id := number
+			if isScattered {
+				id = random.IntN(1e9)
+			}
+			store.Put(formatOrderKey(id), make([]byte, maxWrittenRowBytes))
+			if store.Put(fmt.Sprint("w/", random.IntN(1e6)), nil); (number+1)%(2*minAppendedRowCount) == 0 {
+				writeUnpacedCheckpoint(t, store)
+			}
+		}
+		levels, err := store.database.SSTables(pebble.WithProperties())
+		requireNoError(t, err)
+		hasFilter := slices.ContainsFunc(levels[0], func(table pebble.SSTableInfo) bool { return table.Properties.FilterSize > 0 })
+		if hasFilter != isScattered {
+			t.Errorf("isScattered is %t, and hasFilter of level 0 is %t", isScattered, hasFilter)
+		}
+		requireNoError(t, store.Close())
+	}
+}
