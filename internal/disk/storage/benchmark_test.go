@@ -20,7 +20,9 @@ const (
 	benchmarkHotCount    = 40
 	benchmarkShardCount  = 48
 	benchmarkMemoryBytes = 540 << 20
-	purchasesPerEntry    = 20
+	// benchmarkCheckpointBytes are the rows of a typical checkpoint, which the size of the log starts.
+	benchmarkCheckpointBytes = 16 << 20
+	purchasesPerEntry        = 20
 )
 
 // benchmarkStore has the methods of a store that the purchase path uses.
@@ -46,10 +48,12 @@ func newBufferedStore(b *testing.B) bufferedStore {
 }
 
 func (s bufferedStore) finishEntry() {
-	if s.Poll(); s.IsFull() {
+	if s.Poll(); s.IsCheckpointing() && (s.IsFull() || len(s.active.records) >= benchmarkCheckpointBytes) {
+		s.checkpointDuePercent.Store(100)
+		<-s.checkpointJob.done
 		waitForCheckpoint(s.b, s.DiskStore)
 	}
-	if s.NeedsCheckpoint() {
+	if !s.IsCheckpointing() && len(s.active.records) >= benchmarkCheckpointBytes || s.NeedsCheckpoint() {
 		s.BeginCheckpoint(rowstore.Checkpoint{Index: s.checkpoint.Index + 1})
 	}
 }
