@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"log/slog"
 	"math/rand/v2"
 	"time"
 
@@ -41,6 +42,7 @@ type (
 	// CallOptions are the settings of one call. Timeout includes retries. MinTimestamp is a lower
 	// bound for the result's timestamp. WasUnknown marks the retry of a call that ended with
 	// kv.StatusUnknown in another Client, or whose result was lost. It then never ends with kv.StatusRefused.
+	// Explain gives the outcome of a commit a kv.Explanation. Traceparent is repeated in the warnings of Config.Logger.
 	CallOptions = session.Options
 	// NodeLocation has the Host, HTTPPort, BinaryPort and Generation of a Node.
 	NodeLocation = placement.Entry
@@ -67,6 +69,10 @@ type Config struct {
 	// IsGateway marks a client that forwards the requests of other clients, which retry through any server. It does
 	// not remember the IDs that it has reported as unknown, so each status describes one request.
 	IsGateway bool
+	// Logger, if set, gets a warning with the stages of each commit that takes SlowCommitTime or longer: ten at once, and then one
+	// a second. The default time is DefaultSlowCommitTime.
+	Logger         *slog.Logger
+	SlowCommitTime time.Duration
 }
 
 // Client is a connection to one cluster. It is safe for concurrent use; share one in a process.
@@ -89,7 +95,7 @@ func Open(path string, config Config) (*Client, error) {
 	}
 	credentials := pki.ClientOptions{GetNodeCertificate: config.GetNodeCertificate, Token: config.Token, TokenPath: config.TokenFile}
 	c := &Client{clusterID: uint64(cluster.ClusterID), shardMap: cluster.GetKeyspace(), defaultTimeout: config.Timeout}
-	poolConfig := driver.Config{Credentials: credentials, LoopCount: config.LoopCount, MaxQueuedBytes: config.MaxQueuedBytes}
+	poolConfig := driver.Config{Credentials: credentials, LoopCount: config.LoopCount, MaxQueuedBytes: config.MaxQueuedBytes, SlowCommits: newSlowCommitLog(&config)}
 	if !config.IsGateway {
 		c.unknownIDs = newUnknownIDSet(unknownIDGenerationSize)
 		poolConfig.WrapFailedCommit = c.unknownIDs.trackOutcome

@@ -145,6 +145,8 @@ type Outcome struct {
 	// CommitTime is the coordinator's wall clock at a commit, in milliseconds. Unlike Timestamp it orders nothing. It is zero for
 	// other statuses, and for outcomes from before format 5.
 	CommitTime time.Time
+	// Explanation is set for a commit that asked for it, unless that ended with an error or was refused before it was queued.
+	Explanation *Explanation
 	// AttemptCount is the number of executions for this call, including those inside the server.
 	AttemptCount int
 	// RestorePoint is set in a cluster that was restored from a backup, if MayDifferInSource. The source

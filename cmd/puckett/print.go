@@ -93,6 +93,7 @@ type outcomeJSON struct {
 	Failure          *failureJSON        `json:"failure,omitempty"`
 	Selections       json.RawMessage     `json:"selections,omitempty"`
 	CommitTime       time.Time           `json:"commit_time,omitzero"`
+	Explanation      *explanationJSON    `json:"explanation,omitempty"`
 	RestorePoint     time.Time           `json:"restore_point,omitzero"`
 	HoldState        string              `json:"hold_state,omitempty"`
 	Hold             holdJSON            `json:"hold,omitzero"`
@@ -163,6 +164,10 @@ func printOutcome(output io.Writer, transactionID string, outcome kv.Outcome, is
 		details, text := describeHold(outcome.Hold)
 		printed.HoldState, printed.Hold, line = outcome.Hold.State.String(), details, line+text
 	}
+	var explanationText string
+	if outcome.Explanation != nil {
+		printed.Explanation, explanationText = describeExplanation(outcome.Explanation)
+	}
 	if printed.CommitTime = outcome.CommitTime.UTC(); len(outcome.Selections) > 0 {
 		printed.Selections = appendSelectionsJSON(nil, outcome.Selections)
 	}
@@ -177,8 +182,28 @@ func printOutcome(output io.Writer, transactionID string, outcome kv.Outcome, is
 			line += " units=" + string(appendUnits(nil, selection.Units))
 		}
 	}
-	_, err := fmt.Fprintln(output, line)
+	_, err := fmt.Fprintln(output, line+explanationText)
 	return err
+}
+
+type explanationJSON struct {
+	Client      float64  `json:"client_ms"`
+	Admission   float64  `json:"admission_ms"`
+	Lock        float64  `json:"lock_ms"`
+	Vote        float64  `json:"vote_ms"`
+	Decision    float64  `json:"decision_ms"`
+	BlockingKey jsonText `json:"blocking_key"`
+	Coordinator int      `json:"coordinator"`
+}
+
+// describeExplanation returns the JSON of e, and its line of an outcome.
+func describeExplanation(e *kv.Explanation) (printed *explanationJSON, text string) {
+	toMilliseconds := func(duration time.Duration) float64 { return float64(duration.Microseconds()) / 1000 }
+	printed = &explanationJSON{
+		toMilliseconds(e.Client), toMilliseconds(e.Admission), toMilliseconds(e.Lock), toMilliseconds(e.Vote), toMilliseconds(e.Decision), jsonText(e.BlockingKey), e.Coordinator,
+	}
+	return printed, fmt.Sprintf("\nexplanation client_ms=%.1f admission_ms=%.1f lock_ms=%.1f vote_ms=%.1f decision_ms=%.1f blocking_key=%s coordinator=%d",
+		printed.Client, printed.Admission, printed.Lock, printed.Vote, printed.Decision, quoteIfNeeded(e.BlockingKey), e.Coordinator)
 }
 
 func describeRefusal(reason kv.RefusalReason, retryDelay time.Duration) string {

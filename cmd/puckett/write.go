@@ -34,17 +34,19 @@ func newWriteCommand(use, summary string, checkArguments cobra.PositionalArgs, b
 func newTransactionCommand(use, summary string, checkArguments cobra.PositionalArgs, run transactionRunner) *cobra.Command {
 	var flags clientFlags
 	var transactionID string
+	var options client.CallOptions
 	command := newClientCommand(use, summary, checkArguments, &flags, func(command *cobra.Command, c *client.Client, arguments []string) error {
 		if !command.Flags().Changed("id") {
 			transactionID = client.NewTransactionID()
 		}
-		outcome, err := run(command, c, arguments, transactionID)
+		outcome, err := run(command, c.WithOptions(options), arguments, transactionID)
 		if outcome.Status != 0 {
 			err = cmp.Or(printOutcome(command.OutOrStdout(), transactionID, outcome, flags.isJSON), err)
 		}
 		return cmp.Or(err, getOutcomeError(transactionID, outcome))
 	})
 	command.Flags().StringVar(&transactionID, "id", "", "transaction ID, which commits at most once (default: random)")
+	command.Flags().BoolVar(&options.Explain, "explain", false, "print the duration of each stage of the commit, and the key that it waited for")
 	return command
 }
 

@@ -391,7 +391,11 @@ type CommitRequest struct {
 	// above the clocks of all shards is invalid.
 	MinTimestamp uint64 `protobuf:"varint,4,opt,name=min_timestamp,json=minTimestamp,proto3" json:"min_timestamp,omitempty"`
 	// Makes the transaction a hold. It is the same as a last operation hold.
-	Hold          *Hold `protobuf:"bytes,5,opt,name=hold,proto3" json:"hold,omitempty"`
+	Hold *Hold `protobuf:"bytes,5,opt,name=hold,proto3" json:"hold,omitempty"`
+	// Asks for the explanation in the outcome.
+	Explain bool `protobuf:"varint,6,opt,name=explain,proto3" json:"explain,omitempty"`
+	// The caller's W3C trace context, which the server logs if the transaction is slow. For Commit the default is the header traceparent.
+	Traceparent   string `protobuf:"bytes,7,opt,name=traceparent,proto3" json:"traceparent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -459,6 +463,20 @@ func (x *CommitRequest) GetHold() *Hold {
 		return x.Hold
 	}
 	return nil
+}
+
+func (x *CommitRequest) GetExplain() bool {
+	if x != nil {
+		return x.Explain
+	}
+	return false
+}
+
+func (x *CommitRequest) GetTraceparent() string {
+	if x != nil {
+		return x.Traceparent
+	}
+	return ""
 }
 
 // Operation is one step of a transaction.
@@ -1850,7 +1868,9 @@ type Outcome struct {
 	// Set for committed: one element for each claim_bits and add_first, in their order. Every answer for the ID has the same.
 	Selections []*Selection `protobuf:"bytes,15,rep,name=selections,proto3" json:"selections,omitempty"`
 	// Set for committed: the wall clock of the coordinating node, in milliseconds. Unlike timestamp, it orders nothing.
-	CommitTime    *timestamppb.Timestamp `protobuf:"bytes,16,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
+	CommitTime *timestamppb.Timestamp `protobuf:"bytes,16,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
+	// Set for a request with explain, unless the server refused that at once.
+	Explanation   *Explanation `protobuf:"bytes,17,opt,name=explanation,proto3" json:"explanation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1997,6 +2017,113 @@ func (x *Outcome) GetCommitTime() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *Outcome) GetExplanation() *Explanation {
+	if x != nil {
+		return x.Explanation
+	}
+	return nil
+}
+
+// Explanation divides the time from the server's start of a commit to its outcome into consecutive stages.
+type Explanation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the API server, until it sent its last request: its queue, the search for a leader, and earlier requests.
+	Client *durationpb.Duration `protobuf:"bytes,1,opt,name=client,proto3" json:"client,omitempty"`
+	// In the coordinator's queue.
+	Admission *durationpb.Duration `protobuf:"bytes,2,opt,name=admission,proto3" json:"admission,omitempty"`
+	// The wait for the coordinator's own rows, at their locks or on its disk. It includes the coordinator's earlier attempts.
+	Lock *durationpb.Duration `protobuf:"bytes,3,opt,name=lock,proto3" json:"lock,omitempty"`
+	// The wait for the other shards: their locks, disks and logs.
+	Vote *durationpb.Duration `protobuf:"bytes,4,opt,name=vote,proto3" json:"vote,omitempty"`
+	// The rest: the coordinator's log, and the network.
+	Decision *durationpb.Duration `protobuf:"bytes,5,opt,name=decision,proto3" json:"decision,omitempty"`
+	// The last key whose lock or undecided changes the transaction waited for, on any shard, or empty.
+	BlockingKey string `protobuf:"bytes,6,opt,name=blocking_key,json=blockingKey,proto3" json:"blocking_key,omitempty"`
+	// The shard that coordinated the last request.
+	Coordinator   uint32 `protobuf:"varint,7,opt,name=coordinator,proto3" json:"coordinator,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Explanation) Reset() {
+	*x = Explanation{}
+	mi := &file_puckett_v1_store_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Explanation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Explanation) ProtoMessage() {}
+
+func (x *Explanation) ProtoReflect() protoreflect.Message {
+	mi := &file_puckett_v1_store_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Explanation.ProtoReflect.Descriptor instead.
+func (*Explanation) Descriptor() ([]byte, []int) {
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Explanation) GetClient() *durationpb.Duration {
+	if x != nil {
+		return x.Client
+	}
+	return nil
+}
+
+func (x *Explanation) GetAdmission() *durationpb.Duration {
+	if x != nil {
+		return x.Admission
+	}
+	return nil
+}
+
+func (x *Explanation) GetLock() *durationpb.Duration {
+	if x != nil {
+		return x.Lock
+	}
+	return nil
+}
+
+func (x *Explanation) GetVote() *durationpb.Duration {
+	if x != nil {
+		return x.Vote
+	}
+	return nil
+}
+
+func (x *Explanation) GetDecision() *durationpb.Duration {
+	if x != nil {
+		return x.Decision
+	}
+	return nil
+}
+
+func (x *Explanation) GetBlockingKey() string {
+	if x != nil {
+		return x.BlockingKey
+	}
+	return ""
+}
+
+func (x *Explanation) GetCoordinator() uint32 {
+	if x != nil {
+		return x.Coordinator
+	}
+	return 0
+}
+
 // Selection is what the store chose for a claim_bits or add_first.
 type Selection struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -2010,7 +2137,7 @@ type Selection struct {
 
 func (x *Selection) Reset() {
 	*x = Selection{}
-	mi := &file_puckett_v1_store_proto_msgTypes[18]
+	mi := &file_puckett_v1_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2022,7 +2149,7 @@ func (x *Selection) String() string {
 func (*Selection) ProtoMessage() {}
 
 func (x *Selection) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[18]
+	mi := &file_puckett_v1_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2035,7 +2162,7 @@ func (x *Selection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Selection.ProtoReflect.Descriptor instead.
 func (*Selection) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{18}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Selection) GetOperationIndex() uint32 {
@@ -2072,7 +2199,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_puckett_v1_store_proto_msgTypes[19]
+	mi := &file_puckett_v1_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2084,7 +2211,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[19]
+	mi := &file_puckett_v1_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2097,7 +2224,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{19}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Failure) GetKey() string {
@@ -2142,7 +2269,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_puckett_v1_store_proto_msgTypes[20]
+	mi := &file_puckett_v1_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2154,7 +2281,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[20]
+	mi := &file_puckett_v1_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2167,7 +2294,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{20}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Row) GetKey() string {
@@ -2261,7 +2388,7 @@ type Counter struct {
 
 func (x *Counter) Reset() {
 	*x = Counter{}
-	mi := &file_puckett_v1_store_proto_msgTypes[21]
+	mi := &file_puckett_v1_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2273,7 +2400,7 @@ func (x *Counter) String() string {
 func (*Counter) ProtoMessage() {}
 
 func (x *Counter) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[21]
+	mi := &file_puckett_v1_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2286,7 +2413,7 @@ func (x *Counter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counter.ProtoReflect.Descriptor instead.
 func (*Counter) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{21}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Counter) GetValue() int64 {
@@ -2323,7 +2450,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[22]
+	mi := &file_puckett_v1_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2335,7 +2462,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[22]
+	mi := &file_puckett_v1_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2348,7 +2475,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{22}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReadRequest) GetKeys() []string {
@@ -2384,7 +2511,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[23]
+	mi := &file_puckett_v1_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2396,7 +2523,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[23]
+	mi := &file_puckett_v1_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2409,7 +2536,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{23}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReadResponse) GetRows() []*Row {
@@ -2437,7 +2564,7 @@ type GetBoundsRequest struct {
 
 func (x *GetBoundsRequest) Reset() {
 	*x = GetBoundsRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[24]
+	mi := &file_puckett_v1_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2449,7 +2576,7 @@ func (x *GetBoundsRequest) String() string {
 func (*GetBoundsRequest) ProtoMessage() {}
 
 func (x *GetBoundsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[24]
+	mi := &file_puckett_v1_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2462,7 +2589,7 @@ func (x *GetBoundsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBoundsRequest.ProtoReflect.Descriptor instead.
 func (*GetBoundsRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{24}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetBoundsRequest) GetKeys() []string {
@@ -2489,7 +2616,7 @@ type GetBoundsResponse struct {
 
 func (x *GetBoundsResponse) Reset() {
 	*x = GetBoundsResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[25]
+	mi := &file_puckett_v1_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2501,7 +2628,7 @@ func (x *GetBoundsResponse) String() string {
 func (*GetBoundsResponse) ProtoMessage() {}
 
 func (x *GetBoundsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[25]
+	mi := &file_puckett_v1_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2514,7 +2641,7 @@ func (x *GetBoundsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBoundsResponse.ProtoReflect.Descriptor instead.
 func (*GetBoundsResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{25}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetBoundsResponse) GetBounds() []*Bounds {
@@ -2541,7 +2668,7 @@ type Bounds struct {
 
 func (x *Bounds) Reset() {
 	*x = Bounds{}
-	mi := &file_puckett_v1_store_proto_msgTypes[26]
+	mi := &file_puckett_v1_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2553,7 +2680,7 @@ func (x *Bounds) String() string {
 func (*Bounds) ProtoMessage() {}
 
 func (x *Bounds) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[26]
+	mi := &file_puckett_v1_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2566,7 +2693,7 @@ func (x *Bounds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bounds.ProtoReflect.Descriptor instead.
 func (*Bounds) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{26}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Bounds) GetKey() string {
@@ -2624,7 +2751,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[27]
+	mi := &file_puckett_v1_store_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2636,7 +2763,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[27]
+	mi := &file_puckett_v1_store_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2649,7 +2776,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{27}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ScanRequest) GetPrefix() string {
@@ -2713,7 +2840,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[28]
+	mi := &file_puckett_v1_store_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2725,7 +2852,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[28]
+	mi := &file_puckett_v1_store_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2738,7 +2865,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{28}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ScanResponse) GetRows() []*Row {
@@ -2763,7 +2890,7 @@ type OpenSnapshotRequest struct {
 
 func (x *OpenSnapshotRequest) Reset() {
 	*x = OpenSnapshotRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[29]
+	mi := &file_puckett_v1_store_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2775,7 +2902,7 @@ func (x *OpenSnapshotRequest) String() string {
 func (*OpenSnapshotRequest) ProtoMessage() {}
 
 func (x *OpenSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[29]
+	mi := &file_puckett_v1_store_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2788,7 +2915,7 @@ func (x *OpenSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*OpenSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{29}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{30}
 }
 
 type OpenSnapshotResponse struct {
@@ -2802,7 +2929,7 @@ type OpenSnapshotResponse struct {
 
 func (x *OpenSnapshotResponse) Reset() {
 	*x = OpenSnapshotResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[30]
+	mi := &file_puckett_v1_store_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2814,7 +2941,7 @@ func (x *OpenSnapshotResponse) String() string {
 func (*OpenSnapshotResponse) ProtoMessage() {}
 
 func (x *OpenSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[30]
+	mi := &file_puckett_v1_store_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2827,7 +2954,7 @@ func (x *OpenSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*OpenSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{30}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *OpenSnapshotResponse) GetSnapshot() string {
@@ -2853,7 +2980,7 @@ type CloseSnapshotRequest struct {
 
 func (x *CloseSnapshotRequest) Reset() {
 	*x = CloseSnapshotRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[31]
+	mi := &file_puckett_v1_store_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2865,7 +2992,7 @@ func (x *CloseSnapshotRequest) String() string {
 func (*CloseSnapshotRequest) ProtoMessage() {}
 
 func (x *CloseSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[31]
+	mi := &file_puckett_v1_store_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2878,7 +3005,7 @@ func (x *CloseSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*CloseSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{31}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CloseSnapshotRequest) GetSnapshot() string {
@@ -2896,7 +3023,7 @@ type CloseSnapshotResponse struct {
 
 func (x *CloseSnapshotResponse) Reset() {
 	*x = CloseSnapshotResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[32]
+	mi := &file_puckett_v1_store_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2908,7 +3035,7 @@ func (x *CloseSnapshotResponse) String() string {
 func (*CloseSnapshotResponse) ProtoMessage() {}
 
 func (x *CloseSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[32]
+	mi := &file_puckett_v1_store_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2921,7 +3048,7 @@ func (x *CloseSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*CloseSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{32}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{33}
 }
 
 type ScanHoldsRequest struct {
@@ -2936,7 +3063,7 @@ type ScanHoldsRequest struct {
 
 func (x *ScanHoldsRequest) Reset() {
 	*x = ScanHoldsRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[33]
+	mi := &file_puckett_v1_store_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2948,7 +3075,7 @@ func (x *ScanHoldsRequest) String() string {
 func (*ScanHoldsRequest) ProtoMessage() {}
 
 func (x *ScanHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[33]
+	mi := &file_puckett_v1_store_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2961,7 +3088,7 @@ func (x *ScanHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ScanHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{33}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ScanHoldsRequest) GetSnapshot() string {
@@ -2990,7 +3117,7 @@ type ScanHoldsResponse struct {
 
 func (x *ScanHoldsResponse) Reset() {
 	*x = ScanHoldsResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[34]
+	mi := &file_puckett_v1_store_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3002,7 +3129,7 @@ func (x *ScanHoldsResponse) String() string {
 func (*ScanHoldsResponse) ProtoMessage() {}
 
 func (x *ScanHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[34]
+	mi := &file_puckett_v1_store_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3015,7 +3142,7 @@ func (x *ScanHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanHoldsResponse.ProtoReflect.Descriptor instead.
 func (*ScanHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{34}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ScanHoldsResponse) GetHolds() []*ActiveHold {
@@ -3046,7 +3173,7 @@ type ActiveHold struct {
 
 func (x *ActiveHold) Reset() {
 	*x = ActiveHold{}
-	mi := &file_puckett_v1_store_proto_msgTypes[35]
+	mi := &file_puckett_v1_store_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3058,7 +3185,7 @@ func (x *ActiveHold) String() string {
 func (*ActiveHold) ProtoMessage() {}
 
 func (x *ActiveHold) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[35]
+	mi := &file_puckett_v1_store_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3071,7 +3198,7 @@ func (x *ActiveHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActiveHold.ProtoReflect.Descriptor instead.
 func (*ActiveHold) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{35}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ActiveHold) GetTransactionId() string {
@@ -3114,7 +3241,7 @@ type DeletePrefixRequest struct {
 
 func (x *DeletePrefixRequest) Reset() {
 	*x = DeletePrefixRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[36]
+	mi := &file_puckett_v1_store_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3126,7 +3253,7 @@ func (x *DeletePrefixRequest) String() string {
 func (*DeletePrefixRequest) ProtoMessage() {}
 
 func (x *DeletePrefixRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[36]
+	mi := &file_puckett_v1_store_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3139,7 +3266,7 @@ func (x *DeletePrefixRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletePrefixRequest.ProtoReflect.Descriptor instead.
 func (*DeletePrefixRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{36}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *DeletePrefixRequest) GetPrefix() string {
@@ -3168,7 +3295,7 @@ type DeletePrefixResponse struct {
 
 func (x *DeletePrefixResponse) Reset() {
 	*x = DeletePrefixResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[37]
+	mi := &file_puckett_v1_store_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3180,7 +3307,7 @@ func (x *DeletePrefixResponse) String() string {
 func (*DeletePrefixResponse) ProtoMessage() {}
 
 func (x *DeletePrefixResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[37]
+	mi := &file_puckett_v1_store_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3193,7 +3320,7 @@ func (x *DeletePrefixResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletePrefixResponse.ProtoReflect.Descriptor instead.
 func (*DeletePrefixResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{37}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *DeletePrefixResponse) GetDeletedCount() uint32 {
@@ -3221,7 +3348,7 @@ type OutcomeRequest struct {
 
 func (x *OutcomeRequest) Reset() {
 	*x = OutcomeRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[38]
+	mi := &file_puckett_v1_store_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3233,7 +3360,7 @@ func (x *OutcomeRequest) String() string {
 func (*OutcomeRequest) ProtoMessage() {}
 
 func (x *OutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[38]
+	mi := &file_puckett_v1_store_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3246,7 +3373,7 @@ func (x *OutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeRequest.ProtoReflect.Descriptor instead.
 func (*OutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{38}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *OutcomeRequest) GetTransactionId() string {
@@ -3280,7 +3407,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[39]
+	mi := &file_puckett_v1_store_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3292,7 +3419,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[39]
+	mi := &file_puckett_v1_store_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3305,7 +3432,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{39}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *FetchRequest) GetKeys() []string {
@@ -3344,7 +3471,7 @@ type FetchResponse struct {
 
 func (x *FetchResponse) Reset() {
 	*x = FetchResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[40]
+	mi := &file_puckett_v1_store_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3356,7 +3483,7 @@ func (x *FetchResponse) String() string {
 func (*FetchResponse) ProtoMessage() {}
 
 func (x *FetchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[40]
+	mi := &file_puckett_v1_store_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3369,7 +3496,7 @@ func (x *FetchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchResponse.ProtoReflect.Descriptor instead.
 func (*FetchResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{40}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *FetchResponse) GetRows() []*Row {
@@ -3410,7 +3537,7 @@ type ValidateRequest struct {
 
 func (x *ValidateRequest) Reset() {
 	*x = ValidateRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[41]
+	mi := &file_puckett_v1_store_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3422,7 +3549,7 @@ func (x *ValidateRequest) String() string {
 func (*ValidateRequest) ProtoMessage() {}
 
 func (x *ValidateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[41]
+	mi := &file_puckett_v1_store_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3435,7 +3562,7 @@ func (x *ValidateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidateRequest.ProtoReflect.Descriptor instead.
 func (*ValidateRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{41}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ValidateRequest) GetTransactionId() string {
@@ -3464,7 +3591,7 @@ type ValidateResponse struct {
 
 func (x *ValidateResponse) Reset() {
 	*x = ValidateResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[42]
+	mi := &file_puckett_v1_store_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3476,7 +3603,7 @@ func (x *ValidateResponse) String() string {
 func (*ValidateResponse) ProtoMessage() {}
 
 func (x *ValidateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[42]
+	mi := &file_puckett_v1_store_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3489,7 +3616,7 @@ func (x *ValidateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidateResponse.ProtoReflect.Descriptor instead.
 func (*ValidateResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{42}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ValidateResponse) GetValid() bool {
@@ -3515,7 +3642,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[43]
+	mi := &file_puckett_v1_store_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3527,7 +3654,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[43]
+	mi := &file_puckett_v1_store_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3540,7 +3667,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{43}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ReleaseRequest) GetToken() []byte {
@@ -3558,7 +3685,7 @@ type ReleaseResponse struct {
 
 func (x *ReleaseResponse) Reset() {
 	*x = ReleaseResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[44]
+	mi := &file_puckett_v1_store_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3570,7 +3697,7 @@ func (x *ReleaseResponse) String() string {
 func (*ReleaseResponse) ProtoMessage() {}
 
 func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[44]
+	mi := &file_puckett_v1_store_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3583,7 +3710,7 @@ func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{44}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{45}
 }
 
 type CommitBatchRequest struct {
@@ -3599,7 +3726,7 @@ type CommitBatchRequest struct {
 
 func (x *CommitBatchRequest) Reset() {
 	*x = CommitBatchRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[45]
+	mi := &file_puckett_v1_store_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3611,7 +3738,7 @@ func (x *CommitBatchRequest) String() string {
 func (*CommitBatchRequest) ProtoMessage() {}
 
 func (x *CommitBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[45]
+	mi := &file_puckett_v1_store_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3624,7 +3751,7 @@ func (x *CommitBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitBatchRequest.ProtoReflect.Descriptor instead.
 func (*CommitBatchRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{45}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *CommitBatchRequest) GetRequests() []*CommitRequest {
@@ -3651,7 +3778,7 @@ type CommitBatchResponse struct {
 
 func (x *CommitBatchResponse) Reset() {
 	*x = CommitBatchResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[46]
+	mi := &file_puckett_v1_store_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3663,7 +3790,7 @@ func (x *CommitBatchResponse) String() string {
 func (*CommitBatchResponse) ProtoMessage() {}
 
 func (x *CommitBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[46]
+	mi := &file_puckett_v1_store_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3676,7 +3803,7 @@ func (x *CommitBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitBatchResponse.ProtoReflect.Descriptor instead.
 func (*CommitBatchResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{46}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *CommitBatchResponse) GetResults() []*CommitResult {
@@ -3703,7 +3830,7 @@ type CommitResult struct {
 
 func (x *CommitResult) Reset() {
 	*x = CommitResult{}
-	mi := &file_puckett_v1_store_proto_msgTypes[47]
+	mi := &file_puckett_v1_store_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3715,7 +3842,7 @@ func (x *CommitResult) String() string {
 func (*CommitResult) ProtoMessage() {}
 
 func (x *CommitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[47]
+	mi := &file_puckett_v1_store_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3728,7 +3855,7 @@ func (x *CommitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResult.ProtoReflect.Descriptor instead.
 func (*CommitResult) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{47}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *CommitResult) GetIndex() uint64 {
@@ -3773,7 +3900,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_puckett_v1_store_proto_msgTypes[48]
+	mi := &file_puckett_v1_store_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3785,7 +3912,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[48]
+	mi := &file_puckett_v1_store_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3798,7 +3925,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{48}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Error) GetCode() string {
@@ -3834,7 +3961,7 @@ type GetBoundsBatchRequest struct {
 
 func (x *GetBoundsBatchRequest) Reset() {
 	*x = GetBoundsBatchRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[49]
+	mi := &file_puckett_v1_store_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3846,7 +3973,7 @@ func (x *GetBoundsBatchRequest) String() string {
 func (*GetBoundsBatchRequest) ProtoMessage() {}
 
 func (x *GetBoundsBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[49]
+	mi := &file_puckett_v1_store_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3859,7 +3986,7 @@ func (x *GetBoundsBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBoundsBatchRequest.ProtoReflect.Descriptor instead.
 func (*GetBoundsBatchRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{49}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *GetBoundsBatchRequest) GetRequests() []*GetBoundsRequest {
@@ -3886,7 +4013,7 @@ type GetBoundsBatchResponse struct {
 
 func (x *GetBoundsBatchResponse) Reset() {
 	*x = GetBoundsBatchResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[50]
+	mi := &file_puckett_v1_store_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3898,7 +4025,7 @@ func (x *GetBoundsBatchResponse) String() string {
 func (*GetBoundsBatchResponse) ProtoMessage() {}
 
 func (x *GetBoundsBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[50]
+	mi := &file_puckett_v1_store_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3911,7 +4038,7 @@ func (x *GetBoundsBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBoundsBatchResponse.ProtoReflect.Descriptor instead.
 func (*GetBoundsBatchResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{50}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *GetBoundsBatchResponse) GetResults() []*GetBoundsResult {
@@ -3936,7 +4063,7 @@ type GetBoundsResult struct {
 
 func (x *GetBoundsResult) Reset() {
 	*x = GetBoundsResult{}
-	mi := &file_puckett_v1_store_proto_msgTypes[51]
+	mi := &file_puckett_v1_store_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3948,7 +4075,7 @@ func (x *GetBoundsResult) String() string {
 func (*GetBoundsResult) ProtoMessage() {}
 
 func (x *GetBoundsResult) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[51]
+	mi := &file_puckett_v1_store_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3961,7 +4088,7 @@ func (x *GetBoundsResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBoundsResult.ProtoReflect.Descriptor instead.
 func (*GetBoundsResult) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{51}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *GetBoundsResult) GetIndex() uint64 {
@@ -3993,7 +4120,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[52]
+	mi := &file_puckett_v1_store_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4005,7 +4132,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[52]
+	mi := &file_puckett_v1_store_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4018,7 +4145,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{52}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{53}
 }
 
 type ListNodesResponse struct {
@@ -4038,7 +4165,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[53]
+	mi := &file_puckett_v1_store_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4050,7 +4177,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[53]
+	mi := &file_puckett_v1_store_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4063,7 +4190,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{53}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ListNodesResponse) GetNodes() []*Node {
@@ -4109,7 +4236,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_puckett_v1_store_proto_msgTypes[54]
+	mi := &file_puckett_v1_store_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4121,7 +4248,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[54]
+	mi := &file_puckett_v1_store_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4134,7 +4261,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{54}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Node) GetShard() uint32 {
@@ -4183,7 +4310,7 @@ type Feed struct {
 
 func (x *Feed) Reset() {
 	*x = Feed{}
-	mi := &file_puckett_v1_store_proto_msgTypes[55]
+	mi := &file_puckett_v1_store_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4195,7 +4322,7 @@ func (x *Feed) String() string {
 func (*Feed) ProtoMessage() {}
 
 func (x *Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[55]
+	mi := &file_puckett_v1_store_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4208,7 +4335,7 @@ func (x *Feed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feed.ProtoReflect.Descriptor instead.
 func (*Feed) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{55}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Feed) GetName() string {
@@ -4247,7 +4374,7 @@ type CreateFeedResponse struct {
 
 func (x *CreateFeedResponse) Reset() {
 	*x = CreateFeedResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[56]
+	mi := &file_puckett_v1_store_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4259,7 +4386,7 @@ func (x *CreateFeedResponse) String() string {
 func (*CreateFeedResponse) ProtoMessage() {}
 
 func (x *CreateFeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[56]
+	mi := &file_puckett_v1_store_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4272,7 +4399,7 @@ func (x *CreateFeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateFeedResponse.ProtoReflect.Descriptor instead.
 func (*CreateFeedResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{56}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{57}
 }
 
 type ListFeedsRequest struct {
@@ -4283,7 +4410,7 @@ type ListFeedsRequest struct {
 
 func (x *ListFeedsRequest) Reset() {
 	*x = ListFeedsRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[57]
+	mi := &file_puckett_v1_store_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4295,7 +4422,7 @@ func (x *ListFeedsRequest) String() string {
 func (*ListFeedsRequest) ProtoMessage() {}
 
 func (x *ListFeedsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[57]
+	mi := &file_puckett_v1_store_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4308,7 +4435,7 @@ func (x *ListFeedsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFeedsRequest.ProtoReflect.Descriptor instead.
 func (*ListFeedsRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{57}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{58}
 }
 
 type ListFeedsResponse struct {
@@ -4320,7 +4447,7 @@ type ListFeedsResponse struct {
 
 func (x *ListFeedsResponse) Reset() {
 	*x = ListFeedsResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[58]
+	mi := &file_puckett_v1_store_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4332,7 +4459,7 @@ func (x *ListFeedsResponse) String() string {
 func (*ListFeedsResponse) ProtoMessage() {}
 
 func (x *ListFeedsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[58]
+	mi := &file_puckett_v1_store_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4345,7 +4472,7 @@ func (x *ListFeedsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFeedsResponse.ProtoReflect.Descriptor instead.
 func (*ListFeedsResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{58}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ListFeedsResponse) GetFeeds() []*FeedStatus {
@@ -4369,7 +4496,7 @@ type FeedStatus struct {
 
 func (x *FeedStatus) Reset() {
 	*x = FeedStatus{}
-	mi := &file_puckett_v1_store_proto_msgTypes[59]
+	mi := &file_puckett_v1_store_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4381,7 +4508,7 @@ func (x *FeedStatus) String() string {
 func (*FeedStatus) ProtoMessage() {}
 
 func (x *FeedStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[59]
+	mi := &file_puckett_v1_store_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4394,7 +4521,7 @@ func (x *FeedStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedStatus.ProtoReflect.Descriptor instead.
 func (*FeedStatus) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{59}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *FeedStatus) GetFeed() *Feed {
@@ -4436,7 +4563,7 @@ type DeleteFeedRequest struct {
 
 func (x *DeleteFeedRequest) Reset() {
 	*x = DeleteFeedRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[60]
+	mi := &file_puckett_v1_store_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4448,7 +4575,7 @@ func (x *DeleteFeedRequest) String() string {
 func (*DeleteFeedRequest) ProtoMessage() {}
 
 func (x *DeleteFeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[60]
+	mi := &file_puckett_v1_store_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4461,7 +4588,7 @@ func (x *DeleteFeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteFeedRequest.ProtoReflect.Descriptor instead.
 func (*DeleteFeedRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{60}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *DeleteFeedRequest) GetName() string {
@@ -4486,7 +4613,7 @@ type DeleteFeedResponse struct {
 
 func (x *DeleteFeedResponse) Reset() {
 	*x = DeleteFeedResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[61]
+	mi := &file_puckett_v1_store_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4498,7 +4625,7 @@ func (x *DeleteFeedResponse) String() string {
 func (*DeleteFeedResponse) ProtoMessage() {}
 
 func (x *DeleteFeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[61]
+	mi := &file_puckett_v1_store_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4511,7 +4638,7 @@ func (x *DeleteFeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteFeedResponse.ProtoReflect.Descriptor instead.
 func (*DeleteFeedResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{61}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{62}
 }
 
 type SubscribeRequest struct {
@@ -4532,7 +4659,7 @@ type SubscribeRequest struct {
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[62]
+	mi := &file_puckett_v1_store_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4544,7 +4671,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[62]
+	mi := &file_puckett_v1_store_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4557,7 +4684,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{62}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *SubscribeRequest) GetName() string {
@@ -4611,7 +4738,7 @@ type ReadFeedRequest struct {
 
 func (x *ReadFeedRequest) Reset() {
 	*x = ReadFeedRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[63]
+	mi := &file_puckett_v1_store_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4623,7 +4750,7 @@ func (x *ReadFeedRequest) String() string {
 func (*ReadFeedRequest) ProtoMessage() {}
 
 func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[63]
+	mi := &file_puckett_v1_store_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4636,7 +4763,7 @@ func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFeedRequest.ProtoReflect.Descriptor instead.
 func (*ReadFeedRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{63}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ReadFeedRequest) GetName() string {
@@ -4692,7 +4819,7 @@ type FeedBatch struct {
 
 func (x *FeedBatch) Reset() {
 	*x = FeedBatch{}
-	mi := &file_puckett_v1_store_proto_msgTypes[64]
+	mi := &file_puckett_v1_store_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4704,7 +4831,7 @@ func (x *FeedBatch) String() string {
 func (*FeedBatch) ProtoMessage() {}
 
 func (x *FeedBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[64]
+	mi := &file_puckett_v1_store_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4717,7 +4844,7 @@ func (x *FeedBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedBatch.ProtoReflect.Descriptor instead.
 func (*FeedBatch) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{64}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *FeedBatch) GetTransactions() []*FeedTransaction {
@@ -4765,7 +4892,7 @@ type FeedTransaction struct {
 
 func (x *FeedTransaction) Reset() {
 	*x = FeedTransaction{}
-	mi := &file_puckett_v1_store_proto_msgTypes[65]
+	mi := &file_puckett_v1_store_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4777,7 +4904,7 @@ func (x *FeedTransaction) String() string {
 func (*FeedTransaction) ProtoMessage() {}
 
 func (x *FeedTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[65]
+	mi := &file_puckett_v1_store_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4790,7 +4917,7 @@ func (x *FeedTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedTransaction.ProtoReflect.Descriptor instead.
 func (*FeedTransaction) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{65}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *FeedTransaction) GetTransactionId() string {
@@ -4837,7 +4964,7 @@ type AcknowledgeFeedRequest struct {
 
 func (x *AcknowledgeFeedRequest) Reset() {
 	*x = AcknowledgeFeedRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[66]
+	mi := &file_puckett_v1_store_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4849,7 +4976,7 @@ func (x *AcknowledgeFeedRequest) String() string {
 func (*AcknowledgeFeedRequest) ProtoMessage() {}
 
 func (x *AcknowledgeFeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[66]
+	mi := &file_puckett_v1_store_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4862,7 +4989,7 @@ func (x *AcknowledgeFeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeFeedRequest.ProtoReflect.Descriptor instead.
 func (*AcknowledgeFeedRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{66}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *AcknowledgeFeedRequest) GetCursor() string {
@@ -4880,7 +5007,7 @@ type AcknowledgeFeedResponse struct {
 
 func (x *AcknowledgeFeedResponse) Reset() {
 	*x = AcknowledgeFeedResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[67]
+	mi := &file_puckett_v1_store_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4892,7 +5019,7 @@ func (x *AcknowledgeFeedResponse) String() string {
 func (*AcknowledgeFeedResponse) ProtoMessage() {}
 
 func (x *AcknowledgeFeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[67]
+	mi := &file_puckett_v1_store_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4905,7 +5032,7 @@ func (x *AcknowledgeFeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeFeedResponse.ProtoReflect.Descriptor instead.
 func (*AcknowledgeFeedResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{67}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{68}
 }
 
 var File_puckett_v1_store_proto protoreflect.FileDescriptor
@@ -4913,7 +5040,7 @@ var File_puckett_v1_store_proto protoreflect.FileDescriptor
 const file_puckett_v1_store_proto_rawDesc = "" +
 	"\n" +
 	"\x16puckett/v1/store.proto\x12\n" +
-	"puckett.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xce\x01\n" +
+	"puckett.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x8a\x02\n" +
 	"\rCommitRequest\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x125\n" +
 	"\n" +
@@ -4921,7 +5048,9 @@ const file_puckett_v1_store_proto_rawDesc = "" +
 	"operations\x12\x14\n" +
 	"\x05token\x18\x03 \x01(\fR\x05token\x12#\n" +
 	"\rmin_timestamp\x18\x04 \x01(\x04R\fminTimestamp\x12$\n" +
-	"\x04hold\x18\x05 \x01(\v2\x10.puckett.v1.HoldR\x04hold\"\xe6\x05\n" +
+	"\x04hold\x18\x05 \x01(\v2\x10.puckett.v1.HoldR\x04hold\x12\x18\n" +
+	"\aexplain\x18\x06 \x01(\bR\aexplain\x12 \n" +
+	"\vtraceparent\x18\a \x01(\tR\vtraceparent\"\xe6\x05\n" +
 	"\tOperation\x12#\n" +
 	"\x03put\x18\x01 \x01(\v2\x0f.puckett.v1.PutH\x00R\x03put\x129\n" +
 	"\vput_counter\x18\x02 \x01(\v2\x16.puckett.v1.PutCounterH\x00R\n" +
@@ -5035,7 +5164,7 @@ const file_puckett_v1_store_proto_rawDesc = "" +
 	"\vdelta_count\x18\x02 \x01(\x04R\n" +
 	"deltaCount\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"\x96\x06\n" +
+	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"\xd1\x06\n" +
 	"\aOutcome\x12*\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x12.puckett.v1.StatusR\x06status\x12\x1c\n" +
 	"\tduplicate\x18\x02 \x01(\bR\tduplicate\x12\x1c\n" +
@@ -5060,12 +5189,21 @@ const file_puckett_v1_store_proto_rawDesc = "" +
 	"selections\x18\x0f \x03(\v2\x15.puckett.v1.SelectionR\n" +
 	"selections\x12;\n" +
 	"\vcommit_time\x18\x10 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
-	"commitTimeB\n" +
+	"commitTime\x129\n" +
+	"\vexplanation\x18\x11 \x01(\v2\x17.puckett.v1.ExplanationR\vexplanationB\n" +
 	"\n" +
 	"\b_refusalB\x0e\n" +
 	"\f_retry_tokenB\r\n" +
 	"\v_hold_stateB\r\n" +
-	"\v_id_checked\"\\\n" +
+	"\v_id_checked\"\xd3\x02\n" +
+	"\vExplanation\x121\n" +
+	"\x06client\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x06client\x127\n" +
+	"\tadmission\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\tadmission\x12-\n" +
+	"\x04lock\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x04lock\x12-\n" +
+	"\x04vote\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x04vote\x125\n" +
+	"\bdecision\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\bdecision\x12!\n" +
+	"\fblocking_key\x18\x06 \x01(\tR\vblockingKey\x12 \n" +
+	"\vcoordinator\x18\a \x01(\rR\vcoordinator\"\\\n" +
 	"\tSelection\x12'\n" +
 	"\x0foperation_index\x18\x01 \x01(\rR\x0eoperationIndex\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +
@@ -5348,7 +5486,7 @@ func file_puckett_v1_store_proto_rawDescGZIP() []byte {
 }
 
 var file_puckett_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_puckett_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 68)
+var file_puckett_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
 var file_puckett_v1_store_proto_goTypes = []any{
 	(Status)(0),                     // 0: puckett.v1.Status
 	(FailureReason)(0),              // 1: puckett.v1.FailureReason
@@ -5373,58 +5511,59 @@ var file_puckett_v1_store_proto_goTypes = []any{
 	(*Check)(nil),                   // 20: puckett.v1.Check
 	(*Version)(nil),                 // 21: puckett.v1.Version
 	(*Outcome)(nil),                 // 22: puckett.v1.Outcome
-	(*Selection)(nil),               // 23: puckett.v1.Selection
-	(*Failure)(nil),                 // 24: puckett.v1.Failure
-	(*Row)(nil),                     // 25: puckett.v1.Row
-	(*Counter)(nil),                 // 26: puckett.v1.Counter
-	(*ReadRequest)(nil),             // 27: puckett.v1.ReadRequest
-	(*ReadResponse)(nil),            // 28: puckett.v1.ReadResponse
-	(*GetBoundsRequest)(nil),        // 29: puckett.v1.GetBoundsRequest
-	(*GetBoundsResponse)(nil),       // 30: puckett.v1.GetBoundsResponse
-	(*Bounds)(nil),                  // 31: puckett.v1.Bounds
-	(*ScanRequest)(nil),             // 32: puckett.v1.ScanRequest
-	(*ScanResponse)(nil),            // 33: puckett.v1.ScanResponse
-	(*OpenSnapshotRequest)(nil),     // 34: puckett.v1.OpenSnapshotRequest
-	(*OpenSnapshotResponse)(nil),    // 35: puckett.v1.OpenSnapshotResponse
-	(*CloseSnapshotRequest)(nil),    // 36: puckett.v1.CloseSnapshotRequest
-	(*CloseSnapshotResponse)(nil),   // 37: puckett.v1.CloseSnapshotResponse
-	(*ScanHoldsRequest)(nil),        // 38: puckett.v1.ScanHoldsRequest
-	(*ScanHoldsResponse)(nil),       // 39: puckett.v1.ScanHoldsResponse
-	(*ActiveHold)(nil),              // 40: puckett.v1.ActiveHold
-	(*DeletePrefixRequest)(nil),     // 41: puckett.v1.DeletePrefixRequest
-	(*DeletePrefixResponse)(nil),    // 42: puckett.v1.DeletePrefixResponse
-	(*OutcomeRequest)(nil),          // 43: puckett.v1.OutcomeRequest
-	(*FetchRequest)(nil),            // 44: puckett.v1.FetchRequest
-	(*FetchResponse)(nil),           // 45: puckett.v1.FetchResponse
-	(*ValidateRequest)(nil),         // 46: puckett.v1.ValidateRequest
-	(*ValidateResponse)(nil),        // 47: puckett.v1.ValidateResponse
-	(*ReleaseRequest)(nil),          // 48: puckett.v1.ReleaseRequest
-	(*ReleaseResponse)(nil),         // 49: puckett.v1.ReleaseResponse
-	(*CommitBatchRequest)(nil),      // 50: puckett.v1.CommitBatchRequest
-	(*CommitBatchResponse)(nil),     // 51: puckett.v1.CommitBatchResponse
-	(*CommitResult)(nil),            // 52: puckett.v1.CommitResult
-	(*Error)(nil),                   // 53: puckett.v1.Error
-	(*GetBoundsBatchRequest)(nil),   // 54: puckett.v1.GetBoundsBatchRequest
-	(*GetBoundsBatchResponse)(nil),  // 55: puckett.v1.GetBoundsBatchResponse
-	(*GetBoundsResult)(nil),         // 56: puckett.v1.GetBoundsResult
-	(*ListNodesRequest)(nil),        // 57: puckett.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),       // 58: puckett.v1.ListNodesResponse
-	(*Node)(nil),                    // 59: puckett.v1.Node
-	(*Feed)(nil),                    // 60: puckett.v1.Feed
-	(*CreateFeedResponse)(nil),      // 61: puckett.v1.CreateFeedResponse
-	(*ListFeedsRequest)(nil),        // 62: puckett.v1.ListFeedsRequest
-	(*ListFeedsResponse)(nil),       // 63: puckett.v1.ListFeedsResponse
-	(*FeedStatus)(nil),              // 64: puckett.v1.FeedStatus
-	(*DeleteFeedRequest)(nil),       // 65: puckett.v1.DeleteFeedRequest
-	(*DeleteFeedResponse)(nil),      // 66: puckett.v1.DeleteFeedResponse
-	(*SubscribeRequest)(nil),        // 67: puckett.v1.SubscribeRequest
-	(*ReadFeedRequest)(nil),         // 68: puckett.v1.ReadFeedRequest
-	(*FeedBatch)(nil),               // 69: puckett.v1.FeedBatch
-	(*FeedTransaction)(nil),         // 70: puckett.v1.FeedTransaction
-	(*AcknowledgeFeedRequest)(nil),  // 71: puckett.v1.AcknowledgeFeedRequest
-	(*AcknowledgeFeedResponse)(nil), // 72: puckett.v1.AcknowledgeFeedResponse
-	(*durationpb.Duration)(nil),     // 73: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),   // 74: google.protobuf.Timestamp
+	(*Explanation)(nil),             // 23: puckett.v1.Explanation
+	(*Selection)(nil),               // 24: puckett.v1.Selection
+	(*Failure)(nil),                 // 25: puckett.v1.Failure
+	(*Row)(nil),                     // 26: puckett.v1.Row
+	(*Counter)(nil),                 // 27: puckett.v1.Counter
+	(*ReadRequest)(nil),             // 28: puckett.v1.ReadRequest
+	(*ReadResponse)(nil),            // 29: puckett.v1.ReadResponse
+	(*GetBoundsRequest)(nil),        // 30: puckett.v1.GetBoundsRequest
+	(*GetBoundsResponse)(nil),       // 31: puckett.v1.GetBoundsResponse
+	(*Bounds)(nil),                  // 32: puckett.v1.Bounds
+	(*ScanRequest)(nil),             // 33: puckett.v1.ScanRequest
+	(*ScanResponse)(nil),            // 34: puckett.v1.ScanResponse
+	(*OpenSnapshotRequest)(nil),     // 35: puckett.v1.OpenSnapshotRequest
+	(*OpenSnapshotResponse)(nil),    // 36: puckett.v1.OpenSnapshotResponse
+	(*CloseSnapshotRequest)(nil),    // 37: puckett.v1.CloseSnapshotRequest
+	(*CloseSnapshotResponse)(nil),   // 38: puckett.v1.CloseSnapshotResponse
+	(*ScanHoldsRequest)(nil),        // 39: puckett.v1.ScanHoldsRequest
+	(*ScanHoldsResponse)(nil),       // 40: puckett.v1.ScanHoldsResponse
+	(*ActiveHold)(nil),              // 41: puckett.v1.ActiveHold
+	(*DeletePrefixRequest)(nil),     // 42: puckett.v1.DeletePrefixRequest
+	(*DeletePrefixResponse)(nil),    // 43: puckett.v1.DeletePrefixResponse
+	(*OutcomeRequest)(nil),          // 44: puckett.v1.OutcomeRequest
+	(*FetchRequest)(nil),            // 45: puckett.v1.FetchRequest
+	(*FetchResponse)(nil),           // 46: puckett.v1.FetchResponse
+	(*ValidateRequest)(nil),         // 47: puckett.v1.ValidateRequest
+	(*ValidateResponse)(nil),        // 48: puckett.v1.ValidateResponse
+	(*ReleaseRequest)(nil),          // 49: puckett.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),         // 50: puckett.v1.ReleaseResponse
+	(*CommitBatchRequest)(nil),      // 51: puckett.v1.CommitBatchRequest
+	(*CommitBatchResponse)(nil),     // 52: puckett.v1.CommitBatchResponse
+	(*CommitResult)(nil),            // 53: puckett.v1.CommitResult
+	(*Error)(nil),                   // 54: puckett.v1.Error
+	(*GetBoundsBatchRequest)(nil),   // 55: puckett.v1.GetBoundsBatchRequest
+	(*GetBoundsBatchResponse)(nil),  // 56: puckett.v1.GetBoundsBatchResponse
+	(*GetBoundsResult)(nil),         // 57: puckett.v1.GetBoundsResult
+	(*ListNodesRequest)(nil),        // 58: puckett.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),       // 59: puckett.v1.ListNodesResponse
+	(*Node)(nil),                    // 60: puckett.v1.Node
+	(*Feed)(nil),                    // 61: puckett.v1.Feed
+	(*CreateFeedResponse)(nil),      // 62: puckett.v1.CreateFeedResponse
+	(*ListFeedsRequest)(nil),        // 63: puckett.v1.ListFeedsRequest
+	(*ListFeedsResponse)(nil),       // 64: puckett.v1.ListFeedsResponse
+	(*FeedStatus)(nil),              // 65: puckett.v1.FeedStatus
+	(*DeleteFeedRequest)(nil),       // 66: puckett.v1.DeleteFeedRequest
+	(*DeleteFeedResponse)(nil),      // 67: puckett.v1.DeleteFeedResponse
+	(*SubscribeRequest)(nil),        // 68: puckett.v1.SubscribeRequest
+	(*ReadFeedRequest)(nil),         // 69: puckett.v1.ReadFeedRequest
+	(*FeedBatch)(nil),               // 70: puckett.v1.FeedBatch
+	(*FeedTransaction)(nil),         // 71: puckett.v1.FeedTransaction
+	(*AcknowledgeFeedRequest)(nil),  // 72: puckett.v1.AcknowledgeFeedRequest
+	(*AcknowledgeFeedResponse)(nil), // 73: puckett.v1.AcknowledgeFeedResponse
+	(*durationpb.Duration)(nil),     // 74: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),   // 75: google.protobuf.Timestamp
 }
 var file_puckett_v1_store_proto_depIdxs = []int32{
 	6,  // 0: puckett.v1.CommitRequest.operations:type_name -> puckett.v1.Operation
@@ -5443,109 +5582,115 @@ var file_puckett_v1_store_proto_depIdxs = []int32{
 	17, // 13: puckett.v1.Operation.claim_bits:type_name -> puckett.v1.ClaimBits
 	18, // 14: puckett.v1.Operation.release_bits:type_name -> puckett.v1.ReleaseBits
 	16, // 15: puckett.v1.Operation.add_first:type_name -> puckett.v1.AddFirst
-	73, // 16: puckett.v1.Hold.timeout:type_name -> google.protobuf.Duration
-	73, // 17: puckett.v1.HoldExtension.timeout:type_name -> google.protobuf.Duration
-	74, // 18: puckett.v1.HoldDetails.deadline:type_name -> google.protobuf.Timestamp
-	74, // 19: puckett.v1.HoldDetails.expiry_time:type_name -> google.protobuf.Timestamp
+	74, // 16: puckett.v1.Hold.timeout:type_name -> google.protobuf.Duration
+	74, // 17: puckett.v1.HoldExtension.timeout:type_name -> google.protobuf.Duration
+	75, // 18: puckett.v1.HoldDetails.deadline:type_name -> google.protobuf.Timestamp
+	75, // 19: puckett.v1.HoldDetails.expiry_time:type_name -> google.protobuf.Timestamp
 	11, // 20: puckett.v1.HoldDetails.failed_reversals:type_name -> puckett.v1.FailedReversal
 	1,  // 21: puckett.v1.FailedReversal.reason:type_name -> puckett.v1.FailureReason
 	6,  // 22: puckett.v1.FailedReversal.operation:type_name -> puckett.v1.Operation
 	21, // 23: puckett.v1.Check.version:type_name -> puckett.v1.Version
 	0,  // 24: puckett.v1.Outcome.status:type_name -> puckett.v1.Status
-	24, // 25: puckett.v1.Outcome.failure:type_name -> puckett.v1.Failure
+	25, // 25: puckett.v1.Outcome.failure:type_name -> puckett.v1.Failure
 	2,  // 26: puckett.v1.Outcome.refusal:type_name -> puckett.v1.RefusalReason
-	74, // 27: puckett.v1.Outcome.restore_point:type_name -> google.protobuf.Timestamp
-	73, // 28: puckett.v1.Outcome.retry_after:type_name -> google.protobuf.Duration
+	75, // 27: puckett.v1.Outcome.restore_point:type_name -> google.protobuf.Timestamp
+	74, // 28: puckett.v1.Outcome.retry_after:type_name -> google.protobuf.Duration
 	4,  // 29: puckett.v1.Outcome.hold_state:type_name -> puckett.v1.Hold.State
 	10, // 30: puckett.v1.Outcome.hold:type_name -> puckett.v1.HoldDetails
-	23, // 31: puckett.v1.Outcome.selections:type_name -> puckett.v1.Selection
-	74, // 32: puckett.v1.Outcome.commit_time:type_name -> google.protobuf.Timestamp
-	1,  // 33: puckett.v1.Failure.reason:type_name -> puckett.v1.FailureReason
-	26, // 34: puckett.v1.Row.counter:type_name -> puckett.v1.Counter
-	21, // 35: puckett.v1.Row.version:type_name -> puckett.v1.Version
-	25, // 36: puckett.v1.ReadResponse.rows:type_name -> puckett.v1.Row
-	31, // 37: puckett.v1.GetBoundsResponse.bounds:type_name -> puckett.v1.Bounds
-	25, // 38: puckett.v1.ScanResponse.rows:type_name -> puckett.v1.Row
-	40, // 39: puckett.v1.ScanHoldsResponse.holds:type_name -> puckett.v1.ActiveHold
-	74, // 40: puckett.v1.ActiveHold.deadline:type_name -> google.protobuf.Timestamp
-	15, // 41: puckett.v1.ActiveHold.reversal:type_name -> puckett.v1.Add
-	6,  // 42: puckett.v1.ActiveHold.other_reversals:type_name -> puckett.v1.Operation
-	25, // 43: puckett.v1.FetchResponse.rows:type_name -> puckett.v1.Row
-	2,  // 44: puckett.v1.FetchResponse.refusal:type_name -> puckett.v1.RefusalReason
-	73, // 45: puckett.v1.FetchResponse.retry_after:type_name -> google.protobuf.Duration
-	22, // 46: puckett.v1.ValidateResponse.outcome:type_name -> puckett.v1.Outcome
-	5,  // 47: puckett.v1.CommitBatchRequest.requests:type_name -> puckett.v1.CommitRequest
-	73, // 48: puckett.v1.CommitBatchRequest.timeout:type_name -> google.protobuf.Duration
-	52, // 49: puckett.v1.CommitBatchResponse.results:type_name -> puckett.v1.CommitResult
-	22, // 50: puckett.v1.CommitResult.outcome:type_name -> puckett.v1.Outcome
-	53, // 51: puckett.v1.CommitResult.error:type_name -> puckett.v1.Error
-	73, // 52: puckett.v1.Error.retry_after:type_name -> google.protobuf.Duration
-	29, // 53: puckett.v1.GetBoundsBatchRequest.requests:type_name -> puckett.v1.GetBoundsRequest
-	73, // 54: puckett.v1.GetBoundsBatchRequest.timeout:type_name -> google.protobuf.Duration
-	56, // 55: puckett.v1.GetBoundsBatchResponse.results:type_name -> puckett.v1.GetBoundsResult
-	31, // 56: puckett.v1.GetBoundsResult.bounds:type_name -> puckett.v1.Bounds
-	53, // 57: puckett.v1.GetBoundsResult.error:type_name -> puckett.v1.Error
-	59, // 58: puckett.v1.ListNodesResponse.nodes:type_name -> puckett.v1.Node
-	64, // 59: puckett.v1.ListFeedsResponse.feeds:type_name -> puckett.v1.FeedStatus
-	60, // 60: puckett.v1.FeedStatus.feed:type_name -> puckett.v1.Feed
-	3,  // 61: puckett.v1.FeedStatus.state:type_name -> puckett.v1.FeedState
-	70, // 62: puckett.v1.FeedBatch.transactions:type_name -> puckett.v1.FeedTransaction
-	6,  // 63: puckett.v1.FeedTransaction.operations:type_name -> puckett.v1.Operation
-	23, // 64: puckett.v1.FeedTransaction.selections:type_name -> puckett.v1.Selection
-	74, // 65: puckett.v1.FeedTransaction.commit_time:type_name -> google.protobuf.Timestamp
-	5,  // 66: puckett.v1.StoreService.Commit:input_type -> puckett.v1.CommitRequest
-	27, // 67: puckett.v1.StoreService.Read:input_type -> puckett.v1.ReadRequest
-	29, // 68: puckett.v1.StoreService.GetBounds:input_type -> puckett.v1.GetBoundsRequest
-	32, // 69: puckett.v1.StoreService.Scan:input_type -> puckett.v1.ScanRequest
-	34, // 70: puckett.v1.StoreService.OpenSnapshot:input_type -> puckett.v1.OpenSnapshotRequest
-	36, // 71: puckett.v1.StoreService.CloseSnapshot:input_type -> puckett.v1.CloseSnapshotRequest
-	38, // 72: puckett.v1.StoreService.ScanHolds:input_type -> puckett.v1.ScanHoldsRequest
-	41, // 73: puckett.v1.StoreService.DeletePrefix:input_type -> puckett.v1.DeletePrefixRequest
-	43, // 74: puckett.v1.StoreService.GetOutcome:input_type -> puckett.v1.OutcomeRequest
-	43, // 75: puckett.v1.StoreService.ResolveOutcome:input_type -> puckett.v1.OutcomeRequest
-	44, // 76: puckett.v1.StoreService.Fetch:input_type -> puckett.v1.FetchRequest
-	46, // 77: puckett.v1.StoreService.Validate:input_type -> puckett.v1.ValidateRequest
-	48, // 78: puckett.v1.StoreService.Release:input_type -> puckett.v1.ReleaseRequest
-	50, // 79: puckett.v1.StoreService.CommitBatch:input_type -> puckett.v1.CommitBatchRequest
-	50, // 80: puckett.v1.StoreService.CommitStream:input_type -> puckett.v1.CommitBatchRequest
-	54, // 81: puckett.v1.StoreService.GetBoundsBatch:input_type -> puckett.v1.GetBoundsBatchRequest
-	54, // 82: puckett.v1.StoreService.GetBoundsStream:input_type -> puckett.v1.GetBoundsBatchRequest
-	60, // 83: puckett.v1.StoreService.CreateFeed:input_type -> puckett.v1.Feed
-	62, // 84: puckett.v1.StoreService.ListFeeds:input_type -> puckett.v1.ListFeedsRequest
-	65, // 85: puckett.v1.StoreService.DeleteFeed:input_type -> puckett.v1.DeleteFeedRequest
-	67, // 86: puckett.v1.StoreService.Subscribe:input_type -> puckett.v1.SubscribeRequest
-	68, // 87: puckett.v1.StoreService.ReadFeed:input_type -> puckett.v1.ReadFeedRequest
-	71, // 88: puckett.v1.StoreService.AcknowledgeFeed:input_type -> puckett.v1.AcknowledgeFeedRequest
-	57, // 89: puckett.v1.StoreService.ListNodes:input_type -> puckett.v1.ListNodesRequest
-	22, // 90: puckett.v1.StoreService.Commit:output_type -> puckett.v1.Outcome
-	28, // 91: puckett.v1.StoreService.Read:output_type -> puckett.v1.ReadResponse
-	30, // 92: puckett.v1.StoreService.GetBounds:output_type -> puckett.v1.GetBoundsResponse
-	33, // 93: puckett.v1.StoreService.Scan:output_type -> puckett.v1.ScanResponse
-	35, // 94: puckett.v1.StoreService.OpenSnapshot:output_type -> puckett.v1.OpenSnapshotResponse
-	37, // 95: puckett.v1.StoreService.CloseSnapshot:output_type -> puckett.v1.CloseSnapshotResponse
-	39, // 96: puckett.v1.StoreService.ScanHolds:output_type -> puckett.v1.ScanHoldsResponse
-	42, // 97: puckett.v1.StoreService.DeletePrefix:output_type -> puckett.v1.DeletePrefixResponse
-	22, // 98: puckett.v1.StoreService.GetOutcome:output_type -> puckett.v1.Outcome
-	22, // 99: puckett.v1.StoreService.ResolveOutcome:output_type -> puckett.v1.Outcome
-	45, // 100: puckett.v1.StoreService.Fetch:output_type -> puckett.v1.FetchResponse
-	47, // 101: puckett.v1.StoreService.Validate:output_type -> puckett.v1.ValidateResponse
-	49, // 102: puckett.v1.StoreService.Release:output_type -> puckett.v1.ReleaseResponse
-	51, // 103: puckett.v1.StoreService.CommitBatch:output_type -> puckett.v1.CommitBatchResponse
-	51, // 104: puckett.v1.StoreService.CommitStream:output_type -> puckett.v1.CommitBatchResponse
-	55, // 105: puckett.v1.StoreService.GetBoundsBatch:output_type -> puckett.v1.GetBoundsBatchResponse
-	55, // 106: puckett.v1.StoreService.GetBoundsStream:output_type -> puckett.v1.GetBoundsBatchResponse
-	61, // 107: puckett.v1.StoreService.CreateFeed:output_type -> puckett.v1.CreateFeedResponse
-	63, // 108: puckett.v1.StoreService.ListFeeds:output_type -> puckett.v1.ListFeedsResponse
-	66, // 109: puckett.v1.StoreService.DeleteFeed:output_type -> puckett.v1.DeleteFeedResponse
-	69, // 110: puckett.v1.StoreService.Subscribe:output_type -> puckett.v1.FeedBatch
-	69, // 111: puckett.v1.StoreService.ReadFeed:output_type -> puckett.v1.FeedBatch
-	72, // 112: puckett.v1.StoreService.AcknowledgeFeed:output_type -> puckett.v1.AcknowledgeFeedResponse
-	58, // 113: puckett.v1.StoreService.ListNodes:output_type -> puckett.v1.ListNodesResponse
-	90, // [90:114] is the sub-list for method output_type
-	66, // [66:90] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	24, // 31: puckett.v1.Outcome.selections:type_name -> puckett.v1.Selection
+	75, // 32: puckett.v1.Outcome.commit_time:type_name -> google.protobuf.Timestamp
+	23, // 33: puckett.v1.Outcome.explanation:type_name -> puckett.v1.Explanation
+	74, // 34: puckett.v1.Explanation.client:type_name -> google.protobuf.Duration
+	74, // 35: puckett.v1.Explanation.admission:type_name -> google.protobuf.Duration
+	74, // 36: puckett.v1.Explanation.lock:type_name -> google.protobuf.Duration
+	74, // 37: puckett.v1.Explanation.vote:type_name -> google.protobuf.Duration
+	74, // 38: puckett.v1.Explanation.decision:type_name -> google.protobuf.Duration
+	1,  // 39: puckett.v1.Failure.reason:type_name -> puckett.v1.FailureReason
+	27, // 40: puckett.v1.Row.counter:type_name -> puckett.v1.Counter
+	21, // 41: puckett.v1.Row.version:type_name -> puckett.v1.Version
+	26, // 42: puckett.v1.ReadResponse.rows:type_name -> puckett.v1.Row
+	32, // 43: puckett.v1.GetBoundsResponse.bounds:type_name -> puckett.v1.Bounds
+	26, // 44: puckett.v1.ScanResponse.rows:type_name -> puckett.v1.Row
+	41, // 45: puckett.v1.ScanHoldsResponse.holds:type_name -> puckett.v1.ActiveHold
+	75, // 46: puckett.v1.ActiveHold.deadline:type_name -> google.protobuf.Timestamp
+	15, // 47: puckett.v1.ActiveHold.reversal:type_name -> puckett.v1.Add
+	6,  // 48: puckett.v1.ActiveHold.other_reversals:type_name -> puckett.v1.Operation
+	26, // 49: puckett.v1.FetchResponse.rows:type_name -> puckett.v1.Row
+	2,  // 50: puckett.v1.FetchResponse.refusal:type_name -> puckett.v1.RefusalReason
+	74, // 51: puckett.v1.FetchResponse.retry_after:type_name -> google.protobuf.Duration
+	22, // 52: puckett.v1.ValidateResponse.outcome:type_name -> puckett.v1.Outcome
+	5,  // 53: puckett.v1.CommitBatchRequest.requests:type_name -> puckett.v1.CommitRequest
+	74, // 54: puckett.v1.CommitBatchRequest.timeout:type_name -> google.protobuf.Duration
+	53, // 55: puckett.v1.CommitBatchResponse.results:type_name -> puckett.v1.CommitResult
+	22, // 56: puckett.v1.CommitResult.outcome:type_name -> puckett.v1.Outcome
+	54, // 57: puckett.v1.CommitResult.error:type_name -> puckett.v1.Error
+	74, // 58: puckett.v1.Error.retry_after:type_name -> google.protobuf.Duration
+	30, // 59: puckett.v1.GetBoundsBatchRequest.requests:type_name -> puckett.v1.GetBoundsRequest
+	74, // 60: puckett.v1.GetBoundsBatchRequest.timeout:type_name -> google.protobuf.Duration
+	57, // 61: puckett.v1.GetBoundsBatchResponse.results:type_name -> puckett.v1.GetBoundsResult
+	32, // 62: puckett.v1.GetBoundsResult.bounds:type_name -> puckett.v1.Bounds
+	54, // 63: puckett.v1.GetBoundsResult.error:type_name -> puckett.v1.Error
+	60, // 64: puckett.v1.ListNodesResponse.nodes:type_name -> puckett.v1.Node
+	65, // 65: puckett.v1.ListFeedsResponse.feeds:type_name -> puckett.v1.FeedStatus
+	61, // 66: puckett.v1.FeedStatus.feed:type_name -> puckett.v1.Feed
+	3,  // 67: puckett.v1.FeedStatus.state:type_name -> puckett.v1.FeedState
+	71, // 68: puckett.v1.FeedBatch.transactions:type_name -> puckett.v1.FeedTransaction
+	6,  // 69: puckett.v1.FeedTransaction.operations:type_name -> puckett.v1.Operation
+	24, // 70: puckett.v1.FeedTransaction.selections:type_name -> puckett.v1.Selection
+	75, // 71: puckett.v1.FeedTransaction.commit_time:type_name -> google.protobuf.Timestamp
+	5,  // 72: puckett.v1.StoreService.Commit:input_type -> puckett.v1.CommitRequest
+	28, // 73: puckett.v1.StoreService.Read:input_type -> puckett.v1.ReadRequest
+	30, // 74: puckett.v1.StoreService.GetBounds:input_type -> puckett.v1.GetBoundsRequest
+	33, // 75: puckett.v1.StoreService.Scan:input_type -> puckett.v1.ScanRequest
+	35, // 76: puckett.v1.StoreService.OpenSnapshot:input_type -> puckett.v1.OpenSnapshotRequest
+	37, // 77: puckett.v1.StoreService.CloseSnapshot:input_type -> puckett.v1.CloseSnapshotRequest
+	39, // 78: puckett.v1.StoreService.ScanHolds:input_type -> puckett.v1.ScanHoldsRequest
+	42, // 79: puckett.v1.StoreService.DeletePrefix:input_type -> puckett.v1.DeletePrefixRequest
+	44, // 80: puckett.v1.StoreService.GetOutcome:input_type -> puckett.v1.OutcomeRequest
+	44, // 81: puckett.v1.StoreService.ResolveOutcome:input_type -> puckett.v1.OutcomeRequest
+	45, // 82: puckett.v1.StoreService.Fetch:input_type -> puckett.v1.FetchRequest
+	47, // 83: puckett.v1.StoreService.Validate:input_type -> puckett.v1.ValidateRequest
+	49, // 84: puckett.v1.StoreService.Release:input_type -> puckett.v1.ReleaseRequest
+	51, // 85: puckett.v1.StoreService.CommitBatch:input_type -> puckett.v1.CommitBatchRequest
+	51, // 86: puckett.v1.StoreService.CommitStream:input_type -> puckett.v1.CommitBatchRequest
+	55, // 87: puckett.v1.StoreService.GetBoundsBatch:input_type -> puckett.v1.GetBoundsBatchRequest
+	55, // 88: puckett.v1.StoreService.GetBoundsStream:input_type -> puckett.v1.GetBoundsBatchRequest
+	61, // 89: puckett.v1.StoreService.CreateFeed:input_type -> puckett.v1.Feed
+	63, // 90: puckett.v1.StoreService.ListFeeds:input_type -> puckett.v1.ListFeedsRequest
+	66, // 91: puckett.v1.StoreService.DeleteFeed:input_type -> puckett.v1.DeleteFeedRequest
+	68, // 92: puckett.v1.StoreService.Subscribe:input_type -> puckett.v1.SubscribeRequest
+	69, // 93: puckett.v1.StoreService.ReadFeed:input_type -> puckett.v1.ReadFeedRequest
+	72, // 94: puckett.v1.StoreService.AcknowledgeFeed:input_type -> puckett.v1.AcknowledgeFeedRequest
+	58, // 95: puckett.v1.StoreService.ListNodes:input_type -> puckett.v1.ListNodesRequest
+	22, // 96: puckett.v1.StoreService.Commit:output_type -> puckett.v1.Outcome
+	29, // 97: puckett.v1.StoreService.Read:output_type -> puckett.v1.ReadResponse
+	31, // 98: puckett.v1.StoreService.GetBounds:output_type -> puckett.v1.GetBoundsResponse
+	34, // 99: puckett.v1.StoreService.Scan:output_type -> puckett.v1.ScanResponse
+	36, // 100: puckett.v1.StoreService.OpenSnapshot:output_type -> puckett.v1.OpenSnapshotResponse
+	38, // 101: puckett.v1.StoreService.CloseSnapshot:output_type -> puckett.v1.CloseSnapshotResponse
+	40, // 102: puckett.v1.StoreService.ScanHolds:output_type -> puckett.v1.ScanHoldsResponse
+	43, // 103: puckett.v1.StoreService.DeletePrefix:output_type -> puckett.v1.DeletePrefixResponse
+	22, // 104: puckett.v1.StoreService.GetOutcome:output_type -> puckett.v1.Outcome
+	22, // 105: puckett.v1.StoreService.ResolveOutcome:output_type -> puckett.v1.Outcome
+	46, // 106: puckett.v1.StoreService.Fetch:output_type -> puckett.v1.FetchResponse
+	48, // 107: puckett.v1.StoreService.Validate:output_type -> puckett.v1.ValidateResponse
+	50, // 108: puckett.v1.StoreService.Release:output_type -> puckett.v1.ReleaseResponse
+	52, // 109: puckett.v1.StoreService.CommitBatch:output_type -> puckett.v1.CommitBatchResponse
+	52, // 110: puckett.v1.StoreService.CommitStream:output_type -> puckett.v1.CommitBatchResponse
+	56, // 111: puckett.v1.StoreService.GetBoundsBatch:output_type -> puckett.v1.GetBoundsBatchResponse
+	56, // 112: puckett.v1.StoreService.GetBoundsStream:output_type -> puckett.v1.GetBoundsBatchResponse
+	62, // 113: puckett.v1.StoreService.CreateFeed:output_type -> puckett.v1.CreateFeedResponse
+	64, // 114: puckett.v1.StoreService.ListFeeds:output_type -> puckett.v1.ListFeedsResponse
+	67, // 115: puckett.v1.StoreService.DeleteFeed:output_type -> puckett.v1.DeleteFeedResponse
+	70, // 116: puckett.v1.StoreService.Subscribe:output_type -> puckett.v1.FeedBatch
+	70, // 117: puckett.v1.StoreService.ReadFeed:output_type -> puckett.v1.FeedBatch
+	73, // 118: puckett.v1.StoreService.AcknowledgeFeed:output_type -> puckett.v1.AcknowledgeFeedResponse
+	59, // 119: puckett.v1.StoreService.ListNodes:output_type -> puckett.v1.ListNodesResponse
+	96, // [96:120] is the sub-list for method output_type
+	72, // [72:96] is the sub-list for method input_type
+	72, // [72:72] is the sub-list for extension type_name
+	72, // [72:72] is the sub-list for extension extendee
+	0,  // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_puckett_v1_store_proto_init() }
@@ -5582,21 +5727,21 @@ func file_puckett_v1_store_proto_init() {
 		(*Check_Version)(nil),
 	}
 	file_puckett_v1_store_proto_msgTypes[17].OneofWrappers = []any{}
-	file_puckett_v1_store_proto_msgTypes[20].OneofWrappers = []any{
+	file_puckett_v1_store_proto_msgTypes[21].OneofWrappers = []any{
 		(*Row_Value)(nil),
 		(*Row_BinaryValue)(nil),
 		(*Row_Counter)(nil),
 	}
-	file_puckett_v1_store_proto_msgTypes[21].OneofWrappers = []any{}
-	file_puckett_v1_store_proto_msgTypes[26].OneofWrappers = []any{}
-	file_puckett_v1_store_proto_msgTypes[40].OneofWrappers = []any{}
+	file_puckett_v1_store_proto_msgTypes[22].OneofWrappers = []any{}
+	file_puckett_v1_store_proto_msgTypes[27].OneofWrappers = []any{}
+	file_puckett_v1_store_proto_msgTypes[41].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_puckett_v1_store_proto_rawDesc), len(file_puckett_v1_store_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   68,
+			NumMessages:   69,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -64,6 +64,7 @@ type Response struct {
 	// These belong to layoutOutcome. IsCongested marks the answer to a commit that waited long in the leader's queue.
 	Outcome     kv.Outcome
 	IsCongested bool
+	Stages      CommitStages
 
 	// These belong to layoutRows. Timestamp is the shard's clock. Fetched follows the order of the request's keys.
 	Timestamp uint64
@@ -202,8 +203,11 @@ func (p *Response) codeOutcome(c *coder) {
 }
 
 func (p *Response) appendOutcome(buffer []byte) []byte {
-	outcome := &p.Outcome
-	buffer = codec.AppendFlags(append(buffer, byte(outcome.Refusal)), outcome.IsDuplicate, outcome.IsRerun, p.IsCongested, outcome.Hold != nil)
+	outcome, hasStages := &p.Outcome, p.Stages != CommitStages{}
+	buffer = codec.AppendFlags(append(buffer, byte(outcome.Refusal)), outcome.IsDuplicate, outcome.IsRerun, p.IsCongested, outcome.Hold != nil, hasStages)
+	if hasStages {
+		buffer = p.Stages.appendTo(buffer)
+	}
 	if outcome.Hold != nil {
 		buffer = codec.AppendUint(format.AppendHoldStatus(buffer, outcome.Hold), outcome.Hold.EndTimestamp)
 	}
@@ -214,9 +218,12 @@ func (p *Response) appendOutcome(buffer []byte) []byte {
 }
 
 func (p *Response) readOutcome(r *codec.Reader) {
-	outcome, hasHold := &p.Outcome, false
+	outcome, hasHold, hasStages := &p.Outcome, false, false
 	outcome.Refusal = kv.RefusalReason(r.ReadUint8())
-	if r.ReadFlags(&outcome.IsDuplicate, &outcome.IsRerun, &p.IsCongested, &hasHold); hasHold {
+	if r.ReadFlags(&outcome.IsDuplicate, &outcome.IsRerun, &p.IsCongested, &hasHold, &hasStages); hasStages {
+		p.Stages.readFrom(r)
+	}
+	if hasHold {
 		outcome.Hold = format.ReadHoldStatus(r)
 		outcome.Hold.EndTimestamp = r.ReadUint()
 	}

@@ -21,6 +21,10 @@ type CommitRequest struct {
 	IsInteractive bool
 	// IsPinned makes the receiver the coordinator, and prevents CodeRedirect.
 	IsPinned bool
+	// NeedsStages asks for Response.Stages, however fast the commit is.
+	NeedsStages bool
+	// Traceparent is read only by the client, which keeps nothing of a commit but its request.
+	Traceparent string
 	// Fingerprint is the same in all those reruns. It is encoded only with IsInteractive.
 	Fingerprint uint64
 }
@@ -42,7 +46,11 @@ func (q *CommitRequest) AppendRequest(buffer []byte) []byte {
 }
 
 func (q *CommitRequest) appendFields(buffer []byte, clusterID uint64) []byte {
-	buffer = codec.AppendBytes(codec.AppendFlags(buffer, q.IsInteractive, q.IsPinned), q.TransactionID)
+	hasTraceparent := q.Traceparent != ""
+	buffer = codec.AppendBytes(codec.AppendFlags(buffer, q.IsInteractive, q.IsPinned, q.NeedsStages, hasTraceparent), q.TransactionID)
+	if hasTraceparent {
+		buffer = codec.AppendBytes(buffer, q.Traceparent)
+	}
 	buffer = codec.AppendCount(buffer, len(q.Operations))
 	for index := range q.Operations {
 		operation := &q.Operations[index]
@@ -59,8 +67,11 @@ func (q *CommitRequest) appendFields(buffer []byte, clusterID uint64) []byte {
 
 // readFields overwrites the body, and reuses the capacity of its slices.
 func (q *CommitRequest) readFields(r *codec.Reader) {
-	r.ReadFlags(&q.IsInteractive, &q.IsPinned)
-	q.TransactionID = r.ReadString()
+	var hasTraceparent bool
+	r.ReadFlags(&q.IsInteractive, &q.IsPinned, &q.NeedsStages, &hasTraceparent)
+	if q.TransactionID, q.Traceparent = r.ReadString(), ""; hasTraceparent {
+		q.Traceparent = r.ReadString()
+	}
 	q.Operations = codec.Resize(pool.ResetSlice(q.Operations), r.ReadBounded(kv.MaxOperationCount))
 	for index := range q.Operations {
 		operation := &q.Operations[index]

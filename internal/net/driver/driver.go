@@ -10,6 +10,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/session"
+	"github.com/puckett-rail/puckett/internal/core/session/exchange"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/net/pki"
@@ -26,8 +27,9 @@ type Config struct {
 	LoopCount   int
 	// MaxQueuedBytes is divided among the loops.
 	MaxQueuedBytes int
-	// WrapFailedCommit is that of session.Config. Every loop calls it.
+	// These are those of session.Config. Every loop calls them.
 	WrapFailedCommit session.CallbackWrapper
+	SlowCommits      exchange.SlowCommitLog
 }
 
 // Pool is a set of loops for one cluster.
@@ -61,7 +63,7 @@ func Open(cluster *clusterfile.Config, config Config) (*Pool, error) {
 			return nil, fmt.Errorf("start client transport: %w", err)
 		}
 		maxQueuedBytes := max(cmp.Or(config.MaxQueuedBytes, session.DefaultMaxQueuedBytes)/loopCount, 1)
-		pool.loops = append(pool.loops, startLoop(cluster, locations, network, maxQueuedBytes, config.WrapFailedCommit))
+		pool.loops = append(pool.loops, startLoop(cluster, locations, network, maxQueuedBytes, &config))
 	}
 	pool.loops[0].network.StayConnected() // The loops share locations.
 	return pool, nil

@@ -58,7 +58,7 @@ type Loop struct {
 	nextReloadTime time.Duration
 }
 
-func startLoop(cluster *clusterfile.Config, locations *placement.Table, network *transport.Transport, maxQueuedBytes int, wrapFailedCommit session.CallbackWrapper) *Loop {
+func startLoop(cluster *clusterfile.Config, locations *placement.Table, network *transport.Transport, maxQueuedBytes int, config *Config) *Loop {
 	l := &Loop{cluster: cluster, locations: locations, network: network, maxQueuedBytes: maxQueuedBytes, stopped: make(chan struct{}), startTime: time.Now()}
 	l.gates, l.refusals = make([]overloadGate, cluster.ShardCount), make([]refusalCounter, refusalStripeCount*cluster.ShardCount)
 	l.pacer.shardCount = cluster.ShardCount
@@ -72,7 +72,8 @@ func startLoop(cluster *clusterfile.Config, locations *placement.Table, network 
 		WallClockOrigin:  wallclock.Now().UnixMicro(),
 		Seed:             rand.Uint64(),
 		MaxQueuedBytes:   maxQueuedBytes,
-		WrapFailedCommit: wrapFailedCommit,
+		WrapFailedCommit: config.WrapFailedCommit,
+		SlowCommits:      config.SlowCommits,
 	})
 	go l.runIterations()
 	return l

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -32,7 +33,7 @@ func startCommit(submitter *itemSubmitter, item batchItem, encoded []byte) {
 	request, queue := &submitter.commit, submitter.queue
 	err := request.Decode(encoded)
 	transactionID := cloneValidID(request.TransactionID)
-	switch options := submitter.getOptions(request.MinTimestamp); {
+	switch options := getCommitOptions(submitter.timeout, request); {
 	case err != nil:
 		queue.addResult(&itemResult{batchItem: item, transactionID: transactionID, err: err})
 	case len(request.Token) == 0:
@@ -42,6 +43,11 @@ func startCommit(submitter *itemSubmitter, item batchItem, encoded []byte) {
 	default:
 		go commitFetched(submitter.store.WithOptions(options), queue, itemResult{batchItem: item, transactionID: transactionID}, bytes.Clone(encoded))
 	}
+}
+
+// getCommitOptions returns options that share no memory with request.
+func getCommitOptions(timeout time.Duration, request *apiwire.CommitRequest) client.CallOptions {
+	return client.CallOptions{Timeout: timeout, MinTimestamp: request.MinTimestamp, Explain: request.Explain, Traceparent: strings.Clone(request.Traceparent)}
 }
 
 // cloneValidID returns an empty string for an ID that a response cannot repeat.

@@ -50,6 +50,12 @@ func fillOutcome(message *puckettv1.Outcome, outcome *kv.Outcome, retryToken []b
 	if !outcome.Status.IsFinal() {
 		message.RetryToken = retryToken
 	}
+	if e := outcome.Explanation; e != nil {
+		message.Explanation = &puckettv1.Explanation{
+			Client: durationpb.New(e.Client), Admission: durationpb.New(e.Admission), Lock: durationpb.New(e.Lock), Vote: durationpb.New(e.Vote),
+			Decision: durationpb.New(e.Decision), BlockingKey: e.BlockingKey, Coordinator: uint32(e.Coordinator),
+		}
+	}
 	if hold := outcome.Hold; hold != nil {
 		message.HoldState, message.Hold = new(puckettv1.Hold_State(hold.State)), encodeHoldDetails(hold)
 	}

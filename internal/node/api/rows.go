@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"connectrpc.com/connect"
+
 	puckettv1 "github.com/puckett-rail/puckett/api/puckett/v1"
 	"github.com/puckett-rail/puckett/client"
 	"github.com/puckett-rail/puckett/internal/node/admission"
@@ -18,11 +20,14 @@ func (s *Service) serveCommit(ctx context.Context, encoded *apiwire.Encoded[*puc
 	if err := request.Decode(encoded.Data); err != nil {
 		return nil, err
 	}
-	store, err := s.getCallClient(ctx, request.MinTimestamp)
+	store, err := s.GetClient()
 	if err != nil {
 		return nil, err
 	}
-	if len(request.Token) == 0 {
+	if call, found := connect.CallInfoForHandlerContext(ctx); found && request.Traceparent == "" {
+		request.Traceparent = call.RequestHeader().Get("Traceparent")
+	}
+	if store = store.WithOptions(getCommitOptions(computeCallTimeout(ctx), &request)); len(request.Token) == 0 {
 		outcome, err := store.Commit(ctx, request.TransactionID, request.Operations...)
 		return encodeOutcome(&outcome, nil), selectWriteError(&outcome, err)
 	}

@@ -37,7 +37,7 @@ type Config struct {
 	// Monitor has the last valid content of the cluster file.
 	Monitor     *monitor.Monitor
 	Credentials *pki.Credentials
-	// Logger receives the audit entries.
+	// Logger receives the audit entries, and those of slow transactions.
 	Logger *slog.Logger
 	// LoopCount is as in client.Config.
 	LoopCount int
@@ -100,7 +100,7 @@ func (s *Service) GetClient() (*client.Client, error) {
 		return nil, client.ErrClosed
 	}
 	if s.client == nil {
-		config := client.Config{TokenFile: s.config.Credentials.TokenPath, LoopCount: s.config.LoopCount, MaxQueuedBytes: maxForwardedBytes, IsGateway: true}
+		config := client.Config{TokenFile: s.config.Credentials.TokenPath, LoopCount: s.config.LoopCount, MaxQueuedBytes: maxForwardedBytes, IsGateway: true, Logger: s.config.Logger}
 		if s.config.Credentials.DialTLS != nil {
 			config.GetNodeCertificate = s.config.Credentials.DialTLS.GetClientCertificate
 		}

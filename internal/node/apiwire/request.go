@@ -14,6 +14,8 @@ const (
 	tagToken              = 3*numberUnit + typeBytes
 	tagCommitMinTimestamp = 4*numberUnit + typeVarint
 	tagCommitHold         = 5*numberUnit + typeBytes
+	tagExplain            = 6*numberUnit + typeVarint
+	tagTraceparent        = 7*numberUnit + typeBytes
 
 	tagKeys               = 1*numberUnit + typeBytes
 	tagBoundsMinTimestamp = 2*numberUnit + typeVarint
@@ -26,6 +28,8 @@ type CommitRequest struct {
 	Operations   []kv.Operation
 	Token        []byte
 	MinTimestamp uint64
+	Explain      bool
+	Traceparent  string
 }
 
 // Decode replaces r, and reuses r.Operations. An error wraps kv.ErrInvalid. An invalid operation
@@ -46,6 +50,10 @@ func (r *CommitRequest) Decode(data []byte) (err error) {
 			r.Token = reader.content
 		case tagCommitMinTimestamp:
 			r.MinTimestamp = reader.integer
+		case tagExplain:
+			r.Explain = reader.integer != 0
+		case tagTraceparent:
+			r.Traceparent = reader.getString()
 		case tagCommitHold:
 			reader.err = hold.mergeHold(reader.content)
 		}

@@ -27,7 +27,7 @@ func NewCommitter(router *exchange.Router) *Committer { return &Committer{router
 // Commit applies operations atomically, at most once for transactionID. It copies its arguments.
 func (c *Committer) Commit(options exchange.Options, transactionID string, operations []kv.Operation, done OutcomeCallback) {
 	request := wire.Request{Owner: c.router.NewOwner(), Body: &c.body}
-	c.body = wire.CommitRequest{TransactionID: transactionID, Operations: operations}
+	c.body = wire.CommitRequest{TransactionID: transactionID, Operations: operations, Traceparent: exchange.GetTraceparent(&options)}
 	shard := SelectCoordinator(c.router.GetKeyspace(), &c.body)
 	if counterShard, found := c.router.PredictRedirect(operations); found && counterShard != shard && !c.body.IsPinned {
 		shard, c.body.IsPinned = counterShard, true

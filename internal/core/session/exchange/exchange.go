@@ -133,6 +133,9 @@ func (r *Router) StartExchange(spec Spec, request *wire.Request) {
 	trustedTimestamp := request.MinTimestamp
 	r.timestamps.recordTimestamp(trustedTimestamp)
 	request.MinTimestamp, request.ClusterID = max(trustedTimestamp, spec.MinTimestamp), r.config.ClusterID
+	if spec.Explain && e.method == wire.MethodCommit {
+		request.Body.(*wire.CommitRequest).NeedsStages = true
+	}
 	r.buffer = request.Append(r.buffer[:0])
 	// A call on several shards passes request again.
 	if !mutation.IsActive("second-shard-trusts-min-timestamp") {
@@ -382,6 +385,9 @@ func (r *Router) finishExchange(e *exchange, response *wire.Response) {
 		response.Outcome.RestorePoint = r.config.RestorePoint
 	}
 	wasUnknown := e.isUnknown()
+	if e.method == wire.MethodCommit {
+		r.explainCommit(e, response, wasUnknown)
+	}
 	if e.IsTransaction {
 		status := getCommitStatus(response, wasUnknown)
 		if r.RecordCall(e.Shard, &e.Scope, status); !status.IsFinal() {

@@ -16,6 +16,10 @@ type Options struct {
 	// WasUnknown marks the retry of a call that ended with kv.StatusUnknown. The retry then ends
 	// with a final status or kv.StatusUnknown, never with kv.StatusRefused.
 	WasUnknown bool
+	// Explain makes the outcome of a commit have a kv.Explanation.
+	Explain bool
+	// Traceparent identifies the caller's trace in the log of slow commits.
+	Traceparent string
 
 	// snapshotTimestamp, unless it is 0, makes a read or scan use that snapshot. See AtSnapshot.
 	snapshotTimestamp uint64
@@ -25,16 +29,22 @@ type Options struct {
 
 // Scope holds the settings that are common to all exchanges of one call. Its times are those of Config.Clock.
 type Scope struct {
-	SubmitTime   time.Duration
-	Deadline     time.Duration
-	MinTimestamp uint64
-	WasUnknown   bool
+	SubmitTime          time.Duration
+	Deadline            time.Duration
+	MinTimestamp        uint64
+	WasUnknown, Explain bool
 }
+
+// maxTraceparentBytes leaves capacity for later versions of the header, whose version 0 has 55 bytes.
+const maxTraceparentBytes = 128
 
 // NewScope returns the scope of a call that starts now.
 func (r *Router) NewScope(options Options) Scope {
 	now, timeout := r.config.Clock(), min(cmp.Or(options.Timeout, DefaultTimeout), wire.MaxTimeout)
-	return Scope{SubmitTime: now - options.queueDelay, Deadline: now + timeout, MinTimestamp: options.MinTimestamp, WasUnknown: options.WasUnknown}
+	return Scope{
+		SubmitTime: now - options.queueDelay, Deadline: now + timeout, MinTimestamp: options.MinTimestamp,
+		WasUnknown: options.WasUnknown, Explain: options.Explain,
+	}
 }
 
 // The following are functions, because the methods of Options would be part of the public SDK.
@@ -43,6 +53,11 @@ func (r *Router) NewScope(options Options) Scope {
 func DeductQueueDelay(options Options, delay time.Duration) Options {
 	options.Timeout, options.queueDelay = cmp.Or(cmp.Or(options.Timeout, DefaultTimeout)-delay, -1), delay
 	return options
+}
+
+// GetTraceparent returns the part of options.Traceparent that a request keeps.
+func GetTraceparent(options *Options) string {
+	return options.Traceparent[:min(len(options.Traceparent), maxTraceparentBytes)]
 }
 
 // AtSnapshot returns options with which Read, Scan and ScanShard use the snapshot with this timestamp.

@@ -41,7 +41,7 @@ func DecodeOutcome(response *wire.Response, wasUnknown bool) (outcome kv.Outcome
 	default:
 		outcome, err = GetFailedOutcome(GetError(response), wasUnknown)
 	}
-	outcome.AttemptCount = max(response.Outcome.AttemptCount, 1)
+	outcome.AttemptCount, outcome.Explanation = max(response.Outcome.AttemptCount, 1), response.Outcome.Explanation
 	return outcome, err
 }
 

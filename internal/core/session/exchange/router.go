@@ -65,6 +65,7 @@ type Config struct {
 	// WrapFailedCommit, if set, is called just before a commit ends without a final status. The other
 	// commits, which are nearly all, thus need no state besides their exchange.
 	WrapFailedCommit CallbackWrapper
+	SlowCommits      SlowCommitLog
 }
 
 // Router runs the exchanges of one client with one cluster.

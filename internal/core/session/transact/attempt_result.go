@@ -71,6 +71,7 @@ func (r *ReadSet) applyLookup(result attemptResult, lookup *wire.Response, ident
 // beginFinalStep returns the scope of a step that can end the transaction of reads, and the receiver of its result.
 func (r *Runner) beginFinalStep(options exchange.Options, reads *ReadSet, done commit.OutcomeCallback) (exchange.Scope, func(attemptResult)) {
 	reads.wasUnknown = reads.wasUnknown || options.WasUnknown
+	reads.traceparent = exchange.GetTraceparent(&options)
 	scope := r.router.NewScope(options)
 	return scope, func(c attemptResult) {
 		r.recordStep(scope, reads, c)
@@ -83,8 +84,8 @@ func (r *Runner) commitAttempt(scope exchange.Scope, reads *ReadSet, transaction
 		reads.owner = r.router.NewOwner()
 	}
 	body := &wire.CommitRequest{
-		TransactionID: transactionID,
-		Operations:    operations, Reads: reads.stamps, IsInteractive: true, Fingerprint: identity.fingerprint, IsPinned: reads.contentionScore > 0,
+		TransactionID: transactionID, Traceparent: reads.traceparent,
+		Operations: operations, Reads: reads.stamps, IsInteractive: true, Fingerprint: identity.fingerprint, IsPinned: reads.contentionScore > 0,
 	}
 	scope.WasUnknown = reads.wasUnknown
 	spec := exchange.Spec{Scope: scope, Shard: reads.contendedShard, IsContinuation: len(reads.stamps) > 0, RerunsConflicts: true}

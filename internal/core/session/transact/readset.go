@@ -24,6 +24,8 @@ type ReadSet struct {
 	fingerprint uint64
 	// sentHashes are the request hashes of the transaction's last maxSentHashCount commit requests, oldest first.
 	sentHashes []uint64
+	// traceparent is that of the current call, and is not in a token.
+	traceparent string
 	// lastShard is the one that the transaction waited for last, or that failed it.
 	lastShard keyspace.ShardID
 
@@ -44,7 +46,7 @@ type ReadSet struct {
 
 // resetAttempt discards the state of the current attempt.
 func (r *ReadSet) resetAttempt(owner lock.Owner, abortCount int) {
-	*r = ReadSet{owner: owner, abortCount: abortCount, wasUnknown: r.wasUnknown, fingerprint: r.fingerprint, sentHashes: r.sentHashes, lastShard: r.lastShard}
+	*r = ReadSet{owner: owner, abortCount: abortCount, wasUnknown: r.wasUnknown, fingerprint: r.fingerprint, sentHashes: r.sentHashes, lastShard: r.lastShard, traceparent: r.traceparent}
 }
 
 // restartAttempt discards the reads after a conflict, and keeps the priority.

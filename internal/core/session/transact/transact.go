@@ -70,7 +70,7 @@ type Attempt struct {
 // its first attempt.
 func (r *Runner) Transact(options exchange.Options, transactionID string, call Call) {
 	t := &transaction{Call: call, runner: r, scope: r.router.NewScope(options), transactionID: transactionID}
-	t.reads = ReadSet{owner: r.router.NewOwner(), wasUnknown: options.WasUnknown}
+	t.reads = ReadSet{owner: r.router.NewOwner(), wasUnknown: options.WasUnknown, traceparent: exchange.GetTraceparent(&options)}
 	t.startAttempt()
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/txn/batchlog"
 	"github.com/puckett-rail/puckett/internal/core/txn/env"
 	"github.com/puckett-rail/puckett/internal/core/txn/peer"
+	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -314,6 +315,9 @@ func (a *Controller) markCongestion(ticket *Ticket) {
 // SuspendTransaction moves a running transaction out of the adaptive limit, to class. A bulk transaction keeps its class.
 // blockingKey is the key that the transaction waits for, or empty if that is unknown.
 func (a *Controller) SuspendTransaction(ticket *Ticket, class Class, blockingKey string) {
+	if blockingKey != "" {
+		ticket.lastBlockingHash = wire.HashKey(blockingKey)
+	}
 	switch ticket.class {
 	case ClassBulk:
 		if class != ClassDiskWait {

@@ -7,6 +7,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/flow"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/txn/env"
+	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
 // Candidate is a transaction that asks for admission.
@@ -35,6 +36,8 @@ type Ticket struct {
 	keyHashes []uint64
 	// blockingHash is that of the key for which the transaction is in Controller.contendedBulk.
 	blockingHash uint64
+	// lastBlockingHash is that of the last key for which the transaction has waited, or 0.
+	lastBlockingHash uint64
 	// payloadBytes is the memory of the request.
 	payloadBytes int32
 	// bulkBytes is the size of a transaction of ClassBulk.
@@ -45,6 +48,8 @@ type Ticket struct {
 	isCongested bool
 	// isBulkWaiter is true if bulkBytes count in Controller.bulkWaitBytes.
 	isBulkWaiter bool
+	// NeedsStages is that of the request.
+	NeedsStages bool
 }
 
 // Class selects the limit that counts a started transaction.
@@ -110,7 +115,19 @@ func (t *Ticket) GetPrepareTime() time.Duration { return t.prepareTime }
 // RecordVote records that a final vote arrives at now.
 func (t *Ticket) RecordVote(now time.Duration) { t.lastVoteTime = now }
 
-// protocol.RecordDecision records the stages of a transaction that is answered now.
+// GetStages returns what an answer at now reports. That is nothing for a fast transaction without NeedsStages.
+func (t *Ticket) GetStages(now time.Duration) wire.CommitStages {
+	if !t.NeedsStages && now-t.arrivalTime < wire.UnrequestedStagesTime {
+		return wire.CommitStages{}
+	}
+	prepareTime := t.prepareTime
+	if prepareTime < t.startTime {
+		prepareTime = now
+	}
+	return wire.CommitStages{Admission: t.startTime - t.arrivalTime, Lock: prepareTime - t.startTime, Vote: now - prepareTime, BlockingKeyHash: t.lastBlockingHash}
+}
+
+// recordDecision records the stages of a transaction that is answered now.
 func (a *Controller) recordDecision(ticket *Ticket) {
 	lastVoteTime := max(ticket.lastVoteTime, ticket.prepareTime)
 	a.Stages.Admission.RecordDuration(ticket.prepareTime - ticket.arrivalTime)

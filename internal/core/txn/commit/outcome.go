@@ -87,6 +87,7 @@ func (t *transaction) decideOutcome() {
 	c := t.coordinator
 	timestamp := t.takeDecisionTimestamp()
 	response := wire.Response{IsCongested: t.ticket.IsCongested(), Outcome: kv.Outcome{Timestamp: timestamp, AttemptCount: int(t.number), Failure: t.failure}}
+	response.Stages = t.ticket.GetStages(c.Now)
 	outcome := &response.Outcome
 	switch {
 	case t.replyTo.Method == wire.MethodResolve:
@@ -181,6 +182,7 @@ func (t *transaction) answerDuplicate(outcome kv.Outcome) {
 
 // answerWithoutDecision ends the request with a response that depends on the state of its outcome row.
 func (t *transaction) answerWithoutDecision(response *wire.Response) {
+	response.Stages = t.ticket.GetStages(t.coordinator.Now)
 	t.coordinator.log.RespondAfterBatch(t.replyTo, response)
 	t.abortAttempt(endAbort)
 	t.finishRequest()

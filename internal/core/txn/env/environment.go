@@ -91,9 +91,14 @@ func (e *Environment) SendUnknown(to ReplyAddress) {
 
 // SendRefusal answers a request that has had no effect.
 func (e *Environment) SendRefusal(to ReplyAddress, reason kv.RefusalReason, attemptCount int) {
+	e.SendRefusalWithStages(to, reason, attemptCount, wire.CommitStages{})
+}
+
+// SendRefusalWithStages is SendRefusal for a transaction that has started.
+func (e *Environment) SendRefusalWithStages(to ReplyAddress, reason kv.RefusalReason, attemptCount int, stages wire.CommitStages) {
 	e.Counters.Refused++
 	outcome := kv.Outcome{Status: kv.StatusRefused, Refusal: reason, AttemptCount: attemptCount}
-	e.SendResponse(to, &wire.Response{Code: wire.CodeRefused, Outcome: outcome})
+	e.SendResponse(to, &wire.Response{Code: wire.CodeRefused, Outcome: outcome, Stages: stages})
 }
 
 // SendOverloaded refuses a request that has not started, and asks for a retry after retryDelay.

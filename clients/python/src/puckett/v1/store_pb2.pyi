@@ -97,18 +97,22 @@ feed_expired: FeedState
 feed_incomplete: FeedState
 
 class CommitRequest(_message.Message):
-    __slots__ = ("transaction_id", "operations", "token", "min_timestamp", "hold")
+    __slots__ = ("transaction_id", "operations", "token", "min_timestamp", "hold", "explain", "traceparent")
     TRANSACTION_ID_FIELD_NUMBER: _ClassVar[int]
     OPERATIONS_FIELD_NUMBER: _ClassVar[int]
     TOKEN_FIELD_NUMBER: _ClassVar[int]
     MIN_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     HOLD_FIELD_NUMBER: _ClassVar[int]
+    EXPLAIN_FIELD_NUMBER: _ClassVar[int]
+    TRACEPARENT_FIELD_NUMBER: _ClassVar[int]
     transaction_id: str
     operations: _containers.RepeatedCompositeFieldContainer[Operation]
     token: bytes
     min_timestamp: int
     hold: Hold
-    def __init__(self, transaction_id: _Optional[str] = ..., operations: _Optional[_Iterable[_Union[Operation, _Mapping]]] = ..., token: _Optional[bytes] = ..., min_timestamp: _Optional[int] = ..., hold: _Optional[_Union[Hold, _Mapping]] = ...) -> None: ...
+    explain: bool
+    traceparent: str
+    def __init__(self, transaction_id: _Optional[str] = ..., operations: _Optional[_Iterable[_Union[Operation, _Mapping]]] = ..., token: _Optional[bytes] = ..., min_timestamp: _Optional[int] = ..., hold: _Optional[_Union[Hold, _Mapping]] = ..., explain: bool = ..., traceparent: _Optional[str] = ...) -> None: ...
 
 class Operation(_message.Message):
     __slots__ = ("put", "put_counter", "add", "delete", "check", "set_bounds", "confirm_hold", "release_hold", "hold", "expire_hold", "extend_hold", "claim_bits", "release_bits", "add_first")
@@ -319,7 +323,7 @@ class Version(_message.Message):
     def __init__(self, timestamp: _Optional[int] = ..., delta_count: _Optional[int] = ..., cluster_id: _Optional[int] = ...) -> None: ...
 
 class Outcome(_message.Message):
-    __slots__ = ("status", "duplicate", "timestamp", "failure", "refusal", "attempt_count", "request_hash", "retry_token", "restore_point", "rerun", "retry_after", "hold_state", "hold", "id_checked", "selections", "commit_time")
+    __slots__ = ("status", "duplicate", "timestamp", "failure", "refusal", "attempt_count", "request_hash", "retry_token", "restore_point", "rerun", "retry_after", "hold_state", "hold", "id_checked", "selections", "commit_time", "explanation")
     STATUS_FIELD_NUMBER: _ClassVar[int]
     DUPLICATE_FIELD_NUMBER: _ClassVar[int]
     TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
@@ -336,6 +340,7 @@ class Outcome(_message.Message):
     ID_CHECKED_FIELD_NUMBER: _ClassVar[int]
     SELECTIONS_FIELD_NUMBER: _ClassVar[int]
     COMMIT_TIME_FIELD_NUMBER: _ClassVar[int]
+    EXPLANATION_FIELD_NUMBER: _ClassVar[int]
     status: Status
     duplicate: bool
     timestamp: int
@@ -352,7 +357,26 @@ class Outcome(_message.Message):
     id_checked: bool
     selections: _containers.RepeatedCompositeFieldContainer[Selection]
     commit_time: _timestamp_pb2.Timestamp
-    def __init__(self, status: _Optional[_Union[Status, str]] = ..., duplicate: bool = ..., timestamp: _Optional[int] = ..., failure: _Optional[_Union[Failure, _Mapping]] = ..., refusal: _Optional[_Union[RefusalReason, str]] = ..., attempt_count: _Optional[int] = ..., request_hash: _Optional[int] = ..., retry_token: _Optional[bytes] = ..., restore_point: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., rerun: bool = ..., retry_after: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., hold_state: _Optional[_Union[Hold.State, str]] = ..., hold: _Optional[_Union[HoldDetails, _Mapping]] = ..., id_checked: bool = ..., selections: _Optional[_Iterable[_Union[Selection, _Mapping]]] = ..., commit_time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ...) -> None: ...
+    explanation: Explanation
+    def __init__(self, status: _Optional[_Union[Status, str]] = ..., duplicate: bool = ..., timestamp: _Optional[int] = ..., failure: _Optional[_Union[Failure, _Mapping]] = ..., refusal: _Optional[_Union[RefusalReason, str]] = ..., attempt_count: _Optional[int] = ..., request_hash: _Optional[int] = ..., retry_token: _Optional[bytes] = ..., restore_point: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., rerun: bool = ..., retry_after: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., hold_state: _Optional[_Union[Hold.State, str]] = ..., hold: _Optional[_Union[HoldDetails, _Mapping]] = ..., id_checked: bool = ..., selections: _Optional[_Iterable[_Union[Selection, _Mapping]]] = ..., commit_time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., explanation: _Optional[_Union[Explanation, _Mapping]] = ...) -> None: ...
+
+class Explanation(_message.Message):
+    __slots__ = ("client", "admission", "lock", "vote", "decision", "blocking_key", "coordinator")
+    CLIENT_FIELD_NUMBER: _ClassVar[int]
+    ADMISSION_FIELD_NUMBER: _ClassVar[int]
+    LOCK_FIELD_NUMBER: _ClassVar[int]
+    VOTE_FIELD_NUMBER: _ClassVar[int]
+    DECISION_FIELD_NUMBER: _ClassVar[int]
+    BLOCKING_KEY_FIELD_NUMBER: _ClassVar[int]
+    COORDINATOR_FIELD_NUMBER: _ClassVar[int]
+    client: _duration_pb2.Duration
+    admission: _duration_pb2.Duration
+    lock: _duration_pb2.Duration
+    vote: _duration_pb2.Duration
+    decision: _duration_pb2.Duration
+    blocking_key: str
+    coordinator: int
+    def __init__(self, client: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., admission: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., lock: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., vote: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., decision: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., blocking_key: _Optional[str] = ..., coordinator: _Optional[int] = ...) -> None: ...
 
 class Selection(_message.Message):
     __slots__ = ("operation_index", "key", "units")
