@@ -29,6 +29,9 @@ type purchaseRequest struct {
 	Train     int    `json:"train"`
 	Row       int    `json:"row"`
 	SeatCount int64  `json:"seats"`
+	// A request with ToStop buys assigned seats instead of those of Row.
+	FromStop int `json:"from"`
+	ToStop   int `json:"to"`
 }
 
 // The responses have 64-bit integers as strings, because JavaScript rounds a number above 2^53.
@@ -37,6 +40,11 @@ type (
 		SeatCount      int64 `json:"seats,string"`
 		Amount         int64 `json:"amount,string"`
 		RefundedAmount int64 `json:"refunded,string"`
+		assignment
+	}
+	saleResponse struct {
+		Status string `json:"status"`
+		assignment
 	}
 	seatsResponse struct {
 		Lowest  int64 `json:"at_least,string"`
@@ -63,6 +71,9 @@ func newHandler(tickets rail.Service, holdTimeout time.Duration) http.Handler {
 	mux.HandleFunc("DELETE /carts/{cart}", validateIDs(c.releaseSeats))
 	mux.HandleFunc("PUT /carts/{cart}/orders/{id}", validateIDs(c.confirmSeats))
 	mux.HandleFunc("GET /seats/{train}/{row}", c.getSeats)
+	mux.HandleFunc("GET /trains/{train}/map", c.streamSeatMap)
+	mux.Handle("GET /page/", http.FileServerFS(pageFiles))
+	mux.Handle("GET /{$}", http.RedirectHandler("/page/", http.StatusFound))
 	return mux
 }
 
@@ -97,11 +108,13 @@ func readOrder(w http.ResponseWriter, r *http.Request) (order rail.Order, isVali
 		writeStatus(w, http.StatusBadRequest, fmt.Sprintf("seats is %d, expected 1 to %d", request.SeatCount, maxSeatCount))
 		return order, false
 	}
-	return rail.Order{
-		WalletKey: rail.WalletPrefix + request.Wallet,
-		Amount:    request.SeatCount * seatPriceCents,
-		Legs:      []rail.Leg{{StockKey: rail.FormatStockKey(request.Train, request.Row), SeatCount: request.SeatCount}},
-	}, true
+	order = rail.Order{WalletKey: rail.WalletPrefix + request.Wallet, Amount: request.SeatCount * seatPriceCents}
+	if request.FromStop != 0 || request.ToStop != 0 {
+		order.SeatLegs = []rail.SeatLeg{newSeatLeg(&request)}
+	} else {
+		order.Legs = []rail.Leg{{StockKey: rail.FormatStockKey(request.Train, request.Row), SeatCount: request.SeatCount}}
+	}
+	return order, true
 }
 
 func (c checkout) purchaseOrder(w http.ResponseWriter, r *http.Request) {
@@ -160,15 +173,18 @@ func (c checkout) releaseSeats(w http.ResponseWriter, r *http.Request) {
 // writeSale is writeOutcome with the cause of a rejection.
 func writeSale(w http.ResponseWriter, outcome kv.Outcome, err error, committedText string) {
 	switch failure := outcome.Failure; {
+	case err == nil && outcome.Status == kv.StatusCommitted && len(outcome.Selections) > 0:
+		// A repeated request gets the same seats, because the outcome records them.
+		writeJSON(w, http.StatusOK, saleResponse{committedText, newAssignment(outcome.Selections[0].Key, outcome.Selections[0].Units)})
 	case outcome.Status != kv.StatusRejected:
 		writeOutcome(w, outcome, err, committedText)
 	case failure.Reason == kv.FailureHoldNotFound:
 		writeError(w, rail.ErrHoldNotFound)
 	case failure.Reason.IsHoldReason():
 		writeStatus(w, http.StatusGone, failure.Reason.String())
-	case failure.Reason == kv.FailureCounterReplaced, failure.Reason == kv.FailureAboveMaximum:
+	case failure.Reason == kv.FailureCounterReplaced, failure.Reason == kv.FailureRowReplaced, failure.Reason == kv.FailureAboveMaximum:
 		writeStatus(w, http.StatusConflict, "the stock has changed since the hold, which will expire")
-	case failure.Reason != kv.FailureBelowMinimum:
+	case failure.Reason != kv.FailureBelowMinimum && failure.Reason != kv.FailureNoCandidate:
 		writeStatus(w, http.StatusNotFound, "no such wallet or train")
 	case strings.HasPrefix(failure.Key, rail.WalletPrefix):
 		writeStatus(w, http.StatusPaymentRequired, "insufficient funds")
@@ -198,7 +214,11 @@ func (c checkout) getOrder(w http.ResponseWriter, r *http.Request) {
 		writeError(w, err)
 		return
 	}
-	writeJSON(w, http.StatusOK, orderResponse{SeatCount: order.GetSeatCount(), Amount: order.Amount, RefundedAmount: order.RefundedAmount})
+	response := orderResponse{SeatCount: order.GetSeatCount(), Amount: order.Amount, RefundedAmount: order.RefundedAmount}
+	if len(order.SeatLegs) > 0 {
+		response.assignment = newAssignment(order.SeatLegs[0].CoachKeys[0], order.SeatLegs[0].Seats)
+	}
+	writeJSON(w, http.StatusOK, response)
 }
 
 func (c checkout) getSeats(w http.ResponseWriter, r *http.Request) {
