@@ -3,6 +3,7 @@ import { Call, WriteCall } from "./call.js";
 import { type CredentialOptions, CredentialSource } from "./credentials.js";
 import { AttemptError, UnavailableError } from "./errors.js";
 import { convertFeedBatch, convertFeedStatus, type FeedBatch, type FeedOptions, type FeedStatus } from "./feed.js";
+import { convertOperation, type FeedOperation } from "./feed-operation.js";
 import { NodePool } from "./node-pool.js";
 import { buildCommit, type Operation } from "./operations.js";
 import {
@@ -27,6 +28,7 @@ import {
   getTotalLength,
   throwInvalid,
 } from "./validation.js";
+import { WatchReader, type WatchUpdate } from "./watch.js";
 
 const DEFAULT_TIMEOUT_MS = 10_000;
 const CONNECT_HINT = "is the cluster up? With TLS it needs an https URL and its ca.pem as caFile";
@@ -61,11 +63,26 @@ export interface ActiveHold {
   readonly deadline: Date | undefined;
   /** What a release or expiry would add to each key. */
   readonly reversal: ReadonlyMap<string, bigint>;
+  /** The rest of the reversal: a `release_bits` for each claim, and a `delete` for each held put. */
+  readonly otherReversals: readonly FeedOperation[];
 }
 
 export interface ScanOptions extends ReadOptions {
   /** The number of rows of one request: 1,000 by default, and at most 10,000. The timeout applies to each request. */
   readonly pageSize?: number | undefined;
+  /** The `nextPageToken` of a page with the same prefix, direction and snapshot, from any client. The scan continues after it. */
+  readonly pageToken?: string | undefined;
+  /** The exclusive lower and upper bound of the keys, in either direction. */
+  readonly startAfter?: string | undefined;
+  readonly endBefore?: string | undefined;
+  /** Returns the highest keys first. */
+  readonly reverse?: boolean | undefined;
+}
+
+export interface ScanPage {
+  readonly rows: readonly Row[];
+  /** Undefined on the last page. */
+  readonly nextPageToken: string | undefined;
 }
 
 export interface SubscribeOptions extends CallOptions {
@@ -167,19 +184,50 @@ export class Client {
 
   /** Yields the rows with prefix in key order, including all that were committed before. Only a snapshot makes them consistent. */
   async *scan(prefix: string, options: ScanOptions = {}): AsyncGenerator<Row, void> {
+    let { pageToken } = options;
+    do {
+      const page = await this.scanPage(prefix, { ...options, pageToken });
+      yield* page.rows;
+      pageToken = page.nextPageToken;
+    } while (pageToken !== undefined);
+  }
+
+  /** Returns one page of `scan`. It can be short or empty before the end. */
+  async scanPage(prefix: string, options: ScanOptions = {}): Promise<ScanPage> {
+    const call = this.#startCall(options, [
+      "timeoutMs",
+      "pageSize",
+      "pageToken",
+      "snapshot",
+      "startAfter",
+      "endBefore",
+      "reverse",
+    ]);
     const request = {
       prefix: checkString("prefix", prefix),
       limit: checkPositive("pageSize", options.pageSize ?? 1000),
-      pageToken: "",
+      pageToken: checkString("pageToken", options.pageToken ?? ""),
       snapshot: getOptionalSnapshotId(options),
+      startAfter: checkString("startAfter", options.startAfter ?? ""),
+      endBefore: checkString("endBefore", options.endBefore ?? ""),
+      reverse: Boolean(options.reverse),
     };
-    do {
-      const page = await this.#startCall(options, ["timeoutMs", "pageSize", "snapshot"]).callLargeUnary((service, callOptions) =>
-        service.scan(request, callOptions),
-      );
-      for (const message of page.rows) yield new Row(message);
-      request.pageToken = page.nextPageToken;
-    } while (request.pageToken !== "");
+    const { rows, nextPageToken } = await call.callLargeUnary((service, callOptions) => service.scan(request, callOptions));
+    return { rows: rows.map((message) => new Row(message)), nextPageToken: nextPageToken === "" ? undefined : nextPageToken };
+  }
+
+  /**
+   * Yields the rows with prefix, which must contain a complete {tag}, and then their changes, at most ten times a second. It lags
+   * behind commits, never goes back, and continues through failures. The timeout applies to each update, heartbeats included.
+   */
+  async *watch(prefix: string, options: CallOptions = {}): AsyncGenerator<WatchUpdate, void> {
+    const reader = new WatchReader(checkString("prefix", prefix));
+    try {
+      for (;;)
+        yield await this.#startCall(options).retryRequest((connection, timeoutMs) => reader.readUpdate(connection, timeoutMs));
+    } finally {
+      reader.closeStream();
+    }
   }
 
   /** Opens a snapshot for `read` and `scan`. It expires a minute after its last use, or after an hour. Close it sooner. */
@@ -197,9 +245,14 @@ export class Client {
       const page = await this.#startCall(options).callLargeUnary((service, callOptions) =>
         service.scanHolds(request, callOptions),
       );
-      for (const { transactionId, deadline, reversal } of page.holds) {
+      for (const { transactionId, deadline, reversal, otherReversals } of page.holds) {
         const additions = new Map(reversal.map(({ key, delta = 0n }) => [key, delta]));
-        yield { transactionId, deadline: deadline && timestampDate(deadline), reversal: additions };
+        yield {
+          transactionId,
+          deadline: deadline && timestampDate(deadline),
+          reversal: additions,
+          otherReversals: otherReversals.map(convertOperation),
+        };
       }
       request.pageToken = page.nextPageToken;
     } while (request.pageToken !== "");

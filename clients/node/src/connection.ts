@@ -98,15 +98,15 @@ export class Connection {
     try {
       return await invoke(this.#service, { timeoutMs, headers: this.#headers });
     } catch (reason) {
-      const error = ConnectError.from(reason);
-      const [recorded] = error.findDetails(api.OutcomeSchema);
-      const [retryAfter] = error.findDetails(DurationSchema);
-      throw convertError(
-        codeToString(error.code),
-        error.rawMessage,
-        convertDelay(retryAfter),
-        recorded && convertFinalOutcome(recorded),
-      );
+      throw convertCallError(reason);
+    }
+  }
+
+  async *watch(request: { prefix: string; minPosition: string }, signal: AbortSignal): AsyncGenerator<api.WatchUpdate, void> {
+    try {
+      yield* this.#service.watch(request, { headers: this.#headers, signal });
+    } catch (reason) {
+      throw convertCallError(reason);
     }
   }
 
@@ -135,4 +135,16 @@ export class Connection {
     // frees the stream that the callback's caller still uses.
     setImmediate(() => this.#session.abort());
   }
+}
+
+function convertCallError(reason: unknown): Error {
+  const error = ConnectError.from(reason);
+  const [recorded] = error.findDetails(api.OutcomeSchema);
+  const [retryAfter] = error.findDetails(DurationSchema);
+  return convertError(
+    codeToString(error.code),
+    error.rawMessage,
+    convertDelay(retryAfter),
+    recorded && convertFinalOutcome(recorded),
+  );
 }

@@ -4,9 +4,22 @@
 import { type Duration, durationFromMs } from "@bufbuild/protobuf/wkt";
 import type * as api from "./generated/puckett/v1/store_pb.js";
 import type { Version } from "./results.js";
-import { checkInt64, checkList, checkOptions, checkRequestSize, checkString, checkUint64, throwInvalid } from "./validation.js";
+import {
+  checkInt64,
+  checkKeys,
+  checkList,
+  checkOptions,
+  checkRequestSize,
+  checkString,
+  checkUint32,
+  checkUint64,
+  getTotalLength,
+  throwInvalid,
+} from "./validation.js";
 
 const NO_TOKEN = new Uint8Array();
+/** Bounds the encoded size of one unit. */
+const MAX_UNIT_BYTES = 5;
 
 /** A number must be a safe integer. Use a bigint beyond 2^53-1. */
 export type Integer = number | bigint;
@@ -33,13 +46,14 @@ export class Operation {
   }
 }
 
-/** Stores a bytes row. */
-export function put(key: string, value: string | Uint8Array): Operation {
+/** Stores a bytes row. With `held`, which needs a `hold`, the row must be absent, and the hold's release or expiry deletes it. */
+export function put(key: string, value: string | Uint8Array, options: { held?: boolean } = {}): Operation {
+  const held = Boolean(checkOptions(options, ["held"]).held);
   const content =
     value instanceof Uint8Array
       ? { case: "binaryValue" as const, value: new Uint8Array(value) }
       : { case: "value" as const, value: checkString("value", value) };
-  return new Operation({ case: "put", value: { $typeName: "puckett.v1.Put", key, content } }, key, value.length);
+  return new Operation({ case: "put", value: { $typeName: "puckett.v1.Put", key, content, held } }, key, value.length);
 }
 
 /** Stores a counter. With `keepMin` or `keepMax`, an existing counter keeps that bound. */
@@ -65,16 +79,99 @@ export function setBounds(key: string, bounds: CounterBounds): Operation {
   return new Operation({ case: "setBounds", value: { $typeName: "puckett.v1.SetBounds", key, min, max } }, key);
 }
 
-/** Adds to a counter. With `create`, an absent row counts as a counter of 0 with the given bounds. */
-export function add(key: string, delta: Integer, options: CounterBounds & { create?: boolean } = {}): Operation {
-  const { min, max } = checkBounds(checkOptions(options, ["create", "min", "max"]));
+export interface AddOptions extends CounterBounds {
+  /** Makes an absent row count as a counter of 0 with the bounds `min` and `max`. */
+  readonly create?: boolean | undefined;
+  /** The transaction is also rejected unless the result is within these. The counter's bounds do not change. */
+  readonly resultMin?: Integer | undefined;
+  readonly resultMax?: Integer | undefined;
+}
+
+/** Adds to a counter. The transaction is rejected if the result is outside its bounds. */
+export function add(key: string, delta: Integer, options: AddOptions = {}): Operation {
+  const { min, max } = checkBounds(checkOptions(options, ["create", "min", "max", "resultMin", "resultMax"]));
+  const [resultMin, resultMax] = [
+    checkOptionalInt64("resultMin", options.resultMin),
+    checkOptionalInt64("resultMax", options.resultMax),
+  ];
   return new Operation(
     {
       case: "add",
-      value: { $typeName: "puckett.v1.Add", key, delta: checkInt64("delta", delta), create: Boolean(options.create), min, max },
+      value: {
+        $typeName: "puckett.v1.Add",
+        key,
+        delta: checkInt64("delta", delta),
+        create: Boolean(options.create),
+        min,
+        max,
+        resultMin,
+        resultMax,
+      },
     },
     key,
   );
+}
+
+/** Adds to the first counter whose bounds permit it, or rejects the transaction as `no_candidate`. The keys need a common {tag}. */
+export function addFirst(keys: readonly string[], delta: Integer): Operation {
+  const value: api.AddFirst = { $typeName: "puckett.v1.AddFirst", keys: checkKeys(keys), delta: checkInt64("delta", delta) };
+  return new Operation({ case: "addFirst", value }, "", getTotalLength(value.keys));
+}
+
+/** Treats a bytes row as an array of little-endian units, and selects the bits of `mask` in a unit. */
+export interface BitOptions {
+  readonly unitBits: 8 | 16 | 32 | 64;
+  /** Use a bigint from bit 31 on: the shift of a number has 32 bits and a sign. */
+  readonly mask: Integer;
+}
+
+/**
+ * Sets `mask` in `count` consecutive units of one row that have none of its bits, or rejects the transaction as `no_candidate`.
+ * With `groupSize`, they cross no multiple of it. Earlier keys, which need a common {tag}, and lower units are preferred.
+ */
+export function claimBits(
+  keys: readonly string[],
+  options: BitOptions & { count: number; groupSize?: number | undefined },
+): Operation {
+  const { count, groupSize = 0 } = checkOptions(options, ["unitBits", "mask", "count", "groupSize"]);
+  const search = {
+    keys: checkKeys(keys),
+    count: checkUint32("count", count),
+    groupSize: checkUint32("groupSize", groupSize),
+    units: [],
+  };
+  const value: api.ClaimBits = { $typeName: "puckett.v1.ClaimBits", ...checkBits(options), ...search };
+  return new Operation({ case: "claimBits", value }, "", getTotalLength(value.keys));
+}
+
+/** Sets `mask` in exactly these units, or rejects the transaction as `no_candidate` if one has a bit of it. */
+export function claimUnits(key: string, options: BitOptions & { units: readonly number[] }): Operation {
+  const value: api.ClaimBits = {
+    $typeName: "puckett.v1.ClaimBits",
+    keys: [key],
+    count: 0,
+    groupSize: 0,
+    ...checkExactBits(options),
+  };
+  return new Operation({ case: "claimBits", value }, key, value.units.length * MAX_UNIT_BYTES);
+}
+
+/** Clears `mask` in units, or rejects the transaction unless each has all its bits. Bits have no owner, so guard it with the order. */
+export function releaseBits(key: string, options: BitOptions & { units: readonly number[] }): Operation {
+  const value: api.ReleaseBits = { $typeName: "puckett.v1.ReleaseBits", key, ...checkExactBits(options) };
+  return new Operation({ case: "releaseBits", value }, key, value.units.length * MAX_UNIT_BYTES);
+}
+
+function checkBits({ unitBits, mask }: BitOptions): { unitBits: number; mask: bigint } {
+  const isNumber = typeof mask === "number" && Number.isSafeInteger(mask) && mask >= 0;
+  return { unitBits: checkUint32("unitBits", unitBits), mask: isNumber ? BigInt(mask) : checkUint64("mask", mask) };
+}
+
+function checkExactBits(options: BitOptions & { units: readonly number[] }): { unitBits: number; mask: bigint; units: number[] } {
+  const units = Array.from(checkList("units", checkOptions(options, ["unitBits", "mask", "units"]).units), (unit) =>
+    checkUint32("unit", unit),
+  );
+  return units.length > 0 ? { ...checkBits(options), units } : throwInvalid("units", units, "at least one");
 }
 
 /** Removes a row, if it exists. */
@@ -113,7 +210,7 @@ export function checkVersion(key: string, version: Version): Operation {
   );
 }
 
-/** Makes the transaction a hold: its additions are reversed after the timeout, unless it is confirmed or released. */
+/** Makes the transaction a hold: its additions, claims and held puts are reversed after the timeout, unless it is confirmed or released. */
 export function hold(options: { timeoutMs: number }): Operation {
   return new Operation({ case: "hold", value: { $typeName: "puckett.v1.Hold", timeout: buildHoldTimeout(options) } }, "");
 }
@@ -124,12 +221,12 @@ export function extendHold(holdId: string, options: { timeoutMs: number }): Oper
   return new Operation({ case: "extendHold", value: { $typeName: "puckett.v1.HoldExtension", transactionId, timeout } }, holdId);
 }
 
-/** Makes the additions of the hold with this transaction ID permanent. Rejects the transaction unless the hold is active. */
+/** Makes the changes of the hold with this transaction ID permanent. Rejects the transaction unless the hold is active. */
 export function confirmHold(holdId: string): Operation {
   return new Operation({ case: "confirmHold", value: buildHoldEnd(holdId) }, holdId);
 }
 
-/** Reverses the additions of the hold with this transaction ID. Rejects the transaction unless the hold is active. */
+/** Reverses the changes of the hold with this transaction ID. Rejects the transaction unless the hold is active. */
 export function releaseHold(holdId: string): Operation {
   return new Operation({ case: "releaseHold", value: buildHoldEnd(holdId) }, holdId);
 }
@@ -145,7 +242,11 @@ function buildHoldEnd(holdId: string): api.HoldEnd {
 }
 
 function checkBounds({ min, max }: CounterBounds): { min: bigint | undefined; max: bigint | undefined } {
-  return { min: min === undefined ? min : checkInt64("min", min), max: max === undefined ? max : checkInt64("max", max) };
+  return { min: checkOptionalInt64("min", min), max: checkOptionalInt64("max", max) };
+}
+
+function checkOptionalInt64(name: string, value: Integer | undefined): bigint | undefined {
+  return value === undefined ? value : checkInt64(name, value);
 }
 
 /** @internal A request of a batch, with an estimate of its encoded size. */

@@ -2,6 +2,7 @@
 
 import { type Duration, durationMs, timestampDate } from "@bufbuild/protobuf/wkt";
 import { AttemptError } from "./errors.js";
+import { convertOperation, type FeedOperation } from "./feed-operation.js";
 import * as api from "./generated/puckett/v1/store_pb.js";
 
 export type Refusal = "conflict" | "overloaded" | "timeout" | "unavailable" | "unreachable" | "in_doubt" | "disk_full";
@@ -17,7 +18,13 @@ export type FailureReason =
   | "hold_confirmed"
   | "hold_released"
   | "hold_expired"
-  | "counter_replaced";
+  | "counter_replaced"
+  | "no_candidate"
+  | "bits_not_set"
+  | "not_bytes"
+  | "row_too_large"
+  | "unit_out_of_range"
+  | "row_replaced";
 
 /** The operation whose bound or check failed. */
 export interface Failure {
@@ -27,11 +34,30 @@ export interface Failure {
   readonly operationIndex: number;
 }
 
-/** An addition that the expiry of a hold could not make. */
+/** A change that the expiry of a hold could not make. */
 export interface FailedReversal {
   readonly key: string;
+  /** It is 0 if `operation` is set. */
   readonly delta: bigint;
+  /** The `release_bits` or `delete` that failed. Undefined for an addition. */
+  readonly operation?: FeedOperation;
   readonly reason: FailureReason;
+}
+
+/** What the store chose for a `claimBits`, `claimUnits` or `addFirst`. */
+export interface Selection {
+  readonly operationIndex: number;
+  readonly key: string;
+  /** Empty for `addFirst`. */
+  readonly units: readonly number[];
+}
+
+/** What every answer for a committed ID has in common. */
+export interface CommitDetails {
+  /** One for each operation with a choice, in their order. */
+  readonly selections: readonly Selection[];
+  /** The wall clock of the coordinating node. It orders nothing, and is undefined for a commit of a release that recorded none. */
+  readonly commitTime: Date | undefined;
 }
 
 /** The state of a committed hold. With `ending`, its confirmation, release or expiry is undecided. */
@@ -56,7 +82,8 @@ interface Restorable {
 
 /** An outcome that never changes. */
 export type FinalOutcome =
-  | (Recorded & { readonly status: "committed"; /** Set by `getOutcome` for a hold. */ readonly hold?: HoldStatus })
+  | (Recorded &
+      CommitDetails & { readonly status: "committed"; /** Set by `getOutcome` for a hold. */ readonly hold?: HoldStatus })
   | (Recorded & { readonly status: "rejected"; readonly failure: Failure })
   | (Restorable & { readonly status: "aborted" });
 
@@ -163,10 +190,18 @@ export function convertRefusal(
   return new AttemptError(`refused: ${refusal}`, { refusal, isIdChecked, retryAfterMs: convertDelay(retryAfter), retryToken });
 }
 
+/** @internal */
+export function convertCommitDetails({ selections, commitTime }: api.Outcome | api.FeedTransaction): CommitDetails {
+  return {
+    selections: selections.map(({ operationIndex, key, units }) => ({ operationIndex, key, units })),
+    commitTime: commitTime && timestampDate(commitTime),
+  };
+}
+
 /** @internal Throws an AttemptError unless the status is final. */
 export function convertFinalOutcome(message: api.Outcome | undefined): FinalOutcome {
   if (message?.status === api.Status.committed)
-    return { status: "committed", duplicate: message.duplicate, rerun: message.rerun };
+    return { status: "committed", duplicate: message.duplicate, rerun: message.rerun, ...convertCommitDetails(message) };
   if (message?.status === api.Status.rejected && message.failure) {
     const { key, reason, operationIndex } = message.failure;
     const failure = { key, reason: api.FailureReason[reason] as Failure["reason"], operationIndex };
@@ -185,6 +220,7 @@ export function convertRecordedOutcome(message: api.Outcome): RecordedOutcome {
       status: "committed",
       duplicate: message.duplicate,
       rerun: false,
+      ...convertCommitDetails(message),
       hold: convertHold(message.holdState, message.hold),
       ...convertRestorePoint(message),
     };
@@ -196,9 +232,10 @@ function convertHold(state: api.Hold_State, details: api.HoldDetails | undefined
   return {
     state: api.Hold_State[state] as HoldStatus["state"],
     deadline: details?.deadline && timestampDate(details.deadline),
-    failedReversals: (details?.failedReversals ?? []).map(({ key, delta, reason }) => ({
+    failedReversals: (details?.failedReversals ?? []).map(({ key, delta, operation, reason }) => ({
       key,
       delta,
+      ...(operation && { operation: convertOperation(operation) }),
       reason: api.FailureReason[reason] as FailureReason,
     })),
   };

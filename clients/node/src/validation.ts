@@ -68,6 +68,10 @@ export function checkUint64(name: string, value: unknown): bigint {
     : throwInvalid(name, value, "an unsigned 64-bit bigint");
 }
 
+export function checkUint32(name: string, value: unknown): number {
+  return typeof value === "number" && value === value >>> 0 ? value : throwInvalid(name, value, "an integer from 0 to 2^32-1");
+}
+
 /** Accepts the range of setTimeout. */
 export function checkPositive(name: string, value: unknown): number {
   return typeof value === "number" && value >= 1 && value < 2 ** 31

@@ -16,6 +16,13 @@ async function commitAll(...operations: Operation[]): Promise<void> {
   assert.equal((await client.commit(randomUUID(), operations)).status, "committed");
 }
 
+/** Every answer for an ID has the recorded commit time. */
+async function buildCommittedOutcome(id: string, duplicate: boolean, rerun: boolean): Promise<puckett.Outcome> {
+  const recorded = await client.getOutcome(id);
+  assert(recorded.status === "committed" && recorded.commitTime);
+  return { status: "committed", duplicate, rerun, selections: [], commitTime: recorded.commitTime };
+}
+
 function generateKeys(prefix: string, count: number): string[] {
   return Array.from({ length: count }, (_, index) => `${prefix}/${String(index).padStart(4, "0")}`);
 }
@@ -81,7 +88,7 @@ test("outcomes are recorded", async () => {
   const [id, lateId] = [randomUUID(), randomUUID()];
   const operations = [add(id, 1, { create: true })];
   for (const duplicate of [false, true])
-    assert.deepEqual(await client.commit(id, operations), { status: "committed", duplicate, rerun: false });
+    assert.deepEqual(await client.commit(id, operations), await buildCommittedOutcome(id, duplicate, false));
   await assert.rejects(
     client.commit(id, [add(id, 2)]),
     (error) => error instanceof puckett.MismatchError && error.outcome.status === "committed",
@@ -176,7 +183,7 @@ test("an error before the first read is thrown only if the ID has no outcome", a
   assert.equal((await client.transact(id, () => [put(id, "")])).status, "committed");
   await assert.rejects(client.transact(id, failBeforeRead), {
     name: "MismatchError",
-    outcome: { status: "committed", duplicate: true, rerun: false },
+    outcome: await buildCommittedOutcome(id, true, false),
   });
 });
 
@@ -185,8 +192,8 @@ test("without a fingerprint, only equal operations repeat a transaction", async 
   await commitAll(putCounter(key, 1000));
   const debitWallet = (amount: number) =>
     client.transact(id, async (transaction) => (await transaction.read([key])).map((row) => add(row.key, -amount)));
-  assert.deepEqual(await debitWallet(10), { status: "committed", duplicate: false, rerun: false });
-  assert.deepEqual(await debitWallet(10), { status: "committed", duplicate: true, rerun: true });
+  assert.deepEqual(await debitWallet(10), await buildCommittedOutcome(id, false, false));
+  assert.deepEqual(await debitWallet(10), await buildCommittedOutcome(id, true, true));
   await assert.rejects(debitWallet(500), puckett.MismatchError);
 });
 
@@ -197,7 +204,7 @@ test("a fingerprint applies without a read", async () => {
   assert.equal((await client.transact(id, () => [put(id, "09:00")], { fingerprint: "refund 100" })).status, "committed");
   for (const transactionFunction of [failBeforeRead, () => [put(id, "09:01")], () => []]) {
     const outcome = await client.transact(id, transactionFunction, { fingerprint: "refund 100" });
-    assert.deepEqual(outcome, { status: "committed", duplicate: true, rerun: true });
+    assert.deepEqual(outcome, await buildCommittedOutcome(id, true, true));
     await assert.rejects(client.transact(id, transactionFunction, { fingerprint: "refund 900" }), puckett.MismatchError);
   }
 });

@@ -14,26 +14,32 @@ from ._errors import (
     SnapshotExpiredError,
     UnavailableError,
 )
-from ._feed import FeedBatch, FeedOperation, FeedStatus, FeedTransaction
+from ._feed import FeedBatch, FeedStatus, FeedTransaction
+from ._feed_operation import FeedOperation, Version
 from ._operations import (
     Operation,
     add,
+    add_first,
     check_absent,
     check_exists,
     check_version,
+    claim_bits,
+    claim_units,
     confirm_hold,
     delete_row,
     extend_hold,
     hold,
     put,
     put_counter,
+    release_bits,
     release_hold,
     set_bounds,
 )
-from ._results import Bounds, FailedReversal, Failure, HoldStatus, Outcome, Refusal, Row, Status, Version
+from ._results import Bounds, FailedReversal, Failure, HoldStatus, Outcome, Refusal, Row, ScanPage, Selection, Status
 from ._snapshot import ActiveHold, Snapshot
 from ._transaction import AsyncTransaction
 from ._transaction_id import derive_transaction_id, new_transaction_id
+from ._watch import WatchUpdate
 
 __all__ = [
     "ActiveHold",
@@ -60,16 +66,22 @@ __all__ = [
     "PuckettError",
     "Refusal",
     "Row",
+    "ScanPage",
+    "Selection",
     "Snapshot",
     "SnapshotExpiredError",
     "Status",
     "Transaction",
     "UnavailableError",
     "Version",
+    "WatchUpdate",
     "add",
+    "add_first",
     "check_absent",
     "check_exists",
     "check_version",
+    "claim_bits",
+    "claim_units",
     "confirm_hold",
     "delete_row",
     "derive_transaction_id",
@@ -78,6 +90,7 @@ __all__ = [
     "new_transaction_id",
     "put",
     "put_counter",
+    "release_bits",
     "release_hold",
     "set_bounds",
 ]

@@ -11,12 +11,13 @@ from ._feed import FeedBatch, FeedStatus, convert_feed_batch, convert_feed_statu
 from ._green_threads import adapt_to_green_threads
 from ._node_pool import NodePool
 from ._operations import Operation, encode_commit
-from ._results import Bounds, Outcome, Row, convert_bounds, convert_recorded_outcome, convert_row
+from ._results import Bounds, Outcome, Row, ScanPage, convert_bounds, convert_recorded_outcome, convert_row
 from ._scheduler import AsyncioScheduler, Scheduler
 from ._snapshot import ActiveHold, Snapshot, convert_active_hold, get_optional_snapshot_id, get_snapshot_id
 from ._transaction import AsyncTransactionFunction, run_transaction
 from ._unknown_ids import UnknownIdSet
 from ._validation import check_int64, check_keys, check_request_size, check_string, check_timeout, raise_invalid
+from ._watch import WatchReader, WatchUpdate
 from .v1 import store_pb2 as api
 
 DEFAULT_TIMEOUT = 10.0
@@ -128,26 +129,77 @@ class AsyncClient:
         self,
         prefix: str,
         *,
+        start_after: str = "",
+        end_before: str = "",
+        reverse: bool = False,
         page_size: int = DEFAULT_PAGE_SIZE,
+        page_token: str | None = None,
         snapshot: Snapshot | None = None,
         timeout: float | None = None,
     ) -> AsyncGenerator[Row, None]:
         """Yields the rows with `prefix` in key order, including all that were committed before.
 
-        Only `snapshot` makes them consistent. `timeout` applies to each page.
+        `start_after` and `end_before` are the exclusive lower and upper bound of the keys, also with `reverse`.
+        Only `snapshot` makes the rows consistent. `timeout` applies to each page.
+        """
+        while True:
+            page = await self.scan_page(
+                prefix,
+                start_after=start_after,
+                end_before=end_before,
+                reverse=reverse,
+                page_size=page_size,
+                page_token=page_token,
+                snapshot=snapshot,
+                timeout=timeout,
+            )
+            for row in page.rows:
+                yield row
+            if (page_token := page.next_page_token) is None:
+                return
+
+    async def scan_page(
+        self,
+        prefix: str,
+        *,
+        start_after: str = "",
+        end_before: str = "",
+        reverse: bool = False,
+        page_size: int = DEFAULT_PAGE_SIZE,
+        page_token: str | None = None,
+        snapshot: Snapshot | None = None,
+        timeout: float | None = None,
+    ) -> ScanPage:
+        """Returns one page of `scan`. It can be short or empty before the end.
+
+        `page_token` is the `next_page_token` of a page with the same prefix, direction and snapshot, from any client.
         """
         if not 0 < check_int64("page_size", page_size) <= 10_000:
             raise_invalid("page_size", page_size, "1 to 10000")
         request = api.ScanRequest(
-            prefix=check_string("prefix", prefix), limit=page_size, snapshot=get_optional_snapshot_id(snapshot)
+            prefix=check_string("prefix", prefix),
+            start_after=check_string("start_after", start_after),
+            end_before=check_string("end_before", end_before),
+            reverse=bool(reverse),
+            limit=page_size,
+            page_token="" if page_token is None else check_string("page_token", page_token),
+            snapshot=get_optional_snapshot_id(snapshot),
         )
-        while True:
-            page = await self._start_call(timeout).call_unary("Scan", request, api.ScanResponse, lambda page: page)
-            for row in page.rows:
-                yield convert_row(row)
-            if not page.next_page_token:
-                return
-            request.page_token = page.next_page_token
+        page = await self._start_call(timeout).call_unary("Scan", request, api.ScanResponse, lambda page: page)
+        return ScanPage([convert_row(row) for row in page.rows], page.next_page_token or None)
+
+    async def watch(self, prefix: str, *, timeout: float | None = None) -> AsyncGenerator[WatchUpdate, None]:
+        """Yields the rows with `prefix`, which must contain a complete {tag}, and then their changes.
+
+        It yields at most ten times a second, lags behind commits, never goes back, and continues through failures.
+        `timeout` applies to each update, heartbeats included. Each watch occupies a thread.
+        """
+        reader = WatchReader(check_string("prefix", prefix), self._pool.scheduler)
+        try:
+            while True:
+                yield await self._start_call(timeout).retry_request(reader.read_update)
+        finally:
+            reader.close_stream()
 
     async def open_snapshot(self, *, timeout: float | None = None) -> Snapshot:
         """Opens a snapshot for `read` and `scan`. It expires a minute after its last use, or after an hour."""

@@ -1,16 +1,17 @@
 """The blocking client. It runs the coroutines of AsyncClient in the caller's thread, without an event loop."""
 
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from typing import Self
 
 from ._async_client import DEFAULT_FEED_MAX_BYTES, DEFAULT_PAGE_SIZE, DEFAULT_TIMEOUT, AsyncClient, connect_pool
 from ._credentials import FilePath
 from ._feed import FeedBatch, FeedStatus
 from ._operations import Operation
-from ._results import Bounds, Outcome, Row
+from ._results import Bounds, Outcome, Row, ScanPage
 from ._scheduler import BlockingScheduler, run_blocking
 from ._snapshot import ActiveHold, Snapshot
 from ._transaction import AsyncTransaction
+from ._watch import WatchUpdate
 
 
 class Transaction:
@@ -102,14 +103,62 @@ class Client:
         self,
         prefix: str,
         *,
+        start_after: str = "",
+        end_before: str = "",
+        reverse: bool = False,
         page_size: int = DEFAULT_PAGE_SIZE,
+        page_token: str | None = None,
         snapshot: Snapshot | None = None,
         timeout: float | None = None,
     ) -> Iterator[Row]:
         """Yields the rows with `prefix` in key order. Only `snapshot` makes them consistent."""
-        rows = self._client.scan(prefix, page_size=page_size, snapshot=snapshot, timeout=timeout)
+        rows = self._client.scan(
+            prefix,
+            start_after=start_after,
+            end_before=end_before,
+            reverse=reverse,
+            page_size=page_size,
+            page_token=page_token,
+            snapshot=snapshot,
+            timeout=timeout,
+        )
         while (row := run_blocking(anext(rows, None))) is not None:
             yield row
+
+    def scan_page(
+        self,
+        prefix: str,
+        *,
+        start_after: str = "",
+        end_before: str = "",
+        reverse: bool = False,
+        page_size: int = DEFAULT_PAGE_SIZE,
+        page_token: str | None = None,
+        snapshot: Snapshot | None = None,
+        timeout: float | None = None,
+    ) -> ScanPage:
+        """Returns one page of `scan`, with the token that continues it."""
+        return run_blocking(
+            self._client.scan_page(
+                prefix,
+                start_after=start_after,
+                end_before=end_before,
+                reverse=reverse,
+                page_size=page_size,
+                page_token=page_token,
+                snapshot=snapshot,
+                timeout=timeout,
+            )
+        )
+
+    def watch(self, prefix: str, *, timeout: float | None = None) -> Generator[WatchUpdate, None, None]:
+        """Yields the rows with `prefix`, which must contain a complete {tag}, and then their changes."""
+        updates = self._client.watch(prefix, timeout=timeout)
+        try:
+            while True:
+                yield run_blocking(anext(updates))
+        finally:
+            run_blocking(updates.aclose())
 
     def open_snapshot(self, *, timeout: float | None = None) -> Snapshot:
         """Opens a snapshot for `read` and `scan`. It expires a minute after its last use, or after an hour."""

@@ -4,7 +4,7 @@ import math
 import threading
 import time
 from collections.abc import Iterable, Iterator
-from typing import TypeVar
+from typing import Protocol, TypeVar
 
 import grpc
 from google.protobuf.duration_pb2 import Duration
@@ -30,6 +30,14 @@ _CHANNEL_OPTIONS = [
     # Otherwise a new channel inherits the reconnection backoff of an earlier one to the same address.
     ("grpc.use_local_subchannel_pool", 1),
 ]
+
+
+class ResponseStream(Protocol):
+    """What gRPC returns for a call with a stream of responses."""
+
+    def __next__(self) -> bytes: ...
+
+    def cancel(self) -> bool: ...
 
 
 class Connection:
@@ -116,8 +124,15 @@ class Connection:
             future.cancel()
             raise AttemptError(f"no response in {timeout:.3f} s", is_connection_lost=True)
         if future.code() != grpc.StatusCode.OK:
-            raise _convert_status(future)
+            raise convert_status(future)
         return response_type.FromString(future.result())
+
+    def open_watch(self, request: api.WatchRequest) -> ResponseStream:
+        with self._lock:
+            self._check_open()
+            start_call = self._channel.unary_stream(_SERVICE_PATH + "Watch")
+            stream: ResponseStream = start_call(request.SerializeToString(), metadata=self._metadata)
+            return stream
 
     def close(self) -> None:
         with self._lock:
@@ -160,7 +175,7 @@ async def _wait_for_transfer(call: grpc.Call, waiter: Waiter[bool], timeout: flo
     return await waiter.wait_for_value(max(deadline - time.monotonic(), 0))
 
 
-def _convert_status(call: grpc.Call) -> Exception:
+def convert_status(call: grpc.Call) -> Exception:
     status = rpc_status.from_call(call)
     recorded, retry_after = None, Duration()
     for detail in status.details if status else ():

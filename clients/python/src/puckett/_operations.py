@@ -1,10 +1,10 @@
 """The steps of a transaction. Each function validates and encodes its arguments."""
 
 import dataclasses
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
-from ._results import Version
-from ._validation import check_int64, check_request_size, check_string, raise_invalid
+from ._feed_operation import Version
+from ._validation import check_int64, check_keys, check_request_size, check_string, check_unsigned, raise_invalid
 from .v1 import store_pb2 as api
 
 
@@ -20,9 +20,10 @@ class Operation:
         return f"Operation({' '.join(str(self._message).split())})"
 
 
-def put(key: str, value: str | bytes) -> Operation:
-    """Stores a bytes row."""
+def put(key: str, value: str | bytes, *, held: bool = False) -> Operation:
+    """Stores a bytes row. With `held` the row must be absent, and the release or expiry of the hold deletes it."""
     message = api.Operation()
+    message.put.held = bool(held)
     message.put.key = check_string("key", key)
     if isinstance(value, bytes):
         message.put.binary_value = value
@@ -49,15 +50,62 @@ def set_bounds(key: str, *, min: int | None = None, max: int | None = None) -> O
     return Operation(api.Operation(set_bounds=bounds))
 
 
-def add(key: str, delta: int, *, create: bool = False, min: int | None = None, max: int | None = None) -> Operation:
-    """Adds to a counter. With `create`, an absent row counts as a counter of 0 with the bounds `min` (0) and `max`."""
+def add(
+    key: str,
+    delta: int,
+    *,
+    create: bool = False,
+    min: int | None = None,
+    max: int | None = None,
+    result_min: int | None = None,
+    result_max: int | None = None,
+) -> Operation:
+    """Adds to a counter. With `create`, an absent row counts as a counter of 0 with the bounds `min` (0) and `max`.
+
+    The transaction is also rejected unless the result is within `result_min` and `result_max`, which are not stored.
+    """
     message = api.Operation()
     addition = message.add
     addition.key = check_string("key", key)
     addition.delta = check_int64("delta", delta)
     addition.create = create
     _assign_bounds(addition, min, max)
+    if result_min is not None:
+        addition.result_min = check_int64("result_min", result_min)
+    if result_max is not None:
+        addition.result_max = check_int64("result_max", result_max)
     return Operation(message)
+
+
+def add_first(keys: Iterable[str], delta: int) -> Operation:
+    """Adds to the first counter whose bounds permit it, or rejects as no_candidate. The keys need a common {tag}."""
+    return Operation(api.Operation(add_first=api.AddFirst(keys=check_keys(keys), delta=check_int64("delta", delta))))
+
+
+def claim_bits(keys: Iterable[str], *, unit_bits: int, mask: int, count: int, group_size: int = 0) -> Operation:
+    """Sets `mask` in `count` consecutive units of one row that have none of its bits, or rejects as no_candidate.
+
+    A row is an array of little-endian units of 8, 16, 32 or 64 bits. With `group_size`, the units cross no multiple
+    of it. Earlier keys, which need a common {tag}, and lower units are preferred.
+    """
+    claim = api.ClaimBits(keys=check_keys(keys))
+    claim.count, claim.group_size = check_unsigned("count", count, 32), check_unsigned("group_size", group_size, 32)
+    _assign_bits(claim, unit_bits, mask)
+    return Operation(api.Operation(claim_bits=claim))
+
+
+def claim_units(key: str, *, unit_bits: int, mask: int, units: Iterable[int]) -> Operation:
+    """Sets `mask` in exactly these units, or rejects the transaction as no_candidate if one has a bit of it."""
+    claim = api.ClaimBits(keys=[check_string("key", key)], units=_check_units(units))
+    _assign_bits(claim, unit_bits, mask)
+    return Operation(api.Operation(claim_bits=claim))
+
+
+def release_bits(key: str, *, unit_bits: int, mask: int, units: Iterable[int]) -> Operation:
+    """Clears `mask` in units, each of which must have all its bits. Bits have no owner, so guard it with the order."""
+    release = api.ReleaseBits(key=check_string("key", key), units=_check_units(units))
+    _assign_bits(release, unit_bits, mask)
+    return Operation(api.Operation(release_bits=release))
 
 
 def delete_row(key: str) -> Operation:
@@ -83,7 +131,7 @@ def check_version(key: str, version: Version) -> Operation:
 
 
 def hold(timeout: float) -> Operation:
-    """Makes the transaction a hold: its additions are reversed after `timeout` seconds, unless it ends earlier."""
+    """Makes the transaction a hold: after `timeout` seconds, its additions, claims and held puts are reversed."""
     message = api.Operation()
     _assign_timeout(message.hold, timeout)
     return Operation(message)
@@ -97,13 +145,22 @@ def extend_hold(hold_id: str, timeout: float) -> Operation:
 
 
 def confirm_hold(hold_id: str) -> Operation:
-    """Makes the additions of the hold with this transaction ID permanent. The hold must be active."""
+    """Makes the changes of the hold with this transaction ID permanent. The hold must be active."""
     return Operation(api.Operation(confirm_hold=api.HoldEnd(transaction_id=check_string("hold_id", hold_id))))
 
 
 def release_hold(hold_id: str) -> Operation:
-    """Reverses the additions of the hold with this transaction ID. The hold must be active."""
+    """Reverses the changes of the hold with this transaction ID. The hold must be active."""
     return Operation(api.Operation(release_hold=api.HoldEnd(transaction_id=check_string("hold_id", hold_id))))
+
+
+def _assign_bits(message: api.ClaimBits | api.ReleaseBits, unit_bits: int, mask: int) -> None:
+    message.unit_bits, message.mask = check_unsigned("unit_bits", unit_bits, 32), check_unsigned("mask", mask, 64)
+
+
+def _check_units(units: object) -> list[int]:
+    checked = [check_unsigned("unit", unit, 32) for unit in units] if isinstance(units, Iterable) else []
+    return checked or raise_invalid("units", units, "a list of at least one int")
 
 
 def _assign_timeout(message: api.Hold | api.HoldExtension, timeout: float) -> None:

@@ -1,12 +1,13 @@
 """The types that calls return, and their conversion from protobuf messages."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import UTC, datetime
 from typing import Literal, NoReturn, cast
 
 from google.protobuf.duration_pb2 import Duration
 
 from ._errors import AttemptError
+from ._feed_operation import FeedOperation, Version, convert_operation
 from .v1 import store_pb2 as api
 
 Status = Literal["committed", "rejected", "aborted", "refused", "unknown", "not_found", "pending"]
@@ -23,6 +24,12 @@ FailureReason = Literal[
     "hold_released",
     "hold_expired",
     "counter_replaced",
+    "no_candidate",
+    "bits_not_set",
+    "not_bytes",
+    "row_too_large",
+    "unit_out_of_range",
+    "row_replaced",
 ]
 HoldState = Literal["active", "confirmed", "released", "expired", "ending"]
 
@@ -39,11 +46,22 @@ class Failure:
 
 @dataclass(frozen=True, slots=True)
 class FailedReversal:
-    """An addition that the expiry of a hold could not make."""
+    """A change that the expiry of a hold could not make."""
 
     key: str
     delta: int
     reason: FailureReason
+    operation: FeedOperation | None = None
+    """The release_bits or delete that failed, in which case `delta` is 0."""
+
+
+@dataclass(frozen=True, slots=True)
+class Selection:
+    """What the store chose for a `claim_bits`, `claim_units` or `add_first`, which has no units."""
+
+    operation_index: int
+    key: str
+    units: tuple[int, ...]
 
 
 @dataclass(frozen=True, slots=True)
@@ -84,18 +102,13 @@ class Outcome:
     """Set by `get_outcome` for a committed hold."""
     id_checked: bool = False
     """Set for refused if the ID's shard has confirmed, during the call, that the ID has no outcome."""
+    selections: tuple[Selection, ...] = ()
+    """Set for committed: one for each operation with a choice, in their order. Every answer for the ID has the same."""
+    commit_time: datetime | None = field(default=None, compare=False)
+    """Set for committed: the wall clock of the coordinating node. It orders nothing."""
 
     def __bool__(self) -> NoReturn:
         raise TypeError("an Outcome has no truth value; compare its status")
-
-
-@dataclass(frozen=True, slots=True)
-class Version:
-    """Identifies one state of a row, for `check_version`."""
-
-    timestamp: int
-    delta_count: int
-    cluster_id: int
 
 
 @dataclass(frozen=True, slots=True)
@@ -146,7 +159,21 @@ class Row:
         raise TypeError(f"row {self.key!r} is {kind if self.exists else 'absent'}, expected {expected}")
 
 
-_COMMITTED = Outcome("committed")
+@dataclass(frozen=True, slots=True)
+class ScanPage:
+    rows: list[Row]
+    next_page_token: str | None
+    """None on the last page."""
+
+
+def convert_selections(message: api.Outcome | api.FeedTransaction) -> tuple[Selection, ...]:
+    return tuple(Selection(item.operation_index, item.key, tuple(item.units)) for item in message.selections)
+
+
+def convert_commit_time(message: api.Outcome | api.FeedTransaction) -> datetime | None:
+    # This is several times as fast as ToDatetime, and exact for milliseconds.
+    instant = message.commit_time
+    return datetime.fromtimestamp(instant.seconds + instant.nanos / 1e9, UTC) if instant.seconds else None
 
 
 def convert_row(message: api.Row) -> Row:
@@ -182,7 +209,13 @@ def convert_final_outcome(message: api.Outcome) -> Outcome:
     """Raises AttemptError unless the status is final."""
     status = message.status
     if status == api.committed:
-        return Outcome("committed", True, message.rerun) if message.duplicate else _COMMITTED
+        return Outcome(
+            "committed",
+            message.duplicate,
+            message.rerun,
+            selections=convert_selections(message),
+            commit_time=convert_commit_time(message),
+        )
     if status == api.rejected:
         reason = cast("FailureReason", api.FailureReason.Name(message.failure.reason))
         failure = Failure(message.failure.key, reason, message.failure.operation_index)
@@ -196,7 +229,13 @@ def convert_final_outcome(message: api.Outcome) -> Outcome:
 
 def convert_recorded_outcome(message: api.Outcome) -> Outcome:
     if message.HasField("hold_state"):
-        return Outcome("committed", hold=_convert_hold(message), restore_point=_convert_restore_point(message))
+        return Outcome(
+            "committed",
+            hold=_convert_hold(message),
+            restore_point=_convert_restore_point(message),
+            selections=convert_selections(message),
+            commit_time=convert_commit_time(message),
+        )
     if message.status not in (api.not_found, api.pending):
         return convert_final_outcome(message)
     return Outcome(
@@ -207,7 +246,12 @@ def convert_recorded_outcome(message: api.Outcome) -> Outcome:
 def _convert_hold(message: api.Outcome) -> HoldStatus:
     deadline = message.hold.deadline.ToDatetime(UTC) if message.HasField("hold") else None
     failed_reversals = tuple(
-        FailedReversal(failed.key, failed.delta, cast("FailureReason", api.FailureReason.Name(failed.reason)))
+        FailedReversal(
+            failed.key,
+            failed.delta,
+            cast("FailureReason", api.FailureReason.Name(failed.reason)),
+            convert_operation(failed.operation) if failed.HasField("operation") else None,
+        )
         for failed in message.hold.failed_reversals
     )
     return HoldStatus(cast("HoldState", api.Hold.State.Name(message.hold_state)), deadline, failed_reversals)

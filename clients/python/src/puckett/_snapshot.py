@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 from datetime import UTC, datetime
 
+from ._feed_operation import FeedOperation, convert_operation
 from ._validation import raise_invalid
 from .v1 import store_pb2 as api
 
@@ -22,11 +23,14 @@ class ActiveHold:
     transaction_id: str
     deadline: datetime
     reversal: dict[str, int]
+    other_reversals: tuple[FeedOperation, ...] = ()
+    """The rest of the reversal: a release_bits for each claim, and a delete for each held put."""
 
 
 def convert_active_hold(message: api.ActiveHold) -> ActiveHold:
     reversal = {addition.key: addition.delta for addition in message.reversal}
-    return ActiveHold(message.transaction_id, message.deadline.ToDatetime(UTC), reversal)
+    other_reversals = tuple(convert_operation(operation) for operation in message.other_reversals)
+    return ActiveHold(message.transaction_id, message.deadline.ToDatetime(UTC), reversal, other_reversals)
 
 
 def get_snapshot_id(snapshot: Snapshot) -> str:

@@ -38,6 +38,12 @@ def check_int64(name: str, value: object) -> int:
     return value
 
 
+def check_unsigned(name: str, value: object, bit_count: int) -> int:
+    if not isinstance(value, int) or isinstance(value, bool) or not 0 <= value < 1 << bit_count:
+        raise_invalid(name, value, f"an unsigned {bit_count}-bit int")
+    return value
+
+
 def check_timeout(timeout: object) -> float:
     if not isinstance(timeout, int | float) or not 0 < timeout <= 1e6:
         raise_invalid("timeout", timeout, "seconds, above 0 and at most 1e6")

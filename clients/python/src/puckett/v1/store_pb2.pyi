@@ -496,6 +496,26 @@ class ScanResponse(_message.Message):
     next_page_token: str
     def __init__(self, rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., next_page_token: _Optional[str] = ...) -> None: ...
 
+class WatchRequest(_message.Message):
+    __slots__ = ("prefix", "min_position")
+    PREFIX_FIELD_NUMBER: _ClassVar[int]
+    MIN_POSITION_FIELD_NUMBER: _ClassVar[int]
+    prefix: str
+    min_position: str
+    def __init__(self, prefix: _Optional[str] = ..., min_position: _Optional[str] = ...) -> None: ...
+
+class WatchUpdate(_message.Message):
+    __slots__ = ("reset", "rows", "position", "staleness")
+    RESET_FIELD_NUMBER: _ClassVar[int]
+    ROWS_FIELD_NUMBER: _ClassVar[int]
+    POSITION_FIELD_NUMBER: _ClassVar[int]
+    STALENESS_FIELD_NUMBER: _ClassVar[int]
+    reset: bool
+    rows: _containers.RepeatedCompositeFieldContainer[Row]
+    position: str
+    staleness: _duration_pb2.Duration
+    def __init__(self, reset: bool = ..., rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., position: _Optional[str] = ..., staleness: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ...) -> None: ...
+
 class OpenSnapshotRequest(_message.Message):
     __slots__ = ()
     def __init__(self) -> None: ...
