@@ -84,6 +84,7 @@ type Client struct {
 	options        CallOptions
 	// unknownIDs is nil with Config.IsGateway.
 	unknownIDs *unknownIDSet
+	watches    *watchTable
 }
 
 // Open returns a client for the cluster file at path, which may also be the file's directory. It
@@ -94,7 +95,7 @@ func Open(path string, config Config) (*Client, error) {
 		return nil, err
 	}
 	credentials := pki.ClientOptions{GetNodeCertificate: config.GetNodeCertificate, Token: config.Token, TokenPath: config.TokenFile}
-	c := &Client{clusterID: uint64(cluster.ClusterID), shardMap: cluster.GetKeyspace(), defaultTimeout: config.Timeout}
+	c := &Client{clusterID: uint64(cluster.ClusterID), shardMap: cluster.GetKeyspace(), defaultTimeout: config.Timeout, watches: newWatchTable()}
 	poolConfig := driver.Config{Credentials: credentials, LoopCount: config.LoopCount, MaxQueuedBytes: config.MaxQueuedBytes, SlowCommits: newSlowCommitLog(&config)}
 	if !config.IsGateway {
 		c.unknownIDs = newUnknownIDSet(unknownIDGenerationSize)

@@ -44,6 +44,7 @@ func newRootCommand() *cobra.Command {
 		newDeleteCommand(),
 		newDeletePrefixCommand(),
 		newScanCommand(),
+		newWatchCommand(),
 		newSnapshotCommand(),
 		newCommitCommand(),
 		newOutcomeCommand(),

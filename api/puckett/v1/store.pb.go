@@ -2882,6 +2882,133 @@ func (x *ScanResponse) GetNextPageToken() string {
 	return ""
 }
 
+type WatchRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Must contain a complete {tag}. The watch fails with invalid_argument while it has more than 10,000 rows or 1 MiB.
+	Prefix string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// The position of the last update of an interrupted call. The first update is then at least as recent.
+	MinPosition   string `protobuf:"bytes,2,opt,name=min_position,json=minPosition,proto3" json:"min_position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchRequest) Reset() {
+	*x = WatchRequest{}
+	mi := &file_puckett_v1_store_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchRequest) ProtoMessage() {}
+
+func (x *WatchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_puckett_v1_store_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
+func (*WatchRequest) Descriptor() ([]byte, []int) {
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *WatchRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *WatchRequest) GetMinPosition() string {
+	if x != nil {
+		return x.MinPosition
+	}
+	return ""
+}
+
+// WatchUpdate is sent for each change, and without rows after a second without one.
+type WatchUpdate struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If true, rows has all rows, and replaces the reader's. The first update is a reset, and so is one for a reader that has fallen behind.
+	Reset_ bool `protobuf:"varint,1,opt,name=reset,proto3" json:"reset,omitempty"`
+	// In key order. Unless reset, these are the rows that have changed, and a deleted one has exists = false.
+	Rows []*Row `protobuf:"bytes,2,rep,name=rows,proto3" json:"rows,omitempty"`
+	// Identifies the state of the shard that the reader now has. It never decreases in one call, as a string.
+	Position string `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
+	// The time since a replica that has a leader last confirmed that state. It grows while the shard is unavailable.
+	Staleness     *durationpb.Duration `protobuf:"bytes,4,opt,name=staleness,proto3" json:"staleness,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchUpdate) Reset() {
+	*x = WatchUpdate{}
+	mi := &file_puckett_v1_store_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchUpdate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchUpdate) ProtoMessage() {}
+
+func (x *WatchUpdate) ProtoReflect() protoreflect.Message {
+	mi := &file_puckett_v1_store_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchUpdate.ProtoReflect.Descriptor instead.
+func (*WatchUpdate) Descriptor() ([]byte, []int) {
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *WatchUpdate) GetReset_() bool {
+	if x != nil {
+		return x.Reset_
+	}
+	return false
+}
+
+func (x *WatchUpdate) GetRows() []*Row {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *WatchUpdate) GetPosition() string {
+	if x != nil {
+		return x.Position
+	}
+	return ""
+}
+
+func (x *WatchUpdate) GetStaleness() *durationpb.Duration {
+	if x != nil {
+		return x.Staleness
+	}
+	return nil
+}
+
 type OpenSnapshotRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2890,7 +3017,7 @@ type OpenSnapshotRequest struct {
 
 func (x *OpenSnapshotRequest) Reset() {
 	*x = OpenSnapshotRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[30]
+	mi := &file_puckett_v1_store_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2902,7 +3029,7 @@ func (x *OpenSnapshotRequest) String() string {
 func (*OpenSnapshotRequest) ProtoMessage() {}
 
 func (x *OpenSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[30]
+	mi := &file_puckett_v1_store_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2915,7 +3042,7 @@ func (x *OpenSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*OpenSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{30}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{32}
 }
 
 type OpenSnapshotResponse struct {
@@ -2929,7 +3056,7 @@ type OpenSnapshotResponse struct {
 
 func (x *OpenSnapshotResponse) Reset() {
 	*x = OpenSnapshotResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[31]
+	mi := &file_puckett_v1_store_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2941,7 +3068,7 @@ func (x *OpenSnapshotResponse) String() string {
 func (*OpenSnapshotResponse) ProtoMessage() {}
 
 func (x *OpenSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[31]
+	mi := &file_puckett_v1_store_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2954,7 +3081,7 @@ func (x *OpenSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*OpenSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{31}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *OpenSnapshotResponse) GetSnapshot() string {
@@ -2980,7 +3107,7 @@ type CloseSnapshotRequest struct {
 
 func (x *CloseSnapshotRequest) Reset() {
 	*x = CloseSnapshotRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[32]
+	mi := &file_puckett_v1_store_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2992,7 +3119,7 @@ func (x *CloseSnapshotRequest) String() string {
 func (*CloseSnapshotRequest) ProtoMessage() {}
 
 func (x *CloseSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[32]
+	mi := &file_puckett_v1_store_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3005,7 +3132,7 @@ func (x *CloseSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*CloseSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{32}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CloseSnapshotRequest) GetSnapshot() string {
@@ -3023,7 +3150,7 @@ type CloseSnapshotResponse struct {
 
 func (x *CloseSnapshotResponse) Reset() {
 	*x = CloseSnapshotResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[33]
+	mi := &file_puckett_v1_store_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3035,7 +3162,7 @@ func (x *CloseSnapshotResponse) String() string {
 func (*CloseSnapshotResponse) ProtoMessage() {}
 
 func (x *CloseSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[33]
+	mi := &file_puckett_v1_store_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3048,7 +3175,7 @@ func (x *CloseSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*CloseSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{33}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{35}
 }
 
 type ScanHoldsRequest struct {
@@ -3063,7 +3190,7 @@ type ScanHoldsRequest struct {
 
 func (x *ScanHoldsRequest) Reset() {
 	*x = ScanHoldsRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[34]
+	mi := &file_puckett_v1_store_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3075,7 +3202,7 @@ func (x *ScanHoldsRequest) String() string {
 func (*ScanHoldsRequest) ProtoMessage() {}
 
 func (x *ScanHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[34]
+	mi := &file_puckett_v1_store_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3088,7 +3215,7 @@ func (x *ScanHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ScanHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{34}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ScanHoldsRequest) GetSnapshot() string {
@@ -3117,7 +3244,7 @@ type ScanHoldsResponse struct {
 
 func (x *ScanHoldsResponse) Reset() {
 	*x = ScanHoldsResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[35]
+	mi := &file_puckett_v1_store_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3129,7 +3256,7 @@ func (x *ScanHoldsResponse) String() string {
 func (*ScanHoldsResponse) ProtoMessage() {}
 
 func (x *ScanHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[35]
+	mi := &file_puckett_v1_store_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3142,7 +3269,7 @@ func (x *ScanHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanHoldsResponse.ProtoReflect.Descriptor instead.
 func (*ScanHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{35}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ScanHoldsResponse) GetHolds() []*ActiveHold {
@@ -3173,7 +3300,7 @@ type ActiveHold struct {
 
 func (x *ActiveHold) Reset() {
 	*x = ActiveHold{}
-	mi := &file_puckett_v1_store_proto_msgTypes[36]
+	mi := &file_puckett_v1_store_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3185,7 +3312,7 @@ func (x *ActiveHold) String() string {
 func (*ActiveHold) ProtoMessage() {}
 
 func (x *ActiveHold) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[36]
+	mi := &file_puckett_v1_store_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3198,7 +3325,7 @@ func (x *ActiveHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActiveHold.ProtoReflect.Descriptor instead.
 func (*ActiveHold) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{36}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ActiveHold) GetTransactionId() string {
@@ -3241,7 +3368,7 @@ type DeletePrefixRequest struct {
 
 func (x *DeletePrefixRequest) Reset() {
 	*x = DeletePrefixRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[37]
+	mi := &file_puckett_v1_store_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3253,7 +3380,7 @@ func (x *DeletePrefixRequest) String() string {
 func (*DeletePrefixRequest) ProtoMessage() {}
 
 func (x *DeletePrefixRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[37]
+	mi := &file_puckett_v1_store_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3266,7 +3393,7 @@ func (x *DeletePrefixRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletePrefixRequest.ProtoReflect.Descriptor instead.
 func (*DeletePrefixRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{37}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *DeletePrefixRequest) GetPrefix() string {
@@ -3295,7 +3422,7 @@ type DeletePrefixResponse struct {
 
 func (x *DeletePrefixResponse) Reset() {
 	*x = DeletePrefixResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[38]
+	mi := &file_puckett_v1_store_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3307,7 +3434,7 @@ func (x *DeletePrefixResponse) String() string {
 func (*DeletePrefixResponse) ProtoMessage() {}
 
 func (x *DeletePrefixResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[38]
+	mi := &file_puckett_v1_store_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3320,7 +3447,7 @@ func (x *DeletePrefixResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletePrefixResponse.ProtoReflect.Descriptor instead.
 func (*DeletePrefixResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{38}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *DeletePrefixResponse) GetDeletedCount() uint32 {
@@ -3348,7 +3475,7 @@ type OutcomeRequest struct {
 
 func (x *OutcomeRequest) Reset() {
 	*x = OutcomeRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[39]
+	mi := &file_puckett_v1_store_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3360,7 +3487,7 @@ func (x *OutcomeRequest) String() string {
 func (*OutcomeRequest) ProtoMessage() {}
 
 func (x *OutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[39]
+	mi := &file_puckett_v1_store_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3373,7 +3500,7 @@ func (x *OutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeRequest.ProtoReflect.Descriptor instead.
 func (*OutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{39}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *OutcomeRequest) GetTransactionId() string {
@@ -3407,7 +3534,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[40]
+	mi := &file_puckett_v1_store_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3419,7 +3546,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[40]
+	mi := &file_puckett_v1_store_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3432,7 +3559,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{40}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *FetchRequest) GetKeys() []string {
@@ -3471,7 +3598,7 @@ type FetchResponse struct {
 
 func (x *FetchResponse) Reset() {
 	*x = FetchResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[41]
+	mi := &file_puckett_v1_store_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3483,7 +3610,7 @@ func (x *FetchResponse) String() string {
 func (*FetchResponse) ProtoMessage() {}
 
 func (x *FetchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[41]
+	mi := &file_puckett_v1_store_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3496,7 +3623,7 @@ func (x *FetchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchResponse.ProtoReflect.Descriptor instead.
 func (*FetchResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{41}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *FetchResponse) GetRows() []*Row {
@@ -3537,7 +3664,7 @@ type ValidateRequest struct {
 
 func (x *ValidateRequest) Reset() {
 	*x = ValidateRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[42]
+	mi := &file_puckett_v1_store_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3549,7 +3676,7 @@ func (x *ValidateRequest) String() string {
 func (*ValidateRequest) ProtoMessage() {}
 
 func (x *ValidateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[42]
+	mi := &file_puckett_v1_store_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3562,7 +3689,7 @@ func (x *ValidateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidateRequest.ProtoReflect.Descriptor instead.
 func (*ValidateRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{42}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ValidateRequest) GetTransactionId() string {
@@ -3591,7 +3718,7 @@ type ValidateResponse struct {
 
 func (x *ValidateResponse) Reset() {
 	*x = ValidateResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[43]
+	mi := &file_puckett_v1_store_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3603,7 +3730,7 @@ func (x *ValidateResponse) String() string {
 func (*ValidateResponse) ProtoMessage() {}
 
 func (x *ValidateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[43]
+	mi := &file_puckett_v1_store_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3616,7 +3743,7 @@ func (x *ValidateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidateResponse.ProtoReflect.Descriptor instead.
 func (*ValidateResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{43}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ValidateResponse) GetValid() bool {
@@ -3642,7 +3769,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[44]
+	mi := &file_puckett_v1_store_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3654,7 +3781,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[44]
+	mi := &file_puckett_v1_store_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3667,7 +3794,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{44}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ReleaseRequest) GetToken() []byte {
@@ -3685,7 +3812,7 @@ type ReleaseResponse struct {
 
 func (x *ReleaseResponse) Reset() {
 	*x = ReleaseResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[45]
+	mi := &file_puckett_v1_store_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3697,7 +3824,7 @@ func (x *ReleaseResponse) String() string {
 func (*ReleaseResponse) ProtoMessage() {}
 
 func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[45]
+	mi := &file_puckett_v1_store_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3710,7 +3837,7 @@ func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{45}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{47}
 }
 
 type CommitBatchRequest struct {
@@ -3726,7 +3853,7 @@ type CommitBatchRequest struct {
 
 func (x *CommitBatchRequest) Reset() {
 	*x = CommitBatchRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[46]
+	mi := &file_puckett_v1_store_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3738,7 +3865,7 @@ func (x *CommitBatchRequest) String() string {
 func (*CommitBatchRequest) ProtoMessage() {}
 
 func (x *CommitBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[46]
+	mi := &file_puckett_v1_store_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3751,7 +3878,7 @@ func (x *CommitBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitBatchRequest.ProtoReflect.Descriptor instead.
 func (*CommitBatchRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{46}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *CommitBatchRequest) GetRequests() []*CommitRequest {
@@ -3778,7 +3905,7 @@ type CommitBatchResponse struct {
 
 func (x *CommitBatchResponse) Reset() {
 	*x = CommitBatchResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[47]
+	mi := &file_puckett_v1_store_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3790,7 +3917,7 @@ func (x *CommitBatchResponse) String() string {
 func (*CommitBatchResponse) ProtoMessage() {}
 
 func (x *CommitBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[47]
+	mi := &file_puckett_v1_store_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3803,7 +3930,7 @@ func (x *CommitBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitBatchResponse.ProtoReflect.Descriptor instead.
 func (*CommitBatchResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{47}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *CommitBatchResponse) GetResults() []*CommitResult {
@@ -3830,7 +3957,7 @@ type CommitResult struct {
 
 func (x *CommitResult) Reset() {
 	*x = CommitResult{}
-	mi := &file_puckett_v1_store_proto_msgTypes[48]
+	mi := &file_puckett_v1_store_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3842,7 +3969,7 @@ func (x *CommitResult) String() string {
 func (*CommitResult) ProtoMessage() {}
 
 func (x *CommitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[48]
+	mi := &file_puckett_v1_store_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3855,7 +3982,7 @@ func (x *CommitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResult.ProtoReflect.Descriptor instead.
 func (*CommitResult) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{48}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *CommitResult) GetIndex() uint64 {
@@ -3900,7 +4027,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_puckett_v1_store_proto_msgTypes[49]
+	mi := &file_puckett_v1_store_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3912,7 +4039,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[49]
+	mi := &file_puckett_v1_store_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3925,7 +4052,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{49}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Error) GetCode() string {
@@ -3961,7 +4088,7 @@ type GetBoundsBatchRequest struct {
 
 func (x *GetBoundsBatchRequest) Reset() {
 	*x = GetBoundsBatchRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[50]
+	mi := &file_puckett_v1_store_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3973,7 +4100,7 @@ func (x *GetBoundsBatchRequest) String() string {
 func (*GetBoundsBatchRequest) ProtoMessage() {}
 
 func (x *GetBoundsBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[50]
+	mi := &file_puckett_v1_store_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3986,7 +4113,7 @@ func (x *GetBoundsBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBoundsBatchRequest.ProtoReflect.Descriptor instead.
 func (*GetBoundsBatchRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{50}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *GetBoundsBatchRequest) GetRequests() []*GetBoundsRequest {
@@ -4013,7 +4140,7 @@ type GetBoundsBatchResponse struct {
 
 func (x *GetBoundsBatchResponse) Reset() {
 	*x = GetBoundsBatchResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[51]
+	mi := &file_puckett_v1_store_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4025,7 +4152,7 @@ func (x *GetBoundsBatchResponse) String() string {
 func (*GetBoundsBatchResponse) ProtoMessage() {}
 
 func (x *GetBoundsBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[51]
+	mi := &file_puckett_v1_store_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4038,7 +4165,7 @@ func (x *GetBoundsBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBoundsBatchResponse.ProtoReflect.Descriptor instead.
 func (*GetBoundsBatchResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{51}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *GetBoundsBatchResponse) GetResults() []*GetBoundsResult {
@@ -4063,7 +4190,7 @@ type GetBoundsResult struct {
 
 func (x *GetBoundsResult) Reset() {
 	*x = GetBoundsResult{}
-	mi := &file_puckett_v1_store_proto_msgTypes[52]
+	mi := &file_puckett_v1_store_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4075,7 +4202,7 @@ func (x *GetBoundsResult) String() string {
 func (*GetBoundsResult) ProtoMessage() {}
 
 func (x *GetBoundsResult) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[52]
+	mi := &file_puckett_v1_store_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4088,7 +4215,7 @@ func (x *GetBoundsResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBoundsResult.ProtoReflect.Descriptor instead.
 func (*GetBoundsResult) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{52}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *GetBoundsResult) GetIndex() uint64 {
@@ -4120,7 +4247,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[53]
+	mi := &file_puckett_v1_store_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4132,7 +4259,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[53]
+	mi := &file_puckett_v1_store_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4145,7 +4272,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{53}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{55}
 }
 
 type ListNodesResponse struct {
@@ -4165,7 +4292,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[54]
+	mi := &file_puckett_v1_store_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4177,7 +4304,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[54]
+	mi := &file_puckett_v1_store_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4190,7 +4317,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{54}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ListNodesResponse) GetNodes() []*Node {
@@ -4236,7 +4363,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_puckett_v1_store_proto_msgTypes[55]
+	mi := &file_puckett_v1_store_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4248,7 +4375,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[55]
+	mi := &file_puckett_v1_store_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4261,7 +4388,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{55}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Node) GetShard() uint32 {
@@ -4310,7 +4437,7 @@ type Feed struct {
 
 func (x *Feed) Reset() {
 	*x = Feed{}
-	mi := &file_puckett_v1_store_proto_msgTypes[56]
+	mi := &file_puckett_v1_store_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4322,7 +4449,7 @@ func (x *Feed) String() string {
 func (*Feed) ProtoMessage() {}
 
 func (x *Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[56]
+	mi := &file_puckett_v1_store_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4335,7 +4462,7 @@ func (x *Feed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feed.ProtoReflect.Descriptor instead.
 func (*Feed) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{56}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Feed) GetName() string {
@@ -4374,7 +4501,7 @@ type CreateFeedResponse struct {
 
 func (x *CreateFeedResponse) Reset() {
 	*x = CreateFeedResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[57]
+	mi := &file_puckett_v1_store_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4386,7 +4513,7 @@ func (x *CreateFeedResponse) String() string {
 func (*CreateFeedResponse) ProtoMessage() {}
 
 func (x *CreateFeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[57]
+	mi := &file_puckett_v1_store_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4399,7 +4526,7 @@ func (x *CreateFeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateFeedResponse.ProtoReflect.Descriptor instead.
 func (*CreateFeedResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{57}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{59}
 }
 
 type ListFeedsRequest struct {
@@ -4410,7 +4537,7 @@ type ListFeedsRequest struct {
 
 func (x *ListFeedsRequest) Reset() {
 	*x = ListFeedsRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[58]
+	mi := &file_puckett_v1_store_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4422,7 +4549,7 @@ func (x *ListFeedsRequest) String() string {
 func (*ListFeedsRequest) ProtoMessage() {}
 
 func (x *ListFeedsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[58]
+	mi := &file_puckett_v1_store_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4435,7 +4562,7 @@ func (x *ListFeedsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFeedsRequest.ProtoReflect.Descriptor instead.
 func (*ListFeedsRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{58}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{60}
 }
 
 type ListFeedsResponse struct {
@@ -4447,7 +4574,7 @@ type ListFeedsResponse struct {
 
 func (x *ListFeedsResponse) Reset() {
 	*x = ListFeedsResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[59]
+	mi := &file_puckett_v1_store_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4459,7 +4586,7 @@ func (x *ListFeedsResponse) String() string {
 func (*ListFeedsResponse) ProtoMessage() {}
 
 func (x *ListFeedsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[59]
+	mi := &file_puckett_v1_store_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4472,7 +4599,7 @@ func (x *ListFeedsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFeedsResponse.ProtoReflect.Descriptor instead.
 func (*ListFeedsResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{59}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ListFeedsResponse) GetFeeds() []*FeedStatus {
@@ -4496,7 +4623,7 @@ type FeedStatus struct {
 
 func (x *FeedStatus) Reset() {
 	*x = FeedStatus{}
-	mi := &file_puckett_v1_store_proto_msgTypes[60]
+	mi := &file_puckett_v1_store_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4508,7 +4635,7 @@ func (x *FeedStatus) String() string {
 func (*FeedStatus) ProtoMessage() {}
 
 func (x *FeedStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[60]
+	mi := &file_puckett_v1_store_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4521,7 +4648,7 @@ func (x *FeedStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedStatus.ProtoReflect.Descriptor instead.
 func (*FeedStatus) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{60}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *FeedStatus) GetFeed() *Feed {
@@ -4563,7 +4690,7 @@ type DeleteFeedRequest struct {
 
 func (x *DeleteFeedRequest) Reset() {
 	*x = DeleteFeedRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[61]
+	mi := &file_puckett_v1_store_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4575,7 +4702,7 @@ func (x *DeleteFeedRequest) String() string {
 func (*DeleteFeedRequest) ProtoMessage() {}
 
 func (x *DeleteFeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[61]
+	mi := &file_puckett_v1_store_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4588,7 +4715,7 @@ func (x *DeleteFeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteFeedRequest.ProtoReflect.Descriptor instead.
 func (*DeleteFeedRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{61}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *DeleteFeedRequest) GetName() string {
@@ -4613,7 +4740,7 @@ type DeleteFeedResponse struct {
 
 func (x *DeleteFeedResponse) Reset() {
 	*x = DeleteFeedResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[62]
+	mi := &file_puckett_v1_store_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4625,7 +4752,7 @@ func (x *DeleteFeedResponse) String() string {
 func (*DeleteFeedResponse) ProtoMessage() {}
 
 func (x *DeleteFeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[62]
+	mi := &file_puckett_v1_store_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4638,7 +4765,7 @@ func (x *DeleteFeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteFeedResponse.ProtoReflect.Descriptor instead.
 func (*DeleteFeedResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{62}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{64}
 }
 
 type SubscribeRequest struct {
@@ -4659,7 +4786,7 @@ type SubscribeRequest struct {
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[63]
+	mi := &file_puckett_v1_store_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4671,7 +4798,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[63]
+	mi := &file_puckett_v1_store_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4684,7 +4811,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{63}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *SubscribeRequest) GetName() string {
@@ -4738,7 +4865,7 @@ type ReadFeedRequest struct {
 
 func (x *ReadFeedRequest) Reset() {
 	*x = ReadFeedRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[64]
+	mi := &file_puckett_v1_store_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4750,7 +4877,7 @@ func (x *ReadFeedRequest) String() string {
 func (*ReadFeedRequest) ProtoMessage() {}
 
 func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[64]
+	mi := &file_puckett_v1_store_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4763,7 +4890,7 @@ func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFeedRequest.ProtoReflect.Descriptor instead.
 func (*ReadFeedRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{64}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ReadFeedRequest) GetName() string {
@@ -4819,7 +4946,7 @@ type FeedBatch struct {
 
 func (x *FeedBatch) Reset() {
 	*x = FeedBatch{}
-	mi := &file_puckett_v1_store_proto_msgTypes[65]
+	mi := &file_puckett_v1_store_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4831,7 +4958,7 @@ func (x *FeedBatch) String() string {
 func (*FeedBatch) ProtoMessage() {}
 
 func (x *FeedBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[65]
+	mi := &file_puckett_v1_store_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4844,7 +4971,7 @@ func (x *FeedBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedBatch.ProtoReflect.Descriptor instead.
 func (*FeedBatch) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{65}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *FeedBatch) GetTransactions() []*FeedTransaction {
@@ -4892,7 +5019,7 @@ type FeedTransaction struct {
 
 func (x *FeedTransaction) Reset() {
 	*x = FeedTransaction{}
-	mi := &file_puckett_v1_store_proto_msgTypes[66]
+	mi := &file_puckett_v1_store_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4904,7 +5031,7 @@ func (x *FeedTransaction) String() string {
 func (*FeedTransaction) ProtoMessage() {}
 
 func (x *FeedTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[66]
+	mi := &file_puckett_v1_store_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4917,7 +5044,7 @@ func (x *FeedTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedTransaction.ProtoReflect.Descriptor instead.
 func (*FeedTransaction) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{66}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *FeedTransaction) GetTransactionId() string {
@@ -4964,7 +5091,7 @@ type AcknowledgeFeedRequest struct {
 
 func (x *AcknowledgeFeedRequest) Reset() {
 	*x = AcknowledgeFeedRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[67]
+	mi := &file_puckett_v1_store_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4976,7 +5103,7 @@ func (x *AcknowledgeFeedRequest) String() string {
 func (*AcknowledgeFeedRequest) ProtoMessage() {}
 
 func (x *AcknowledgeFeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[67]
+	mi := &file_puckett_v1_store_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4989,7 +5116,7 @@ func (x *AcknowledgeFeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeFeedRequest.ProtoReflect.Descriptor instead.
 func (*AcknowledgeFeedRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{67}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *AcknowledgeFeedRequest) GetCursor() string {
@@ -5007,7 +5134,7 @@ type AcknowledgeFeedResponse struct {
 
 func (x *AcknowledgeFeedResponse) Reset() {
 	*x = AcknowledgeFeedResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[68]
+	mi := &file_puckett_v1_store_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5019,7 +5146,7 @@ func (x *AcknowledgeFeedResponse) String() string {
 func (*AcknowledgeFeedResponse) ProtoMessage() {}
 
 func (x *AcknowledgeFeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[68]
+	mi := &file_puckett_v1_store_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5032,7 +5159,7 @@ func (x *AcknowledgeFeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeFeedResponse.ProtoReflect.Descriptor instead.
 func (*AcknowledgeFeedResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{68}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{70}
 }
 
 var File_puckett_v1_store_proto protoreflect.FileDescriptor
@@ -5259,7 +5386,15 @@ const file_puckett_v1_store_proto_rawDesc = "" +
 	"\areverse\x18\a \x01(\bR\areverse\"[\n" +
 	"\fScanResponse\x12#\n" +
 	"\x04rows\x18\x01 \x03(\v2\x0f.puckett.v1.RowR\x04rows\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x15\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"I\n" +
+	"\fWatchRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12!\n" +
+	"\fmin_position\x18\x02 \x01(\tR\vminPosition\"\x9d\x01\n" +
+	"\vWatchUpdate\x12\x14\n" +
+	"\x05reset\x18\x01 \x01(\bR\x05reset\x12#\n" +
+	"\x04rows\x18\x02 \x03(\v2\x0f.puckett.v1.RowR\x04rows\x12\x1a\n" +
+	"\bposition\x18\x03 \x01(\tR\bposition\x127\n" +
+	"\tstaleness\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\tstaleness\"\x15\n" +
 	"\x13OpenSnapshotRequest\"P\n" +
 	"\x14OpenSnapshotResponse\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x1c\n" +
@@ -5442,12 +5577,13 @@ const file_puckett_v1_store_proto_rawDesc = "" +
 	"\x16feed_state_unspecified\x10\x00\x12\x0f\n" +
 	"\vfeed_active\x10\x01\x12\x10\n" +
 	"\ffeed_expired\x10\x02\x12\x13\n" +
-	"\x0ffeed_incomplete\x10\x032\xf6\r\n" +
+	"\x0ffeed_incomplete\x10\x032\xb4\x0e\n" +
 	"\fStoreService\x128\n" +
 	"\x06Commit\x12\x19.puckett.v1.CommitRequest\x1a\x13.puckett.v1.Outcome\x129\n" +
 	"\x04Read\x12\x17.puckett.v1.ReadRequest\x1a\x18.puckett.v1.ReadResponse\x12H\n" +
 	"\tGetBounds\x12\x1c.puckett.v1.GetBoundsRequest\x1a\x1d.puckett.v1.GetBoundsResponse\x129\n" +
-	"\x04Scan\x12\x17.puckett.v1.ScanRequest\x1a\x18.puckett.v1.ScanResponse\x12Q\n" +
+	"\x04Scan\x12\x17.puckett.v1.ScanRequest\x1a\x18.puckett.v1.ScanResponse\x12<\n" +
+	"\x05Watch\x12\x18.puckett.v1.WatchRequest\x1a\x17.puckett.v1.WatchUpdate0\x01\x12Q\n" +
 	"\fOpenSnapshot\x12\x1f.puckett.v1.OpenSnapshotRequest\x1a .puckett.v1.OpenSnapshotResponse\x12T\n" +
 	"\rCloseSnapshot\x12 .puckett.v1.CloseSnapshotRequest\x1a!.puckett.v1.CloseSnapshotResponse\x12H\n" +
 	"\tScanHolds\x12\x1c.puckett.v1.ScanHoldsRequest\x1a\x1d.puckett.v1.ScanHoldsResponse\x12Q\n" +
@@ -5486,7 +5622,7 @@ func file_puckett_v1_store_proto_rawDescGZIP() []byte {
 }
 
 var file_puckett_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_puckett_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
+var file_puckett_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
 var file_puckett_v1_store_proto_goTypes = []any{
 	(Status)(0),                     // 0: puckett.v1.Status
 	(FailureReason)(0),              // 1: puckett.v1.FailureReason
@@ -5523,47 +5659,49 @@ var file_puckett_v1_store_proto_goTypes = []any{
 	(*Bounds)(nil),                  // 32: puckett.v1.Bounds
 	(*ScanRequest)(nil),             // 33: puckett.v1.ScanRequest
 	(*ScanResponse)(nil),            // 34: puckett.v1.ScanResponse
-	(*OpenSnapshotRequest)(nil),     // 35: puckett.v1.OpenSnapshotRequest
-	(*OpenSnapshotResponse)(nil),    // 36: puckett.v1.OpenSnapshotResponse
-	(*CloseSnapshotRequest)(nil),    // 37: puckett.v1.CloseSnapshotRequest
-	(*CloseSnapshotResponse)(nil),   // 38: puckett.v1.CloseSnapshotResponse
-	(*ScanHoldsRequest)(nil),        // 39: puckett.v1.ScanHoldsRequest
-	(*ScanHoldsResponse)(nil),       // 40: puckett.v1.ScanHoldsResponse
-	(*ActiveHold)(nil),              // 41: puckett.v1.ActiveHold
-	(*DeletePrefixRequest)(nil),     // 42: puckett.v1.DeletePrefixRequest
-	(*DeletePrefixResponse)(nil),    // 43: puckett.v1.DeletePrefixResponse
-	(*OutcomeRequest)(nil),          // 44: puckett.v1.OutcomeRequest
-	(*FetchRequest)(nil),            // 45: puckett.v1.FetchRequest
-	(*FetchResponse)(nil),           // 46: puckett.v1.FetchResponse
-	(*ValidateRequest)(nil),         // 47: puckett.v1.ValidateRequest
-	(*ValidateResponse)(nil),        // 48: puckett.v1.ValidateResponse
-	(*ReleaseRequest)(nil),          // 49: puckett.v1.ReleaseRequest
-	(*ReleaseResponse)(nil),         // 50: puckett.v1.ReleaseResponse
-	(*CommitBatchRequest)(nil),      // 51: puckett.v1.CommitBatchRequest
-	(*CommitBatchResponse)(nil),     // 52: puckett.v1.CommitBatchResponse
-	(*CommitResult)(nil),            // 53: puckett.v1.CommitResult
-	(*Error)(nil),                   // 54: puckett.v1.Error
-	(*GetBoundsBatchRequest)(nil),   // 55: puckett.v1.GetBoundsBatchRequest
-	(*GetBoundsBatchResponse)(nil),  // 56: puckett.v1.GetBoundsBatchResponse
-	(*GetBoundsResult)(nil),         // 57: puckett.v1.GetBoundsResult
-	(*ListNodesRequest)(nil),        // 58: puckett.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),       // 59: puckett.v1.ListNodesResponse
-	(*Node)(nil),                    // 60: puckett.v1.Node
-	(*Feed)(nil),                    // 61: puckett.v1.Feed
-	(*CreateFeedResponse)(nil),      // 62: puckett.v1.CreateFeedResponse
-	(*ListFeedsRequest)(nil),        // 63: puckett.v1.ListFeedsRequest
-	(*ListFeedsResponse)(nil),       // 64: puckett.v1.ListFeedsResponse
-	(*FeedStatus)(nil),              // 65: puckett.v1.FeedStatus
-	(*DeleteFeedRequest)(nil),       // 66: puckett.v1.DeleteFeedRequest
-	(*DeleteFeedResponse)(nil),      // 67: puckett.v1.DeleteFeedResponse
-	(*SubscribeRequest)(nil),        // 68: puckett.v1.SubscribeRequest
-	(*ReadFeedRequest)(nil),         // 69: puckett.v1.ReadFeedRequest
-	(*FeedBatch)(nil),               // 70: puckett.v1.FeedBatch
-	(*FeedTransaction)(nil),         // 71: puckett.v1.FeedTransaction
-	(*AcknowledgeFeedRequest)(nil),  // 72: puckett.v1.AcknowledgeFeedRequest
-	(*AcknowledgeFeedResponse)(nil), // 73: puckett.v1.AcknowledgeFeedResponse
-	(*durationpb.Duration)(nil),     // 74: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),   // 75: google.protobuf.Timestamp
+	(*WatchRequest)(nil),            // 35: puckett.v1.WatchRequest
+	(*WatchUpdate)(nil),             // 36: puckett.v1.WatchUpdate
+	(*OpenSnapshotRequest)(nil),     // 37: puckett.v1.OpenSnapshotRequest
+	(*OpenSnapshotResponse)(nil),    // 38: puckett.v1.OpenSnapshotResponse
+	(*CloseSnapshotRequest)(nil),    // 39: puckett.v1.CloseSnapshotRequest
+	(*CloseSnapshotResponse)(nil),   // 40: puckett.v1.CloseSnapshotResponse
+	(*ScanHoldsRequest)(nil),        // 41: puckett.v1.ScanHoldsRequest
+	(*ScanHoldsResponse)(nil),       // 42: puckett.v1.ScanHoldsResponse
+	(*ActiveHold)(nil),              // 43: puckett.v1.ActiveHold
+	(*DeletePrefixRequest)(nil),     // 44: puckett.v1.DeletePrefixRequest
+	(*DeletePrefixResponse)(nil),    // 45: puckett.v1.DeletePrefixResponse
+	(*OutcomeRequest)(nil),          // 46: puckett.v1.OutcomeRequest
+	(*FetchRequest)(nil),            // 47: puckett.v1.FetchRequest
+	(*FetchResponse)(nil),           // 48: puckett.v1.FetchResponse
+	(*ValidateRequest)(nil),         // 49: puckett.v1.ValidateRequest
+	(*ValidateResponse)(nil),        // 50: puckett.v1.ValidateResponse
+	(*ReleaseRequest)(nil),          // 51: puckett.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),         // 52: puckett.v1.ReleaseResponse
+	(*CommitBatchRequest)(nil),      // 53: puckett.v1.CommitBatchRequest
+	(*CommitBatchResponse)(nil),     // 54: puckett.v1.CommitBatchResponse
+	(*CommitResult)(nil),            // 55: puckett.v1.CommitResult
+	(*Error)(nil),                   // 56: puckett.v1.Error
+	(*GetBoundsBatchRequest)(nil),   // 57: puckett.v1.GetBoundsBatchRequest
+	(*GetBoundsBatchResponse)(nil),  // 58: puckett.v1.GetBoundsBatchResponse
+	(*GetBoundsResult)(nil),         // 59: puckett.v1.GetBoundsResult
+	(*ListNodesRequest)(nil),        // 60: puckett.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),       // 61: puckett.v1.ListNodesResponse
+	(*Node)(nil),                    // 62: puckett.v1.Node
+	(*Feed)(nil),                    // 63: puckett.v1.Feed
+	(*CreateFeedResponse)(nil),      // 64: puckett.v1.CreateFeedResponse
+	(*ListFeedsRequest)(nil),        // 65: puckett.v1.ListFeedsRequest
+	(*ListFeedsResponse)(nil),       // 66: puckett.v1.ListFeedsResponse
+	(*FeedStatus)(nil),              // 67: puckett.v1.FeedStatus
+	(*DeleteFeedRequest)(nil),       // 68: puckett.v1.DeleteFeedRequest
+	(*DeleteFeedResponse)(nil),      // 69: puckett.v1.DeleteFeedResponse
+	(*SubscribeRequest)(nil),        // 70: puckett.v1.SubscribeRequest
+	(*ReadFeedRequest)(nil),         // 71: puckett.v1.ReadFeedRequest
+	(*FeedBatch)(nil),               // 72: puckett.v1.FeedBatch
+	(*FeedTransaction)(nil),         // 73: puckett.v1.FeedTransaction
+	(*AcknowledgeFeedRequest)(nil),  // 74: puckett.v1.AcknowledgeFeedRequest
+	(*AcknowledgeFeedResponse)(nil), // 75: puckett.v1.AcknowledgeFeedResponse
+	(*durationpb.Duration)(nil),     // 76: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),   // 77: google.protobuf.Timestamp
 }
 var file_puckett_v1_store_proto_depIdxs = []int32{
 	6,  // 0: puckett.v1.CommitRequest.operations:type_name -> puckett.v1.Operation
@@ -5582,10 +5720,10 @@ var file_puckett_v1_store_proto_depIdxs = []int32{
 	17, // 13: puckett.v1.Operation.claim_bits:type_name -> puckett.v1.ClaimBits
 	18, // 14: puckett.v1.Operation.release_bits:type_name -> puckett.v1.ReleaseBits
 	16, // 15: puckett.v1.Operation.add_first:type_name -> puckett.v1.AddFirst
-	74, // 16: puckett.v1.Hold.timeout:type_name -> google.protobuf.Duration
-	74, // 17: puckett.v1.HoldExtension.timeout:type_name -> google.protobuf.Duration
-	75, // 18: puckett.v1.HoldDetails.deadline:type_name -> google.protobuf.Timestamp
-	75, // 19: puckett.v1.HoldDetails.expiry_time:type_name -> google.protobuf.Timestamp
+	76, // 16: puckett.v1.Hold.timeout:type_name -> google.protobuf.Duration
+	76, // 17: puckett.v1.HoldExtension.timeout:type_name -> google.protobuf.Duration
+	77, // 18: puckett.v1.HoldDetails.deadline:type_name -> google.protobuf.Timestamp
+	77, // 19: puckett.v1.HoldDetails.expiry_time:type_name -> google.protobuf.Timestamp
 	11, // 20: puckett.v1.HoldDetails.failed_reversals:type_name -> puckett.v1.FailedReversal
 	1,  // 21: puckett.v1.FailedReversal.reason:type_name -> puckett.v1.FailureReason
 	6,  // 22: puckett.v1.FailedReversal.operation:type_name -> puckett.v1.Operation
@@ -5593,104 +5731,108 @@ var file_puckett_v1_store_proto_depIdxs = []int32{
 	0,  // 24: puckett.v1.Outcome.status:type_name -> puckett.v1.Status
 	25, // 25: puckett.v1.Outcome.failure:type_name -> puckett.v1.Failure
 	2,  // 26: puckett.v1.Outcome.refusal:type_name -> puckett.v1.RefusalReason
-	75, // 27: puckett.v1.Outcome.restore_point:type_name -> google.protobuf.Timestamp
-	74, // 28: puckett.v1.Outcome.retry_after:type_name -> google.protobuf.Duration
+	77, // 27: puckett.v1.Outcome.restore_point:type_name -> google.protobuf.Timestamp
+	76, // 28: puckett.v1.Outcome.retry_after:type_name -> google.protobuf.Duration
 	4,  // 29: puckett.v1.Outcome.hold_state:type_name -> puckett.v1.Hold.State
 	10, // 30: puckett.v1.Outcome.hold:type_name -> puckett.v1.HoldDetails
 	24, // 31: puckett.v1.Outcome.selections:type_name -> puckett.v1.Selection
-	75, // 32: puckett.v1.Outcome.commit_time:type_name -> google.protobuf.Timestamp
+	77, // 32: puckett.v1.Outcome.commit_time:type_name -> google.protobuf.Timestamp
 	23, // 33: puckett.v1.Outcome.explanation:type_name -> puckett.v1.Explanation
-	74, // 34: puckett.v1.Explanation.client:type_name -> google.protobuf.Duration
-	74, // 35: puckett.v1.Explanation.admission:type_name -> google.protobuf.Duration
-	74, // 36: puckett.v1.Explanation.lock:type_name -> google.protobuf.Duration
-	74, // 37: puckett.v1.Explanation.vote:type_name -> google.protobuf.Duration
-	74, // 38: puckett.v1.Explanation.decision:type_name -> google.protobuf.Duration
+	76, // 34: puckett.v1.Explanation.client:type_name -> google.protobuf.Duration
+	76, // 35: puckett.v1.Explanation.admission:type_name -> google.protobuf.Duration
+	76, // 36: puckett.v1.Explanation.lock:type_name -> google.protobuf.Duration
+	76, // 37: puckett.v1.Explanation.vote:type_name -> google.protobuf.Duration
+	76, // 38: puckett.v1.Explanation.decision:type_name -> google.protobuf.Duration
 	1,  // 39: puckett.v1.Failure.reason:type_name -> puckett.v1.FailureReason
 	27, // 40: puckett.v1.Row.counter:type_name -> puckett.v1.Counter
 	21, // 41: puckett.v1.Row.version:type_name -> puckett.v1.Version
 	26, // 42: puckett.v1.ReadResponse.rows:type_name -> puckett.v1.Row
 	32, // 43: puckett.v1.GetBoundsResponse.bounds:type_name -> puckett.v1.Bounds
 	26, // 44: puckett.v1.ScanResponse.rows:type_name -> puckett.v1.Row
-	41, // 45: puckett.v1.ScanHoldsResponse.holds:type_name -> puckett.v1.ActiveHold
-	75, // 46: puckett.v1.ActiveHold.deadline:type_name -> google.protobuf.Timestamp
-	15, // 47: puckett.v1.ActiveHold.reversal:type_name -> puckett.v1.Add
-	6,  // 48: puckett.v1.ActiveHold.other_reversals:type_name -> puckett.v1.Operation
-	26, // 49: puckett.v1.FetchResponse.rows:type_name -> puckett.v1.Row
-	2,  // 50: puckett.v1.FetchResponse.refusal:type_name -> puckett.v1.RefusalReason
-	74, // 51: puckett.v1.FetchResponse.retry_after:type_name -> google.protobuf.Duration
-	22, // 52: puckett.v1.ValidateResponse.outcome:type_name -> puckett.v1.Outcome
-	5,  // 53: puckett.v1.CommitBatchRequest.requests:type_name -> puckett.v1.CommitRequest
-	74, // 54: puckett.v1.CommitBatchRequest.timeout:type_name -> google.protobuf.Duration
-	53, // 55: puckett.v1.CommitBatchResponse.results:type_name -> puckett.v1.CommitResult
-	22, // 56: puckett.v1.CommitResult.outcome:type_name -> puckett.v1.Outcome
-	54, // 57: puckett.v1.CommitResult.error:type_name -> puckett.v1.Error
-	74, // 58: puckett.v1.Error.retry_after:type_name -> google.protobuf.Duration
-	30, // 59: puckett.v1.GetBoundsBatchRequest.requests:type_name -> puckett.v1.GetBoundsRequest
-	74, // 60: puckett.v1.GetBoundsBatchRequest.timeout:type_name -> google.protobuf.Duration
-	57, // 61: puckett.v1.GetBoundsBatchResponse.results:type_name -> puckett.v1.GetBoundsResult
-	32, // 62: puckett.v1.GetBoundsResult.bounds:type_name -> puckett.v1.Bounds
-	54, // 63: puckett.v1.GetBoundsResult.error:type_name -> puckett.v1.Error
-	60, // 64: puckett.v1.ListNodesResponse.nodes:type_name -> puckett.v1.Node
-	65, // 65: puckett.v1.ListFeedsResponse.feeds:type_name -> puckett.v1.FeedStatus
-	61, // 66: puckett.v1.FeedStatus.feed:type_name -> puckett.v1.Feed
-	3,  // 67: puckett.v1.FeedStatus.state:type_name -> puckett.v1.FeedState
-	71, // 68: puckett.v1.FeedBatch.transactions:type_name -> puckett.v1.FeedTransaction
-	6,  // 69: puckett.v1.FeedTransaction.operations:type_name -> puckett.v1.Operation
-	24, // 70: puckett.v1.FeedTransaction.selections:type_name -> puckett.v1.Selection
-	75, // 71: puckett.v1.FeedTransaction.commit_time:type_name -> google.protobuf.Timestamp
-	5,  // 72: puckett.v1.StoreService.Commit:input_type -> puckett.v1.CommitRequest
-	28, // 73: puckett.v1.StoreService.Read:input_type -> puckett.v1.ReadRequest
-	30, // 74: puckett.v1.StoreService.GetBounds:input_type -> puckett.v1.GetBoundsRequest
-	33, // 75: puckett.v1.StoreService.Scan:input_type -> puckett.v1.ScanRequest
-	35, // 76: puckett.v1.StoreService.OpenSnapshot:input_type -> puckett.v1.OpenSnapshotRequest
-	37, // 77: puckett.v1.StoreService.CloseSnapshot:input_type -> puckett.v1.CloseSnapshotRequest
-	39, // 78: puckett.v1.StoreService.ScanHolds:input_type -> puckett.v1.ScanHoldsRequest
-	42, // 79: puckett.v1.StoreService.DeletePrefix:input_type -> puckett.v1.DeletePrefixRequest
-	44, // 80: puckett.v1.StoreService.GetOutcome:input_type -> puckett.v1.OutcomeRequest
-	44, // 81: puckett.v1.StoreService.ResolveOutcome:input_type -> puckett.v1.OutcomeRequest
-	45, // 82: puckett.v1.StoreService.Fetch:input_type -> puckett.v1.FetchRequest
-	47, // 83: puckett.v1.StoreService.Validate:input_type -> puckett.v1.ValidateRequest
-	49, // 84: puckett.v1.StoreService.Release:input_type -> puckett.v1.ReleaseRequest
-	51, // 85: puckett.v1.StoreService.CommitBatch:input_type -> puckett.v1.CommitBatchRequest
-	51, // 86: puckett.v1.StoreService.CommitStream:input_type -> puckett.v1.CommitBatchRequest
-	55, // 87: puckett.v1.StoreService.GetBoundsBatch:input_type -> puckett.v1.GetBoundsBatchRequest
-	55, // 88: puckett.v1.StoreService.GetBoundsStream:input_type -> puckett.v1.GetBoundsBatchRequest
-	61, // 89: puckett.v1.StoreService.CreateFeed:input_type -> puckett.v1.Feed
-	63, // 90: puckett.v1.StoreService.ListFeeds:input_type -> puckett.v1.ListFeedsRequest
-	66, // 91: puckett.v1.StoreService.DeleteFeed:input_type -> puckett.v1.DeleteFeedRequest
-	68, // 92: puckett.v1.StoreService.Subscribe:input_type -> puckett.v1.SubscribeRequest
-	69, // 93: puckett.v1.StoreService.ReadFeed:input_type -> puckett.v1.ReadFeedRequest
-	72, // 94: puckett.v1.StoreService.AcknowledgeFeed:input_type -> puckett.v1.AcknowledgeFeedRequest
-	58, // 95: puckett.v1.StoreService.ListNodes:input_type -> puckett.v1.ListNodesRequest
-	22, // 96: puckett.v1.StoreService.Commit:output_type -> puckett.v1.Outcome
-	29, // 97: puckett.v1.StoreService.Read:output_type -> puckett.v1.ReadResponse
-	31, // 98: puckett.v1.StoreService.GetBounds:output_type -> puckett.v1.GetBoundsResponse
-	34, // 99: puckett.v1.StoreService.Scan:output_type -> puckett.v1.ScanResponse
-	36, // 100: puckett.v1.StoreService.OpenSnapshot:output_type -> puckett.v1.OpenSnapshotResponse
-	38, // 101: puckett.v1.StoreService.CloseSnapshot:output_type -> puckett.v1.CloseSnapshotResponse
-	40, // 102: puckett.v1.StoreService.ScanHolds:output_type -> puckett.v1.ScanHoldsResponse
-	43, // 103: puckett.v1.StoreService.DeletePrefix:output_type -> puckett.v1.DeletePrefixResponse
-	22, // 104: puckett.v1.StoreService.GetOutcome:output_type -> puckett.v1.Outcome
-	22, // 105: puckett.v1.StoreService.ResolveOutcome:output_type -> puckett.v1.Outcome
-	46, // 106: puckett.v1.StoreService.Fetch:output_type -> puckett.v1.FetchResponse
-	48, // 107: puckett.v1.StoreService.Validate:output_type -> puckett.v1.ValidateResponse
-	50, // 108: puckett.v1.StoreService.Release:output_type -> puckett.v1.ReleaseResponse
-	52, // 109: puckett.v1.StoreService.CommitBatch:output_type -> puckett.v1.CommitBatchResponse
-	52, // 110: puckett.v1.StoreService.CommitStream:output_type -> puckett.v1.CommitBatchResponse
-	56, // 111: puckett.v1.StoreService.GetBoundsBatch:output_type -> puckett.v1.GetBoundsBatchResponse
-	56, // 112: puckett.v1.StoreService.GetBoundsStream:output_type -> puckett.v1.GetBoundsBatchResponse
-	62, // 113: puckett.v1.StoreService.CreateFeed:output_type -> puckett.v1.CreateFeedResponse
-	64, // 114: puckett.v1.StoreService.ListFeeds:output_type -> puckett.v1.ListFeedsResponse
-	67, // 115: puckett.v1.StoreService.DeleteFeed:output_type -> puckett.v1.DeleteFeedResponse
-	70, // 116: puckett.v1.StoreService.Subscribe:output_type -> puckett.v1.FeedBatch
-	70, // 117: puckett.v1.StoreService.ReadFeed:output_type -> puckett.v1.FeedBatch
-	73, // 118: puckett.v1.StoreService.AcknowledgeFeed:output_type -> puckett.v1.AcknowledgeFeedResponse
-	59, // 119: puckett.v1.StoreService.ListNodes:output_type -> puckett.v1.ListNodesResponse
-	96, // [96:120] is the sub-list for method output_type
-	72, // [72:96] is the sub-list for method input_type
-	72, // [72:72] is the sub-list for extension type_name
-	72, // [72:72] is the sub-list for extension extendee
-	0,  // [0:72] is the sub-list for field type_name
+	26, // 45: puckett.v1.WatchUpdate.rows:type_name -> puckett.v1.Row
+	76, // 46: puckett.v1.WatchUpdate.staleness:type_name -> google.protobuf.Duration
+	43, // 47: puckett.v1.ScanHoldsResponse.holds:type_name -> puckett.v1.ActiveHold
+	77, // 48: puckett.v1.ActiveHold.deadline:type_name -> google.protobuf.Timestamp
+	15, // 49: puckett.v1.ActiveHold.reversal:type_name -> puckett.v1.Add
+	6,  // 50: puckett.v1.ActiveHold.other_reversals:type_name -> puckett.v1.Operation
+	26, // 51: puckett.v1.FetchResponse.rows:type_name -> puckett.v1.Row
+	2,  // 52: puckett.v1.FetchResponse.refusal:type_name -> puckett.v1.RefusalReason
+	76, // 53: puckett.v1.FetchResponse.retry_after:type_name -> google.protobuf.Duration
+	22, // 54: puckett.v1.ValidateResponse.outcome:type_name -> puckett.v1.Outcome
+	5,  // 55: puckett.v1.CommitBatchRequest.requests:type_name -> puckett.v1.CommitRequest
+	76, // 56: puckett.v1.CommitBatchRequest.timeout:type_name -> google.protobuf.Duration
+	55, // 57: puckett.v1.CommitBatchResponse.results:type_name -> puckett.v1.CommitResult
+	22, // 58: puckett.v1.CommitResult.outcome:type_name -> puckett.v1.Outcome
+	56, // 59: puckett.v1.CommitResult.error:type_name -> puckett.v1.Error
+	76, // 60: puckett.v1.Error.retry_after:type_name -> google.protobuf.Duration
+	30, // 61: puckett.v1.GetBoundsBatchRequest.requests:type_name -> puckett.v1.GetBoundsRequest
+	76, // 62: puckett.v1.GetBoundsBatchRequest.timeout:type_name -> google.protobuf.Duration
+	59, // 63: puckett.v1.GetBoundsBatchResponse.results:type_name -> puckett.v1.GetBoundsResult
+	32, // 64: puckett.v1.GetBoundsResult.bounds:type_name -> puckett.v1.Bounds
+	56, // 65: puckett.v1.GetBoundsResult.error:type_name -> puckett.v1.Error
+	62, // 66: puckett.v1.ListNodesResponse.nodes:type_name -> puckett.v1.Node
+	67, // 67: puckett.v1.ListFeedsResponse.feeds:type_name -> puckett.v1.FeedStatus
+	63, // 68: puckett.v1.FeedStatus.feed:type_name -> puckett.v1.Feed
+	3,  // 69: puckett.v1.FeedStatus.state:type_name -> puckett.v1.FeedState
+	73, // 70: puckett.v1.FeedBatch.transactions:type_name -> puckett.v1.FeedTransaction
+	6,  // 71: puckett.v1.FeedTransaction.operations:type_name -> puckett.v1.Operation
+	24, // 72: puckett.v1.FeedTransaction.selections:type_name -> puckett.v1.Selection
+	77, // 73: puckett.v1.FeedTransaction.commit_time:type_name -> google.protobuf.Timestamp
+	5,  // 74: puckett.v1.StoreService.Commit:input_type -> puckett.v1.CommitRequest
+	28, // 75: puckett.v1.StoreService.Read:input_type -> puckett.v1.ReadRequest
+	30, // 76: puckett.v1.StoreService.GetBounds:input_type -> puckett.v1.GetBoundsRequest
+	33, // 77: puckett.v1.StoreService.Scan:input_type -> puckett.v1.ScanRequest
+	35, // 78: puckett.v1.StoreService.Watch:input_type -> puckett.v1.WatchRequest
+	37, // 79: puckett.v1.StoreService.OpenSnapshot:input_type -> puckett.v1.OpenSnapshotRequest
+	39, // 80: puckett.v1.StoreService.CloseSnapshot:input_type -> puckett.v1.CloseSnapshotRequest
+	41, // 81: puckett.v1.StoreService.ScanHolds:input_type -> puckett.v1.ScanHoldsRequest
+	44, // 82: puckett.v1.StoreService.DeletePrefix:input_type -> puckett.v1.DeletePrefixRequest
+	46, // 83: puckett.v1.StoreService.GetOutcome:input_type -> puckett.v1.OutcomeRequest
+	46, // 84: puckett.v1.StoreService.ResolveOutcome:input_type -> puckett.v1.OutcomeRequest
+	47, // 85: puckett.v1.StoreService.Fetch:input_type -> puckett.v1.FetchRequest
+	49, // 86: puckett.v1.StoreService.Validate:input_type -> puckett.v1.ValidateRequest
+	51, // 87: puckett.v1.StoreService.Release:input_type -> puckett.v1.ReleaseRequest
+	53, // 88: puckett.v1.StoreService.CommitBatch:input_type -> puckett.v1.CommitBatchRequest
+	53, // 89: puckett.v1.StoreService.CommitStream:input_type -> puckett.v1.CommitBatchRequest
+	57, // 90: puckett.v1.StoreService.GetBoundsBatch:input_type -> puckett.v1.GetBoundsBatchRequest
+	57, // 91: puckett.v1.StoreService.GetBoundsStream:input_type -> puckett.v1.GetBoundsBatchRequest
+	63, // 92: puckett.v1.StoreService.CreateFeed:input_type -> puckett.v1.Feed
+	65, // 93: puckett.v1.StoreService.ListFeeds:input_type -> puckett.v1.ListFeedsRequest
+	68, // 94: puckett.v1.StoreService.DeleteFeed:input_type -> puckett.v1.DeleteFeedRequest
+	70, // 95: puckett.v1.StoreService.Subscribe:input_type -> puckett.v1.SubscribeRequest
+	71, // 96: puckett.v1.StoreService.ReadFeed:input_type -> puckett.v1.ReadFeedRequest
+	74, // 97: puckett.v1.StoreService.AcknowledgeFeed:input_type -> puckett.v1.AcknowledgeFeedRequest
+	60, // 98: puckett.v1.StoreService.ListNodes:input_type -> puckett.v1.ListNodesRequest
+	22, // 99: puckett.v1.StoreService.Commit:output_type -> puckett.v1.Outcome
+	29, // 100: puckett.v1.StoreService.Read:output_type -> puckett.v1.ReadResponse
+	31, // 101: puckett.v1.StoreService.GetBounds:output_type -> puckett.v1.GetBoundsResponse
+	34, // 102: puckett.v1.StoreService.Scan:output_type -> puckett.v1.ScanResponse
+	36, // 103: puckett.v1.StoreService.Watch:output_type -> puckett.v1.WatchUpdate
+	38, // 104: puckett.v1.StoreService.OpenSnapshot:output_type -> puckett.v1.OpenSnapshotResponse
+	40, // 105: puckett.v1.StoreService.CloseSnapshot:output_type -> puckett.v1.CloseSnapshotResponse
+	42, // 106: puckett.v1.StoreService.ScanHolds:output_type -> puckett.v1.ScanHoldsResponse
+	45, // 107: puckett.v1.StoreService.DeletePrefix:output_type -> puckett.v1.DeletePrefixResponse
+	22, // 108: puckett.v1.StoreService.GetOutcome:output_type -> puckett.v1.Outcome
+	22, // 109: puckett.v1.StoreService.ResolveOutcome:output_type -> puckett.v1.Outcome
+	48, // 110: puckett.v1.StoreService.Fetch:output_type -> puckett.v1.FetchResponse
+	50, // 111: puckett.v1.StoreService.Validate:output_type -> puckett.v1.ValidateResponse
+	52, // 112: puckett.v1.StoreService.Release:output_type -> puckett.v1.ReleaseResponse
+	54, // 113: puckett.v1.StoreService.CommitBatch:output_type -> puckett.v1.CommitBatchResponse
+	54, // 114: puckett.v1.StoreService.CommitStream:output_type -> puckett.v1.CommitBatchResponse
+	58, // 115: puckett.v1.StoreService.GetBoundsBatch:output_type -> puckett.v1.GetBoundsBatchResponse
+	58, // 116: puckett.v1.StoreService.GetBoundsStream:output_type -> puckett.v1.GetBoundsBatchResponse
+	64, // 117: puckett.v1.StoreService.CreateFeed:output_type -> puckett.v1.CreateFeedResponse
+	66, // 118: puckett.v1.StoreService.ListFeeds:output_type -> puckett.v1.ListFeedsResponse
+	69, // 119: puckett.v1.StoreService.DeleteFeed:output_type -> puckett.v1.DeleteFeedResponse
+	72, // 120: puckett.v1.StoreService.Subscribe:output_type -> puckett.v1.FeedBatch
+	72, // 121: puckett.v1.StoreService.ReadFeed:output_type -> puckett.v1.FeedBatch
+	75, // 122: puckett.v1.StoreService.AcknowledgeFeed:output_type -> puckett.v1.AcknowledgeFeedResponse
+	61, // 123: puckett.v1.StoreService.ListNodes:output_type -> puckett.v1.ListNodesResponse
+	99, // [99:124] is the sub-list for method output_type
+	74, // [74:99] is the sub-list for method input_type
+	74, // [74:74] is the sub-list for extension type_name
+	74, // [74:74] is the sub-list for extension extendee
+	0,  // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_puckett_v1_store_proto_init() }
@@ -5734,14 +5876,14 @@ func file_puckett_v1_store_proto_init() {
 	}
 	file_puckett_v1_store_proto_msgTypes[22].OneofWrappers = []any{}
 	file_puckett_v1_store_proto_msgTypes[27].OneofWrappers = []any{}
-	file_puckett_v1_store_proto_msgTypes[41].OneofWrappers = []any{}
+	file_puckett_v1_store_proto_msgTypes[43].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_puckett_v1_store_proto_rawDesc), len(file_puckett_v1_store_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   69,
+			NumMessages:   71,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -50,8 +50,6 @@ func (l *leader) dispatchRequest(request *env.Request) {
 		l.barrierReader.DiscardOwnedRead(request)
 	case *wire.BeginDeletionRequest:
 		l.log.RespondAfterBatch(request.ReplyTo, &wire.Response{})
-	case *wire.WatchRequest:
-		l.SendRefusal(request.ReplyTo, kv.RefusalUnavailable, 0)
 	case *wire.ScanRequest:
 		l.scanner.HandleScan(request, body)
 

@@ -60,6 +60,13 @@ func (s harnessSender) GetUnsentBytes(client wire.Address) (byteCount int) {
 	return byteCount
 }
 
+// readyReplica stands for the replication layer, which the harness omits.
+type readyReplica struct{}
+
+func (readyReplica) GetAppliedIndex() uint64 { return 1 }
+
+func (readyReplica) IsReady() bool { return true }
+
 func newHarness(t *testing.T) *harness {
 	t.Helper()
 	h := &harness{t: t, now: time.Second, client: wire.FirstClientAddress, responses: map[uint64]wire.Response{}, isDropped: func(envelope) bool { return false }}
@@ -70,6 +77,7 @@ func newHarness(t *testing.T) *harness {
 			Self: self, Keyspace: testShards, GetTime: func() time.Duration { return h.now }, GetWallClock: func() time.Time { return time.Unix(0, int64(h.now)) },
 			Options: Options{CommitRounds: 1, AllowsEscrowBlocks: true},
 		}, h.stores[shard], harnessSender{h, self})
+		engine.SetReplica(readyReplica{})
 		engine.SetLeader(h.now, 1, self.GetReplica(), true)
 		h.engines = append(h.engines, engine)
 	}

@@ -74,7 +74,7 @@ var methods = [...]MethodDescriptor{
 	MethodRelease:       {Name: "release", Role: RoleRead, HasNoResponse: true, newBody: newBody[ReleaseRequest]},
 	MethodBounds:        {Name: "bounds", Role: RoleRead, IsRelayable: true, omitsOwner: true, newBody: newBody[BoundsRequest], result: layoutBounds},
 	MethodScan:          {Name: "scan", Role: RoleRead, newBody: newBody[ScanRequest], result: layoutPage},
-	MethodWatch:         {Name: "watch", Role: RoleRead, newBody: newBody[WatchRequest], result: layoutWatch},
+	MethodWatch:         {Name: "watch", Role: RoleRead, IsServedByAnyReplica: true, newBody: newBody[WatchRequest], result: layoutWatch},
 	MethodGetOutcome:    {Name: "get-outcome", Role: RoleRead, newBody: newBody[GetOutcomeRequest], result: layoutOutcome},
 	MethodCommit:        {Name: "commit", Role: RoleWrite, IsRelayable: true, MayDecide: true, newBody: newBody[CommitRequest], result: layoutOutcome},
 	MethodResolve:       {Name: "resolve", Role: RoleWrite, MayDecide: true, newBody: newBody[ResolveRequest], result: layoutOutcome},

@@ -1,6 +1,8 @@
 package api
 
 import (
+	"bytes"
+
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
@@ -19,6 +21,10 @@ var jsonOutput = protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues
 func (c strictJSONCodec) Name() string { return string(c) }
 
 func (c strictJSONCodec) Marshal(value any) ([]byte, error) {
+	if shared, isShared := value.(*sharedMessage); isShared {
+		encoded, err := shared.encodeJSON()
+		return bytes.Clone(encoded), err // Connect reuses the result as a buffer.
+	}
 	if encoded, isEncoded := value.(apiwire.EncodedMessage); isEncoded {
 		message := encoded.NewMessage()
 		if err := proto.Unmarshal(*encoded.GetData(), message); err != nil {

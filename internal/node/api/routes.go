@@ -41,6 +41,7 @@ func (s *Service) ListRoutes() []Route {
 
 		{puckettv1connect.StoreServiceReadProcedure, wire.RoleRead, admission.ClassCall, newForwardingHandler(serveRead)},
 		{puckettv1connect.StoreServiceScanProcedure, wire.RoleRead, admission.ClassCall, newForwardingHandler(serveScan)},
+		{puckettv1connect.StoreServiceWatchProcedure, wire.RoleRead, admission.ClassWatch, newWatchHandler},
 		{puckettv1connect.StoreServiceGetBoundsProcedure, wire.RoleRead, admission.ClassCall, newForwardingHandler(serveGetBounds)},
 		{puckettv1connect.StoreServiceGetBoundsBatchProcedure, wire.RoleRead, admission.ClassBoundsBatch, newBatchHandler[boundsRequest, boundsResponse](boundsKind)},
 		{puckettv1connect.StoreServiceGetBoundsStreamProcedure, wire.RoleRead, admission.ClassStream, newStreamHandler[boundsRequest, boundsResponse](boundsKind)},

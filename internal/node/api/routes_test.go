@@ -33,7 +33,7 @@ func listSuitableClasses(method protoreflect.MethodDescriptor) []admission.Class
 	case method.IsStreamingClient():
 		return []admission.Class{admission.ClassStream}
 	case method.IsStreamingServer():
-		return []admission.Class{admission.ClassOther}
+		return []admission.Class{admission.ClassOther, admission.ClassWatch}
 	default:
 		return []admission.Class{admission.ClassCall, admission.ClassOutcome, admission.ClassHandshake, admission.ClassCommitBatch, admission.ClassBoundsBatch}
 	}

@@ -48,9 +48,10 @@ type Config struct {
 type Service struct {
 	config Config
 	// refreshTime is when ListNodes last asked the nodes for moves, in Unix milliseconds.
-	refreshTime atomic.Int64
-	metrics     *callMetrics
-	feeds       *feedserver.Server
+	refreshTime  atomic.Int64
+	metrics      *callMetrics
+	feeds        *feedserver.Server
+	watchUpdates updateCache
 	// draining ends at EndStreams.
 	draining      context.Context
 	beginDraining context.CancelFunc

@@ -40,4 +40,5 @@ var allMutations = slices.Concat(
 	snapshotMutations,
 	storageMutations,
 	transactionMutations,
+	watchMutations,
 )

@@ -196,6 +196,7 @@ func (r *run) executePhases() error {
 		r.seats.scheduleSales(duration)
 	}
 	r.scheduleFeeds(duration)
+	awaitWatches := r.scheduleWatches(duration)
 	runWithFaults := r.RunWithFaults
 	if r.GetBlockTotals().AdditionCount > 0 && r.shards.ShardCount > 2 && r.random.IntN(3) > 0 {
 		// Blocks seldom last long, so a random fault would seldom meet an intent with a reservation.
@@ -214,6 +215,7 @@ func (r *run) executePhases() error {
 		calls = append(calls, r.startCall(client))
 	}
 	r.expectAnswers(calls...)
+	awaitWatches()
 	return r.checkHistory()
 }
 

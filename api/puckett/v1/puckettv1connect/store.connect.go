@@ -41,6 +41,8 @@ const (
 	StoreServiceGetBoundsProcedure = "/puckett.v1.StoreService/GetBounds"
 	// StoreServiceScanProcedure is the fully-qualified name of the StoreService's Scan RPC.
 	StoreServiceScanProcedure = "/puckett.v1.StoreService/Scan"
+	// StoreServiceWatchProcedure is the fully-qualified name of the StoreService's Watch RPC.
+	StoreServiceWatchProcedure = "/puckett.v1.StoreService/Watch"
 	// StoreServiceOpenSnapshotProcedure is the fully-qualified name of the StoreService's OpenSnapshot
 	// RPC.
 	StoreServiceOpenSnapshotProcedure = "/puckett.v1.StoreService/OpenSnapshot"
@@ -103,6 +105,9 @@ type StoreServiceClient interface {
 	// Scan returns one page of committed rows, including all that were acknowledged before the page
 	// was requested. Pages are consistent with each other only in a snapshot.
 	Scan(context.Context, *v1.ScanRequest) (*v1.ScanResponse, error)
+	// Watch streams the rows of a prefix: first all of them, and then those that have changed, at most ten times a second. Followers
+	// serve it without locks, so it lags behind commits. With Content-Type application/json, each update is one line of the response.
+	Watch(context.Context, *v1.WatchRequest) (*connect.ServerStreamForClient[v1.WatchUpdate], error)
 	// OpenSnapshot fixes the rows of all shards at one point of the serial order, for Read and Scan through any
 	// node. It expires a minute after its last use, or after an hour. They then fail with failed_precondition.
 	OpenSnapshot(context.Context, *v1.OpenSnapshotRequest) (*v1.OpenSnapshotResponse, error)
@@ -191,6 +196,12 @@ func NewStoreServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+StoreServiceScanProcedure,
 			connect.WithSchema(storeServiceMethods.ByName("Scan")),
+			connect.WithClientOptions(opts...),
+		),
+		watch: connect.NewClient[v1.WatchRequest, v1.WatchUpdate](
+			httpClient,
+			baseURL+StoreServiceWatchProcedure,
+			connect.WithSchema(storeServiceMethods.ByName("Watch")),
 			connect.WithClientOptions(opts...),
 		),
 		openSnapshot: connect.NewClient[v1.OpenSnapshotRequest, v1.OpenSnapshotResponse](
@@ -322,6 +333,7 @@ type storeServiceClient struct {
 	read            *connect.Client[v1.ReadRequest, v1.ReadResponse]
 	getBounds       *connect.Client[v1.GetBoundsRequest, v1.GetBoundsResponse]
 	scan            *connect.Client[v1.ScanRequest, v1.ScanResponse]
+	watch           *connect.Client[v1.WatchRequest, v1.WatchUpdate]
 	openSnapshot    *connect.Client[v1.OpenSnapshotRequest, v1.OpenSnapshotResponse]
 	closeSnapshot   *connect.Client[v1.CloseSnapshotRequest, v1.CloseSnapshotResponse]
 	scanHolds       *connect.Client[v1.ScanHoldsRequest, v1.ScanHoldsResponse]
@@ -378,6 +390,11 @@ func (c *storeServiceClient) Scan(ctx context.Context, req *v1.ScanRequest) (*v1
 		return response.Msg, err
 	}
 	return nil, err
+}
+
+// Watch calls puckett.v1.StoreService.Watch.
+func (c *storeServiceClient) Watch(ctx context.Context, req *v1.WatchRequest) (*connect.ServerStreamForClient[v1.WatchUpdate], error) {
+	return c.watch.CallServerStream(ctx, connect.NewRequest(req))
 }
 
 // OpenSnapshot calls puckett.v1.StoreService.OpenSnapshot.
@@ -559,6 +576,9 @@ type StoreServiceHandler interface {
 	// Scan returns one page of committed rows, including all that were acknowledged before the page
 	// was requested. Pages are consistent with each other only in a snapshot.
 	Scan(context.Context, *v1.ScanRequest) (*v1.ScanResponse, error)
+	// Watch streams the rows of a prefix: first all of them, and then those that have changed, at most ten times a second. Followers
+	// serve it without locks, so it lags behind commits. With Content-Type application/json, each update is one line of the response.
+	Watch(context.Context, *v1.WatchRequest, *connect.ServerStream[v1.WatchUpdate]) error
 	// OpenSnapshot fixes the rows of all shards at one point of the serial order, for Read and Scan through any
 	// node. It expires a minute after its last use, or after an hour. They then fail with failed_precondition.
 	OpenSnapshot(context.Context, *v1.OpenSnapshotRequest) (*v1.OpenSnapshotResponse, error)
@@ -643,6 +663,12 @@ func NewStoreServiceHandler(svc StoreServiceHandler, opts ...connect.HandlerOpti
 		StoreServiceScanProcedure,
 		svc.Scan,
 		connect.WithSchema(storeServiceMethods.ByName("Scan")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storeServiceWatchHandler := connect.NewServerStreamHandlerSimple(
+		StoreServiceWatchProcedure,
+		svc.Watch,
+		connect.WithSchema(storeServiceMethods.ByName("Watch")),
 		connect.WithHandlerOptions(opts...),
 	)
 	storeServiceOpenSnapshotHandler := connect.NewUnaryHandlerSimple(
@@ -775,6 +801,8 @@ func NewStoreServiceHandler(svc StoreServiceHandler, opts ...connect.HandlerOpti
 			storeServiceGetBoundsHandler.ServeHTTP(w, r)
 		case StoreServiceScanProcedure:
 			storeServiceScanHandler.ServeHTTP(w, r)
+		case StoreServiceWatchProcedure:
+			storeServiceWatchHandler.ServeHTTP(w, r)
 		case StoreServiceOpenSnapshotProcedure:
 			storeServiceOpenSnapshotHandler.ServeHTTP(w, r)
 		case StoreServiceCloseSnapshotProcedure:
@@ -838,6 +866,10 @@ func (UnimplementedStoreServiceHandler) GetBounds(context.Context, *v1.GetBounds
 
 func (UnimplementedStoreServiceHandler) Scan(context.Context, *v1.ScanRequest) (*v1.ScanResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("puckett.v1.StoreService.Scan is not implemented"))
+}
+
+func (UnimplementedStoreServiceHandler) Watch(context.Context, *v1.WatchRequest, *connect.ServerStream[v1.WatchUpdate]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("puckett.v1.StoreService.Watch is not implemented"))
 }
 
 func (UnimplementedStoreServiceHandler) OpenSnapshot(context.Context, *v1.OpenSnapshotRequest) (*v1.OpenSnapshotResponse, error) {

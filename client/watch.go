@@ -1,0 +1,177 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"iter"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/session"
+	"github.com/puckett-rail/puckett/internal/core/session/watch"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/net/driver"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// WatchUpdate is one step of a watch. All readers of a prefix share it, so it must not be modified.
+type WatchUpdate struct {
+	// IsReset is true if Entries has all rows, and replaces the reader's. The first update is a reset, and so is one
+	// for a reader that has fallen behind.
+	IsReset bool
+	// Entries is in key order. Unless IsReset, it has the rows that have changed, with an absent Row for a deleted one.
+	// It is empty in a heartbeat, which follows each second without a change.
+	Entries []kv.Entry
+	// Position identifies the state of the shard that the reader now has. For one prefix of one cluster, a higher string is a later state.
+	Position string
+	// Staleness is the time since a replica that has a leader last confirmed that state. It grows while the shard is unavailable.
+	Staleness time.Duration
+}
+
+// ApplyTo changes rows, which has the result of all earlier updates of the watch, to the state of this one.
+func (u *WatchUpdate) ApplyTo(rows map[string]kv.Row) {
+	if u.IsReset {
+		clear(rows)
+	}
+	for _, entry := range u.Entries {
+		if entry.Row.Exists() {
+			rows[entry.Key] = entry.Row
+		} else {
+			delete(rows, entry.Key)
+		}
+	}
+}
+
+// Watch yields the rows with prefix, which must contain a complete {tag}, and then their changes, at most ten times a second.
+// Each state is one that the shard has committed, and is never older than the previous one. Followers serve it without locks,
+// so it lags behind commits. All watches of one prefix through one Client cost the cluster as much as one.
+//
+// An error ends the sequence: that of ctx, a *RefusedError if the first update takes longer than the client's timeout, or
+// kv.ErrInvalid if the rows exceed kv.MaxWatchRowCount or kv.MaxWatchBytes. A later outage only raises WatchUpdate.Staleness.
+func (c *Client) Watch(ctx context.Context, prefix string) iter.Seq2[*WatchUpdate, error] {
+	return func(yield func(*WatchUpdate, error) bool) {
+		if err := c.yieldUpdates(ctx, prefix, yield); err != nil {
+			yield(nil, err)
+		}
+	}
+}
+
+// yieldUpdates returns nil once yield has returned false.
+func (c *Client) yieldUpdates(ctx context.Context, prefix string, yield func(*WatchUpdate, error) bool) error {
+	if err := wire.ValidateWatchPrefix(prefix); err != nil {
+		return err
+	}
+	shared := c.watches.joinWatch(c, prefix)
+	defer c.watches.leaveWatch(prefix, shared)
+	current := shared.latest.Load()
+	if current.sequence == 0 && current.err == nil {
+		if err := c.awaitFirstState(ctx, shared, current); err != nil {
+			return err
+		}
+	}
+	for lastSequence := uint64(0); ; {
+		current = shared.latest.Load()
+		if err := cmp.Or(ctx.Err(), current.err); err != nil {
+			return err
+		}
+		update, superseded := current.reset, current.superseded
+		if lastSequence > 0 && current.sequence == lastSequence+1 {
+			update = current.change
+		}
+		if lastSequence = current.sequence; !yield(update, nil) {
+			return nil
+		}
+		select {
+		case <-superseded:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (c *Client) awaitFirstState(ctx context.Context, shared *sharedWatch, initial *publication) error {
+	timer := time.NewTimer(cmp.Or(c.applyDefaults(c.options).Timeout, DefaultTimeout))
+	defer timer.Stop()
+	select {
+	case <-initial.superseded:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-timer.C:
+		_, err := driver.Call(ctx, shared.loop, func(_ *session.Session, done func(struct{}, error)) { done(struct{}{}, shared.watch.GetRefusal()) })
+		return err
+	}
+}
+
+// publication is one state of a sharedWatch, or its error.
+type publication struct {
+	// sequence is 0 before the first state.
+	sequence uint64
+	// change is for the readers of the previous publication, and reset for all others.
+	change, reset *WatchUpdate
+	err           error
+	superseded    chan struct{}
+}
+
+// sharedWatch passes the states of one watch to any number of readers, at a cost that does not depend on how fast they read.
+type sharedWatch struct {
+	loop   *driver.Loop
+	latest atomic.Pointer[publication]
+	// watch belongs to the goroutine of loop, and readerCount to watchTable.mutex.
+	watch       *watch.Watch
+	readerCount int
+}
+
+// publishState is the watch.Callback.
+func (w *sharedWatch) publishState(clusterID uint64, state *watch.State, err error) {
+	previous := w.latest.Load()
+	next := &publication{sequence: previous.sequence + 1, err: err, superseded: make(chan struct{})}
+	if err == nil {
+		position := fmt.Sprintf("%016x%08x%016x", clusterID, state.Position.RecoveryEpoch, state.Position.LogIndex)
+		next.change = &WatchUpdate{Entries: state.Changes, Position: position, Staleness: state.Staleness}
+		next.reset = &WatchUpdate{IsReset: true, Entries: state.Entries, Position: position, Staleness: state.Staleness}
+	}
+	w.latest.Store(next)
+	close(previous.superseded)
+}
+
+// watchTable has the watches of a Client by their prefixes.
+type watchTable struct {
+	mutex   sync.Mutex
+	watches map[string]*sharedWatch
+}
+
+func newWatchTable() *watchTable { return &watchTable{watches: map[string]*sharedWatch{}} }
+
+// joinWatch starts a watch unless prefix has one that has not failed. leaveWatch must follow.
+func (t *watchTable) joinWatch(c *Client, prefix string) *sharedWatch {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	shared := t.watches[prefix]
+	if shared == nil || shared.latest.Load().err != nil {
+		shared = &sharedWatch{loop: c.getKeyLoop(prefix)}
+		shared.latest.Store(&publication{superseded: make(chan struct{})})
+		t.watches[prefix] = shared
+		publishState := func(state *watch.State, err error) { shared.publishState(c.clusterID, state, err) }
+		if err := shared.loop.PostTask(func(s *session.Session) { shared.watch = s.StartWatch(prefix, publishState) }); err != nil {
+			publishState(nil, err)
+		}
+	}
+	shared.readerCount++
+	return shared
+}
+
+func (t *watchTable) leaveWatch(prefix string, shared *sharedWatch) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if shared.readerCount--; shared.readerCount > 0 {
+		return
+	}
+	if t.watches[prefix] == shared {
+		delete(t.watches, prefix)
+	}
+	if shared.latest.Load().err == nil {
+		_ = shared.loop.PostTask(func(*session.Session) { shared.watch.Stop() }) // A closed client has no watches.
+	}
+}

@@ -1,0 +1,147 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+
+	puckettv1 "github.com/puckett-rail/puckett/api/puckett/v1"
+	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/internal/base/retry"
+	"github.com/puckett-rail/puckett/internal/core/session/watch"
+	"github.com/puckett-rail/puckett/internal/node/admission"
+	"github.com/puckett-rail/puckett/internal/node/httpserver"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+const (
+	// maxWatchRequestBytes holds a prefix of kv.MaxKeyBytes in which JSON escapes every byte.
+	maxWatchRequestBytes = 8 * kv.MaxKeyBytes
+	// A position has positionLength hexadecimal digits. The first clusterIDLength are the cluster's ID.
+	positionLength, clusterIDLength = 40, 16
+)
+
+// newWatchHandler serves Watch as a stream of gRPC or Connect, and for plain JSON as one update on each line.
+func newWatchHandler(s *Service, procedure string) http.Handler {
+	serveStream := func(ctx context.Context, request *puckettv1.WatchRequest, stream *connect.ServerStream[sharedMessage]) error {
+		isJSON := strings.Contains(stream.Conn().RequestHeader().Get("Content-Type"), "json")
+		return s.serveWatch(ctx, request, isJSON, func(_ []byte, message *sharedMessage) error { return stream.Send(message) })
+	}
+	streamHandler := connect.NewServerStreamHandlerSimple(procedure, serveStream, codecOptions, connect.WithReadMaxBytes(maxWatchRequestBytes))
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if err := admission.GetCall(request.Context()).OpenServerStream(); err != nil {
+			_ = errorWriter.Write(writer, request, convertError(err)) // It fails only if the client has disconnected.
+		} else if strings.HasPrefix(request.Header.Get("Content-Type"), "application/json") {
+			s.serveWatchLines(writer, request)
+		} else {
+			streamHandler.ServeHTTP(writer, request)
+		}
+	})
+}
+
+// serveWatchLines reports an error before the first update as a unary call does, and a later one as a last line {"error": ...}.
+func (s *Service) serveWatchLines(writer http.ResponseWriter, request *http.Request) {
+	var message puckettv1.WatchRequest
+	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxWatchRequestBytes))
+	if err == nil {
+		err = strictJSONCodec("json").Unmarshal(body, &message)
+	}
+	if err != nil {
+		_ = errorWriter.Write(writer, request, convertReceiveError(err))
+		return
+	}
+	hasBegun, call := false, admission.GetCall(request.Context())
+	writeLine := func(line []byte, _ *sharedMessage) error {
+		if !hasBegun {
+			hasBegun = true
+			writer.Header().Set("Content-Type", "application/x-ndjson")
+		}
+		_, lineErr := writer.Write(line)
+		_, endErr := io.WriteString(writer, "\n")
+		return cmp.Or(lineErr, endErr, call.FlushError())
+	}
+	// These writes fail only if the client has disconnected.
+	if err = s.serveWatch(request.Context(), &message, true, writeLine); !hasBegun {
+		_ = errorWriter.Write(writer, request, err)
+	} else if failure, isFailure := errors.AsType[*connect.Error](err); isFailure {
+		line, _ := json.Marshal(map[string]map[string]string{"error": {"code": failure.Code().String(), "message": failure.Message()}})
+		_ = writeLine(line, nil)
+	}
+}
+
+// serveWatch passes send each update, as a message and in the encoding that isJSON selects. Its result is never nil.
+func (s *Service) serveWatch(callContext context.Context, request *puckettv1.WatchRequest, isJSON bool, send func([]byte, *sharedMessage) error) error {
+	defer httpserver.CountLongStream(callContext)()
+	call, validity := admission.GetCall(callContext), GetCaller(callContext).Validity
+	// The server's ReadTimeout would end the stream. This fails only for a closed connection.
+	_ = http.NewResponseController(call).SetReadDeadline(time.Time{})
+	ctx, cancel := context.WithCancel(callContext)
+	defer cancel()
+	defer context.AfterFunc(s.draining, cancel)()
+	defer context.AfterFunc(validity, cancel)()
+	err := s.forwardUpdates(ctx, request, func(update *client.WatchUpdate) error {
+		message := s.watchUpdates.getMessage(update)
+		encodeMessage := message.encodeBinary
+		if isJSON {
+			encodeMessage = message.encodeJSON
+		}
+		encoded, err := encodeMessage()
+		for isSent := false; err == nil && !isSent; {
+			if isSent, err = call.SendUpdate(len(encoded), func() error { return send(encoded, message) }); !isSent {
+				err = retry.Sleep(ctx, watch.PollInterval)
+			}
+		}
+		return err
+	})
+	switch {
+	case s.draining.Err() != nil:
+		return connect.NewError(connect.CodeUnavailable, errors.New("the server is shutting down; watch again at another one"))
+	case validity.Err() != nil:
+		return connect.NewError(connect.CodeUnauthenticated, errors.New("the token has been revoked; watch again with another one"))
+	default:
+		return convertError(err)
+	}
+}
+
+// forwardUpdates passes send the updates from the first reset that has reached request.MinPosition, until either fails.
+func (s *Service) forwardUpdates(ctx context.Context, request *puckettv1.WatchRequest, send func(*client.WatchUpdate) error) error {
+	minPosition := request.MinPosition
+	if _, err := hex.DecodeString(minPosition); err != nil || minPosition != "" && len(minPosition) != positionLength {
+		return fmt.Errorf("%w: min_position %.50q is malformed, expected the position of an update", kv.ErrInvalid, minPosition)
+	}
+	store, err := s.getCallClient(ctx, 0)
+	if err != nil {
+		return err
+	}
+	if minPosition != "" && minPosition[:clusterIDLength] != fmt.Sprintf("%016x", store.GetClusterID()) {
+		minPosition = "" // The reader continues at a restored cluster.
+	}
+	for deadline := time.Now().Add(client.DefaultTimeout); ; {
+		hasSkipped := false
+		for update, err := range store.Watch(ctx, request.Prefix) {
+			if err != nil {
+				return err
+			}
+			if update.Position >= minPosition && hasSkipped {
+				break // A new reader begins with a reset.
+			}
+			if hasSkipped = update.Position < minPosition; !hasSkipped {
+				err = send(update)
+			} else if time.Now().After(deadline) {
+				err = fmt.Errorf("the watch is at position %s, below min_position %s: %w", update.Position, minPosition, &client.RefusedError{Reason: kv.RefusalUnavailable})
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+}
