@@ -151,6 +151,9 @@ func (e *Entry) commitBitOperation(kind kv.OperationKind, bits *kv.Bits, gap *De
 
 // CopyBitOperations returns the bit operations of a write under a delta lock, without their keys. Toggling their units undoes it.
 func (w Write) CopyBitOperations() (operations []kv.Operation) {
+	if r := w.reservation; r != nil && r.bits != nil && !mutation.IsActive("barrier-read-keeps-later-member-bits") {
+		return []kv.Operation{r.bits.copyOperation()}
+	}
 	if c := w.claim; c != nil && c.mode == ModeDelta && c.hasBits {
 		for step := range c.listSteps() {
 			operations = append(operations, kv.Operation{Kind: step.Kind, Value: bytes.Clone(step.Value)})
@@ -205,11 +208,15 @@ func (e *Entry) countFinishedBitClaim(hasCommitted bool) {
 // overlapsReservedBits reports whether a step of c changes a bit that e has reserved.
 func (e *Entry) overlapsReservedBits(c *claim) bool {
 	for step := range c.listSteps() {
-		if bits := step.GetBits(); e.extension != nil && bits.CheckUnits(kv.OperationClaimBits, e.extension.reservedBits) == kv.FailureNoCandidate {
+		if e.hasReservedUnit(step.GetBits()) {
 			return true
 		}
 	}
 	return false
+}
+
+func (e *Entry) hasReservedUnit(bits kv.Bits) bool {
+	return e.extension != nil && bits.CheckUnits(kv.OperationClaimBits, e.extension.reservedBits) == kv.FailureNoCandidate
 }
 
 func (x *escrowExtension) isEqualTo(other *escrowExtension) bool {

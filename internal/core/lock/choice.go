@@ -53,7 +53,6 @@ type selector struct {
 	candidates []candidate
 	// values is the memory of the resolved steps' values.
 	values []byte
-	units  []int
 	// isExact is true while a claim_bits may not pass over units that could be free.
 	isExact bool
 }
@@ -288,7 +287,7 @@ func (t *Table) selectUnits(r *Request, ch *choice) kv.Failure {
 				for _, passed := range candidates[:index] {
 					r.claims[passed.claimIndex].candidateState = candidateOpen
 				}
-				step.Operation = kv.Operation{Kind: kv.OperationClaimBits, Key: option.key, Value: s.encodeUnits(&bits, firstUnit)}
+				step.Operation = kv.Operation{Kind: kv.OperationClaimBits, Key: option.key, Value: s.takeAppendedValue(appendConsecutiveUnits(s.values, &t.unitScratch, &bits, firstUnit))}
 				c.linkStep(ch.stepIndex)
 				return kv.Failure{}
 			}
@@ -324,13 +323,13 @@ func (t *Table) searchCandidate(c *claim, bits *kv.Bits, value []byte) (firstUni
 	return firstUnit, candidateOpen
 }
 
-// encodeUnits returns the Value of a claim of bits.Count units from firstUnit.
-func (s *selector) encodeUnits(bits *kv.Bits, firstUnit int) []byte {
-	s.units = s.units[:0]
+// appendConsecutiveUnits appends the Value of a claim of bits.Count units from firstUnit. It overwrites scratch.
+func appendConsecutiveUnits(buffer []byte, scratch *[]int, bits *kv.Bits, firstUnit int) []byte {
+	*scratch = (*scratch)[:0]
 	for offset := range bits.Count {
-		s.units = append(s.units, firstUnit+offset)
+		*scratch = append(*scratch, firstUnit+offset)
 	}
-	return s.takeAppendedValue(kv.AppendExactBits(s.values, bits.UnitBits, bits.Mask, s.units))
+	return kv.AppendExactBits(buffer, bits.UnitBits, bits.Mask, *scratch)
 }
 
 func (s *selector) takeAppendedValue(extended []byte) []byte {

@@ -80,6 +80,9 @@ func (t *Table) CheckInvariants(reservations ...Reservation) error {
 func (e *Entry) checkInvariants(reservations []Reservation) error {
 	expected := Entry{row: e.row}
 	for index := range reservations {
+		if operation := reservations[index].bits; operation != nil && expected.hasReservedUnit(operation.getBits()) {
+			return errors.New("two reservations have the same bit")
+		}
 		reservations[index].addToEntry(&expected, 1)
 	}
 	if e.reservationCount != expected.reservationCount || e.reservationCount > 0 && e.getHolderMode() != ModeDelta {

@@ -58,6 +58,8 @@ type Table struct {
 	commitTime       time.Duration
 	// ownValue and mergedValue are the memory of a row's value after a request's own bit operations, and with the reserved bits.
 	ownValue, mergedValue []byte
+	unitScratch           []int
+	bitOperationPool      pool.Pool[reservedBitOperation]
 }
 
 // requestReference refers to a request that its user may release and reuse in the meantime.

@@ -84,7 +84,7 @@ func FuzzGroupMessages(f *testing.F) {
 	f.Add(prepares)
 	f.Add(protocol.AppendMemberCommits(codec.AppendUint(protocol.NewAttemptID(0, 1, 1).AppendTo([]byte{byte(protocol.KindGroupCommits)}), 9), commits, 9))
 	f.Add(protocol.AppendGroupMask([]byte{byte(protocol.KindGroupAborts)}, 1, 0b1101))
-	f.Add(append((&protocol.GroupVote{Origin: protocol.NewAttemptID(1, 1, 0).Origin, Timestamp: 4, Undecided: 5}).AppendTo([]byte{byte(protocol.KindGroupVote)}), 2, 2))
+	f.Add(append((&protocol.GroupVote{Origin: protocol.NewAttemptID(1, 1, 0).Origin, Timestamp: 4, Undecided: 5}).AppendTo([]byte{byte(protocol.KindGroupVote)}), 2, 0, 2, 0))
 	f.Fuzz(func(t *testing.T, message []byte) {
 		if len(message) == 0 || message[0] < byte(protocol.KindMemberPrepares) || message[0] > byte(protocol.KindGroupAborts) {
 			t.Skip("not a message of groups")

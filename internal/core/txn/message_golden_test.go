@@ -93,7 +93,7 @@ func TestShardMessagesMatchTheirGoldenFiles(t *testing.T) {
 	addMessages("member", member)
 	addMessages("member-commit", member, protocol.AppendMemberCommits(encodeMessage(protocol.KindGroupCommits, protocol.NewAttemptID(0, 1, 9), 1<<21), []protocol.MemberCommit{commit}, 1<<21))
 	addMessages("member-abort", member, protocol.AppendGroupMask([]byte{byte(protocol.KindGroupAborts)}, commit.Group, 1))
-	groupVote := codec.AppendInt((&protocol.GroupVote{Origin: ownID.Origin, Timestamp: 12, Undecided: 2, Wounded: 2}).AppendTo(nil), int64(ownID.Sequence))
+	groupVote := codec.AppendBytes(codec.AppendInt((&protocol.GroupVote{Origin: ownID.Origin, Timestamp: 12, Undecided: 2, Wounded: 2}).AppendTo(nil), int64(ownID.Sequence)), "")
 	addMessages("group-vote", append([]byte{byte(protocol.KindGroupVote)}, groupVote...))
 	addMessages("group-query", append([]byte{byte(protocol.KindGroupQuery)}, groupVote...))
 	addMessages("announcements", codec.AppendFlags(codec.AppendBytes(encodeMessage(protocol.KindAnnouncement, id), getKey("a", 1)), true),

@@ -51,8 +51,11 @@ func getSampleRecords() map[protocol.RecordKind][]byte {
 	prepare := build(protocol.RecordPrepare, 0, append(protocol.AppendPrepareHeader(nil, sampleAttemptID, 3, &kv.Failure{}), newSampleBranch()...))
 	intentRecord, value := build(protocol.RecordIntent, 0, intent.AppendTo(nil)), build(protocol.RecordValue, 0, "value")
 	var builder protocol.GroupBuilder
-	builder.AddMember(sampleAttemptID, []protocol.MemberStep{{Key: "stock", Delta: -1}, {Key: "a key of more than 12 bytes", Delta: 200}})
-	builder.AddMember(protocol.AttemptID{Origin: 1, Sequence: 1}, []protocol.MemberStep{{Key: "wallet", Delta: -100}})
+	builder.AddMember(sampleAttemptID, []protocol.MemberStep{
+		{Kind: kv.OperationAddFirst, Index: 1, Key: "fare", Delta: -1},
+		{Kind: kv.OperationClaimBits, Index: 2, Key: "a key of more than 12 bytes", Value: kv.AppendExactBits(nil, 16, 6, []int{4, 5})},
+	})
+	builder.AddMember(protocol.AttemptID{Origin: 1, Sequence: 1}, []protocol.MemberStep{{Kind: kv.OperationAdd, Key: "wallet", Delta: -100}})
 	group := build(protocol.RecordGroup, 0, builder.FinishRecord(nil, 3))
 	commits := protocol.AppendMemberCommits(nil, []protocol.MemberCommit{{MemberAddress: protocol.MemberAddress{Group: 3, Index: 1}, Timestamp: 5}}, 7)
 	cutOpen, chunk := build(protocol.RecordCutOpen, 1<<14, 0), build(protocol.RecordFeedChunk, 1, 9, "chunk")

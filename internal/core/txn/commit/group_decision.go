@@ -92,7 +92,7 @@ func (p *participant) finishMember(g *memberGroup, index int, commitTimestamp ui
 	}
 	if commitTimestamp == 0 {
 		for position := range reservations {
-			p.locks.ReleaseReservation(&reservations[position])
+			p.locks.AbortReservation(&reservations[position])
 		}
 		if !mutation.IsActive("barrier-read-trusts-a-member-abort") {
 			p.lastAbortBatch = p.log.GetOpenSequence()
@@ -134,7 +134,7 @@ func (p *participant) finishGroup(g *memberGroup) {
 	p.log.ForgetRecord(g.recordIndex)
 	p.groups.Remove(hashGroup(g.timestamp), g)
 	p.budget.small.countBytes(g.getShard(), -int(g.budgetBytes))
-	if p.peers.EndWork(g.getShard()); cap(g.reservations) <= maxPooledReservationCount {
+	if p.peers.EndWork(g.getShard()); cap(g.reservations) <= maxPooledReservationCount && cap(g.selections) <= maxPooledSelectionBytes {
 		p.groupPool.Put(g)
 	}
 }

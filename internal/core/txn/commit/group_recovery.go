@@ -3,13 +3,13 @@ package commit
 import (
 	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/base/mutation"
+	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/txn/batchlog"
 	"github.com/puckett-rail/puckett/internal/core/txn/peer"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
 )
 
-// restoreGroups gives the undecided members of earlier terms their reservations, and starts to load their rows. The leader
-// serves only once restoreLocks has found those in memory.
+// restoreGroups adds the undecided members of earlier terms, and starts to load their rows. restoreReservations follows.
 func (p *participant) restoreGroups(records []batchlog.Record) {
 	var keys []string
 	for index := range records {
@@ -36,14 +36,30 @@ func (p *participant) restoreGroup(recordIndex protocol.RecordIndex, content *ba
 	for index, logged := range record.Members {
 		p.reserved = p.reserved[:0]
 		for _, step := range logged.Steps {
-			if !content.FinishedMembers.Contains(index) {
-				p.reserved, keys = append(p.reserved, p.locks.RestoreAddition(step.Key, step.Delta)), append(keys, step.Key)
+			switch {
+			case content.FinishedMembers.Contains(index):
+			case step.HasBits():
+				p.reserved, keys = append(p.reserved, p.locks.BuildBitReservation(step.Key, step.Kind, step.Value)), append(keys, step.Key)
+			default:
+				p.reserved, keys = append(p.reserved, p.locks.BuildAddition(step.Key, step.Delta)), append(keys, step.Key)
 			}
 		}
-		g.addMember(logged.Sequence, p.reserved)
+		if mutation.IsActive("restored-vote-omits-selection") {
+			logged.Steps = nil
+		}
+		g.addMember(logged.Sequence, logged.Steps, p.reserved)
 	}
 	g.undecided &^= content.FinishedMembers
 	p.groups.Insert(hashGroup(g.timestamp), g)
 	p.budget.small.countBytes(g.getShard(), int(g.budgetBytes))
 	return keys
+}
+
+// restoreReservations requires the rows of all restored members to be loaded.
+func (p *participant) restoreReservations() {
+	for _, reservation := range p.listReservations() {
+		p.locks.RestoreReservation(&reservation)
+	}
+	p.locks.ReleaseRequest(&p.restoredRows)
+	p.restoredRows = lock.Request{}
 }

@@ -43,7 +43,7 @@ func (m *Manager) splitMemberPrepares(from wire.Address, r *codec.Reader) {
 	m.inbox.messages = append(m.inbox.messages, message)
 }
 
-// splitGroupVote adds a message for each member.
+// splitGroupVote adds a message for each member, whose start and end are those of its selections.
 func (m *Manager) splitGroupVote(from wire.Address, kind wire.Kind, r *codec.Reader) {
 	var vote protocol.GroupVote
 	vote.ReadFrom(r)
@@ -51,9 +51,11 @@ func (m *Manager) splitGroupVote(from wire.Address, kind wire.Kind, r *codec.Rea
 	for mask := vote.Undecided; mask != 0; mask &= mask - 1 {
 		id.Sequence += uint64(r.ReadInt())
 		m.coordinator.transactions.PrefetchSlot(id.GetHash())
-		index := mask.GetFirstIndex()
+		index, selections := mask.GetFirstIndex(), r.ReadBytes()
+		end := len(m.inbox.payloads) - r.CountRemainingBytes()
 		m.inbox.messages = append(m.inbox.messages, inboxMessage{
 			from: from, kind: protocol.KindGroupVote, id: id, timestamp: vote.Timestamp, memberIndex: uint8(index), isWounded: vote.Wounded.Contains(index),
+			start: end - len(selections), end: end,
 		})
 	}
 	if id.GetShard() != m.Shard {
@@ -105,7 +107,8 @@ func (m *Manager) prefetchMemberCommits() {
 func (m *Manager) handleMemberMessage(message *inboxMessage) (isHandled bool) {
 	switch in := &m.inbox.members; message.kind {
 	case protocol.KindGroupVote:
-		m.coordinator.handleMemberVote(message.from, message.id, protocol.MemberAddress{Group: message.timestamp, Index: message.memberIndex}, message.isWounded)
+		address := protocol.MemberAddress{Group: message.timestamp, Index: message.memberIndex}
+		m.coordinator.handleMemberVote(message.from, message.id, address, m.inbox.payloads[message.start:message.end], message.isWounded)
 	case protocol.KindMemberPrepares:
 		m.admission.RecordSmallArrival()
 		m.participant.handleMemberPrepares(message.from, message.id.Origin, message.timestamp, in.prepares[message.start:message.end], in.steps)

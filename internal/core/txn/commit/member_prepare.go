@@ -6,7 +6,6 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
 	"github.com/puckett-rail/puckett/internal/core/wire"
-	"github.com/puckett-rail/puckett/kv"
 )
 
 // maxMemberListBytes is the size at which a list of prepares or aborts is sent before the end of the iteration.
@@ -30,11 +29,6 @@ type memberLists struct {
 // regardless of age, so only a first attempt has any.
 func (t *transaction) canUseMembers(plan *attemptPlan) bool {
 	return plan.number == 1 && plan.purpose == lock.PurposeCommit && !plan.allowsIntent && !t.hasReads() && !t.coordinator.Options.AllowsEscrowBlocks
-}
-
-// isMemberOperation lists the operations that a participant may grant without a branch.
-func isMemberOperation(operation *kv.Operation) bool {
-	return operation.Kind == kv.OperationAdd && !operation.HasResultBounds()
 }
 
 func (c *coordinator) getLists(shard keyspace.ShardID) *memberLists {
@@ -62,7 +56,7 @@ func (t *transaction) listPrepare(p *voter) (isListed bool) {
 		if shard != p.shard {
 			continue
 		}
-		if !isMemberOperation(&t.operations[index]) {
+		if !protocol.IsMemberOperation(&t.operations[index]) {
 			return false
 		}
 		if steps = protocol.AppendStep(steps, index, &t.operations[index]); len(steps) >= maxSmallPrepareBytes {

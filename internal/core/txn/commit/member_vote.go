@@ -15,7 +15,7 @@ func (p *voter) hasMember() bool { return p.memberGroup != 0 }
 
 // handleMemberVote answers one member of a first or repeated vote. The last case is right for the reason that handleQuery gives,
 // and because an attempt waits for no shard again once it has counted its final vote.
-func (c *coordinator) handleMemberVote(from wire.Address, id protocol.AttemptID, address protocol.MemberAddress, isWounded bool) {
+func (c *coordinator) handleMemberVote(from wire.Address, id protocol.AttemptID, address protocol.MemberAddress, selections []byte, isWounded bool) {
 	t := c.findTransaction(id)
 	var p *voter
 	if t != nil {
@@ -23,13 +23,18 @@ func (c *coordinator) handleMemberVote(from wire.Address, id protocol.AttemptID,
 	}
 	switch {
 	case p != nil && p.isPending():
+		if len(selections) > 0 {
+			t.votedSelections = append(t.votedSelections, selections...)
+		}
 		t.countMember(p, address)
 	case p != nil && p.getAddress() == address && !mutation.IsActive("repeated-vote-is-aborted"):
 	case id.GetTerm() > c.Term && !mutation.IsActive("deposed-leader-presumes-abort"):
 	case t == nil && c.repeatMemberCommit(from, address):
 	case mutation.IsActive("surplus-member-is-ignored"):
 	default:
-		c.abortMember(from, address)
+		if c.abortMember(from, address); mutation.IsActive("later-vote-replaces-selection") && t != nil {
+			t.votedSelections = append(t.votedSelections, selections...)
+		}
 	}
 	if !isWounded {
 		return

@@ -5,6 +5,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/kv"
 )
 
 // A member is a prepare that its participant has granted without a branch, and a group is the members of one coordinator's
@@ -41,7 +42,13 @@ func (a MemberAddress) GetMask() MemberMask { return 1 << (a.Index % MaxMemberCo
 
 // MemberStep is an operation of a member.
 type MemberStep struct {
+	Kind kv.OperationKind
+	// Index is that of the operation in its transaction. A record has it only if Kind.HasSelection.
+	Index int32
+	// Key and Value are those of the request until the step is reserved. Then Key is the chosen one, and only a bit
+	// operation has a Value, with exact units.
 	Key   string
+	Value []byte
 	Delta int64
 	// HoldTimestamp is that of a reversal, or 0. A record omits it, because its guard has held.
 	HoldTimestamp uint64
@@ -58,23 +65,49 @@ func ReadMemberPrepare(r *codec.Reader) (sequenceDelta int64, header, steps []by
 	return r.ReadInt(), r.ReadBytes(), r.ReadBytes()
 }
 
+// IsMemberOperation lists the operations that a participant may grant without a branch.
+func IsMemberOperation(operation *kv.Operation) bool {
+	return operation.Kind == kv.OperationAdd && !operation.HasResultBounds() || operation.Kind.HasField(kv.FieldBits|kv.FieldCandidates)
+}
+
 // AppendMemberSteps decodes the elements of a branch request. It appends nothing unless a member can have all of them.
 func AppendMemberSteps(steps []MemberStep, elements []byte) []MemberStep {
 	r, start := codec.NewReader(elements), len(steps)
 	for r.HasMore() {
-		element := r.ReadUint8()
-		r.ReadUint()
-		key, delta, holdTimestamp, isAddition := format.ReadAddition(&r)
-		if element != elementStep || !isAddition || r.HasFailed() || len(steps)-start == MaxMemberStepCount {
+		element, index := r.ReadUint8(), int32(r.ReadBounded(format.MaxStepCount))
+		steps = append(steps, MemberStep{Kind: kv.OperationAdd, Index: index})
+		if !steps[len(steps)-1].readOperation(&r) || element != elementStep || r.HasFailed() || len(steps)-start > MaxMemberStepCount {
 			return steps[:start]
 		}
-		steps = append(steps, MemberStep{Key: key, Delta: delta, HoldTimestamp: holdTimestamp})
 	}
 	return steps
 }
 
+// readOperation returns IsMemberOperation.
+func (s *MemberStep) readOperation(r *codec.Reader) (isMemberOperation bool) {
+	if s.Key, s.Delta, isMemberOperation = format.ReadPlainAddition(r); isMemberOperation {
+		return true
+	}
+	var operation kv.Operation
+	format.ReadOperation(r, &operation)
+	s.Kind, s.Key, s.Value, s.Delta, s.HoldTimestamp = operation.Kind, operation.Key, operation.Value, operation.Number, operation.Version.Timestamp
+	return IsMemberOperation(&operation)
+}
+
+// AppendSelection appends the selection of a reserved step, if it has one.
+func (s *MemberStep) AppendSelection(buffer []byte) []byte {
+	switch s.Kind {
+	case kv.OperationClaimBits:
+		return AppendSelection(buffer, int(s.Index), &kv.Operation{Kind: s.Kind, Key: s.Key, Value: s.Value})
+	case kv.OperationAddFirst:
+		return AppendSelection(buffer, int(s.Index), &kv.Operation{Kind: kv.OperationAdd, Key: s.Key, Number: s.Delta})
+	default:
+		return buffer
+	}
+}
+
 // GroupVote starts a KindGroupVote or KindGroupQuery. For each of Undecided, the difference between its attempt's sequence
-// and the previous one follows.
+// and the previous one follows, and then its length-prefixed selections.
 type GroupVote struct {
 	// Origin is that of all the members' attempts.
 	Origin, Timestamp uint64

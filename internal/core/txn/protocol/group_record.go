@@ -2,12 +2,14 @@ package protocol
 
 import (
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/kv"
 )
 
 // The body of a RecordGroup has the attempt ID of its first member, its timestamp, the length-prefixed keys of all steps behind
 // their total length, and the members. Each member is the difference of its attempt's sequence, and for each step its
-// kv.OperationKind and its arguments. lastStepFlag marks the kind of its last step.
+// kv.OperationKind, its index if it has a selection, and its delta or the length-prefixed Value of its exact units.
+// lastStepFlag marks the kind of its last step.
 const lastStepFlag = 0x80
 
 // GroupBuilder encodes the body of a RecordGroup. The zero value has no members.
@@ -24,11 +26,40 @@ func (b *GroupBuilder) AddMember(id AttemptID, steps []MemberStep) {
 	}
 	b.members, b.lastSequence = codec.AppendInt(b.members, int64(id.Sequence-b.lastSequence)), id.Sequence
 	for index := range steps {
-		step, tag := &steps[index], byte(kv.OperationAdd)
+		step, tag := &steps[index], byte(steps[index].Kind)
 		if index == len(steps)-1 {
 			tag |= lastStepFlag
 		}
-		b.keys, b.members = codec.AppendBytes(b.keys, step.Key), codec.AppendInt(append(b.members, tag), step.Delta)
+		b.keys, b.members = codec.AppendBytes(b.keys, step.Key), step.appendArguments(append(b.members, tag))
+	}
+}
+
+// HasBits reports whether the step is a claim_bits or release_bits.
+func (s *MemberStep) HasBits() bool {
+	return s.Kind == kv.OperationClaimBits || s.Kind == kv.OperationReleaseBits
+}
+
+func (s *MemberStep) appendArguments(buffer []byte) []byte {
+	if s.Kind != kv.OperationAdd && s.Kind.HasSelection() {
+		buffer = codec.AppendUint(buffer, uint64(s.Index))
+	}
+	if s.HasBits() {
+		return codec.AppendBytes(buffer, s.Value)
+	}
+	return codec.AppendInt(buffer, s.Delta)
+}
+
+func (s *MemberStep) readArguments(r *codec.Reader) {
+	if s.Kind.HasSelection() {
+		s.Index = int32(r.ReadBounded(format.MaxStepCount))
+	}
+	switch {
+	case s.HasBits():
+		s.Value = r.ReadBytes()
+	case s.Kind == kv.OperationAdd || s.Kind == kv.OperationAddFirst:
+		s.Delta = r.ReadInt()
+	default:
+		r.Fail()
 	}
 }
 
@@ -60,10 +91,10 @@ func (g *GroupRecord) ReadFrom(r *codec.Reader) {
 		id.Sequence += uint64(r.ReadInt())
 		member := LoggedMember{Sequence: id.Sequence}
 		for tag := byte(0); tag&lastStepFlag == 0 && !r.HasFailed(); {
-			if tag = r.ReadUint8(); kv.OperationKind(tag&^lastStepFlag) != kv.OperationAdd {
-				r.Fail()
-			}
-			member.Steps = append(member.Steps, MemberStep{Key: keys.ReadString(), Delta: r.ReadInt()})
+			tag = r.ReadUint8()
+			step := MemberStep{Kind: kv.OperationKind(tag &^ lastStepFlag), Key: keys.ReadString()}
+			step.readArguments(r)
+			member.Steps = append(member.Steps, step)
 		}
 		g.Members = append(g.Members, member)
 	}

@@ -6,12 +6,16 @@ import (
 	"testing"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/kv"
 )
 
 var (
 	sampleGroup = GroupRecord{Origin: 7, Timestamp: 1 << 20, Members: []LoggedMember{
-		{Sequence: 900, Steps: []MemberStep{{Key: "s/1", Delta: -1}, {Key: "s/2", Delta: 1 << 40}}},
-		{Sequence: 3, Steps: []MemberStep{{Key: "tenant/accounts/22"}}},
+		{Sequence: 900, Steps: []MemberStep{{Kind: kv.OperationAdd, Key: "s/1", Delta: -1}, {Kind: kv.OperationAddFirst, Index: 300, Key: "s/2", Delta: 1 << 40}}},
+		{Sequence: 3, Steps: []MemberStep{
+			{Kind: kv.OperationClaimBits, Index: 2, Key: "tenant/coaches/22", Value: kv.AppendExactBits(nil, 16, 6, []int{4, 5})},
+			{Kind: kv.OperationReleaseBits, Key: "c/1", Value: kv.AppendExactBits(nil, 8, 1, []int{0})},
+		}},
 	}}
 	sampleCommits = []MemberCommit{{MemberAddress{90, 63}, 120}, {MemberAddress{90, 0}, 95}, {MemberAddress{100, 5}, 1 << 50}}
 )

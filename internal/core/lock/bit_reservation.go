@@ -1,0 +1,88 @@
+package lock
+
+import (
+	"bytes"
+
+	"github.com/puckett-rail/puckett/internal/base/mutation"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// reservedBitOperation is a claim_bits or release_bits with exact units. It shares the entry's reserved bits with the claims of requests.
+type reservedBitOperation struct {
+	kind kv.OperationKind
+	// value is the operation's. valueBuffer is its memory if it fits.
+	value       []byte
+	valueBuffer [32]byte
+}
+
+func (o *reservedBitOperation) getBits() kv.Bits { return (&kv.Operation{Value: o.value}).GetBits() }
+
+func (t *Table) newBitReservation(entry *Entry, kind kv.OperationKind) Reservation {
+	operation := t.bitOperationPool.Get()
+	operation.kind, operation.value = kind, operation.valueBuffer[:0]
+	return Reservation{entry: entry, bits: operation}
+}
+
+// GetExactBits returns the Value of the reserved bit operation, which is valid until the reservation ends.
+func (r *Reservation) GetExactBits() []byte { return r.bits.value }
+
+// ReserveBits is ReserveAddition for a claim_bits or release_bits. It selects units that are free in every outcome, and needs
+// in memory only the candidates up to the chosen one.
+func (t *Table) ReserveBits(operation *kv.Operation) (reservation Reservation, isReserved bool) {
+	bits := operation.GetBits()
+	for key := range operation.ListKeys() {
+		entry := t.PinKey(key)
+		if entry.needsBits = true; !entry.hasFullRow() {
+			t.loadCachedRow(entry)
+		}
+		isUsable := entry.hasFullRow() && entry.row.CheckBitRow(operation) == kv.FailureNone && !entry.hasOtherModeThanDelta()
+		if mutation.IsActive("member-releases-on-replaced-row") {
+			isUsable = isUsable || entry.row.CheckBitRow(operation) == kv.FailureRowReplaced
+		}
+		firstUnit, fits := 0, false
+		if isUsable {
+			firstUnit, fits = t.findReservableUnits(entry, operation.Kind, &bits)
+		}
+		if fits && entry.allowsReservation(operation.Kind == kv.OperationClaimBits) {
+			reservation = t.newBitReservation(entry, operation.Kind)
+			if bits.HasUnits() {
+				reservation.bits.value = append(reservation.bits.value, operation.Value...)
+			} else {
+				reservation.bits.value = appendConsecutiveUnits(reservation.bits.value, &t.unitScratch, &bits, firstUnit)
+			}
+			t.grantReservation(&reservation)
+			return reservation, true
+		}
+		if t.UnpinEntry(entry); fits || !isUsable {
+			break
+		}
+	}
+	return reservation, false
+}
+
+// findReservableUnits reports whether an operation of kind succeeds in every outcome, and returns its first unit unless bits has exact ones.
+func (t *Table) findReservableUnits(entry *Entry, kind kv.OperationKind, bits *kv.Bits) (firstUnit int, fits bool) {
+	if !bits.HasUnits() {
+		return t.findFreeUnits(bits, entry, entry.row.Value, mutation.IsActive("member-selects-reserved-bits"))
+	}
+	reason, isCertain := checkReservedUnits(kind, bits, entry.row.Value, entry.getReservedBits())
+	return 0, reason == kv.FailureNone && (isCertain || mutation.IsActive("member-changes-reserved-bits"))
+}
+
+// BuildBitReservation is BuildAddition for an operation of kind, whose Value has exact units.
+func (t *Table) BuildBitReservation(key string, kind kv.OperationKind, value []byte) Reservation {
+	reservation := t.newBitReservation(t.PinKey(key), kind)
+	reservation.entry.needsBits, reservation.bits.value = true, append(reservation.bits.value, value...)
+	return reservation
+}
+
+// applyTo copies the value of row, which other copies of the row share.
+func (o *reservedBitOperation) applyTo(row *kv.Row) {
+	if reason := row.Apply(&kv.Operation{Kind: o.kind, Value: o.value}, kv.UndecidedTimestamp); reason != kv.FailureNone {
+		panic("commit: reserved " + o.kind.String() + " failed with " + reason.String())
+	}
+}
+
+func (o *reservedBitOperation) copyOperation() kv.Operation {
+	return kv.Operation{Kind: o.kind, Value: bytes.Clone(o.value)}
+}
