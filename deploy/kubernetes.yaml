@@ -1,4 +1,4 @@
-# Four shards in three pods, and two gateways, for Kubernetes 1.30 or later. docs/deployment.md has
+# One agent in each pod, and two gateways, for Kubernetes 1.30 or later. docs/deployment.md has
 # the commands that create the ConfigMaps and Secrets.
 apiVersion: v1
 kind: Service
@@ -14,7 +14,7 @@ kind: StatefulSet
 metadata: {name: puckett}
 spec:
   serviceName: puckett
-  # Pod r is zone r, and has replica r of every shard.
+  # Any multiple of three. Pod i is a host in zone i mod 3.
   replicas: 3
   # OrderedReady would wait for the first pod, which is not ready without a second.
   podManagementPolicy: Parallel
@@ -28,7 +28,7 @@ spec:
       labels: {app.kubernetes.io/name: puckett}
     spec:
       automountServiceAccountToken: false
-      terminationGracePeriodSeconds: 25
+      terminationGracePeriodSeconds: 30
       securityContext:
         runAsNonRoot: true
         fsGroup: 65532
@@ -46,58 +46,53 @@ spec:
                 topologyKey: topology.kubernetes.io/zone
                 labelSelector:
                   matchLabels: {app.kubernetes.io/name: puckett}
-      # One container for each shard s, whose HTTP port is 7400 + 2s.
       containers:
-        - &node
-          name: shard-0
-          args: [node, --id, 0.$(ZONE)]
-          livenessProbe: {httpGet: {path: /healthz, port: 7400, scheme: HTTPS}, timeoutSeconds: 5, failureThreshold: 6}
-          readinessProbe: {httpGet: {path: /readyz, port: 7400, scheme: HTTPS}, timeoutSeconds: 3, periodSeconds: 2}
+        - name: agent
           image: puckett
           imagePullPolicy: IfNotPresent
+          args: [agent, /var/lib/puckett, --stop-nodes, --seed, /etc/seed, --join-file, /etc/invitations/$(POD_NAME)]
+          livenessProbe: {httpGet: {path: /healthz, port: 7398, scheme: HTTPS}, timeoutSeconds: 5, failureThreshold: 6}
+          readinessProbe: {httpGet: {path: /readyz, port: 7398, scheme: HTTPS}, timeoutSeconds: 3, periodSeconds: 2}
           env:
-            - name: ZONE
+            - name: POD_NAME
               valueFrom:
-                fieldRef: {fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']"}
+                fieldRef: {fieldPath: metadata.name}
             - name: NAMESPACE
               valueFrom:
                 fieldRef: {fieldPath: metadata.namespace}
-            # The pod's name in cluster.yaml. A new pod may start before DNS has its address.
-            - {name: PUCKETT_HOST, value: puckett-$(ZONE).puckett.$(NAMESPACE).svc}
+            # The pod's name in the cluster. A new pod may start before DNS has its address.
+            - {name: PUCKETT_HOST, value: $(POD_NAME).puckett.$(NAMESPACE).svc}
             - name: PUCKETT_INITIALIZE
               valueFrom:
-                configMapKeyRef: {name: puckett-first-start, key: initialize, optional: true}
-            - {name: GOMAXPROCS, value: "2"}
+                secretKeyRef: {name: puckett-seed, key: initialize, optional: true}
+          # The nodes of the pod divide its memory limit.
           resources:
-            requests: {cpu: 500m, memory: 2Gi}
-            limits: {memory: 2Gi}
+            requests: {cpu: "2", memory: 8Gi}
+            limits: {memory: 8Gi}
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true
             capabilities: {drop: [ALL]}
           volumeMounts:
             - {name: state, mountPath: /var/lib/puckett}
-            - {name: cluster, mountPath: /var/lib/puckett/cluster.yaml, subPath: cluster.yaml, readOnly: true}
-            # Without subPath, so that running nodes see a change of the Secret.
-            - {name: credentials, mountPath: /var/lib/puckett/credentials, readOnly: true}
-        - <<: *node
-          name: shard-1
-          args: [node, --id, 1.$(ZONE)]
-          livenessProbe: {httpGet: {path: /healthz, port: 7402, scheme: HTTPS}, timeoutSeconds: 5, failureThreshold: 6}
-          readinessProbe: {httpGet: {path: /readyz, port: 7402, scheme: HTTPS}, timeoutSeconds: 3, periodSeconds: 2}
-        - <<: *node
-          name: shard-2
-          args: [node, --id, 2.$(ZONE)]
-          livenessProbe: {httpGet: {path: /healthz, port: 7404, scheme: HTTPS}, timeoutSeconds: 5, failureThreshold: 6}
-          readinessProbe: {httpGet: {path: /readyz, port: 7404, scheme: HTTPS}, timeoutSeconds: 3, periodSeconds: 2}
-        - <<: *node
-          name: shard-3
-          args: [node, --id, 3.$(ZONE)]
-          livenessProbe: {httpGet: {path: /healthz, port: 7406, scheme: HTTPS}, timeoutSeconds: 5, failureThreshold: 6}
-          readinessProbe: {httpGet: {path: /readyz, port: 7406, scheme: HTTPS}, timeoutSeconds: 3, periodSeconds: 2}
+            - {name: seed, mountPath: /etc/seed, readOnly: true}
+            - {name: invitations, mountPath: /etc/invitations, readOnly: true}
       volumes:
-        - {name: cluster, configMap: {name: puckett-cluster}}
-        - {name: credentials, secret: {secretName: puckett-credentials, defaultMode: 0440}}
+        - name: seed
+          secret:
+            secretName: puckett-seed
+            optional: true
+            defaultMode: 0440
+            items:
+              - {key: cluster.yaml, path: cluster.yaml}
+              - {key: ca.pem, path: credentials/ca.pem}
+              - {key: node.pem, path: credentials/node.pem}
+              - {key: node-key.pem, path: credentials/node-key.pem}
+              - {key: tokens.json, path: credentials/tokens.json}
+              - {key: admin.token, path: credentials/admin.token}
+              - {key: write.token, path: credentials/write.token}
+              - {key: read.token, path: credentials/read.token}
+        - {name: invitations, secret: {secretName: puckett-invitations, optional: true, defaultMode: 0440}}
   volumeClaimTemplates:
     - metadata: {name: state}
       spec:
@@ -153,15 +148,13 @@ spec:
             readOnlyRootFilesystem: true
             capabilities: {drop: [ALL]}
           volumeMounts:
-            - {name: cluster, mountPath: /var/lib/puckett, readOnly: true}
+            - {name: gateway, mountPath: /var/lib/puckett/cluster.yaml, subPath: cluster.yaml, readOnly: true}
+            - {name: gateway, mountPath: /var/lib/puckett/catalog.json, subPath: catalog.json, readOnly: true}
+            # The gateway writes the tokens that it gets from the agents here.
+            - {name: credentials, mountPath: /var/lib/puckett/credentials}
+            - {name: gateway, mountPath: /var/lib/puckett/credentials/ca.pem, subPath: ca.pem, readOnly: true}
             - {name: gateway, mountPath: /etc/gateway, readOnly: true}
       volumes:
-        - name: cluster
-          projected:
-            sources:
-              - configMap: {name: puckett-cluster}
-              # A gateway gets neither the node key nor the secret of any caller's token.
-              - secret:
-                  name: puckett-credentials
-                  items: [{key: ca.pem, path: credentials/ca.pem}, {key: tokens.json, path: credentials/tokens.json}]
+        - {name: credentials, emptyDir: {}}
+        # A gateway gets neither the node key nor the secret of any caller's token.
         - {name: gateway, secret: {secretName: puckett-gateway, defaultMode: 0440}}

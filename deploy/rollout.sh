@@ -1,6 +1,6 @@
 #!/bin/sh
 # Replaces the pods of kubernetes.yaml that have an outdated template: rollout.sh NAMESPACE
-# The PodDisruptionBudget refuses an eviction unless both other pods are ready, so no shard loses its majority.
+# The PodDisruptionBudget refuses an eviction unless all other pods are ready, so no shard loses its majority.
 set -eu
 namespace=${1:?usage: rollout.sh NAMESPACE}
 
@@ -23,4 +23,4 @@ while :; do
   done
   sleep 5
 done
-kubectl -n "$namespace" wait statefulset/puckett '--for=jsonpath={.status.readyReplicas}=3' --timeout=1h
+kubectl -n "$namespace" wait statefulset/puckett "--for=jsonpath={.status.readyReplicas}=$(get_field statefulset/puckett .spec.replicas)" --timeout=1h

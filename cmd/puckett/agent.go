@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
 	"os/exec"
@@ -21,6 +22,7 @@ func newAgentCommand() *cobra.Command {
 	var config agent.Config
 	var logOptions logfile.Options
 	var attachesNodes bool
+	var invitationPath string
 	command := &cobra.Command{
 		Use:   "agent DIR",
 		Short: "Keep this host's nodes running, and let the cluster repair itself",
@@ -32,6 +34,16 @@ running when it exits. Before 'cluster adopt' it only reports its files.`,
 		Args:    requireArguments,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			config.Directory, config.NodeOptions.IsDetached = arguments[0], !attachesNodes
+			// The nodes would inherit the variable, and one that has lost its disk would take it for a new cluster's.
+			config.InitializesDirectories = os.Getenv(initializeVariable) == "true"
+			if err := os.Unsetenv(initializeVariable); err != nil {
+				return err
+			}
+			if content, err := os.ReadFile(invitationPath); err == nil {
+				config.Invitation = string(content)
+			} else if !errors.Is(err, fs.ErrNotExist) {
+				return fmt.Errorf("read --join-file: %w", err)
+			}
 			return runAgent(command.Context(), config, logOptions)
 		},
 	}
@@ -41,12 +53,18 @@ running when it exits. Before 'cluster adopt' it only reports its files.`,
 	flags.StringVar(&config.Invitation, "join", os.Getenv("PUCKETT_JOIN"), "the `INVITATION` of 'cluster invite', for an empty DIR; ignored once it has joined (default $PUCKETT_JOIN)")
 	// The help must not print the secret.
 	flags.Lookup("join").DefValue = ""
+	flags.StringVar(&invitationPath, "join-file", "", "`FILE` with the invitation, if it exists")
+	flags.StringVar(&config.SeedDirectory, "seed", "", "until the adoption, copy cluster.yaml and credentials/ from `DIR`, and start this host's nodes; $"+initializeVariable+" applies to those")
+	flags.BoolVar(&config.StopsNodes, "stop-nodes", false, "stop the nodes on SIGTERM, as the first process of a container must")
 	flags.BoolVar(&attachesNodes, "attach-nodes", false, "kill the nodes that the agent has started when it ends (test clusters only)")
 	flags.StringToStringVar(&config.NodeOptions.TestOptions, "test-option", nil, "that of 'puckett node', for every node (test clusters only)")
 	flags.StringVar(&logOptions.Path, "log-file", "", "append standard error to `FILE` and the audit log to FILE.audit*, and rotate them")
 	flags.BoolVar(&logOptions.IsJSON, "log-json", false, logJSONUsage)
 	return command
 }
+
+// initializeVariable is the default of 'puckett node --initialize'.
+const initializeVariable = "PUCKETT_INITIALIZE"
 
 // installedExecutableVariable carries agent.Config.InstalledExecutable to the build that an agent executes.
 const installedExecutableVariable = "PUCKETT_INSTALLED_EXECUTABLE"

@@ -53,7 +53,7 @@ status 3 if it runs on a host of the cluster, and its replica is on another.`,
 	flags.StringVar(&clusterPath, "cluster", os.Getenv(clusterfile.PathVariable), "cluster `FILE` or its directory")
 	flags.StringVar(&nodeID, "id", "", "the node, as `SHARD.REPLICA`")
 	flags.StringVar(&config.Host, "host", os.Getenv("PUCKETT_HOST"), "this machine's `HOST` in the cluster file; needed if that is not one of its addresses (default $PUCKETT_HOST)")
-	flags.BoolVar(&config.InitializesDirectory, "initialize", os.Getenv("PUCKETT_INITIALIZE") == "true",
+	flags.BoolVar(&config.InitializesDirectory, "initialize", os.Getenv(initializeVariable) == "true",
 		"treat an empty data directory as that of a new cluster, not as lost data; only for a cluster's first start (default $PUCKETT_INITIALIZE)")
 	flags.BoolVar(&config.FollowsRetirement, "follows-retirement", false,
 		"start empty in place of a replica that its peers have retired, which then counts as no loss; only an agent may pass this")

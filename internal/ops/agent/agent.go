@@ -6,6 +6,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,6 +50,12 @@ type Config struct {
 	Host string
 	// Invitation, unless it is empty, lets a directory without a cluster join one.
 	Invitation string
+	// SeedDirectory, unless it is empty, has the cluster file and the credentials of a cluster that is not adopted yet. The agent
+	// then starts the nodes of that file until the adoption, with node.Config.InitializesDirectory if InitializesDirectories.
+	SeedDirectory          string
+	InitializesDirectories bool
+	// StopsNodes makes the agent stop the nodes when ctx ends, because a container's processes are killed after its first one.
+	StopsNodes bool
 	// InstalledExecutable is the path at which the operator installs builds.
 	InstalledExecutable string
 	// NodeOptions configure the processes of the nodes. Their Executable must be the running program.
@@ -87,7 +94,7 @@ type agent struct {
 	stop        context.CancelCauseFunc
 }
 
-// Run runs an agent until ctx ends, or until its host has left the cluster. It leaves the nodes running.
+// Run runs an agent until ctx ends, or until its host has left the cluster. It leaves the nodes running, unless config.StopsNodes.
 func Run(ctx context.Context, config Config) error {
 	a := &agent{Config: config, processes: processTable{starts: map[processKey]startRecord{}, stopping: map[processKey]bool{}}}
 	a.problems.logger, a.joinLimiter = config.Logger, rate.NewLimiter(rate.Every(joinRetryInterval), 1)
@@ -95,12 +102,12 @@ func Run(ctx context.Context, config Config) error {
 	if a.directory, err = newDirectory(config.Directory); err != nil {
 		return err
 	}
-	unlock, err := a.directory.lock(config.Invitation != "")
+	unlock, err := a.directory.lock(config.Invitation != "" || config.SeedDirectory != "")
 	if err != nil {
 		return err
 	}
 	defer unlock()
-	if err := a.openBuildStore(); err != nil {
+	if err := cmp.Or(a.copySeed(), a.openBuildStore()); err != nil {
 		return err
 	}
 	a.reapInheritedNodes()
@@ -112,6 +119,9 @@ func Run(ctx context.Context, config Config) error {
 	}
 	if current := a.current.Load(); current != nil {
 		current.close(nil)
+	}
+	if err == nil && config.StopsNodes {
+		_, err = a.directory.stopAllNodes()
 	}
 	if errors.Is(err, errRemoved) {
 		a.Logger.Info("the host has been removed from the cluster, and has no data left")

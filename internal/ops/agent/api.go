@@ -130,6 +130,8 @@ func (a *agent) serveAPI(ctx context.Context, listener net.Listener) error {
 	for _, route := range a.listRoutes() {
 		mux.Handle(route.pattern, a.requireRole(route.role, &route))
 	}
+	mux.HandleFunc("GET "+admin.HealthPath, serveHealth)
+	mux.HandleFunc("GET "+admin.ReadyPath, a.serveReadiness)
 	mux.Handle("GET "+metricsPath, a.requireRole(wire.RoleRead, a.newMetricsHandler()))
 	server := httpserver.New(httpserver.Config{
 		Handler: http.NewCrossOriginProtection().Handler(mux), TLS: a.credentials.ListenTLS, Logger: a.Logger, MaxConnectionCount: maxConnectionCount,

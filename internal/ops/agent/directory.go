@@ -45,9 +45,9 @@ func (d directory) hasFile(name string) bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
-// lock excludes other agents. Unless mayJoin, the directory must belong to a cluster.
-func (d directory) lock(mayJoin bool) (unlock func(), _ error) {
-	if !mayJoin && !d.hasFile(clusterfile.FileName) && !d.hasFile(documentFileName) {
+// lock excludes other agents. Unless mayBeEmpty, the directory must belong to a cluster.
+func (d directory) lock(mayBeEmpty bool) (unlock func(), _ error) {
+	if !mayBeEmpty && !d.hasFile(clusterfile.FileName) && !d.hasFile(documentFileName) {
 		return nil, fmt.Errorf("%s has no %s; copy a cluster directory there, or pass --join", d, clusterfile.FileName)
 	}
 	if err := fileutil.MakeDirectory(string(d), cluster.DirectoryMode); err != nil {
@@ -171,9 +171,5 @@ func StopHostNodes(path string) (stoppedCount int, _ error) {
 		return 0, fmt.Errorf("%w; stop it first, or it restarts the nodes", err)
 	}
 	defer unlock()
-	for _, clusterDirectory := range ListClusterDirectories(string(d)) {
-		count, stopErr := cluster.StopAllInstances(clusterDirectory)
-		stoppedCount, err = stoppedCount+count, errors.Join(err, stopErr)
-	}
-	return stoppedCount, err
+	return d.stopAllNodes()
 }

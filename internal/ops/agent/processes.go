@@ -114,8 +114,10 @@ func (a *agent) reconcileProcesses() {
 	defer a.applyMutex.Unlock()
 	current := a.current.Load()
 	if current == nil {
+		a.problems.recordResult(seedTask, a.startSeededNodes())
 		return
 	}
+	a.problems.recordResult(seedTask, nil)
 	active, running := current.listActiveInstances(), current.listRunningInstances()
 	var unknownErr error
 	for _, process := range running {
