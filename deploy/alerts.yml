@@ -1,5 +1,5 @@
 # Prometheus rules for the jobs of prometheus.yml. The severity "page" means that buyers are affected, that
-# a backup or feed has stopped, or that agents cannot restore a replica. A "ticket" can wait for working hours.
+# a backup or feed has stopped, or that a missing replica is not being restored. A "ticket" can wait for working hours.
 groups:
   - name: puckett-pages
     rules:
@@ -121,8 +121,34 @@ groups:
           summary: No agent runs the controller, so no failed replica is replaced
           action: Start the agents. If the catalog is lost, run 'puckett cluster recover-catalog'.
 
+      - alert: PuckettReplicasStayDown
+        # A running controller replaces them, or pages with PuckettCannotRestoreReplicas.
+        expr: count(count by (shard) (up{job="puckett"} == 0)) unless on () max(puckett_controller_running) == 1
+        for: 15m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} shards lack a replica, and nothing replaces it"
+          action: Start the nodes, or run 'puckett cluster replace-host'. These shards do not tolerate a second fault.
+
+      - alert: PuckettScrubCannotRepair
+        expr: max by (shard) (puckett_scrub_damage + puckett_scrub_mismatch) > 0
+        for: 15m
+        labels: {severity: page}
+        annotations:
+          summary: "Shard {{ $labels.shard }} has damaged files or different rows, and cannot repair them"
+          action: Follow the warning of 'puckett cluster status', and keep the current backup.
+
   - name: puckett-tickets
     rules:
+      - alert: PuckettScrubOverdue
+        # The limit is the default of scrub_interval.
+        expr: count by (shard) (puckett_scrub_files_age_seconds > 86400 or puckett_scrub_rows_age_seconds > 86400 and puckett_serving == 1)
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "Shard {{ $labels.shard }} has not been verified for a day"
+          action: The rows are compared only while all three replicas are up. For a large shard, raise scrub_bytes_per_second.
+
       - alert: PuckettAgentFails
         expr: count by (host) (up{job="puckett-agent"} == 0 or puckett_agent_problems > 0)
         for: 5m
@@ -137,7 +163,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $value }} nodes on {{ $labels.host }} are down"
-          action: Start them, or replace the machine. Their shards do not tolerate a second fault.
+          action: Start them, or let the agents replace them. Their shards do not tolerate a second fault.
 
       - alert: PuckettNodesNotReady
         expr: count by (host) (puckett_ready == 0)
@@ -170,6 +196,13 @@ groups:
         annotations:
           summary: "Feed {{ $labels.feed }} has used {{ $value | humanizePercentage }} of its size limit"
           action: Start or speed up its consumer before the feed expires.
+
+      - alert: PuckettFeedLags
+        expr: max by (feed) (puckett_feed_backlog_age_seconds{backup="false"}) > 300
+        labels: {severity: ticket}
+        annotations:
+          summary: "The oldest unacknowledged transaction of feed {{ $labels.feed }} is {{ $value | humanizeDuration }} old"
+          action: Start or speed up its consumer.
 
       - alert: PuckettReversalsFailed
         expr: sum(increase(puckett_hold_failed_reversals_total[15m])) > 0

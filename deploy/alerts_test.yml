@@ -78,3 +78,25 @@ tests:
         exp_samples:
           - {labels: '{alertname="PuckettNoController"}', value: 1}
           - {labels: '{alertname="PuckettAgentFails", host="b"}', value: 1}
+  # Node 0.0 is down throughout, and the controller stops at 30m.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="puckett", shard="0", host="a"}', values: 0x200}
+      - {series: 'puckett_controller_running', values: 1x29 0x170}
+      - {series: 'puckett_serving{shard="0"}', values: 1x200}
+      - {series: 'puckett_feed_max_bytes{backup="true"}', values: 1x200}
+      - {series: 'puckett_scrub_damage{shard="0"}', values: 1x10 0x190}
+      - {series: 'puckett_scrub_mismatch{shard="0"}', values: 0x29 1x170}
+      - {series: 'puckett_scrub_rows_age_seconds{shard="0"}', values: 84000+60x200}
+      - {series: 'puckett_feed_backlog_age_seconds{backup="false"}', values: 0+10x200}
+    promql_expr_test:
+      - expr: &names count by (alertname) (ALERTS{alertstate="firing", alertname!="PuckettNodesDown"})
+        eval_time: 29m
+        exp_samples: []
+      - expr: *names
+        eval_time: 110m
+        exp_samples:
+          - {labels: '{alertname="PuckettReplicasStayDown"}', value: 1}
+          - {labels: '{alertname="PuckettScrubCannotRepair"}', value: 1}
+          - {labels: '{alertname="PuckettScrubOverdue"}', value: 1}
+          - {labels: '{alertname="PuckettFeedLags"}', value: 1}

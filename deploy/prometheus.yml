@@ -27,11 +27,11 @@ scrape_configs:
     static_configs:
       - targets: [gateway1:7399, gateway2:7399]
 
-  # For a cluster with agents. Any agent lists all, two ports below the base port.
-  # - job_name: puckett-agent
-  #   scheme: https
-  #   tls_config: *tls
-  #   authorization: *token
-  #   http_sd_configs:
-  #     - {url: "https://host1:7398/metrics/targets", tls_config: *tls, authorization: *token}
-  #     - {url: "https://host2:7398/metrics/targets", tls_config: *tls, authorization: *token}
+  # Any agent lists all, two ports below the base port. Delete this job in a cluster without agents.
+  - job_name: puckett-agent
+    scheme: https
+    tls_config: *tls
+    authorization: *token
+    http_sd_configs:
+      - {url: "https://host1:7398/metrics/targets", tls_config: *tls, authorization: *token}
+      - {url: "https://host2:7398/metrics/targets", tls_config: *tls, authorization: *token}

@@ -60,6 +60,7 @@ func startMonitoredCluster(t *testing.T) *monitoredCluster {
 	requireNoError(t, err)
 	content := adaptFile(t, "prometheus.yml", "alerts.yml", rulesPath, "/etc/prometheus/puckett", config.CredentialsDirectory,
 		"gateway1:7399", addresses[0], "gateway2:7399", addresses[1])
+	content, _, _ = strings.Cut(content, "  # Any agent")
 	m.prometheusURL = startPrometheus(t, prometheusPath, content)
 	m.waitForSeries(`count(rate(puckett_transactions_committed_total[30s])) == 6 and count(puckett_feed_max_bytes) == 2 and sum(up) == 8`)
 	m.waitForAlerts()
@@ -160,11 +161,11 @@ func TestAlertsOfAFaultedCluster(t *testing.T) {
 		"one zone and one gateway are dead": func(t *testing.T, m *monitoredCluster) {
 			requireNoError(t, errors.Join(m.Kill(0, 3), m.gateways[1].Process.Kill()))
 			m.waitForSeries(`ALERTS{alertname="PuckettNodesDown"}`)
-			m.waitForAlerts("NodesDown", "GatewayDown")
+			m.waitForAlerts("NodesDown", "GatewayDown", "ReplicasStayDown?")
 		},
 		"all nodes are dead": func(t *testing.T, m *monitoredCluster) {
 			requireNoError(t, m.Kill(m.GetConfig().GetAllNodes()...))
-			m.waitForAlerts("ShardsWithoutLeader", "NodesDown")
+			m.waitForAlerts("ShardsWithoutLeader", "NodesDown", "ReplicasStayDown?")
 		},
 		"a shard is frozen": func(t *testing.T, m *monitoredCluster) {
 			// The slow disks keep transactions prepared at the shard of the seats when their coordinator stops.
@@ -172,7 +173,7 @@ func TestAlertsOfAFaultedCluster(t *testing.T) {
 			m.waitForAlerts("BuyersWait")
 			first := wire.Address(3 * (1 - m.store.GetShard("seats")))
 			requireNoError(t, m.Pause(first, first+1, first+2))
-			m.waitForAlerts("ShardsWithoutLeader", "RowsInDoubt", "BuyersRefused", "NodesDown", "BackupStalled?")
+			m.waitForAlerts("ShardsWithoutLeader", "RowsInDoubt", "BuyersRefused", "NodesDown", "BackupStalled?", "ReplicasStayDown?")
 		},
 		"all disks are full": func(_ *testing.T, m *monitoredCluster) {
 			m.setDiskFaults(diskfault.Faults{IsFull: true})
@@ -247,5 +248,5 @@ func TestEveryGrafanaQueryHasData(t *testing.T) {
 		}
 	}
 	// The synthetic series must be real ones.
-	m.waitForSeries("puckett_holds_overdue and puckett_disk_last_corruption_timestamp_seconds and puckett_disk_free_bytes < puckett_disk_total_bytes")
+	m.waitForSeries("puckett_holds_overdue and puckett_scrub_damage and puckett_scrub_mismatch and puckett_disk_last_corruption_timestamp_seconds and puckett_disk_free_bytes < puckett_disk_total_bytes")
 }

@@ -117,12 +117,8 @@ func printOverview(output io.Writer, overview *monitor.Overview) error {
 			shard.Traffic.CommittedPerSecond, latency, shard.QueuedCount, len(shard.UnreachableShards)))
 	}
 	for _, feed := range overview.Feeds {
-		age := time.Duration(feed.AcknowledgementAgeMillis) * time.Millisecond
-		acknowledgement := fmt.Sprint(age.Round(time.Second), " ago")
-		if feed.IsUnacknowledged {
-			acknowledgement = "nothing yet"
-		}
-		feedRows = append(feedRows, fmt.Sprintf("%s\t%s\t%s\t%d%%", feed.Name, feed.State, acknowledgement, feed.UsedPercent))
+		acknowledgement := formatAge(feed.AcknowledgementAgeMillis, !feed.IsUnacknowledged, "nothing yet")
+		feedRows = append(feedRows, fmt.Sprintf("%s\t%s\t%s\t%s\t%d%%", feed.Name, feed.State, acknowledgement, formatAge(feed.BacklogAgeMillis, feed.BacklogAgeMillis > 0, "none"), feed.UsedPercent))
 	}
 	for _, move := range overview.Moves {
 		moveRows = append(moveRows, fmt.Sprintf("%s\t%s\t%s\t%s", move.Node, move.Step, move.SourceHost, move.DestinationHost))
@@ -137,12 +133,25 @@ func printOverview(output io.Writer, overview *monitor.Overview) error {
 	printSection(table, "SHARD\tSTATE\tZONE 0\tZONE 1\tZONE 2\tCOMMITS/S\tP99 MS\tQUEUED\tUNREACHABLE SHARDS", shardRows)
 	printSection(table, "NODE OR SHARD\tSTATE\tREASON", append(problemRows, shardProblemRows...))
 	printSection(table, "BUILD\tACTIVE FORMAT\tSUPPORTED FORMAT\tNODES\tHOSTS", formatBuilds(overview))
+	printSection(table, "SCRUB\tDONE SINCE THEIR START\tOLDEST PASS\tUNREPAIRED", []string{formatScrub("tables and logs", "nodes", overview.FileScrub), formatScrub("equal rows", "shards", overview.RowScrub)})
 	printSection(table, "SHARD\tLAST ACCEPTED LOSS OF COMMITS", formatAcceptedLosses(overview))
-	printSection(table, "FEED\tSTATE\tACKNOWLEDGED\tSIZE LIMIT USED", feedRows)
+	printSection(table, "FEED\tSTATE\tACKNOWLEDGED\tOLDEST UNACKNOWLEDGED\tSIZE LIMIT USED", feedRows)
 	printSection(table, "MOVING NODE\tSTEP\tFROM\tTO", moveRows)
 	printSection(table, "HOT KEY\tSHARD\tMODE\tWRITES/S\tQUEUE DEPTH\tHOLDERS", keyRows)
 	printSection(table, "IN-DOUBT ATTEMPT\tSHARDS\tCOORDINATOR\tAGE\tBLOCKS", attemptRows)
 	return table.Flush()
+}
+
+// formatAge returns absentText unless isKnown.
+func formatAge(ageMillis int64, isKnown bool, absentText string) string {
+	if !isKnown {
+		return absentText
+	}
+	return fmt.Sprint((time.Duration(ageMillis) * time.Millisecond).Round(time.Second), " ago")
+}
+
+func formatScrub(name, unit string, scrub monitor.Scrub) string {
+	return fmt.Sprintf("%s\t%d of %d %s\t%s\t%d", name, scrub.CheckedCount, scrub.TotalCount, unit, formatAge(scrub.AgeMillis, scrub.CheckedCount > 0, "-"), scrub.ProblemCount)
 }
 
 func formatBuilds(overview *monitor.Overview) (rows []string) {

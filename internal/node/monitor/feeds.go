@@ -19,7 +19,7 @@ const (
 	FeedUnknown FeedState = "unknown"
 	// FeedIncomplete is on only some of the serving shards.
 	FeedIncomplete FeedState = "incomplete"
-	// FeedBehind has used behindPercent of its size limit on some shard.
+	// FeedBehind has used behindPercent of its size limit on some shard, or has an unacknowledged transaction of maxBacklogAge.
 	FeedBehind FeedState = "behind"
 	// FeedStalled is a backup without an acknowledgement for maxBackupSilence.
 	FeedStalled FeedState = "stalled"
@@ -28,6 +28,7 @@ const (
 
 const (
 	behindPercent = 50
+	maxBacklogAge = 5 * time.Minute
 	// maxBackupSilence is ten of the intervals at which a continuous backup acknowledges.
 	maxBackupSilence = 10 * time.Second
 )
@@ -42,6 +43,8 @@ type Feed struct {
 	AcknowledgementAgeMillis int64 `json:"acknowledgement_age_ms"`
 	UsedPercent              int64 `json:"used_percent"`
 	UnacknowledgedBytes      int64 `json:"unacknowledged_bytes"`
+	// BacklogAgeMillis is the age of the oldest unacknowledged transaction, or 0.
+	BacklogAgeMillis int64 `json:"backlog_age_ms"`
 	// IsUnacknowledged is true if no serving shard has an acknowledgement after the feed's start.
 	IsUnacknowledged bool `json:"is_unacknowledged"`
 
@@ -56,6 +59,7 @@ func (o *Overview) addFeeds(leader *admin.Status) {
 		}
 		feed := &o.Feeds[index]
 		feed.AcknowledgementAgeMillis = max(feed.AcknowledgementAgeMillis, leader.GetAcknowledgementAge(&status).Milliseconds())
+		feed.BacklogAgeMillis = max(feed.BacklogAgeMillis, status.BacklogAge.Milliseconds())
 		feed.UsedPercent = max(feed.UsedPercent, 100*status.UnacknowledgedBytes/max(status.MaxBytes, 1))
 		feed.UnacknowledgedBytes += status.UnacknowledgedBytes
 		feed.IsUnacknowledged = feed.IsUnacknowledged && status.IsUnacknowledged
@@ -77,6 +81,7 @@ func (o *Overview) classifyFeeds() {
 		if feed.IsBackup {
 			subject = "the continuous backup with " + subject
 		}
+		backlogAge := time.Duration(feed.BacklogAgeMillis) * time.Millisecond
 		switch age := time.Duration(feed.AcknowledgementAgeMillis) * time.Millisecond; {
 		case feed.State == FeedExpired:
 			problem = "has expired, and misses all later transactions; delete the feed, and start again from a new copy"
@@ -88,6 +93,8 @@ func (o *Overview) classifyFeeds() {
 			feed.State, problem = FeedStalled, fmt.Sprintf("has saved no restore point for %v; %s", age.Round(time.Second), advice)
 		case feed.UsedPercent >= behindPercent:
 			feed.State, problem = FeedBehind, fmt.Sprintf("has used %d%% of its size limit, and expires unless its consumer catches up", feed.UsedPercent)
+		case backlogAge >= maxBacklogAge:
+			feed.State, problem = FeedBehind, fmt.Sprintf("has an unacknowledged transaction from %v ago; start or speed up its consumer", backlogAge.Round(time.Second))
 		case feed.startedShardCount < o.ServingShardCount:
 			feed.State, problem = FeedIncomplete, "is on only some shards; repeat its creation or deletion, and delete it first if a shard has lost commits"
 		case o.ServingShardCount < len(o.Shards):

@@ -59,6 +59,9 @@ type Overview struct {
 	Moves            []Move  `json:"moves"`
 	PlannedMoveCount int     `json:"planned_move_count"`
 	Builds           []Build `json:"builds"`
+	// FileScrub counts nodes, and RowScrub shards.
+	FileScrub Scrub `json:"file_scrub"`
+	RowScrub  Scrub `json:"row_scrub"`
 	// Warnings has a clause for each problem that is not one of a node's or a shard's state.
 	Warnings []string `json:"warnings,omitempty"`
 
@@ -129,6 +132,7 @@ func buildOverview(config *clusterfile.Config, previous, current []nodeSample) *
 	overview.addDiskSpaceWarnings(config, current)
 	overview.addMoves(config, current)
 	overview.addBuilds(config, current)
+	overview.addScrubs(config, current)
 	overview.InDoubtCount = len(overview.inDoubtIDs)
 	slices.SortStableFunc(overview.HotKeys, func(a, b HotKey) int {
 		return cmp.Or(cmp.Compare(b.ContentionScore, a.ContentionScore), cmp.Compare(b.WritesPerSecond, a.WritesPerSecond))

@@ -70,8 +70,9 @@ func newLargeOverview(pollNumber int64) *monitor.Overview {
 		slices.Reverse(overview.HotKeys)
 	}
 	overview.InDoubt = []monitor.InDoubtAttempt{{Shards: []keyspace.ShardID{3, 5}, InDoubtAttempt: txn.InDoubtAttempt{Attempt: "47/1/9"}}}
-	overview.Feeds, overview.Warnings = []monitor.Feed{{Name: "mail", State: monitor.FeedExpired, AcknowledgementAgeMillis: 3 * 3_600_000}}, []string{"feed mail has expired"}
+	overview.Feeds, overview.Warnings = []monitor.Feed{{Name: "mail", State: monitor.FeedExpired, AcknowledgementAgeMillis: 3 * 3_600_000, BacklogAgeMillis: 360_000}}, []string{"feed mail has expired"}
 	overview.Moves, overview.PlannedMoveCount = slices.Repeat([]monitor.Move{{Node: "1.0", SourceHost: "host0.invalid", DestinationHost: "host3.invalid", Step: monitor.MoveCopying}}, 50), 72
+	overview.FileScrub = monitor.Scrub{CheckedCount: 90, TotalCount: 96, AgeMillis: 5 * 3_600_000, ProblemCount: 1}
 	return overview
 }
 
@@ -95,7 +96,8 @@ func TestLargeClusterOnAPhoneInBrowser(t *testing.T) {
 	page.WaitUntil(`getComputedStyle(document.querySelector(".shard.failing")).backgroundColor === "rgba(0, 0, 0, 0)"`)
 	page.WaitUntil(`document.querySelector("#problems li + li a").href === "http://host0.invalid:7447/" && document.querySelectorAll("#shard-grid a[href]").length === 144`)
 	page.WaitForText("#hot-keys", `<b>seats</b><U\+200B>\s+1,234`)
-	page.WaitForText("#feeds", `^mail\s+expired\s+3 hours ago`)
+	page.WaitForText("#feeds", `^mail\s+expired\s+3 hours ago\s+6 minutes ago`)
+	page.WaitForText("#scrubs", `^Tables and logs\s+90 of 96 nodes\s+5 hours ago\s+1\nEqual rows\s+0 of 0 shards\s+–`)
 	page.WaitForText("#move-progress", "^at most 22 of 72 done$")
 	page.WaitForText("#in-doubt", `^47/1/9\s+3, 5`)
 	page.WaitUntil(`[...document.querySelectorAll(".summary div, .shard")].every((tile) => tile.scrollWidth <= tile.clientWidth)`)

@@ -52,6 +52,8 @@ func (m nodeCollector) Collect(channel chan<- prometheus.Metric) {
 	sink.addFeedMetrics(&status)
 	sink.addClientMetrics(&status)
 	sink.addResourceMetrics(&status)
+	sink.addScrubMetrics(&status)
+	sink.addVersionMetrics(&status)
 }
 
 type metricSink struct {
@@ -137,6 +139,7 @@ func (s metricSink) addFeedMetrics(status *admin.Status) {
 		sink := metricSink{s.channel, prometheus.Labels{"node": s.labels["node"], "feed": feed.Name, "backup": strconv.FormatBool(feed.IsBackup)}}
 		sink.addValue("feed_acknowledgement_age_seconds", prometheus.GaugeValue, status.GetAcknowledgementAge(&feed).Seconds(),
 			"Time since the last acknowledgement. A continuous backup acknowledges each restore point.")
+		sink.addValue("feed_backlog_age_seconds", prometheus.GaugeValue, feed.BacklogAge.Seconds(), "Age of the oldest unacknowledged transaction, or 0.")
 		sink.addGauge("feed_unacknowledged_bytes", uint64(feed.UnacknowledgedBytes), "Size of the records that this shard retains for the feed.")
 		sink.addGauge("feed_max_bytes", uint64(feed.MaxBytes), "Size of those records above which the feed expires.")
 		sink.addFlag("feed_expired", feed.IsExpired, "1 if the feed has exceeded that size.")

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/base/mutation"
@@ -212,15 +213,18 @@ type Status struct {
 	AcknowledgeTime int64 `json:"acknowledge_time"`
 	// IsUnacknowledged is true until a consumer acknowledges a checkpoint after the start.
 	IsUnacknowledged bool `json:"is_unacknowledged"`
+	// BacklogAge is that of the oldest transaction in UnacknowledgedBytes, up to the uptime of the replica.
+	BacklogAge time.Duration `json:"backlog_age"`
 }
 
 // ListStatuses describes every feed.
-func (s *Store) ListStatuses() (statuses []Status) {
+func (s *Store) ListStatuses(now time.Duration) (statuses []Status) {
+	s.RecordTime(now)
 	for index := range s.feeds {
 		feed := &s.feeds[index]
 		statuses = append(statuses, Status{
 			Name: feed.Name, IsExpired: feed.IsExpired, UnacknowledgedBytes: s.countUnacknowledgedBytes(feed), MaxBytes: feed.MaxBytes,
-			IsBackup: feed.HasOutcomes, IsStarted: feed.Start != 0, AcknowledgeTime: feed.AcknowledgeTime,
+			IsBackup: feed.HasOutcomes, IsStarted: feed.Start != 0, AcknowledgeTime: feed.AcknowledgeTime, BacklogAge: s.getBacklogAge(feed, now),
 			IsUnacknowledged: feed.Acknowledged.Timestamp <= feed.Start && feed.Acknowledged.TransactionID == "",
 		})
 	}

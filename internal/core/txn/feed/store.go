@@ -40,6 +40,8 @@ type Store struct {
 	segments []feedSegment
 	// endOffset is the size of all chunks that have ever existed.
 	endOffset uint64
+	// marks ascend, and belong to this replica alone.
+	marks []timeMark
 }
 
 type feedSegment struct {

@@ -198,6 +198,13 @@ function renderManagement(management) {
   );
 }
 
+const describeScrub = (name, noun, scrub) => [
+  name,
+  `${scrub.checked_count} of ${formatQuantity(scrub.total_count, noun)}`,
+  scrub.checked_count > 0 ? formatAge(scrub.age_ms) : "–",
+  scrub.problem_count,
+];
+
 function renderOverview(overview) {
   const emptyText = describeEmptyTable(overview);
   renderSummary(overview);
@@ -210,11 +217,16 @@ function renderOverview(overview) {
       feed.name,
       feed.state,
       feed.is_unacknowledged ? "nothing yet" : formatAge(feed.acknowledgement_age_ms),
+      feed.backlog_age_ms > 0 ? formatAge(feed.backlog_age_ms) : "none",
       `${feed.used_percent}%`,
     ]),
   );
   renderMoves(overview);
   renderManagement(overview.management);
+  renderTable("scrubs", "", [
+    describeScrub("Tables and logs", "node", overview.file_scrub),
+    describeScrub("Equal rows", "shard", overview.row_scrub),
+  ]);
   renderTable(
     "builds",
     "Unknown",
