@@ -40,9 +40,10 @@ type incomingStateTransfer struct {
 	writer rowstore.StateTransferWriter
 	// writtenCount is the number of chunks written and acknowledged. The queue holds the next ones
 	// while the disk is busy or the pacer pauses, and the sender's window bounds it.
-	writtenCount uint64
-	queue        [][]byte
-	hasLastChunk bool
+	writtenCount  uint64
+	queue         [][]byte
+	hasLastChunk  bool
+	receivedBytes int
 	// isInstalling is true from StateTransferWriter.BeginInstall on, and isInstalled once that has completed.
 	isInstalling, isInstalled bool
 	// lastChunkTime is that of any chunk received, and lastAckTime that of any acknowledgement sent.
@@ -64,6 +65,7 @@ func (r *stateTransferReceiver) handleChunk(from int, term uint64, reader *codec
 	stream.lastChunkTime = r.now
 	if received.sequence == stream.writtenCount+uint64(len(stream.queue)) && !stream.hasLastChunk {
 		stream.queue, stream.hasLastChunk = append(stream.queue, bytes.Clone(received.data)), received.isLast
+		stream.receivedBytes += len(received.data)
 	} else {
 		r.acknowledgeChunks()
 	}

@@ -181,7 +181,7 @@ func (r *Replica) explainWait() string {
 		partner := r.getThirdReplica(r.state.exclusion.getExcludedReplica())
 		return fmt.Sprintf("%s is excluded, so an election or its readmission needs %v", r.formatExcludedPeer(), r.getPeerAddress(partner))
 	case r.receiver.current != nil:
-		return fmt.Sprintf("receiving a state transfer at index %d", r.receiver.current.checkpoint.Index)
+		return fmt.Sprintf("receiving a state transfer at index %d: %d MiB so far", r.receiver.current.checkpoint.Index, r.receiver.current.receivedBytes>>20)
 	case !r.rejoin.hasReachedMinLogPositions():
 		return r.rejoin.explainMinLogPosition()
 	case r.leader == wire.NoLeader:
