@@ -23,6 +23,9 @@ import (
 )
 
 func TestFeedCommands(t *testing.T) {
+	const hourLayout = "2006-01-02T15"
+	now := time.Now().UTC()
+	commitTime := fmt.Sprintf(`"commit_time":"(%s|%s):\d\d:\d\d(\.\d{1,3})?Z"`, now.Format(hourLayout), now.Add(time.Hour).Format(hourLayout))
 	t.Setenv(clusterfile.PathVariable, clustertest.Start(t, 2).GetConfig().Path)
 	runSteps(t, []commandStep{
 		{"put order/before x", "", `^committed`},
@@ -35,13 +38,13 @@ func TestFeedCommands(t *testing.T) {
 		{"commit --id rejected put order/2 x check_exists d", "", `^rejected`},
 		{"feed read orders --json", "", `^{"transaction_id":"a","timestamp":\d+,"operations":\[{"kind":"add","key":"w","delta":-2,"create":true,"min":-5},` +
 			`{"kind":"put","key":"order/\\u001b","value":"x"},{"kind":"put_counter","key":"c","counter":1,"keep_min":true,"keep_max":true,"min":0},` +
-			`{"kind":"set_bounds","key":"c","min":0,"max":9},{"kind":"delete","key":"d"}]}\n$`},
+			`{"kind":"set_bounds","key":"c","min":0,"max":9},{"kind":"delete","key":"d"}],` + commitTime + `}\n$`},
 		{"feed read orders --acknowledge --checkpoints", "", `id=a timestamp=\d+\tadd w -2\tput "order/\\x1b" "x"\t.*\ncheckpoint cursor=orders\.`},
 		{"feed read orders", "", `^$`},
 		{"commit --id h add w 1 put order/h x hold 10m", "", `^committed`},
 		{"outcome h --json", "", `"hold_state":"active","hold":{"deadline":"2`},
 		{"feed read orders", "", `\thold 10m0s\n$`},
-		{"feed read orders --json --acknowledge", "", `{"kind":"hold","key":"","timeout_ms":600000}]}\n$`},
+		{"feed read orders --json --acknowledge", "", `{"kind":"hold","key":"","timeout_ms":600000}],` + commitTime + `}\n$`},
 		{"feed read orders --cursor orders.1.1.1.1.0", "", `^error: .* malformed`},
 
 		{"feed create halves --partitions 2", "", `^created`},

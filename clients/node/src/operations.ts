@@ -270,7 +270,15 @@ export function buildCommit(
     messages.push(operation.message);
   }
   return {
-    request: { $typeName: "puckett.v1.CommitRequest", transactionId, operations: messages, token, minTimestamp: 0n },
+    request: {
+      $typeName: "puckett.v1.CommitRequest",
+      transactionId,
+      operations: messages,
+      token,
+      minTimestamp: 0n,
+      explain: false,
+      traceparent: "",
+    },
     size: checkRequestSize(size) + token.length,
   };
 }

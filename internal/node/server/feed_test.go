@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -41,10 +42,14 @@ func TestFeedThroughNodeAndGateway(t *testing.T) {
 	_, gateway := startGateway(t, testCluster)
 	gateway.expectCall("CreateFeed", `{"name":"f"}`, http.StatusOK, "{}")
 	initial := readFeed(node, "", "")
-	node.expectCommit("1", allOperations, http.StatusOK, "committed")
+	startTime := time.Now().Truncate(time.Millisecond)
+	commitTime := extractField(t, node.expectCommit("1", allOperations, http.StatusOK, "committed"), "commit_time")
 
 	var expected puckettv1.FeedTransaction
-	requireNoError(t, protojson.Unmarshal([]byte(`{"transaction_id":"1","operations":[`+allOperations+`]}`), &expected))
+	requireNoError(t, protojson.Unmarshal([]byte(`{"transaction_id":"1","commit_time":`+commitTime+`,"operations":[`+allOperations+`]}`), &expected))
+	if actual, endTime := expected.CommitTime.AsTime(), time.Now(); actual.Before(startTime) || actual.After(endTime) {
+		t.Errorf("commit_time is %v, expected %v to %v", actual, startTime, endTime)
+	}
 	// The second call repeats a continuation, as after a lost response, and the gateway does not know it.
 	var first *puckettv1.FeedBatch
 	for _, e := range []endpoint{node, node, gateway} {

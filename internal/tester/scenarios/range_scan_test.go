@@ -49,7 +49,7 @@ func TestRangeScansMatchAModel(t *testing.T) {
 	c.Cluster.MaxPageRowCount = 3
 	runScenario(t, c, func(f *fixture) {
 		random, rows := rand.New(rand.NewPCG(f.GetTraceHash(), 0)), map[string]string{}
-		drawKey := func() string { return fmt.Sprintf("%c/%02d", 'a'+random.IntN(3), random.IntN(30)) }
+		drawKey := func() string { return fmt.Sprintf("%c/%02d", 'k'+random.IntN(3), random.IntN(30)) }
 		changeRows := func(value string) {
 			var operations []kv.Operation
 			for range 60 {
@@ -73,7 +73,7 @@ func TestRangeScansMatchAModel(t *testing.T) {
 
 		for range 40 {
 			request := session.ScanRequest{
-				Prefix: simcluster.DrawOne(random, "", "", "b/", "c/1"), StartAfter: simcluster.DrawOne(random, "", drawKey()),
+				Prefix: simcluster.DrawOne(random, "", "", "l/", "m/1"), StartAfter: simcluster.DrawOne(random, "", drawKey()),
 				EndBefore: simcluster.DrawOne(random, "", drawKey()), Limit: simcluster.DrawOne(random, 0, 1, 2, 7), IsReverse: random.IntN(3) > 0,
 			}
 			for index, options := range []session.Options{{}, session.AtSnapshot(session.Options{}, timestamp)} {
