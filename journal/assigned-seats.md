@@ -64,15 +64,15 @@ A commit in one round takes it when it logs its intent, so that a recovering lea
 
 ## Cost
 
-A purchase with 1.3 legs of 13 coaches, at 40,000 a second on 6 shards of a busy machine, in microseconds of CPU time:
+A purchase with 1.5 legs of 13 coaches, at 40,000 a second on 6 shards of a busy machine, in microseconds of CPU time:
 
 | | Leaders | Followers | Generator | Bytes that leaders send |
 |---|--:|--:|--:|--:|
 | Counters, as members | 50 | 32 | 10 | 532 |
 | Claims, as branches | 83 | 38 | 17 | 1,028 |
 
-`BenchmarkClaim` takes 2.1 to 2.8 us there without an allocation, also for a sold-out train. Two fifths of it pin the 13 candidates, which a member avoids. The search skips a word of units without a free one in four instructions.
-The keys are most of the additional bytes. Front coding would remove four fifths of them, but a node could no longer use a key in place. It is untried.
+`BenchmarkClaim` takes 2.1 to 2.8 us there without an allocation, also for a sold-out train. Two fifths of it pin the 13 candidates, which a member avoids. The search tests 8 bytes of units at once, and skips those without a free one.
+The keys are most of the additional bytes. Front coding would remove most of them, but a node could no longer use a key in place. It is untried.
 
 ## Evidence
 

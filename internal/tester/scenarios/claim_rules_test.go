@@ -188,6 +188,23 @@ func TestClaimRuleBarrierReadUndoesOnlyLaterClaims(t *testing.T) {
 	}
 }
 
+// Rule: a cut preserves the row before a later claim, and adds an earlier one that is applied after it. The checker compares the backup's rows.
+func TestClaimRuleBackupHasOnlyEarlierClaims(t *testing.T) {
+	runScenario(t, newConfig(2), func(f *fixture) {
+		coaches, decisions := f.createCoaches(0, 1, 2), f.DeferMessages(matchDecisions, matchFromShard(1))
+		earlier := f.requireStatus(f.startCommit(1, claimAdjacentSeats(coaches, 1)), kv.StatusCommitted)
+		advances := f.ObserveMessages(simcluster.MatchName("barrier-advance-response"), matchFromShard(0))
+		backup := f.AddClient(0).Backup()
+		f.waitForMessage(advances)
+		later := f.requireStatus(f.startCommit(0, claimAdjacentSeats(coaches, 1)), kv.StatusCommitted)
+		decisions.Release()
+		f.AwaitCalls(backup)
+		cut := backup.Outcome.Timestamp
+		f.requireTrue(backup.Err == nil && earlier.Timestamp <= cut && cut < later.Timestamp,
+			"the cut is at %d with error %v, expected between the claims at %d and %d", cut, backup.Err, earlier.Timestamp, later.Timestamp)
+	})
+}
+
 // Rule: a barrier sees the resolved operations, and so defers a claim that has chosen a covered key.
 //
 // Shard 0 has passed the barrier and shard 1 has not. A client claims on shard 0 and then adds on shard 1.
@@ -302,20 +319,31 @@ func TestClaimRuleHeldPutDeletesOnlyItsOwnRow(t *testing.T) {
 // Rule: in a Transact, no_candidate locks every candidate until the decision, also under a new leader. Otherwise a transaction
 // could release a seat of the second coach, and then write the key that the Transact reads late.
 func TestClaimRuleRejectedTransactLocksEveryCandidate(t *testing.T) {
-	runScenario(t, newDefaultConfig(3), func(f *fixture) {
-		coaches, counter := f.createCoaches(0, 2, 1), f.createCounter("counter/", 2, 0)
-		f.commitOperations(0, claimAdjacentSeats(coaches, 1), claimAdjacentSeats(coaches, 1))
-		slowPrepare, vote := f.DeferMessages(simcluster.MatchName("prepare"), matchToShard(2)), f.ObserveMessages(simcluster.MatchName("vote"), matchFromShard(0))
-		transact := f.client.Transact(f.NewTransactionID(1), simulator.Transaction{
-			Rounds: [][]string{{counter}}, Decide: func([]kv.Row) []kv.Operation { return []kv.Operation{claimAdjacentSeats(coaches, 1)} },
+	for _, changesLeader := range []bool{false, true} {
+		t.Run(fmt.Sprint("changesLeader=", changesLeader), func(t *testing.T) {
+			runScenario(t, newDefaultConfig(3), func(f *fixture) {
+				coaches, counter := f.createCoaches(0, 2, 1), f.createCounter("counter/", 2, 0)
+				f.commitOperations(0, claimAdjacentSeats(coaches, 1), claimAdjacentSeats(coaches, 1))
+				delay, vote := f.DeferMessages(simcluster.MatchName("prepare"), matchToShard(2)), f.ObserveMessages(simcluster.MatchName("vote"), matchFromShard(0))
+				transact := f.client.Transact(f.NewTransactionID(1), simulator.Transaction{
+					Rounds: [][]string{{counter}}, Decide: func([]kv.Row) []kv.Operation { return []kv.Operation{claimAdjacentSeats(coaches, 1)} },
+				})
+				if f.waitForMessage(vote); changesLeader {
+					// The decision stays outstanding, so that no timeout of the coordinator ends the attempt.
+					decisions := f.DeferMessages(matchDecisions, matchToShard(0))
+					delay.Release()
+					f.AwaitCalls(transact)
+					f.crashLeader(0)
+					delay = decisions
+				}
+				release := f.startCommit(0, releaseSeatBits(coaches[1], 0))
+				f.requirePending(release)
+				delay.Release()
+				f.requireRejectionReason(transact, kv.FailureNoCandidate, coaches[0])
+				f.requireStatus(release, kv.StatusCommitted)
+			})
 		})
-		f.waitForMessage(vote)
-		release := f.startCommit(0, releaseSeatBits(coaches[1], 0))
-		f.requirePending(release)
-		slowPrepare.Release()
-		f.requireRejectionReason(transact, kv.FailureNoCandidate, coaches[0])
-		f.requireStatus(release, kv.StatusCommitted)
-	})
+	}
 }
 
 func TestClaimNamesTheRowThatEndsItsSearch(t *testing.T) {
