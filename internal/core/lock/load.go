@@ -88,6 +88,14 @@ func (c *claim) needsLoad() bool {
 	return c.read != nil || !c.isBlind() || c.request.ValueBudget > 0
 }
 
+// CountBitRowBytes returns the size of the value if a bit operation has named the row, and otherwise 0.
+func (e *Entry) CountBitRowBytes() int {
+	if !e.needsBits {
+		return 0
+	}
+	return len(e.row.Value)
+}
+
 func (e *Entry) needsValueOfSize(byteCount int) bool {
 	return e.needsValue || e.needsBits && byteCount <= kv.MaxBitRowBytes
 }

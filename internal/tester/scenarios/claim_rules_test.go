@@ -408,3 +408,25 @@ func TestClaimsOfFailingBotsKeepNoSeatsFromPayers(t *testing.T) {
 		f.requireTrue(bestCount >= payerCount*3/4, "%d of %d payers got the best unsold seat, expected at least 75%%", bestCount, payerCount)
 	})
 }
+
+// A claim has a few bytes, but its batch has the whole row.
+func TestConcurrentClaimsOnLargeRowsAreSplitAmongEntries(t *testing.T) {
+	const coachCount = 8 << 20 / kv.MaxBitRowBytes
+	t.Parallel()
+	runOnce(t, newDefaultConfig(2), func(f *fixture) {
+		var coaches []string
+		for len(coaches) < coachCount {
+			coaches = append(coaches, f.createCoaches(0, 64, kv.MaxBitRowBytes)...)
+		}
+		decisions, calls := f.DeferMessages(matchDecisions), make([]*call, coachCount)
+		for index := range calls {
+			calls[index] = f.startCommit(1, kv.ClaimUnits(coaches[index], 8, 1, []int{0}))
+		}
+		f.requireTrue(f.countStatus(calls, kv.StatusCommitted) == coachCount, "a claim has not committed")
+		before := f.FindLeader(0).GetStatus().ProposalCount
+		decisions.Release()
+		f.RunFor(time.Second)
+		entryCount := f.FindLeader(0).GetStatus().ProposalCount - before
+		f.requireTrue(entryCount >= 4, "8 MiB of rows took %d entries, expected at least 4", entryCount)
+	})
+}

@@ -82,9 +82,13 @@ func (w *rowWriter) recordWrite(entry *lock.Entry, write lock.Write, timestamp u
 	}
 	if isDerived {
 		w.log.AddDerivedRow(entry)
-	} else {
-		w.log.AddRow(entry)
+		return
 	}
+	if entry.WriteBatch != w.log.GetOpenSequence() {
+		// A bit operation has only its units, but the batch gets the whole row.
+		w.log.AddPendingBytes(entry.CountBitRowBytes())
+	}
+	w.log.AddRow(entry)
 }
 
 // settleBlock applies the usages that result has in place of an outcome.
