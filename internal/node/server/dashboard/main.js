@@ -173,10 +173,11 @@ function renderMoves({ shards, moves, planned_move_count: plannedCount }) {
 
 /** management is undefined in a cluster without agents, and has no hosts if the agent does not answer. */
 function renderManagement(management) {
-  for (const section of document.querySelectorAll(".managed")) section.hidden = !management?.hosts;
+  for (const section of document.querySelectorAll(".managed")) section.toggleAttribute("hidden", !management?.hosts);
   const hosts = management?.hosts ?? [];
   // The operations that have begun come first.
-  const operations = (management?.operations ?? []).toSorted((a, b) => (a.phase === "waiting") - (b.phase === "waiting"));
+  const getRank = ({ phase }) => Number(phase === "waiting");
+  const operations = (management?.operations ?? []).toSorted((a, b) => getRank(a) - getRank(b));
   renderTable(
     "hosts",
     "None",
