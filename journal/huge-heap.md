@@ -122,3 +122,11 @@ for more than 0.2 ms.** A leader waited 0.09 ms for a core at the median, 2.9 ms
 A fixed placement did not help. At 120,000 a second, the p99 of eight seconds each was 41 to 165 ms without pinning, 62 to 143 ms with one core for each node, and 47 to 140 ms with four.
 
 Not tried: turning `SIS_UTIL` off, which is a setting of the whole machine; storing a table's blocks of random values without Snappy (0.5 cores); and a large timer slack for the runtime's monitor thread (at most 0.3 cores).
+
+## The first use of a page, again
+
+The load does not complete the heap after all: a follower's grew by another 15 to 20 MB in the first cycle of the purchases. On 72 nodes at 160,000 a second, the event loops spent 0.1 to 0.2 cores in those faults from second 9 to 15,
+all together, because every node had the same ballast and the same rate of allocation. A cluster that has been idle has its whole heap still to touch.
+
+Once a second, a node that has allocated at least 1 MiB now populates twice as much ahead, outside its loop. The loops' share then was 0.00 cores. The ballast is also random, between half and all of its old size.
+Each figure is from one system-wide profile on a busy machine, and the effect on the p99 was not measured by itself.

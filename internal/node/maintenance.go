@@ -5,17 +5,20 @@ import (
 	"errors"
 	"syscall"
 	"time"
+
+	"github.com/puckett-rail/puckett/internal/base/hostmemory"
 )
 
 const maintenanceInterval = time.Second
 
-// runMaintenance adjusts the processor count, and keeps the active format and the locations of the nodes in step
+// runMaintenance adjusts the processor count and the resident heap, and keeps the active format and the locations of the nodes in step
 // with the cluster directory, until ctx ends. Other changes of the cluster file need a restart.
 func (n *node) runMaintenance(ctx context.Context) {
 	go n.discoverPeersPeriodically(ctx)
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
 	cluster, hasReportedFailure, hasFormatError := n.configured, false, false
+	var populator hostmemory.HeapPopulator
 	for {
 		select {
 		case <-ctx.Done():
@@ -24,6 +27,7 @@ func (n *node) runMaintenance(ctx context.Context) {
 		}
 		loop, err := n.getLoop()
 		n.processors.updateCount(n.GetUptime(), readCPUTime(), err == nil && loop.transport.HasRelay())
+		populator.PopulateAhead(n.getBallastBytes())
 		if reloaded := cluster.Reload(); reloaded != cluster {
 			cluster = reloaded
 			n.locations.MergeConfigured(cluster.GetLocations())

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 
 	"github.com/puckett-rail/puckett/internal/base/hostmemory"
 	"github.com/puckett-rail/puckett/internal/core/wire"
@@ -48,9 +49,11 @@ func (n *node) applyMemoryShare() error {
 		n.Logger.Warn("the host may run out of memory under load; use fewer nodes on it",
 			"host_memory_bytes", hostBytes, "host_node_count", nodeCount, "min_bytes_per_node", minDefaultMemoryBytes+processMemoryBytes)
 	}
-	ballast := make([]byte, min(budgetBytes/ballastDivisor, budgetBytes-minDefaultMemoryBytes, maxBallastBytes))
+	headroomBytes := min(budgetBytes/ballastDivisor, budgetBytes-minDefaultMemoryBytes, maxBallastBytes)
+	// The nodes of a host allocate equally fast, and would all collect at the same time.
+	ballast := make([]byte, headroomBytes-rand.IntN(headroomBytes/2+1))
 	n.ballast.Store(&ballast)
-	n.tuning.Storage.MemoryBytes = budgetBytes - len(ballast)
+	n.tuning.Storage.MemoryBytes = budgetBytes - headroomBytes
 	return nil
 }
 
