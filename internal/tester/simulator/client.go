@@ -135,13 +135,23 @@ func (c *Client) beginOutcomeCall(method, transactionID string) (*Call, session.
 		if mismatch, isMismatch := errors.AsType[*session.MismatchError](err); isMismatch {
 			outcome = mismatch.Outcome
 		}
-		if call.Outcome = outcome; s.selections[transactionID] == nil {
-			s.selections[transactionID] = outcome.Selections
-		}
+		call.Outcome = outcome
+		s.registerCommit(transactionID, outcome)
 		if !s.statuses[transactionID].IsFinal() && (outcome.Status.IsFinal() || outcome.Status == kv.StatusUnknown) {
 			s.statuses[transactionID] = outcome.Status
 		}
 		c.endCall(call, err)
+	}
+}
+
+// registerCommit requires that all answers for a committed ID have the same CommitTime, which a history omits.
+func (s *Scenario) registerCommit(transactionID string, outcome kv.Outcome) {
+	switch first, isKnown := s.commits[transactionID]; {
+	case outcome.Status != kv.StatusCommitted:
+	case !isKnown:
+		s.commits[transactionID] = outcome
+	case !outcome.CommitTime.Equal(first.CommitTime):
+		s.Fail(fmt.Errorf("transaction %s has the commit time %v, and had %v in an earlier answer", transactionID, outcome.CommitTime, first.CommitTime))
 	}
 }
 

@@ -146,6 +146,9 @@ func (c *Consumer) processBatches() {
 		}
 		batch, err := c.reader.DecodeBatch(entries)
 		c.feed.checkError(err)
+		for _, transaction := range batch.Transactions {
+			c.feed.scenario.registerCommit(transaction.TransactionID, kv.Outcome{Status: kv.StatusCommitted, CommitTime: transaction.CommitTime, Selections: transaction.Selections})
+		}
 		c.feed.scenario.recorder.RecordFeedBatch(c.position.Name, c.Checkpoint.Timestamp, &batch)
 		if c.feed.hasOutcomes {
 			c.feed.entries = append(c.feed.entries, entries...)

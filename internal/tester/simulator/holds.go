@@ -96,7 +96,7 @@ func (s *Scenario) awaitHoldEnds() {
 			call := client.GetOutcome(holdID)
 			if s.AwaitCalls(call); errors.Is(call.Err, session.ErrIDExpired) {
 				call.Outcome = s.archive.getOutcome(holdID)
-				s.selections[holdID] = call.Outcome.Selections
+				s.registerCommit(holdID, call.Outcome)
 			}
 			// Another request may have committed with the ID.
 			if !s.expectAnswers(call) || call.Outcome.Hold == nil {
@@ -118,6 +118,7 @@ func (s *Scenario) awaitHoldEnds() {
 
 // enableHolds adds the calls of holds to the workload, and sometimes makes the nodes' wall clocks wrong.
 func (r *run) enableHolds() {
+	r.workload.hasHolds = true
 	// The end of this hold races with its expiry.
 	checkOut := func(w *workload, client *Client) *Call {
 		holdID, call := w.getNextTransactionID(), w.startHold(client)

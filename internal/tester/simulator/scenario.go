@@ -42,8 +42,8 @@ type Scenario struct {
 	// else kv.StatusUnknown if any call ended so.
 	transactionIDs []string
 	statuses       map[string]kv.Status
-	// selections has those of the first answer for each ID.
-	selections map[string][]kv.Selection
+	// commits has the first answer of each committed ID.
+	commits map[string]kv.Outcome
 	// releases are recorded at the end, when the selections of their holds are known.
 	releases []*Call
 	holds    map[string]requestedHold
@@ -72,10 +72,10 @@ func attachScenario(cluster *simcluster.Cluster, config Config) *Scenario {
 	s := &Scenario{
 		Cluster: cluster, config: config, shards: keyspace.Map{ShardCount: config.Cluster.ShardCount},
 		history: recorded, recorder: recorded.NewRecorder(), statuses: map[string]kv.Status{}, holds: map[string]requestedHold{},
-		extensions: map[string][]requestedExtension{}, hasOtherRequest: map[string]bool{}, selections: map[string][]kv.Selection{},
+		extensions: map[string][]requestedExtension{}, hasOtherRequest: map[string]bool{}, commits: map[string]kv.Outcome{},
 	}
 	s.recorder.GetHoldOperations = func(holdID string) []kv.Operation {
-		return history.ResolveOperations(s.holds[holdID].operations, s.selections[holdID])
+		return history.ResolveOperations(s.holds[holdID].operations, s.commits[holdID].Selections)
 	}
 	s.archive = newOutcomeArchive(s)
 	return s

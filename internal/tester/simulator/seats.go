@@ -1,7 +1,6 @@
 package simulator
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -29,7 +28,6 @@ const (
 	featureHeldPut
 )
 
-// supportedSeatFeatures are those that the store executes.
 const supportedSeatFeatures = featureBits | featureAddFirst | featureResultBounds | featureHeldPut
 
 // seatWorkload claims and releases a few bits, takes fares in order, and makes additions conditional.
@@ -54,12 +52,9 @@ type pastPurchase struct {
 func (r *run) enableSeats() {
 	s := &seatWorkload{
 		run: r, trainCount: simcluster.DrawOne(r.random, 1, 1, 2, 3),
-		features: supportedSeatFeatures & simcluster.DrawOne(r.random, math.MaxUint8, math.MaxUint8, featureBits, featureBits|featureHeldPut, featureAddFirst, featureResultBounds, featureAddFirst|featureResultBounds),
+		features: simcluster.DrawOne(r.random, supportedSeatFeatures, supportedSeatFeatures, featureBits, featureBits|featureHeldPut, featureAddFirst, featureResultBounds, featureAddFirst|featureResultBounds),
 		unitBits: simcluster.DrawOne(r.random, 8, 8, 16, 32, 64), unitCount: simcluster.DrawOne(r.random, 2, 4, 6, 16),
 		replacementPeriod: simcluster.DrawOne(r.random, 0, 0, 3, 10),
-	}
-	if s.features == 0 {
-		return
 	}
 	r.seats, r.workload.drawHeldOperations = s, s.drawHeldOperations
 	kinds := []callKind{s.commitPurchase, s.commitPurchase, s.commitPurchase, s.commitRefund, s.commitRefund, s.commitExchange, s.transactPurchase, s.transactUpdate, s.observeRows}
@@ -274,13 +269,34 @@ func (s *seatWorkload) observeRows(w *workload, client *Client) *Call {
 	return client.Read(append(keys, w.drawKey(stockPrefix))...)
 }
 
+// checkOut starts a hold, and ends it soon after its answer, or sometimes before.
+func (s *seatWorkload) checkOut(w *workload, client *Client) *Call {
+	holdID, call := w.getNextTransactionID(), w.startHold(client)
+	var endHold func()
+	endHold = func() {
+		switch {
+		case !client.IsRunning() || s.isHealing || call.Outcome.Status == kv.StatusRejected:
+		case call.IsDone || s.random.IntN(50) == 0:
+			w.endHolds(client, holdID)
+		default:
+			s.ScheduleAction(s.drawDuration(maxBurstSpread/4), endHold)
+		}
+	}
+	endHold()
+	return call
+}
+
 // scheduleSales starts sequences of calls that contend for the same seats, and reads that may use a barrier meanwhile.
 func (s *seatWorkload) scheduleSales(duration time.Duration) {
-	for range s.random.IntN(3) {
+	kinds := []callKind{s.commitPurchase, s.commitPurchase, s.commitRefund, s.commitExchange}
+	if s.workload.hasHolds {
+		kinds = append(kinds, s.checkOut, s.checkOut, s.checkOut, s.checkOut)
+	}
+	for range 1 + s.random.IntN(3) {
 		s.ScheduleAction(s.drawDuration(duration), func() {
 			client := s.addSkewedClient()
 			for range 2 + s.random.IntN(5) {
-				s.continueSequence(client, &Call{}, maxSequenceLength/2, s.commitPurchase, s.commitPurchase, s.commitRefund, s.commitExchange)
+				s.continueSequence(client, &Call{}, maxSequenceLength/2, kinds...)
 			}
 		})
 		s.ScheduleAction(s.drawDuration(duration), func() {

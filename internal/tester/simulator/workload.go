@@ -65,6 +65,7 @@ type workload struct {
 	transactions []pastTransaction
 	// reads has the earlier calls that read a mixed key first, as a source of versions.
 	reads      []pastRead
+	hasHolds   bool
 	holdIDs    []string
 	valueCount int
 	// drawHeldOperations is nil in a run without seats.
