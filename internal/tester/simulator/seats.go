@@ -288,9 +288,9 @@ func (s *seatWorkload) checkOut(w *workload, client *Client) *Call {
 
 // scheduleSales starts sequences of calls that contend for the same seats, and reads that may use a barrier meanwhile.
 func (s *seatWorkload) scheduleSales(duration time.Duration) {
-	kinds := []callKind{s.commitPurchase, s.commitPurchase, s.commitRefund, s.commitExchange}
+	kinds := []callKind{s.commitPurchase, s.commitPurchase, s.commitRefund, s.commitRefund, s.commitExchange, s.transactPurchase}
 	if s.workload.hasHolds {
-		kinds = append(kinds, s.checkOut, s.checkOut, s.checkOut, s.checkOut)
+		kinds = append(kinds, s.checkOut, s.checkOut, s.checkOut, s.checkOut, s.transactUpdate)
 	}
 	for range 1 + s.random.IntN(3) {
 		s.ScheduleAction(s.drawDuration(duration), func() {
