@@ -36,6 +36,9 @@ func FormatCoachKey(train, departure, coach int) string {
 	return new(Builder).FormatCoachKey(train, departure, coach)
 }
 
+// FormatTrainPrefix returns the prefix of the keys of a train's coaches, for client.Client.Watch.
+func FormatTrainPrefix(train int) string { return CoachPrefix + "{" + strconv.Itoa(train) + "}/" }
+
 // FormatFareKey returns the key of a fare, "f/{TRAIN}/DEPARTURE/TIER".
 func FormatFareKey(train, departure, tier int) string {
 	return new(Builder).FormatFareKey(train, departure, tier)

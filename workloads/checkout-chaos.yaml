@@ -12,6 +12,7 @@ streams:
   - {name: seat_latecomers, kind: checkout, assigned_seats: true, start: 5s, duration: 115s, rate: 1500, hot_fraction: 0.7, hot_zipf: 0.6,
      exact_fraction: 0.1, hold_timeout: 6s, payment_delay: 8s}
   - {name: seat_buyers, kind: seat_purchase, duration: 120s, rate: 1000, hot_fraction: 0.5}
+  - {name: watchers, kind: watch, duration: 60s, count: 1000, hot_fraction: 1.0}
   - {name: refunds, kind: refund, start: 10s, duration: 110s, rate: 1000}
   - {name: browsers, kind: availability, duration: 120s, rate: 2000, hot_fraction: 0.8}
 faults:

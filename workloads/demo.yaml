@@ -9,6 +9,7 @@ streams:
   - {name: release, kind: checkout, assigned_seats: true, start: 5s, duration: 0s, count: 250000, hot_fraction: 1.0, hot_zipf: 0.6}
   - {name: latecomers, kind: checkout, assigned_seats: true, start: 5s, duration: 55s, rate: 2800, hot_fraction: 1.0, legs: {1: 1}, exact_fraction: 0.1}
   - {name: browsers, kind: availability, assigned_seats: true, start: 2s, duration: 58s, rate: 15000, hot_fraction: 1.0, legs: {1: 1}}
+  - {name: watchers, kind: watch, start: 2s, duration: 2s, count: 1000, hot_fraction: 1.0}
   - {name: refunds, kind: refund, start: 10s, duration: 50s, rate: 500}
 faults:
   - {start: 15s, duration: 3s, kind: kill, target: "leader:hottest"}

@@ -90,7 +90,7 @@ func (w *worker) recordRead(c *call) {
 		w.addShard(w.plan.Keyspace.GetShard(key))
 	}
 	switch {
-	case c.outcome.Status != kv.StatusCommitted:
+	case c.outcome.Status != kv.StatusCommitted, c.request.Stream.Kind == workload.KindWatch:
 	case c.request.Stream.Kind == workload.KindAvailability:
 		w.recorder.RecordBounds(&history.BoundsRead{Interval: c.interval, Keys: keys, Bounds: c.bounds})
 	default:
@@ -102,7 +102,9 @@ func (w *worker) recordRead(c *call) {
 func (w *worker) recordTransaction(c *call, isMismatch bool) {
 	transactionID, operations := w.builder.BuildTransaction(&c.request)
 	w.addShard(w.plan.Keyspace.GetTransactionShard(transactionID))
-	w.addOperationShards(operations)
+	if w.addOperationShards(operations); w.watches != nil && !c.outcome.IsDuplicate {
+		w.watches.offerSample(operations, &c.outcome, c.interval.Completed)
+	}
 	if w.recordedRequest = &c.request; c.request.IsHoldEnd() && !c.request.CreatesOrder() {
 		w.addOperationShards(w.holdBuilder.BuildHold(&c.request))
 	}

@@ -84,6 +84,9 @@ func (r *run) openAPIClient(ctx context.Context, shared *load) (closeClient func
 	rate := computePeakRate(r.plan, r.Generator.Count)
 	linkCount := min(countUnits(rate, getAPIRates(r.Protocol).perLink), maxLinkCount)
 	config.Addresses = slices.Repeat(config.Addresses, max(linkCount/len(config.Addresses), 1))
+	if shared.apiWatcher, err = apiclient.NewWatcher(config); err != nil {
+		return nil, err
+	}
 	apiClient, err := apiclient.New(config)
 	if shared.committer = apiClient; r.Protocol == apiclient.ProtocolGRPCStream {
 		shared.boundsReader = apiClient

@@ -87,6 +87,8 @@ func (w *worker) submitCall(c *call) {
 		w.boundsReader.GetBoundsAsync(options, w.builder.BuildReadKeys(request), c.onBounds)
 	case request.Stream.Kind == workload.KindAudit:
 		go func() { c.handleOutcome(w.runAudit(c.interval.Invoked)) }()
+	case request.Stream.Kind == workload.KindWatch:
+		w.watches.startWatcher(request.Number.GetStreamIndex(), w.plan.Layout.FormatWatchPrefix(request), options.Timeout, c.onOutcome)
 	case request.Stream.Kind == workload.KindStrictRead:
 		// The SDK retains the keys of this and of an interactive call, so they get their own builder.
 		w.client.ReadAsync(options, w.plan.NewBuilder().BuildReadKeys(request), c.handleRead)

@@ -155,7 +155,7 @@ func (r *run) scanPreexistingKeys(ctx context.Context) error {
 	group.SetLimit(maxScanCount)
 	for shard := range r.plan.Keyspace.ShardCount {
 		group.Go(func() error {
-			return r.scanShard(ctx, shard, func(entries []kv.Entry) {
+			return r.scanShard(ctx, shard, "", func(entries []kv.Entry) {
 				for index := range entries {
 					if _, isKnown := classifyKey(entries[index].Key); !isKnown {
 						mutex.Lock()

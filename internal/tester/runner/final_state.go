@@ -152,7 +152,7 @@ func (r *run) recordFinalRows(ctx context.Context) (int64, error) {
 	for shard := range r.plan.Keyspace.ShardCount {
 		group.Go(func() error {
 			recorder := r.history.NewRecorder()
-			return r.scanShard(ctx, shard, func(entries []kv.Entry) {
+			return r.scanShard(ctx, shard, "", func(entries []kv.Entry) {
 				advanceBar(len(entries))
 				pastOrderCount.Add(r.countPastOrders(entries))
 				entries = slices.DeleteFunc(entries, func(entry kv.Entry) bool { return !isRecorded(entry.Key) })
@@ -170,8 +170,8 @@ func (r *run) recordFinalRows(ctx context.Context) (int64, error) {
 	return rowCount.Load(), err
 }
 
-func (r *run) scanShard(ctx context.Context, shard int, visitPage func([]kv.Entry)) error {
-	request := client.ScanRequest{Limit: kv.MaxScanRowCount}
+func (r *run) scanShard(ctx context.Context, shard int, prefix string, visitPage func([]kv.Entry)) error {
+	request := client.ScanRequest{Prefix: prefix, Limit: kv.MaxScanRowCount}
 	for {
 		var page client.ScanPage
 		err := retryFinalRead(ctx, func(ctx context.Context) (err error) {

@@ -43,6 +43,9 @@ func (s *statistics) getMeasurements(plan *workload.Plan) measurements {
 	for index := range plan.Streams {
 		stream := &plan.Streams[index]
 		measured.Streams = append(measured.Streams, measuredStream{stream.Name, stream.Start, stream.Duration, s.streams[index]})
+		if stream.Kind == workload.KindWatch {
+			measured.Streams = append(measured.Streams, measuredStream{stream.Name + watchLagSuffix, stream.Start, plan.GetDuration() - stream.Start, s.streams[len(plan.Streams)+index]})
+		}
 		if stream.Kind != workload.KindCheckout {
 			continue
 		}

@@ -21,6 +21,7 @@ streams:
   - {name: refunds, kind: refund, start: 1s, duration: 2s, count: 200}
   - {name: readers, kind: strict_read, assigned_seats: true, duration: 2s, count: 20, hot_fraction: 1}
   - {name: browsers, kind: availability, assigned_seats: true, duration: 2s, count: 100, hot_fraction: 1}
+  - {name: watchers, kind: watch, duration: 1s, count: 30, hot_fraction: 0.5}
   - {name: audits, kind: audit, start: 1s, count: 1}
 `
 
@@ -28,6 +29,7 @@ func TestAssignedSeatsThroughEveryProtocol(t *testing.T) {
 	t.Parallel()
 	for _, protocol := range []apiclient.Protocol{"", apiclient.ProtocolHTTP, apiclient.ProtocolGRPC, apiclient.ProtocolGRPCStream} {
 		t.Run(string(protocol), func(t *testing.T) {
+			t.Parallel()
 			parsed, err := workload.Parse([]byte(seatWorkload))
 			if err != nil {
 				t.Fatal(err)
@@ -36,7 +38,7 @@ func TestAssignedSeatsThroughEveryProtocol(t *testing.T) {
 			options.Protocol, options.FeedConsumerCount = protocol, 1
 			result := runWorkloadToVerdict(t, parsed, options, checker.VerdictPass)
 			checkPropertiesPassed(t, result, checker.PropertySelections, checker.PropertyConservation, checker.PropertyTrueRejections,
-				checker.PropertyHolds, checker.PropertyFeeds, checker.PropertyBackups)
+				checker.PropertyHolds, checker.PropertyFeeds, checker.PropertyBackups, checker.PropertyWatches)
 			for name, stream := range result.Report.Streams {
 				if (stream.Committed == 0) != (name == "bots") || stream.Committed+stream.Rejected != stream.Offered {
 					t.Errorf("stream %s: %+v", name, stream)

@@ -155,9 +155,26 @@ func (p *Plan) planDepartures() error {
 		if end*float64(seating.getRowsPerDeparture()) > maxSeatRowCount {
 			return fmt.Errorf("the departures need more than %d coaches and fares; raise dataset.seating.occupancy, or lower dataset.trains or the rates", maxSeatRowCount)
 		}
+		if err := p.validateWatchedRows(int(departureCount) * seating.CoachCount); err != nil {
+			return err
+		}
 		layout.departureStarts = append(layout.departureStarts, int64(end))
 	}
 	return nil
+}
+
+// validateWatchedRows checks that a watch can have the coachCount coaches of one train.
+func (p *Plan) validateWatchedRows(coachCount int) error {
+	const maxOverheadBytes = 48
+	if limit := min(kv.MaxWatchRowCount, kv.MaxWatchBytes/(len(p.Layout.emptyCoach)+maxOverheadBytes)); coachCount > limit && p.HasStreamKind(KindWatch) {
+		return fmt.Errorf("a train has %d coaches in all its departures, and a watch at most %d; raise dataset.seating.occupancy, or lower hot_zipf", coachCount, limit)
+	}
+	return nil
+}
+
+// FormatWatchPrefix returns the prefix of a watch request.
+func (l *Layout) FormatWatchPrefix(request *Request) string {
+	return rail.FormatTrainPrefix(int(l.getTrain(request.Legs[0].Row)))
 }
 
 // GetSeatRowCount returns the number of loaded coaches and fares.

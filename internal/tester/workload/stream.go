@@ -115,7 +115,7 @@ func (s *Stream) UnmarshalYAML(node *yaml.Node) error {
 		return err
 	}
 	switch {
-	case s.ShardCount == singleShardSpan:
+	case s.ShardCount == singleShardSpan, s.Kind == KindWatch:
 		s.Legs = Weights{1: 1}
 	case s.ShardCount == groupShardSpan:
 		s.Legs = Weights{groupLegCount: 1}

@@ -126,7 +126,7 @@ func (s *Stream) validateFields(dataset *Dataset) error {
 	}
 	return cmp.Or(
 		checkChoice("kind", s.Kind, KindPurchase, KindSeatPurchase, KindCheckout, KindRefund, KindTopUp, KindTransfer, KindRestock,
-			KindAvailability, KindStrictRead, KindListAppend, KindAudit),
+			KindAvailability, KindStrictRead, KindListAppend, KindAudit, KindWatch),
 		s.validateArrivals(),
 		checkRange("hot_fraction", s.HotFraction, 0, 1),
 		checkRange("hot_zipf", s.HotZipf, 0, maxZipfExponent),

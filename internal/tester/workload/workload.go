@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/strictyaml"
@@ -105,6 +106,11 @@ func (w *Workload) GetDuration() time.Duration {
 		duration = max(duration, w.Streams[index].GetEnd())
 	}
 	return duration
+}
+
+// HasStreamKind reports whether any stream has kind.
+func (w *Workload) HasStreamKind(kind StreamKind) bool {
+	return slices.ContainsFunc(w.Streams, func(stream Stream) bool { return stream.Kind == kind })
 }
 
 // GetMinHostCount returns the fewest hosts of a cluster that can run the workload.
