@@ -96,15 +96,17 @@ func TestWatchCoalescesChanges(t *testing.T) {
 func TestWatchNeverGoesBackAtALaggingReplica(t *testing.T) {
 	runWatchScenario(t, newConfig(1), 1, func(f *watchFixture) {
 		f.putRows("first", f.keys...)
-		watcher, client, server := f.startCurrentWatch()
+		watcher, _, server := f.startCurrentWatch()
 		lagging := f.GetNodes()[(server.Address.GetReplica()+2)%3]
 		appends := f.DeferMessages(simcluster.MatchTo(lagging.Address), simcluster.MatchName("MsgApp"))
 		f.putRows("second", f.keys...)
 		f.requireCurrentWithin(watcher, time.Second)
 		polls := f.ObserveMessages(matchPolls, simcluster.MatchTo(lagging.Address))
-		f.DropMessages(simcluster.MatchFrom(client.Address), simcluster.MatchTo(server.Address))
+		server.Crash()
 		f.waitForMessage(polls)
-		f.RunFor(watch.PollInterval)
+		f.requireTrue(lagging.GetStatus().IsReady, "the lagging replica is not ready, so it refuses any poll")
+		f.RunFor(3 * watch.PollInterval)
+		f.requireTrue(len(polls.Messages) == 1, "the lagging replica got %d polls, expected that the watch leaves after 1", len(polls.Messages))
 		appends.Release()
 		f.putRows("third", f.keys...)
 		f.requireCurrentWithin(watcher, 2*time.Second)
