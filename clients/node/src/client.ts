@@ -5,7 +5,7 @@ import { AttemptError, UnavailableError } from "./errors.js";
 import { convertFeedBatch, convertFeedStatus, type FeedBatch, type FeedOptions, type FeedStatus } from "./feed.js";
 import { convertOperation, type FeedOperation } from "./feed-operation.js";
 import { NodePool } from "./node-pool.js";
-import { buildCommit, type Operation } from "./operations.js";
+import { buildCommit, type Operation, type Tracing } from "./operations.js";
 import {
   type Bounds,
   convertRecordedOutcome,
@@ -31,6 +31,7 @@ import {
 import { WatchReader, type WatchUpdate } from "./watch.js";
 
 const DEFAULT_TIMEOUT_MS = 10_000;
+const COMMIT_OPTION_NAMES = ["timeoutMs", "wasUnknown", "explain", "traceparent"];
 const CONNECT_HINT = "is the cluster up? With TLS it needs an https URL and its ca.pem as caFile";
 
 export interface CallOptions {
@@ -43,6 +44,13 @@ export interface ClientOptions extends CallOptions, CredentialOptions {}
 export interface WriteOptions extends CallOptions {
   /** A call of another client with the ID was `unknown`, or its result was lost. This call then never ends as `refused`. */
   readonly wasUnknown?: boolean | undefined;
+}
+
+export interface CommitOptions extends WriteOptions {
+  /** Gives a committed or rejected outcome an `explanation`. */
+  readonly explain?: boolean | undefined;
+  /** The W3C trace context, which the server logs if the transaction is slow. */
+  readonly traceparent?: string | undefined;
 }
 
 export interface ReadOptions extends CallOptions {
@@ -130,9 +138,9 @@ export class Client {
   }
 
   /** Applies operations atomically and in order, at most once for transactionId. Always check the status. */
-  async commit(transactionId: string, operations: readonly Operation[], options: WriteOptions = {}): Promise<Outcome> {
-    const request = buildCommit(checkTransactionId(transactionId), operations);
-    const call = this.#startWrite(transactionId, options, ["timeoutMs", "wasUnknown"]);
+  async commit(transactionId: string, operations: readonly Operation[], options: CommitOptions = {}): Promise<Outcome> {
+    const call = this.#startWrite(checkTransactionId(transactionId), options, COMMIT_OPTION_NAMES);
+    const request = buildCommit(transactionId, operations, getTracing(options));
     try {
       return await call.commitRequest(request);
     } catch (error) {
@@ -149,11 +157,11 @@ export class Client {
   async transact(
     transactionId: string,
     transactionFunction: TransactionFunction,
-    options: WriteOptions & { fingerprint?: string } = {},
+    options: CommitOptions & { fingerprint?: string } = {},
   ): Promise<Outcome> {
     const fingerprint = checkString("fingerprint", options.fingerprint ?? "");
-    const call = this.#startWrite(checkTransactionId(transactionId), options, ["timeoutMs", "wasUnknown", "fingerprint"]);
-    return runTransaction(call, fingerprint, transactionFunction);
+    const call = this.#startWrite(checkTransactionId(transactionId), options, [...COMMIT_OPTION_NAMES, "fingerprint"]);
+    return runTransaction(call, fingerprint, getTracing(options), transactionFunction);
   }
 
   /** Reads keys, strictly serializably. */
@@ -373,6 +381,10 @@ export class Client {
     const { timeoutMs } = checkOptions(options, optionNames);
     return timeoutMs === undefined ? this.#timeoutMs : checkPositive("timeoutMs", timeoutMs);
   }
+}
+
+function getTracing({ explain, traceparent = "" }: CommitOptions): Tracing {
+  return { explain: Boolean(explain), traceparent: checkString("traceparent", traceparent) };
 }
 
 function getSnapshotId(snapshot: Snapshot | null): string {

@@ -256,9 +256,13 @@ export interface Sized<Request> {
 }
 
 /** @internal */
+export type Tracing = Pick<api.CommitRequest, "explain" | "traceparent">;
+
+/** @internal */
 export function buildCommit(
   transactionId: string,
   operations: readonly Operation[],
+  { explain, traceparent }: Tracing,
   token: Uint8Array = NO_TOKEN,
 ): Sized<api.CommitRequest> {
   let size = 0;
@@ -276,9 +280,9 @@ export function buildCommit(
       operations: messages,
       token,
       minTimestamp: 0n,
-      explain: false,
-      traceparent: "",
+      explain,
+      traceparent,
     },
-    size: checkRequestSize(size) + token.length,
+    size: checkRequestSize(size + traceparent.length) + token.length,
   };
 }

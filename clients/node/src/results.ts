@@ -68,7 +68,27 @@ export interface HoldStatus {
   readonly failedReversals: readonly FailedReversal[];
 }
 
+/** Divides the time from the server's start of a commit to its outcome into consecutive stages. */
+export interface Explanation {
+  /** In the API server: its queue, the search for a leader, and earlier requests. */
+  readonly clientMs: number;
+  /** In the coordinator's queue. */
+  readonly admissionMs: number;
+  /** The wait for the coordinator's own rows, at their locks or on its disk. */
+  readonly lockMs: number;
+  /** The wait for the other shards: their locks, disks and logs. */
+  readonly voteMs: number;
+  /** The rest: the coordinator's log, and the network. */
+  readonly decisionMs: number;
+  /** The last key that the transaction waited for, or empty. */
+  readonly blockingKey: string;
+  /** The shard that coordinated the last request. */
+  readonly coordinator: number;
+}
+
 interface Recorded extends Restorable {
+  /** Set for the option `explain`. */
+  readonly explanation?: Explanation;
   /** An earlier request with the ID recorded the outcome. That can be a retried request of the same call. */
   readonly duplicate: boolean;
   /** The outcome is that of an earlier run of a transaction function, whose operations may have differed. */
@@ -201,11 +221,24 @@ export function convertCommitDetails({ selections, commitTime }: api.Outcome | a
 /** @internal Throws an AttemptError unless the status is final. */
 export function convertFinalOutcome(message: api.Outcome | undefined): FinalOutcome {
   if (message?.status === api.Status.committed)
-    return { status: "committed", duplicate: message.duplicate, rerun: message.rerun, ...convertCommitDetails(message) };
+    return {
+      status: "committed",
+      duplicate: message.duplicate,
+      rerun: message.rerun,
+      ...convertCommitDetails(message),
+      ...convertExplanation(message),
+    };
   if (message?.status === api.Status.rejected && message.failure) {
     const { key, reason, operationIndex } = message.failure;
     const failure = { key, reason: api.FailureReason[reason] as Failure["reason"], operationIndex };
-    return { status: "rejected", duplicate: message.duplicate, rerun: message.rerun, failure, ...convertRestorePoint(message) };
+    return {
+      status: "rejected",
+      duplicate: message.duplicate,
+      rerun: message.rerun,
+      failure,
+      ...convertRestorePoint(message),
+      ...convertExplanation(message),
+    };
   }
   if (message?.status === api.Status.aborted) return { status: "aborted", ...convertRestorePoint(message) };
   if (message?.status === api.Status.refused && message.refusal)
@@ -238,6 +271,24 @@ function convertHold(state: api.Hold_State, details: api.HoldDetails | undefined
       ...(operation && { operation: convertOperation(operation) }),
       reason: api.FailureReason[reason] as FailureReason,
     })),
+  };
+}
+
+function convertExplanation({ explanation }: api.Outcome): Pick<Recorded, "explanation"> | undefined {
+  if (!explanation) return undefined;
+  const convertStage = (duration: Duration | undefined): number =>
+    duration ? Number(duration.seconds) * 1e3 + duration.nanos / 1e6 : 0;
+  const { client, admission, lock, vote, decision, blockingKey, coordinator } = explanation;
+  return {
+    explanation: {
+      clientMs: convertStage(client),
+      admissionMs: convertStage(admission),
+      lockMs: convertStage(lock),
+      voteMs: convertStage(vote),
+      decisionMs: convertStage(decision),
+      blockingKey,
+      coordinator,
+    },
   };
 }
 

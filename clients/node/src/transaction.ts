@@ -1,6 +1,6 @@
 import type { WriteCall } from "./call.js";
 import { AttemptError, InvalidRequestError } from "./errors.js";
-import { buildCommit, type Operation } from "./operations.js";
+import { buildCommit, type Operation, type Tracing } from "./operations.js";
 import { convertFinalOutcome, convertRefusal, convertRows, type FinalOutcome, type Outcome, type Rows } from "./results.js";
 import { checkKeys } from "./validation.js";
 
@@ -30,6 +30,7 @@ class Attempt implements Transaction {
   constructor(
     private readonly call: WriteCall,
     private readonly fingerprint: string,
+    private readonly tracing: Tracing,
     private readonly retryToken: Uint8Array | undefined,
   ) {}
 
@@ -50,7 +51,7 @@ class Attempt implements Transaction {
     try {
       await this.#lastFetch; // The function may have caught its error.
       await this.#ensureToken(this.fingerprint);
-      const request = buildCommit(this.call.transactionId, operations, this.#token);
+      const request = buildCommit(this.call.transactionId, operations, this.tracing, this.#token);
       return await this.call.commitRequest(request);
     } catch (error) {
       // Inconsistent rows can lead to invalid operations, or to none.
@@ -116,13 +117,14 @@ class Attempt implements Transaction {
 export async function runTransaction(
   call: WriteCall,
   fingerprint: string,
+  tracing: Tracing,
   transactionFunction: TransactionFunction,
 ): Promise<Outcome> {
   let result: Outcome | ConfirmedError | undefined;
   let retryToken: Uint8Array | undefined;
   while (result === undefined) {
     try {
-      result = await new Attempt(call, fingerprint, retryToken).runFunction(transactionFunction);
+      result = await new Attempt(call, fingerprint, tracing, retryToken).runFunction(transactionFunction);
     } catch (error) {
       if (error instanceof AttemptError) retryToken = error.details.retryToken;
       else result = call.convertToOutcome(error);

@@ -124,3 +124,19 @@ test("the store chooses seats and fares, and every answer repeats the choice", a
   await commitAll(randomUUID(), puckett.releaseHold(name), puckett.releaseBits(coach, { ...bits, units: [2] }));
   assert.deepEqual((await client.read([coach]))[0].getBytes(), new Uint8Array(64));
 });
+
+test("explains a commit on request", async () => {
+  const key = randomUUID();
+  const options = { explain: true, traceparent: "00-0af7651916cd43dd8448eb211c80319c-b7ad6b7169203331-01" };
+  for (const [status, write] of [
+    ["committed", () => client.commit(randomUUID(), [puckett.put(key, "")], options)],
+    ["rejected", () => client.transact(randomUUID(), () => [puckett.checkAbsent(key)], options)],
+  ] as const) {
+    const startTime = performance.now();
+    const outcome = await write();
+    assert.ok(outcome.status === status && outcome.explanation);
+    const { clientMs, admissionMs, lockMs, voteMs, decisionMs } = outcome.explanation;
+    assert.ok(decisionMs > 0 && clientMs + admissionMs + lockMs + voteMs + decisionMs <= performance.now() - startTime);
+  }
+  assert.ok(!("explanation" in (await client.commit(randomUUID(), [puckett.put(key, "")]))));
+});

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import time
 from collections.abc import Callable
 from datetime import UTC, datetime
 
@@ -126,3 +127,19 @@ def test_store_chooses_seats_and_every_answer_repeats_the_choice(client: Client,
         assert failure.reason == reason
     commit_all(client, prefix + "3", puckett.release_hold(prefix), puckett.release_bits(coach, units=[2], **bits))
     assert client.read([coach])[0].get_bytes() == bytes(64)
+
+
+def test_commit_is_explained_on_request(client: Client, prefix: str) -> None:
+    traceparent = "00-0af7651916cd43dd8448eb211c80319c-b7ad6b7169203331-01"
+    start_time = time.monotonic()
+    outcomes = [
+        client.commit(prefix + "1", [put(prefix, "")], explain=True, traceparent=traceparent),
+        client.transact(prefix + "2", lambda _: [puckett.check_absent(prefix)], explain=True, traceparent=traceparent),
+    ]
+    duration = time.monotonic() - start_time
+    assert [outcome.status for outcome in outcomes] == ["committed", "rejected"]
+    for outcome in outcomes:
+        stages = outcome.explanation
+        assert stages is not None
+        assert 0 < stages.client + stages.admission + stages.lock + stages.vote + stages.decision <= duration
+    assert commit_all(client, prefix + "3", put(prefix, "")).explanation is None

@@ -35,7 +35,19 @@ from ._operations import (
     release_hold,
     set_bounds,
 )
-from ._results import Bounds, FailedReversal, Failure, HoldStatus, Outcome, Refusal, Row, ScanPage, Selection, Status
+from ._results import (
+    Bounds,
+    Explanation,
+    FailedReversal,
+    Failure,
+    HoldStatus,
+    Outcome,
+    Refusal,
+    Row,
+    ScanPage,
+    Selection,
+    Status,
+)
 from ._snapshot import ActiveHold, Snapshot
 from ._transaction import AsyncTransaction
 from ._transaction_id import derive_transaction_id, new_transaction_id
@@ -49,6 +61,7 @@ __all__ = [
     "Client",
     "ClosedError",
     "DeniedError",
+    "Explanation",
     "FailedReversal",
     "Failure",
     "FeedBatch",

@@ -73,13 +73,16 @@ class AsyncClient:
         *,
         timeout: float | None = None,
         was_unknown: bool = False,
+        explain: bool = False,
+        traceparent: str = "",
     ) -> Outcome:
         """Applies `operations` atomically and in order, at most once for `transaction_id`. Always check the status.
 
         Set `was_unknown` if a call of another client with the ID was unknown, or its result was lost.
-        This call then never ends as refused.
+        This call then never ends as refused. `explain` gives a committed or rejected outcome an `explanation`.
+        The server logs `traceparent`, a W3C trace context, if the transaction is slow.
         """
-        request = encode_commit(check_string("transaction_id", transaction_id), operations)
+        request = encode_commit(check_string("transaction_id", transaction_id), operations, explain, traceparent)
         call = self._start_write(transaction_id, timeout, was_unknown)
         try:
             return await call.commit_request(request)
@@ -94,6 +97,8 @@ class AsyncClient:
         fingerprint: str = "",
         timeout: float | None = None,
         was_unknown: bool = False,
+        explain: bool = False,
+        traceparent: str = "",
     ) -> Outcome:
         """Commits the operations that `function` returns if the rows that it read are unchanged, or else reruns it.
 
@@ -103,7 +108,9 @@ class AsyncClient:
         """
         check_string("transaction_id", transaction_id)
         check_string("fingerprint", fingerprint)
-        return await run_transaction(self._start_write(transaction_id, timeout, was_unknown), fingerprint, function)
+        check_string("traceparent", traceparent)
+        call = self._start_write(transaction_id, timeout, was_unknown)
+        return await run_transaction(call, fingerprint, function, explain, traceparent)
 
     async def read(
         self, keys: Iterable[str], *, snapshot: Snapshot | None = None, timeout: float | None = None

@@ -67,9 +67,20 @@ class Client:
         *,
         timeout: float | None = None,
         was_unknown: bool = False,
+        explain: bool = False,
+        traceparent: str = "",
     ) -> Outcome:
         """Applies `operations` atomically and in order, at most once for `transaction_id`. Always check the status."""
-        return run_blocking(self._client.commit(transaction_id, operations, timeout=timeout, was_unknown=was_unknown))
+        return run_blocking(
+            self._client.commit(
+                transaction_id,
+                operations,
+                timeout=timeout,
+                was_unknown=was_unknown,
+                explain=explain,
+                traceparent=traceparent,
+            )
+        )
 
     def transact(
         self,
@@ -79,6 +90,8 @@ class Client:
         fingerprint: str = "",
         timeout: float | None = None,
         was_unknown: bool = False,
+        explain: bool = False,
+        traceparent: str = "",
     ) -> Outcome:
         """Commits the operations that `function` returns if the rows that it read are unchanged, or else reruns it."""
 
@@ -87,7 +100,13 @@ class Client:
 
         return run_blocking(
             self._client.transact(
-                transaction_id, run_function, fingerprint=fingerprint, timeout=timeout, was_unknown=was_unknown
+                transaction_id,
+                run_function,
+                fingerprint=fingerprint,
+                timeout=timeout,
+                was_unknown=was_unknown,
+                explain=explain,
+                traceparent=traceparent,
             )
         )
 

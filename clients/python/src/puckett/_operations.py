@@ -176,13 +176,19 @@ def _assign_bounds(message: api.PutCounter | api.SetBounds | api.Add, min: int |
         message.max = check_int64("max", max)
 
 
-def encode_commit(transaction_id: str, operations: Sequence[Operation], token: bytes = b"") -> bytes:
+def encode_commit(
+    transaction_id: str, operations: Sequence[Operation], explain: bool, traceparent: str, token: bytes = b""
+) -> bytes:
     """Returns a CommitBatchRequest with one request. Protobuf merges concatenated messages into one batch."""
     # A generator could read rows of its transaction after `token` was taken.
     if not isinstance(operations, list | tuple):
         raise_invalid("operations", operations, "a list")
     batch = api.CommitBatchRequest()
     request = batch.requests.add(transaction_id=transaction_id, token=token)
+    if explain:
+        request.explain = True
+    if traceparent != "":
+        request.traceparent = check_string("traceparent", traceparent)
     for index, operation in enumerate(operations):
         if not isinstance(operation, Operation):
             raise_invalid(f"operations[{index}]", operation, "the result of a function such as add or put")

@@ -65,6 +65,26 @@ class Selection:
 
 
 @dataclass(frozen=True, slots=True)
+class Explanation:
+    """Divides the time from the server's start of a commit to its outcome into consecutive stages, in seconds."""
+
+    client: float
+    """In the API server: its queue, the search for a leader, and earlier requests."""
+    admission: float
+    """In the coordinator's queue."""
+    lock: float
+    """The wait for the coordinator's own rows, at their locks or on its disk."""
+    vote: float
+    """The wait for the other shards: their locks, disks and logs."""
+    decision: float
+    """The rest: the coordinator's log, and the network."""
+    blocking_key: str
+    """The last key that the transaction waited for, or empty."""
+    coordinator: int
+    """The shard that coordinated the last request."""
+
+
+@dataclass(frozen=True, slots=True)
 class HoldStatus:
     """The state of a committed hold. With ending, its confirmation, release or expiry is undecided."""
 
@@ -106,6 +126,8 @@ class Outcome:
     """Set for committed: one for each operation with a choice, in their order. Every answer for the ID has the same."""
     commit_time: datetime | None = field(default=None, compare=False)
     """Set for committed: the wall clock of the coordinating node. It orders nothing."""
+    explanation: Explanation | None = field(default=None, compare=False)
+    """Set for committed and rejected, if the call had `explain`."""
 
     def __bool__(self) -> NoReturn:
         raise TypeError("an Outcome has no truth value; compare its status")
@@ -215,11 +237,19 @@ def convert_final_outcome(message: api.Outcome) -> Outcome:
             message.rerun,
             selections=convert_selections(message),
             commit_time=convert_commit_time(message),
+            explanation=_convert_explanation(message),
         )
     if status == api.rejected:
         reason = cast("FailureReason", api.FailureReason.Name(message.failure.reason))
         failure = Failure(message.failure.key, reason, message.failure.operation_index)
-        return Outcome("rejected", message.duplicate, message.rerun, failure, _convert_restore_point(message))
+        return Outcome(
+            "rejected",
+            message.duplicate,
+            message.rerun,
+            failure,
+            _convert_restore_point(message),
+            explanation=_convert_explanation(message),
+        )
     if status == api.aborted:
         return Outcome("aborted", restore_point=_convert_restore_point(message))
     if status == api.refused:
@@ -240,6 +270,21 @@ def convert_recorded_outcome(message: api.Outcome) -> Outcome:
         return convert_final_outcome(message)
     return Outcome(
         "pending" if message.status == api.pending else "not_found", restore_point=_convert_restore_point(message)
+    )
+
+
+def _convert_explanation(message: api.Outcome) -> Explanation | None:
+    if not message.HasField("explanation"):
+        return None
+    stages = message.explanation
+    return Explanation(
+        convert_delay(stages.client),
+        convert_delay(stages.admission),
+        convert_delay(stages.lock),
+        convert_delay(stages.vote),
+        convert_delay(stages.decision),
+        stages.blocking_key,
+        stages.coordinator,
     )
 
 

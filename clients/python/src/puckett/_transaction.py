@@ -17,10 +17,12 @@ _FAILED_RUN_FINGERPRINT = "\0failed before a read"
 class AsyncTransaction:
     """One run of a transaction function."""
 
-    def __init__(self, call: WriteCall, fingerprint: str, retry_token: bytes) -> None:
+    def __init__(self, call: WriteCall, fingerprint: str, retry_token: bytes, explain: bool, traceparent: str) -> None:
         self._call = call
         self._fingerprint = fingerprint
         self._retry_token = retry_token
+        self._explain = explain
+        self._traceparent = traceparent
         self._token = b""
         """The token of the last successful Fetch."""
         self._fetch_error: AttemptError | PuckettError | None = None
@@ -72,7 +74,10 @@ class AsyncTransaction:
         try:
             self._raise_fetch_error()
             await self._ensure_token(self._fingerprint)
-            return await self._call.commit_request(encode_commit(self._call.transaction_id, operations, self._token))
+            request = encode_commit(
+                self._call.transaction_id, operations, self._explain, self._traceparent, self._token
+            )
+            return await self._call.commit_request(request)
         except InvalidRequestError as error:
             return await self._confirm_error(error)
 
@@ -100,11 +105,15 @@ def _convert_validation(response: api.ValidateResponse) -> Outcome | None:
     return None if response.valid else convert_final_outcome(response.outcome)
 
 
-async def run_transaction(call: WriteCall, fingerprint: str, function: AsyncTransactionFunction) -> Outcome:
+async def run_transaction(
+    call: WriteCall, fingerprint: str, function: AsyncTransactionFunction, explain: bool, traceparent: str
+) -> Outcome:
     retry_token = b""
     while True:
         try:
-            result = await AsyncTransaction(call, fingerprint, retry_token)._run_function(function)
+            result = await AsyncTransaction(call, fingerprint, retry_token, explain, traceparent)._run_function(
+                function
+            )
         except AttemptError as error:
             retry_token = error.retry_token
             continue
