@@ -44,6 +44,7 @@ func (e *Entry) setReservedBits(bits *kv.Bits, isReserved bool) {
 	if len(extension.reservedBits) != len(e.row.Value) {
 		extension.reservedBits = append(extension.reservedBits[:0], zeroBytes[:len(e.row.Value)]...)
 	}
+	e.countFreeing(bits, isReserved)
 	bits.SetUnits(extension.reservedBits, isReserved)
 }
 

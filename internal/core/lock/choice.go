@@ -68,6 +68,7 @@ type candidate struct {
 	// key is in the memory of the request, which outlasts the entry.
 	key        string
 	claimIndex int
+	lastSearch failedSearch
 }
 
 // candidateState is what the last resolution found for a claim.
@@ -147,6 +148,11 @@ func (t *Table) resolveChoices(r *Request) Verdict {
 	s := r.selector
 	if r.claims[s.candidates[0].claimIndex].mode == ModeNone { // ResumeRequest has reported a rejection.
 		return Granted
+	}
+	if r.state != stateWaiting {
+		for index := range s.candidates {
+			s.candidates[index].lastSearch = failedSearch{}
+		}
 	}
 	s.isExact = false
 	failure, hasSelected := t.resolveSteps(r)
@@ -269,9 +275,10 @@ func (t *Table) selectUnits(r *Request, ch *choice) kv.Failure {
 	if r.hasUndecidedCandidate(candidates) {
 		return r.markUndecided(candidates)
 	}
-	for index, option := range candidates {
+	var row, unused kv.Row
+	for index := range candidates {
+		option := &candidates[index]
 		c := &r.claims[option.claimIndex]
-		var row, unused kv.Row
 		failure, state := t.projectCandidate(c, &row, &unused)
 		if failure.Reason != kv.FailureNone {
 			return failure
@@ -283,7 +290,7 @@ func (t *Table) selectUnits(r *Request, ch *choice) kv.Failure {
 				return kv.Failure{Reason: reason, OperationIndex: step.Index, Key: option.key}
 			}
 			var firstUnit int
-			if firstUnit, state = t.searchCandidate(c, &bits, row.Value); firstUnit != noUnit {
+			if firstUnit, state = t.searchCandidate(c, &option.lastSearch, &bits, row.Value); firstUnit != noUnit {
 				for _, passed := range candidates[:index] {
 					r.claims[passed.claimIndex].candidateState = candidateOpen
 				}
@@ -300,27 +307,6 @@ func (t *Table) selectUnits(r *Request, ch *choice) kv.Failure {
 		return r.markUndecided(candidates)
 	}
 	return kv.Failure{Reason: kv.FailureNoCandidate, OperationIndex: step.Index, Key: ch.operation.Key}
-}
-
-const noUnit = -1
-
-// searchCandidate returns the first of the units of value that c can take now. Otherwise it returns noUnit, and what c would have to wait for.
-func (t *Table) searchCandidate(c *claim, bits *kv.Bits, value []byte) (firstUnit int, state candidateState) {
-	entry := c.entry
-	firstUnit, found := t.findFreeUnits(bits, entry, value, false)
-	if entry.getHolderMode() == ModeDelta && (!found || c.request.selector.isExact) && !mutation.IsActive("reserved-bits-cause-rejection") {
-		if lowestUnit, mayFit := t.findFreeUnits(bits, entry, value, true); mayFit && (!found || lowestUnit != firstUnit) {
-			c.isDecrease = true
-			return noUnit, candidateReserved
-		}
-	}
-	if !found {
-		return noUnit, candidateOpen
-	}
-	if c.isDecrease = true; c.read == nil && (c.conflictsWithHolders() || c.isBehindOthers() || c.isBehindUnitWaiter()) {
-		return noUnit, candidateLocked
-	}
-	return firstUnit, candidateOpen
 }
 
 // appendConsecutiveUnits appends the Value of a claim of bits.Count units from firstUnit. It overwrites scratch.

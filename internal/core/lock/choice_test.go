@@ -91,9 +91,10 @@ func drawTrainOperation(t *rapid.T) kv.Operation {
 // trainModel compares a table with the serial execution of its commits.
 type trainModel struct {
 	*fixture
-	rows       mapSource
-	operations map[*testRequest][]kv.Operation
-	requests   []*testRequest
+	rows         mapSource
+	operations   map[*testRequest][]kv.Operation
+	requests     []*testRequest
+	verdictCount int
 }
 
 func listWrites(r *testRequest) (writes []kv.Operation) {
@@ -107,26 +108,26 @@ func listWrites(r *testRequest) (writes []kv.Operation) {
 
 // checkRejections verifies that each new failure holds whichever holders commit, and ends those requests.
 func (m *trainModel) checkRejections(t *rapid.T) {
-	for isChanged := true; isChanged; m.DispatchLongQueues() {
+	for {
+		m.DispatchLongQueues()
 		index := slices.IndexFunc(m.requests, func(r *testRequest) bool { return r.verdict == Failed || r.verdict == Granted && r.HasFailed() })
-		if isChanged = index >= 0; !isChanged {
-			continue
+		if index < 0 {
+			return
 		}
 		rejected := m.requests[index]
 		holders := slices.DeleteFunc(slices.Clone(m.requests), func(r *testRequest) bool { return !r.IsHolding() || r.HasFailed() })
-		// A holder that was granted after the failure is not part of its outcomes, and any outcome proves the rejection.
-		hasFailure := false
-		for subset := 0; subset < 1<<len(holders) && !hasFailure; subset++ {
+		// A holder that was granted after the failure is not part of its outcomes.
+		holders = slices.DeleteFunc(holders, func(r *testRequest) bool { return r.verdictNumber > rejected.verdictNumber })
+		for subset := range 1 << len(holders) {
 			rows := maps.Clone(m.rows)
 			for position, holder := range holders {
 				if subset>>position&1 == 1 {
 					executeExactly(rows, listWrites(holder), m.clock+1)
 				}
 			}
-			_, hasFailure = executeExactly(rows, m.operations[rejected], m.clock+2)
-		}
-		if _, failsAlone := executeExactly(maps.Clone(m.rows), m.operations[rejected], m.clock+2); !failsAlone || !hasFailure {
-			t.Fatalf("%+v failed with %+v, but succeeds on %+v", m.operations[rejected], rejected.Failure, m.rows)
+			if _, hasFailed := executeExactly(rows, m.operations[rejected], m.clock+2); !hasFailed {
+				t.Fatalf("%+v failed with %+v, but succeeds on %+v after the holders %b", m.operations[rejected], rejected.Failure, m.rows, subset)
+			}
 		}
 		m.requests = slices.Delete(m.requests, index, index+1)
 		m.abortRequest(rejected)
@@ -183,7 +184,8 @@ func TestChoicesAndConditionsMatchASerialExecution(t *testing.T) {
 				r.Policy.OnFailure = rapid.SampledFrom([]FailurePolicy{FailureReleasesLocks, FailureKeepsLocks}).Draw(t, "policy")
 				m.BuildClaims(&r.Request)
 				m.LoadCachedRows(&r.Request)
-				r.verdict = m.AcquireLocks(&r.Request, now)
+				r.verdictCount = &m.verdictCount
+				r.HandleVerdict(m.AcquireLocks(&r.Request, now))
 				m.requests, m.operations[r] = append(m.requests, r), operations
 			case holderIndex >= 0:
 				holders := slices.DeleteFunc(slices.Clone(m.requests), func(r *testRequest) bool { return !r.IsHolding() })
@@ -340,4 +342,21 @@ func TestAdditionOfZeroPassesAWaiterForUnits(t *testing.T) {
 	f.prepareRequest(1, kv.Add("a", 3))
 	expectVerdict(t, Waiting, f.prepareRequest(2, kv.Add("a", 1)))
 	expectVerdict(t, Granted, f.prepareRequest(3, kv.Add("a", 0)))
+}
+
+// BenchmarkWaitingClaims is one pass over 1,000 claims that wait for the reserved units of a train of 13 coaches.
+func BenchmarkWaitingClaims(b *testing.B) {
+	rows, keys := mapSource{}, make([]string, 13)
+	f := &fixture{Table: NewTable(1, rows, getTestTraits)}
+	for index := range keys {
+		keys[index] = "seats/{train-100}/" + string(rune('a'+index))
+		rows[keys[index]] = kv.Row{Kind: kv.RowBytes, Value: make([]byte, 160)}
+	}
+	for priority := range int64(13*80/4 + 1000) {
+		f.prepareTrainRequest(priority, kv.ClaimBits(keys, 16, 0x0f1, 4, 4))
+	}
+	for b.Loop() {
+		f.markQueueChanged(f.queues[0])
+		f.DispatchLongQueues()
+	}
 }

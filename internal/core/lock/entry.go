@@ -65,6 +65,8 @@ type Entry struct {
 	// deleteCount versions the absent row. It is the key's counter in Table.deleteCounts as of the entry's
 	// creation or the row's last delete, so deletes of other keys do not change it.
 	deleteCount uint32
+	// freeingCount rises whenever bits of the row may become free while it has waiters.
+	freeingCount uint32
 	// lastWriterID is the request that last committed with a delta or exclusive lock.
 	lastWriterID uint64
 	// builderID and builderIndex locate this entry's claim in the request under construction.
@@ -106,6 +108,7 @@ func (e *Entry) resetEntry(key string, hash uint64) {
 
 // copyValue makes a full row independent of the memory that its value came from.
 func (e *Entry) copyValue() {
+	e.freeingCount++
 	if e.omittedValueBytes = 0; e.row.Kind == kv.RowBytes {
 		e.valueBuffer = append(e.valueBuffer[:0], e.row.Value...)
 		e.row.Value = e.valueBuffer

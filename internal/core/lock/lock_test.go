@@ -50,9 +50,17 @@ type testRequest struct {
 	verdict     Verdict
 	woundCount  int
 	loadedCount int
+	// verdictNumber orders the last verdict among those of the requests that share verdictCount, which may be nil.
+	verdictNumber int
+	verdictCount  *int
 }
 
-func (r *testRequest) HandleVerdict(verdict Verdict) { r.verdict = verdict }
+func (r *testRequest) HandleVerdict(verdict Verdict) {
+	if r.verdict = verdict; r.verdictCount != nil {
+		*r.verdictCount++
+		r.verdictNumber = *r.verdictCount
+	}
+}
 
 func (*testRequest) HandleWaiter() {}
 

@@ -13,6 +13,7 @@ var selectionMutations = []definition{
 	{name: "bit-operation-changes-shared-value", promise: 1, detectors: modelDetectors},
 	{name: "claim-crosses-a-group", promise: 2, detectors: modelDetectors},
 	{name: "preferred-units-cause-rejection", promise: 5, detectors: choiceDetectors},
+	{name: "waiter-misses-freed-bits", promise: 5, detectors: claimDetectors},
 	{name: "choice-ignores-prepared-put", promise: 5, detectors: choiceDetectors},
 	{name: "drain-passes-bit-releases", promise: 6, detectors: choiceDetectors},
 	{name: "aborted-claims-cause-no-scarcity", promise: 6, detectors: claimDetectors},
