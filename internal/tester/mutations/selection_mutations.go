@@ -8,7 +8,7 @@ var (
 
 var selectionMutations = []definition{
 	{name: "reserved-bits-cause-rejection", promise: 5, detectors: claimDetectors},
-	{name: "release-reserves-no-bits", promise: 2, detectors: claimDetectors},
+	{name: "release-reserves-no-bits", promise: 2, detectors: choiceDetectors},
 	{name: "bit-operation-ignores-own-changes", promise: 2, detectors: claimDetectors},
 	{name: "bit-operation-changes-shared-value", promise: 1, detectors: modelDetectors},
 	{name: "claim-crosses-a-group", promise: 2, detectors: modelDetectors},
