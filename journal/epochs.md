@@ -14,7 +14,7 @@ A relay keeps its nodes in a queue, and each write costs a fixed wait. That is t
 - The time between two writes to a node is the queue's length times that wait. A lone purchase finds no queue, and a burst has its full pace in the first round, because no average is involved.
 - The phases spread by themselves. A node that sends or commits nothing holds up no other, because the relay waits for no answer.
 - Some writes start an epoch, which permits one proposal. An unused permit stays, and an overdue one is assumed after one and a half epochs.
-- The wake delay, averaged over 128 samples, first removes the other writes, and then lengthens the epoch. Both changes are small steps.
+- The wake delay, averaged over 128 samples, lengthens the epoch, and each 2 ms of that remove one of its other writes. Both changes are small steps.
 
 A cluster without relays has no epochs: one entry in flight is its only limit, as before.
 
@@ -58,7 +58,7 @@ Second series, with grouped prepares. The host stole up to 0.4 cores at 40,000/s
 | The same with two entries in flight | | | 40.3 / 82, 22.5 |
 | 11, one | | | 35.7 / 52, 20.8 |
 
-An epoch now grows with the square root of the wake delay. That gives 6.8 ms with three writes at 40,000/s, 7.8 with two or three at 250,000, 9.6 with two at 400,000, and 12 with one at 500,000.
+An epoch now grows with the square root of the wake delay. That gives 6.8 ms with three writes at 40,000/s, 7.8 with three at 250,000, 9.6 with two at 400,000, and 12 with one at 500,000.
 A linear rule fitted the same points. But steal time delays a relay too, and at 1 ms it would have given 18 ms to a server with four leaders and idle cores.
 
 ## Wrong guesses

@@ -108,6 +108,15 @@ func TestBusyHostHasLongerEpochsWithOneWrite(t *testing.T) {
 	}
 }
 
+func TestHostWithFewLeadersKeepsItsWritesDespiteStealTime(t *testing.T) {
+	const leaderCount, coreCount = 4, 8
+	m := newRelayModel(leaderCount)
+	m.pacer.wakeInterval, m.pacer.leaderCount = GetWakeInterval(leaderCount, coreCount), leaderCount
+	m.runRounds(time.Second, 4*idleWakeDelay)
+	m.runRounds(time.Second, 4*idleWakeDelay)
+	m.expectEpochs(t, 2*maxWakesPerEpoch*m.pacer.wakeInterval, maxWakesPerEpoch)
+}
+
 func TestEpochsOfBusyHostAreStaggered(t *testing.T) {
 	m := newRelayModel(testLeaderCount)
 	m.runRounds(2*time.Second, time.Millisecond)
