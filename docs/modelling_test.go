@@ -9,7 +9,8 @@ import (
 // recipeScenario calls the shell functions that modelling.md defines. The committed order gives the
 // rider's limit and the stock row capacity for a wrong cancellation.
 const recipeScenario = `
-puckett commit put_counter s/12/3 100 0 500 put_counter w/alice 10000 0 none put_counter 'limit/{alice}/12' 0 0 9
+puckett commit put_counter s/12/3 100 0 500 put_counter w/alice 10000 0 none
+limit=9
 buy bought 1
 # => committed id=bought
 buy bought 1
@@ -26,7 +27,7 @@ for order in absent unaffordable resolved; do
   cancel "cancel-$order" "$order" 7500 || true
 done
 puckett get w/alice s/12/3 'limit/{alice}/12'
-# => w/alice 2500 s/12/3 97 max=500 limit/{alice}/12 3 max=9
+# => w/alice 2500 s/12/3 97 max=500 limit/{alice}/12 3
 
 refund partial bought 500
 refund partial bought 500
@@ -44,7 +45,7 @@ cancel second bought 0 || true
 refund late bought 1 || true
 # => rejected id=late ... reason=above_maximum
 puckett get w/alice s/12/3 'limit/{alice}/12'
-# => w/alice 2500 s/12/3 97 max=500 limit/{alice}/12 3 max=9
+# => w/alice 2500 s/12/3 97 max=500 limit/{alice}/12 3
 `
 
 // raceScenario runs each recipe concurrently with itself, under equal and under different IDs.
@@ -57,7 +58,8 @@ expire_cart() { # RIDER
   take_seat "$cart" "$1" hold 1ms
   until puckett outcome "$cart" | grep hold_state=expired; do sleep 0.1; done
 }
-puckett commit put_counter s/40/0 100 0 100 put_counter w/alice 50000 0 none put_counter 'limit/{alice}/12' 0 0 4
+puckett commit put_counter s/40/0 100 0 100 put_counter w/alice 50000 0 none delete 'limit/{alice}/12'
+limit=4
 expire_cart ann
 race 'pay card-$n $cart ann'
 # => 2 capture 4 void
@@ -72,7 +74,7 @@ for _ in 1 2 3 4; do take_seat "$(puckett id)" max; done
 race 'pay card-$n $cart max'
 # => 6 void
 puckett get s/40/0 'limit/{ann}/40' 'limit/{max}/40'
-# => s/40/0 92 max=100 limit/{ann}/40 4 max=4 limit/{max}/40 4 max=4
+# => s/40/0 92 max=100 limit/{ann}/40 4 limit/{max}/40 4
 
 race 'buy raced-$n 6'
 # => 2 committed 4 rejected
@@ -82,7 +84,7 @@ race 'refund raced-refund-$n $order 4500'
 race 'cancel raced-cancel-$n $order 3000'
 # => 2 committed 4 rejected
 puckett get w/alice s/12/3 'limit/{alice}/12'
-# => w/alice 50000 s/12/3 97 max=500 limit/{alice}/12 0 max=4
+# => w/alice 50000 s/12/3 97 max=500 limit/{alice}/12 0
 `
 
 func TestRecipesWithAbsentRejectedRepeatedAndRacingOrders(t *testing.T) {
