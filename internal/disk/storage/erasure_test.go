@@ -1,6 +1,11 @@
 package storage
 
 import (
+	"bytes"
+	"errors"
+	"io"
+	"os"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -9,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
+	"github.com/puckett-rail/puckett/internal/disk/tablefile"
 )
 
 func TestRewriteRemovesTombstonesOfTheLastLevel(t *testing.T) {
@@ -98,5 +104,44 @@ func TestWarmupThatDelaysErasureDoesNotPause(t *testing.T) {
 	store.SetWarmupPaused(true)
 	if waitForWarmup(t, store); !started.isUrgent.Load() {
 		t.Error("the paused warm-up has ended, but isUrgent is false")
+	}
+}
+
+// countTablesWith counts the files whose table contains text. A compressed file does not show that itself.
+func countTablesWith(t *testing.T, store *DiskStore, text string) (count int) {
+	t.Helper()
+	fs := tablefile.FS{FS: store.config.FS}
+	names, err := fs.List(store.getDatabaseDirectory())
+	requireNoError(t, err)
+	for _, name := range slices.DeleteFunc(names, func(name string) bool { return !tablefile.IsTable(name) }) {
+		file, err := fs.Open(fs.PathJoin(store.getDatabaseDirectory(), name))
+		if errors.Is(err, os.ErrNotExist) {
+			continue
+		}
+		requireNoError(t, err)
+		content, err := io.ReadAll(file)
+		if requireNoError(t, errors.Join(err, file.Close())); bytes.Contains(content, []byte(text)) {
+			count++
+		}
+	}
+	return count
+}
+
+func TestRewriteErasesRowsOfCompressedTables(t *testing.T) {
+	const deletedValue, keptValue = "the deleted value", "the kept value"
+	store := openStore(t, getTestConfig(vfs.NewMem()))
+	defer func() { requireNoError(t, store.Close()) }()
+	putRows(store, 1000, keptValue)
+	store.Put(getTestKey(500), []byte(deletedValue))
+	writeUnpacedCheckpoint(t, store)
+	store.Delete(getTestKey(500))
+	writeUnpacedCheckpoint(t, store)
+	if count, fileBytes := countTablesWith(t, store, deletedValue), store.GetStatistics().CheckpointBytes; count != 1 || fileBytes > 1000*uint64(len(keptValue)) {
+		t.Fatalf("%d tables have the value, and the files %d bytes; expected 1 compressed table", count, fileBytes)
+	}
+	requireNoError(t, store.rewriteTables(t.Context()))
+	waitUntil(t, "the erasure", func() bool { return countTablesWith(t, store, deletedValue) == 0 })
+	if count := countTablesWith(t, store, keptValue); count != 1 {
+		t.Errorf("%d tables have the other rows, expected 1", count)
 	}
 }
