@@ -86,6 +86,12 @@ func TestCompactionsYieldUnlessTheyAreUrgent(t *testing.T) {
 	if normalDelay, congestedDelay := pacer.getMinDelay(time.Millisecond), pacer.getMinDelay(time.Second); normalDelay != 0 || congestedDelay != maxCongestionDelay {
 		t.Errorf("the delay is %v after a normal write and %v after a slow one, expected 0 and %v", normalDelay, congestedDelay, maxCongestionDelay)
 	}
+	for _, checkpoint := range []struct{ interval, expectedDelay time.Duration }{{time.Minute, 0}, {10 * time.Second, peakWriteDelay}} {
+		store.recordWriteRate(initialBufferBytes, checkpoint.interval)
+		if delay := pacer.getMinDelay(time.Millisecond); delay != checkpoint.expectedDelay {
+			t.Errorf("the delay is %v after a buffer has filled in %v, expected %v", delay, checkpoint.interval, checkpoint.expectedDelay)
+		}
+	}
 	store.config.Options.RewriteInterval = time.Minute
 	store.rewriteStartTime.Store(new(time.Now().Add(-time.Minute)))
 	if delay := pacer.getMinDelay(time.Second); delay != 0 {

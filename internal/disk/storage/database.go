@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strings"
 	"syscall"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -29,9 +28,9 @@ const (
 	minCompactionSublevelCount = 9
 	maxCompactionSublevelCount = 14
 	// unpacedSublevelCount is the count from which compactions no longer pause.
-	unpacedSublevelCount = 24
+	unpacedSublevelCount = 40
 	// maxSublevelCount is the count at which checkpoints wait for compaction.
-	maxSublevelCount = 32
+	maxSublevelCount = 48
 	// maxLevel0TableCount also starts a compaction. It allows for the small tables of rows that arrived just too late
 	// to be appended, which stay in level 0 until the store has baseLevelBytes.
 	maxLevel0TableCount = 4000
@@ -217,31 +216,6 @@ func (s *DiskStore) getDatabaseOptions(scheduler pebble.CompactionScheduler) *pe
 // getSublevelCount may be called on any goroutine.
 func (s *DiskStore) getSublevelCount() int {
 	return int(s.database.Metrics().Levels[0].Sublevels)
-}
-
-// newCompactionPacer returns the pacer of all compactions, which run one at a time.
-func (s *DiskStore) newCompactionPacer() writePacer {
-	var congestion diskCongestion
-	return writePacer{
-		ctx: s.ctx, chunkBytes: chunkBytes, maxDelay: maxWriteDelay, credits: s.compactionCredits, byteCount: &s.compactionBytes,
-		getBacklogPercent: s.getCompactionBacklogPercent,
-		getMinDelay: func(writeTime time.Duration) time.Duration {
-			delay := congestion.getDelay(writeTime)
-			if delay == 0 {
-				return 0
-			}
-			return delay * time.Duration(100-min(max(s.getCompactionBacklogPercent(), 0), 100)) / 100
-		},
-	}
-}
-
-func (s *DiskStore) getCompactionBacklogPercent() int {
-	percent := (s.getSublevelCount() - maxCompactionSublevelCount) * 100 / (unpacedSublevelCount - maxCompactionSublevelCount)
-	// A rewrite also waits for the compaction that has the only slot.
-	if startTime := s.rewriteStartTime.Load(); startTime != nil {
-		return max(percent, s.getErasureBacklogPercent(*startTime))
-	}
-	return percent
 }
 
 // pebbleLogger implements pebble.Logger.
