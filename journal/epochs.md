@@ -14,7 +14,7 @@ A relay keeps its nodes in a queue, and each write costs a fixed wait. That is t
 - The time between two writes to a node is the queue's length times that wait. A lone purchase finds no queue, and a burst has its full pace in the first round, because no average is involved.
 - The phases spread by themselves. A node that sends or commits nothing holds up no other, because the relay waits for no answer.
 - Some writes start an epoch, which permits one proposal. An unused permit stays, and an overdue one is assumed after one and a half epochs.
-- The wake delay, averaged over 128 samples, lengthens the epoch, and each 2 ms of that remove one of its other writes. Both changes are small steps.
+- The wake delay, averaged over 128 samples, lengthens the epoch, and each third of its idle length, or at least 2 ms, removes one of its other writes. Both changes are small steps.
 
 A cluster without relays has no epochs: one entry in flight is its only limit, as before.
 
