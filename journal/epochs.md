@@ -61,6 +61,9 @@ Second series, with grouped prepares. The host stole up to 0.4 cores at 40,000/s
 An epoch now grows with the square root of the wake delay. That gives 6.8 ms with three writes at 40,000/s, 7.8 with three at 250,000, 9.6 with two at 400,000, and 12 with one at 500,000.
 A linear rule fitted the same points. But steal time delays a relay too, and at 1 ms it would have given 18 ms to a server with four leaders and idle cores.
 
+The shortest epoch fell from 9 to 6.8 ms only where the disk limits it. With 144 nodes on four shared cores at 8,000 a second, 27 instead of 36 ms cost 15 and 38% more CPU time in two pairs of runs, which also differed by other changes.
+So a machine of up to 21 cores keeps at least its old length.
+
 ## Wrong guesses
 
 - **Framing once in an epoch would matter.** It saved no measurable CPU time, and cost 3 to 6 ms, because a request then waits for the commit before its prepares leave. The participant forms the groups, so they do not need it.
