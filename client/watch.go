@@ -140,6 +140,8 @@ func (w *sharedWatch) publishState(clusterID uint64, state *watch.State, err err
 type watchTable struct {
 	mutex   sync.Mutex
 	watches map[string]*sharedWatch
+	// readerCount is the sum over all watches.
+	readerCount atomic.Int64
 }
 
 func newWatchTable() *watchTable { return &watchTable{watches: map[string]*sharedWatch{}} }
@@ -153,11 +155,16 @@ func (t *watchTable) joinWatch(c *Client, prefix string) *sharedWatch {
 		shared = &sharedWatch{loop: c.getKeyLoop(prefix)}
 		shared.latest.Store(&publication{superseded: make(chan struct{})})
 		t.watches[prefix] = shared
-		publishState := func(state *watch.State, err error) { shared.publishState(c.clusterID, state, err) }
-		if err := shared.loop.PostTask(func(s *session.Session) { shared.watch = s.StartWatch(prefix, publishState) }); err != nil {
-			publishState(nil, err)
+		if err := shared.loop.PostTask(func(s *session.Session) {
+			shared.watch = s.StartWatch(prefix, func(state *watch.State, err error) {
+				s.SetWatchReaderCount(int(t.readerCount.Load()))
+				shared.publishState(c.clusterID, state, err)
+			})
+		}); err != nil {
+			shared.publishState(c.clusterID, nil, err)
 		}
 	}
+	t.readerCount.Add(1)
 	shared.readerCount++
 	return shared
 }
@@ -165,6 +172,7 @@ func (t *watchTable) joinWatch(c *Client, prefix string) *sharedWatch {
 func (t *watchTable) leaveWatch(prefix string, shared *sharedWatch) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.readerCount.Add(-1)
 	if shared.readerCount--; shared.readerCount > 0 {
 		return
 	}

@@ -83,12 +83,18 @@ func TestWatchFollowsChangesAtAFollower(t *testing.T) {
 
 func TestWatchCoalescesChanges(t *testing.T) {
 	runWatchScenario(t, newConfig(1), 1, func(f *watchFixture) {
-		watcher, _, _ := f.startCurrentWatch()
-		for startTime := f.GetTime(); f.GetTime() < startTime+time.Second; {
-			f.commitOperations(0, kv.AddOrCreate(f.keys[0], 1, 0, 1<<40))
+		watcher, client, _ := f.startCurrentWatch()
+		for _, test := range []struct{ readerCount, expectedCount int }{{1, 20}, {10_000, 10}, {1_000_000, 4}, {5000, 20}} {
+			client.GetSession().SetWatchReaderCount(test.readerCount)
+			f.RunFor(time.Second)
+			initialCount := watcher.StateCount
+			for startTime := f.GetTime(); f.GetTime() < startTime+2*time.Second; {
+				f.commitOperations(0, kv.AddOrCreate(f.keys[0], 1, 0, 1<<40))
+			}
+			stateCount := watcher.StateCount - initialCount
+			f.requireTrue(stateCount >= test.expectedCount*3/4 && stateCount <= test.expectedCount+1, "%d states for 2 s of changes, expected %+v", stateCount, test)
+			f.requireCurrentWithin(watcher, time.Second)
 		}
-		f.requireCurrentWithin(watcher, 500*time.Millisecond)
-		f.requireTrue(watcher.StateCount > 5 && watcher.StateCount <= 14, "%d states for a second of changes, expected about 10", watcher.StateCount)
 	})
 }
 

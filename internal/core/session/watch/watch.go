@@ -14,8 +14,11 @@ import (
 )
 
 const (
-	// PollInterval is the time over which changes are coalesced.
+	// PollInterval is the time over which changes are coalesced, unless there are many readers.
 	PollInterval = 100 * time.Millisecond
+	// intervalPerReader limits the updates of all readers to 50,000 a second, up to maxPollInterval. An API server that cannot
+	// send each update before the next sends resets, which cost it more (journal/watch.md).
+	intervalPerReader, maxPollInterval = 20 * time.Microsecond, HeartbeatInterval / 2
 	// HeartbeatInterval is the time without a change after which a State is published again.
 	HeartbeatInterval = time.Second
 )
@@ -37,7 +40,8 @@ type Poller struct {
 	router *exchange.Router
 	shards []shardWatches
 	// dueTime is the earliest dueTime of the shards that have watches.
-	dueTime time.Duration
+	dueTime  time.Duration
+	interval time.Duration
 }
 
 // shardWatches are polled together, so that they share packets.
@@ -64,7 +68,12 @@ type Watch struct {
 
 // NewPoller returns a Poller that sends its requests through router.
 func NewPoller(router *exchange.Router) *Poller {
-	return &Poller{router: router, shards: make([]shardWatches, router.GetShardCount()), dueTime: exchange.Never}
+	return &Poller{router: router, shards: make([]shardWatches, router.GetShardCount()), dueTime: exchange.Never, interval: PollInterval}
+}
+
+// SetWatchReaderCount adapts the poll interval to the number of readers that the process passes States to.
+func (p *Poller) SetWatchReaderCount(readerCount int) {
+	p.interval = min(max(time.Duration(readerCount)*intervalPerReader, PollInterval), maxPollInterval).Round(PollInterval / 10)
 }
 
 // StartWatch passes callback a State whenever the rows with prefix have changed, and at least every HeartbeatInterval.
@@ -82,8 +91,8 @@ func (p *Poller) StartWatch(prefix string, callback Callback) *Watch {
 
 // computeNextPollTime spreads the shards over the interval, so that the readers of a server are not all woken at once.
 func (p *Poller) computeNextPollTime(shard keyspace.ShardID) time.Duration {
-	now, phase := p.router.GetTime(), PollInterval*time.Duration(shard)/time.Duration(len(p.shards))
-	return (now + PollInterval - phase).Truncate(PollInterval) + phase
+	now, phase := p.router.GetTime(), p.interval*time.Duration(shard)/time.Duration(len(p.shards))
+	return (now + p.interval - phase).Truncate(p.interval) + phase
 }
 
 // GetWatchDueTime returns the time at which AdvanceWatches must run again, or exchange.Never.
@@ -140,7 +149,7 @@ func (w *Watch) advanceWatch(now time.Duration) {
 	if w.poller.router.IsClosed() {
 		w.failWatch(&exchange.RefusedError{Reason: kv.RefusalUnavailable})
 	}
-	if w.hasState && !w.isStopped && now-w.publicationTime > HeartbeatInterval-PollInterval {
+	if w.hasState && !w.isStopped && now-w.publicationTime > HeartbeatInterval-w.poller.interval {
 		w.publishState(nil)
 	}
 	if !w.isStopped && !w.isPolling {
