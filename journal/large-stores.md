@@ -1,0 +1,62 @@
+# Stores with years of orders
+
+## Problem
+
+A billion orders are 20M on each of 48 shards, and nothing had run near that size. The targets: purchases within 15% of an empty store's, a restart that serves within 5 s, and an empty disk that is current within 2 minutes under load.
+
+`dataset.past_orders` commits such orders before a run, and `clients.random_ids` makes all IDs UUIDv4. `BenchmarkLargeStore` builds one store directly. The shards here have the settings of one of 48 on a machine with 32 cores and 125 GiB:
+`memory_bytes` of 540 MB, `catch_up_bytes_per_second` of 1.9 MB, and 8,333 purchases a second. Unless a figure says otherwise, it is one run on a busy machine.
+
+## Key filters
+
+The filters had every key. So a warm-up read the whole store, and from 19M outcomes a growing share of new IDs went to the disk.
+
+| Option | Result |
+|---|---|
+| Storing the filters | They would still grow with the store. |
+| Generations of a filter for UUIDv7, dropped by age | Each write must find the UUID in its key, and one client with a clock that is ahead spoils the bound. Not built. |
+| Learning the gaps between stored keys from lookups | Followers make no lookups, so a new leader would know none. Not built. |
+| **A scan that skips runs of old UUIDv7 keys,** for the warm-up and again whenever a filter is full | Kept. A skipped range is answered by the tables, so the clock affects only the cost. The write path is unchanged. |
+
+With 20M orders, a leader was warm 1.9 s after the restart of its whole shard, instead of 18.3 s. It served after 0.6 s in both cases. Counters under old UUIDv7 keys are not skipped while the cache has room.
+With random IDs nothing can be skipped. A refresh then gives up at half of the filter's capacity, and is not repeated until eight times that many writes.
+
+STORETABLE
+
+## State transfers
+
+A follower of a busy leader took rows at the [pace of a catch-up](catch-up.md): 76 MB of tables in 40 s, of 2,060. The pace ends only once the entries since the transfer's start have 256 MiB.
+
+| Option | Result |
+|---|---|
+| A higher fixed rate | The return of a zone with small stores would take the buyers' CPU time again. |
+| Copying the files | Half the bytes and little CPU time. But Pebble ingests only tables without sequence numbers, so it needs a second way to replace a store. Not built. |
+| **A rate that grows with the bytes received,** up to 128 MiB/s, and falls while CPU time is short | Kept. It exceeds the usual pace only after 8 s of that. |
+
+An emptied replica with 20M orders then installed its state after 62 s, was current after 69 s and warm after 81 s, for 52 s of CPU time. Three times that would take about 135 s at the highest rate, by calculation.
+A whole zone of such replicas cannot share one disk in that time: its tables have 100 GB.
+
+A killed follower was ready after 8.5 s under load. That is the paced scan of its log at these settings, and does not depend on the store.
+
+## Random IDs
+
+Each checkpoint then spans all orders and outcomes, so compactions rewrite them. Pebble has only leveled compaction, and the one lever is the number of checkpoints that it merges at once.
+`BenchmarkLargeStore`, 20M orders and then 10M purchases at full speed, on one replica. With UUIDv7 a purchase takes 4.0 us and 1.5 bytes of compactions.
+
+| Compaction starts, is unpaced, stops checkpoints at sublevel | Compacted bytes a purchase | CPU us | Lookup of an old outcome, us |
+|---|--:|--:|--:|
+| 9 to 14, 24, 32 (before) | 270 | 14.8 | 167 |
+| 9 to 14, 56, 64 | 166 | 14.2 | 216 |
+| 28 to 36, 56, 64 | 143 | 13.5 | 264 |
+
+A last level twice as far from the first (`LBaseMaxBytes` of 512 MiB) wrote 42% more. So no setting brings a sustained full load within 15%. But a peak lasts minutes, so compactions now wait for its end: they write at 0.25 MB/s while
+checkpoints follow each other closely, and are unpaced from 40 sublevels. I stopped at 48, because a compaction has two descriptors for each. One shard for 300 s from an empty store, all four at the same time:
+
+| | Compacted bytes a purchase, three replicas | The nodes' CPU us |
+|---|---|---|
+| UUIDv7, before and after | 38, 43 | 74.0, 73.7 |
+| Random IDs, before and after | 280, 99 | 80.2, 74.8 |
+
+That postpones the work, and does not remove it. Compactions also pause on a saturated disk now, as checkpoints do. That was not measured by itself.
+
+CLUSTERTABLE
