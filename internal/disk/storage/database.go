@@ -42,7 +42,7 @@ const (
 	// memtableBytes is small because all writes are ingested.
 	memtableBytes = 64 << 10
 	// This size and the following ones are those before compression, which leaves a quarter to two thirds.
-	blockBytes = 8 << 10
+	blockBytes = 4 << 10
 	// seldomReadBlockBytes is for the checkpoints without a filter. Larger blocks take less CPU time to write.
 	seldomReadBlockBytes = 16 << 10
 	targetFileBytes      = 64 << 20
