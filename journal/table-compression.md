@@ -13,12 +13,10 @@ Bytes of one row, from the tables of a real `crush` run, rewritten with each opt
 |---|--:|--:|--:|---|
 | No compression, blocks of 16 KiB | 137.3 | 46.5 | 23.2 | 552, 323, 171 |
 | Snappy (format 4) | 119.1 | 36.9 | 9.8 | 1,118, 379, 209 |
-| Columns, blocks of 4 KiB | 87.6 | 22.0 | 6.2 | |
-| Columns, 8 KiB (kept for compactions, and with a filter) | 84.9 | 21.3 | 5.8 | |
+| Columns, blocks of 4 KiB (kept for compactions, and with a filter) | 87.6 | 22.0 | 6.2 | |
+| Columns, 8 KiB | 84.9 | 21.3 | 5.8 | |
 | Columns, 16 KiB (kept for other checkpoints) | 82.2 | 20.2 | 5.6 | 965, 346, 255 |
 | Columns, 32 KiB | 80.8 | 20.0 | 5.4 | |
-
-PARTS
 
 The plan had been other keys and values in Pebble. None of these was built:
 
@@ -53,7 +51,18 @@ The price: Pebble's sizes are now those before compression, and `grep` no longer
 | A decimal sequence for each of 16 servers | 130 | 90 | 9.7, 10.8 | 11.2, 8.5 |
 | UUIDv7, JSON of about 190 bytes | 131 | 80 | 11.4, 10.5 | 12.7, 10.3 |
 
-COLD
+Each part by itself, with the kept block sizes: bytes a purchase and replica in 400,000 purchases. No difference in CPU time exceeded the noise, except that Huffman coding takes about 0.8 us on three replicas.
+
+| | UUIDv7 | UUIDv4 | ULID | Decimal | JSON |
+|---|--:|--:|--:|--:|--:|
+| All parts | 109.6 | 130.8 | 111.7 | 99.4 | 87.4 |
+| Without digits in 4 bits | 113.1 | 138.3 | 111.6 | 101.3 | 91.6 |
+| Without the comparison of short values | 124.5 | 143.3 | 126.6 | 114.9 | 102.2 |
+| Without Huffman coding | 143.4 | 160.8 | 159.8 | 130.0 | 101.9 |
+
+I had expected the UUIDs to matter most. They matter least, because a Huffman code already gets close to 4 bits a digit.
+
+A lookup of a cold counter decodes about 190 rows. It takes 77 us of CPU time instead of 66 (`BenchmarkColdGet`), and took 90 to 105 with blocks of 8 KiB.
 
 LONGPEAK
 
@@ -61,7 +70,7 @@ LONGPEAK
 
 | Idea | Result |
 |---|---|
-| Blocks of 32 KiB without filters | With random IDs, the lookup of an old outcome decoded a block of 27 checkpoints, and took 3.5 ms. Those checkpoints now have filters and blocks of 8 KiB: 0.24 ms at 35. |
+| Blocks of 32 KiB without filters | With random IDs, the lookup of an old outcome decoded a block of 27 checkpoints, and took 3.5 ms. Those checkpoints now have filters and small blocks: 0.24 ms at 35. |
 | A separate Huffman table for the first 32 bytes of a value | 4.6 bytes fewer, but only because the tester pads its orders with random text. Not kept. |
-| Comparing and replacing the digits a word at a time | 101 and 112 ns to encode and decode an outcome, against 102 and 101 for the loop. Not kept. |
+| Comparing and replacing the digits a word at a time | 101 and 112 ns to encode and decode an outcome, against 102 and 101 for the loop. Not kept, and neither was a decoder with fewer appends. |
 | Repeating the last Huffman table whenever it has all symbols | In the log, a rare symbol still forced a new table most of the time: `ReadTable` stayed at 1.2% of the nodes' samples. With the symbols of earlier columns in each table it is 0.4%, and the log has 1.3% fewer bytes. |
