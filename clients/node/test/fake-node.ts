@@ -48,6 +48,8 @@ export class FakeNode {
   /** The header puckett-timeout-ms of each Fetch. */
   readonly workTimeouts: (string | null)[] = [];
   readonly resolvedIds = new Set<string>();
+  /** The min_position of each Watch. It gets one update, whose position is the node's address, and then silence. */
+  readonly watchPositions: string[] = [];
 
   readonly #server = createServer(connectNodeAdapter({ routes: (router) => this.#addRoutes(router) }));
   readonly #sessions: Http2Session[] = [];
@@ -89,6 +91,7 @@ export class FakeNode {
         throw new ConnectError("the handshake is refused", Code.Unavailable, undefined, details);
       },
       commitStream: (batches, context) => this.#answerCommits(batches, context),
+      watch: (request, context) => this.#answerWatch(request, context),
       fetch: async ({ keys, token }, { requestHeader, signal }) => {
         this.workTimeouts.push(requestHeader.get("puckett-timeout-ms"));
         if (this.silentFetchCount-- > 0) await once(signal, "abort");
@@ -107,6 +110,15 @@ export class FakeNode {
         return { status: this.resolvedStatus };
       },
     });
+  }
+
+  async *#answerWatch(
+    { minPosition }: api.WatchRequest,
+    { signal }: HandlerContext,
+  ): AsyncGenerator<{ reset: boolean; position: string }> {
+    this.watchPositions.push(minPosition);
+    yield { reset: true, position: this.address };
+    if (!signal.aborted) await once(signal, "abort");
   }
 
   #checkClusterId({ requestHeader }: HandlerContext): void {

@@ -272,3 +272,14 @@ test("connect fails at its deadline during a retried handshake", async (context)
   node.handshakeDelayMs = 2000;
   await assert.rejects(Client.connect(node.url, { timeoutMs: 500 }), { name: "UnavailableError" });
 });
+
+test("a watch continues from its position at another node", async (context) => {
+  const nodes = [await FakeNode.startServer(context), await FakeNode.startServer(context)];
+  const updates = (await connectClient(context, ...nodes)).watch("{train}", { timeoutMs: LONG_TIMEOUT_MS });
+  assert.equal((await updates.next()).value?.reset, true);
+  const [first, second] = nodes.sort((left, right) => right.watchPositions.length - left.watchPositions.length);
+  first?.stopServer();
+  assert.equal((await updates.next()).value?.reset, true);
+  assert.deepEqual([first?.watchPositions, second?.watchPositions], [[""], [first?.address]]);
+  await updates.return();
+});

@@ -45,6 +45,8 @@ class FakeNode:
         self.work_timeouts: list[str] = []
         """The header puckett-timeout-ms of each Fetch."""
         self.resolved_ids: list[str] = []
+        self.watch_positions: list[str] = []
+        """The min_position of each Watch. It gets one update, whose position is the node's address."""
         unary_handlers: dict[str, Callable[[bytes, grpc.ServicerContext], bytes]] = {
             "ListNodes": self._handle_list_nodes,
             "Fetch": self._handle_fetch,
@@ -53,6 +55,7 @@ class FakeNode:
         }
         handlers = {name: grpc.unary_unary_rpc_method_handler(handler) for name, handler in unary_handlers.items()}
         handlers["CommitStream"] = grpc.stream_stream_rpc_method_handler(self._handle_commits)
+        handlers["Watch"] = grpc.unary_stream_rpc_method_handler(self._handle_watch)
         service = grpc.method_handlers_generic_handler("puckett.v1.StoreService", handlers)
         self._server = grpc.server(ThreadPoolExecutor(), [service])
         self.address = f"127.0.0.1:{self._server.add_insecure_port('127.0.0.1:0')}"
@@ -104,6 +107,11 @@ class FakeNode:
                 index += 1
             if response.results:
                 yield response.SerializeToString()
+
+    def _handle_watch(self, encoded: bytes, _context: grpc.ServicerContext) -> Iterator[bytes]:
+        self.watch_positions.append(api.WatchRequest.FromString(encoded).min_position)
+        yield api.WatchUpdate(reset=True, position=self.address).SerializeToString()
+        self._stop_event.wait()
 
     def _handle_fetch(self, encoded: bytes, context: grpc.ServicerContext) -> bytes:
         self.work_timeouts.append(dict(context.invocation_metadata())["puckett-timeout-ms"])

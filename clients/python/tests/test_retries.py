@@ -342,3 +342,14 @@ def test_connect_fails_after_one_handshake(start_node: StartNode, retry_after: f
     with pytest.raises(puckett.UnavailableError) as raised:
         Client.connect(node.url, timeout=LONG_TIMEOUT)
     assert (raised.value.refusal, raised.value.retry_after) == (refusal, retry_after)
+
+
+def test_watch_continues_from_its_position_at_another_node(start_node: StartNode) -> None:
+    nodes = [start_node(), start_node()]
+    with Client.connect([node.url for node in nodes]) as client:
+        updates = client.watch("{train}", timeout=LONG_TIMEOUT)
+        assert next(updates).reset
+        first, second = sorted(nodes, key=lambda node: -len(node.watch_positions))
+        first.stop_server()
+        assert next(updates).reset
+    assert (first.watch_positions, second.watch_positions) == ([""], [first.address])
