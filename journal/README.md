@@ -60,7 +60,8 @@ The [manual](../docs/architecture.md) describes the present.
 | [catch-up](catch-up.md) | The return of a zone under load |
 | [catalog](catalog.md) | The replicated catalog, the agents, and a controller that is a pure function |
 | [moving-replicas](moving-replicas.md) | Moving replicas, and generations |
-| [leader-placement](leader-placement.md) | Leaders on a slow or overloaded machine |
+| [health-model](health-model.md) | Choosing leaders by observed latency; failover and regions |
+| [leader-placement](leader-placement.md) | The earlier rules for leaders on a slow or overloaded machine |
 | [cpu-starvation](cpu-starvation.md) | Avoiding elections while CPU time is short |
 | [accepted-loss](accepted-loss.md) | Continuing after a loss of commits |
 | [consent-to-a-loss](consent-to-a-loss.md) | When two lost disks need an operator, and when the third replica provably has their commits |

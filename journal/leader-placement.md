@@ -1,5 +1,7 @@
 # Leaders on a slow or crowded machine
 
+The [health model](health-model.md) has replaced the wake-up probe and the rules for stalls. The rule for a saturated host remains.
+
 ## Problem
 
 A purchase waits for all of its shards, so one slow machine sets the p99: 666 ms [in one run](scale-out.md), in which the hypervisor took half of a server.

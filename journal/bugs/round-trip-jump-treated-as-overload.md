@@ -1,4 +1,4 @@
-# A jump of the round-trip time is treated as overload (partly fixed)
+# A jump of the round-trip time is treated as overload
 
 **Found by** a [trial of documented limits](../suspected-limits.md): 200 purchases a second on four nearly idle shards, while the round trip rose to 600 ms.
 
@@ -25,6 +25,6 @@ The round trip of pings was not tried as a base latency: it grows with a shortag
 | The same with elections | 2,277 | 218 to 278, within 15 s |
 | 600 a second | | Still after 30 s; for 13 s with 8 proposals in flight and no election |
 
-**Open.** The two elections of each shard leave a backlog near its deadlines. A limit grows by half in each round of 3 s, and a client's window does not grow while its responses follow a resend. A leader that was busy before the jump still reduces its limit to 64 first.
+**The elections.** They left a backlog near its deadlines, and came from leaders that stepped down after 500 ms without an answer. A leader now waits twice as long, and its followers replace it sooner only if they still [reach each other quickly](../health-model.md#failover).
 
-**Tests.** `TestRoundTripJumpWithoutElectionsIsNotOverload`, `TestLimitGrowsAfterARoundTripJumpAndFallsAfterASurge`. `TestRoundTripJumpWithElections` is expected to fail.
+**Tests.** `TestRoundTripJumpWithoutElectionsIsNotOverload`, `TestLimitGrowsAfterARoundTripJumpAndFallsAfterASurge`. `TestRoundTripJumpCausesNoElection`.

@@ -33,6 +33,8 @@ type Member struct {
 	// CanLead is true if the replica could take over at once. IsPrepared adds that it has loaded its caches, and
 	// knows no shard that it cannot reach.
 	CanLead, IsPrepared bool
+	// IsPreferred is true if the replica takes itself for the preferred leader.
+	IsPreferred bool
 	// ReachesMoreShards is true if the replica reaches a shard that the leader cannot.
 	ReachesMoreShards bool
 }
@@ -199,7 +201,8 @@ func (g *Group) isFitToReturn(target int) bool {
 	member, leader, third, margin := &g.Members[target], &g.Members[g.Leader], g.getThirdReplica(target), g.getMargin(target)/2
 	// While both lack CPU time, a transfer would only abort the transactions in progress.
 	hasCPUTime := max(member.SchedulingDelay, leader.SchedulingDelay) <= 2*NormalSchedulingDelay || member.SchedulingDelay <= NormalSchedulingDelay/2
-	if target != g.Preferred || !member.CanLead || !member.IsPrepared || !hasCPUTime || isSlowerDisk(2*member.SyncLatency, leader.SyncLatency) ||
+	isPreferred := target == g.Preferred && (member.IsPreferred || mutation.IsActive("leader-returns-to-unwilling-replica"))
+	if !isPreferred || !member.CanLead || !member.IsPrepared || !hasCPUTime || isSlowerDisk(2*member.SyncLatency, leader.SyncLatency) ||
 		member.IsBackingOff && !mutation.IsActive("leader-returns-without-backoff") {
 		return false
 	}

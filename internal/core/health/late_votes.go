@@ -6,7 +6,7 @@ const (
 	// A vote is late after twice the usual delay plus lateVoteMargin.
 	lateVoteMargin = 40 * time.Millisecond
 	// lateVoteTime is the time constant of the counts, and how long a shard with a late vote counts as affected.
-	lateVoteTime = 1500 * time.Millisecond
+	lateVoteTime = time.Second
 	// A share needs minVoteCount votes, and late ones from one shard in affectedShardDivisor.
 	minVoteCount, affectedShardDivisor = 200, 4
 )

@@ -346,3 +346,19 @@ func TestHealthKeepsLeaderInDistantLeaderZoneUntilItIsSlow(t *testing.T) {
 	leader.SetLinkDelay(0)
 	g.waitForLeader(leader, 4*time.Second)
 }
+
+func TestHealthMovesLeaderOnceDuringRollingChangeOfLeaderZone(t *testing.T) {
+	g := startGroupOnHosts(t, simcluster.Config{})
+	restartNode := func(node *simcluster.Node) {
+		node.Crash()
+		g.waitForAnyLeader()
+		node.Options.LeaderZone = "2"
+		node.Start()
+	}
+	// Each of the replicas 0 and 2 now prefers the other.
+	restartNode(g.nodes[0])
+	g.expectTransferCount(30*time.Second, 0)
+	restartNode(g.nodes[2])
+	restartNode(g.nodes[1])
+	g.waitForLeader(g.nodes[2], 5*time.Second)
+}

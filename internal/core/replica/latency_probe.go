@@ -30,8 +30,8 @@ type latencyProber struct {
 	// unansweredTimes has the latest possible send time of each peer's oldest probe without an echo, or 0.
 	// roundTrips has that of its last echo.
 	unansweredTimes, roundTrips [keyspace.ReplicaCount]time.Duration
-	// reports has the observations in each peer's last probe, which are valid until reportExpiries.
-	reports        [keyspace.ReplicaCount]observations
+	// reports has each peer's last probe, which is valid until reportExpiries.
+	reports        [keyspace.ReplicaCount]latencyProbe
 	reportExpiries [keyspace.ReplicaCount]time.Duration
 }
 
@@ -39,10 +39,12 @@ type latencyProber struct {
 type latencyProbe struct {
 	sendTime time.Duration
 	observed observations
+	// isPreferred is true if the sender's own options prefer it. Those of its peers differ while leader_zone changes.
+	isPreferred bool
 }
 
 func (p *latencyProbe) appendTo(buffer []byte) []byte {
-	buffer = codec.AppendInt(buffer, int64(p.sendTime))
+	buffer = codec.AppendFlags(codec.AppendInt(buffer, int64(p.sendTime)), p.isPreferred)
 	for _, latency := range p.observed {
 		buffer = codec.AppendFlags(buffer, latency.IsKnown)
 		for _, duration := range [...]time.Duration{latency.Floor, latency.Jitter, latency.PastJitter} {
@@ -54,6 +56,7 @@ func (p *latencyProbe) appendTo(buffer []byte) []byte {
 
 func decodeLatencyProbe(reader *codec.Reader) (latencyProbe, error) {
 	probe := latencyProbe{sendTime: time.Duration(reader.ReadInt())}
+	reader.ReadFlags(&probe.isPreferred)
 	for index := range probe.observed {
 		latency := &probe.observed[index]
 		reader.ReadFlags(&latency.IsKnown)
@@ -71,7 +74,7 @@ func (p *latencyProber) getObservations(replica int) (observed observations) {
 			observed[peer] = p.meters[peer].GetLatency(p.now)
 		}
 	} else if p.now < p.reportExpiries[replica] {
-		observed = p.reports[replica]
+		observed = p.reports[replica].observed
 	}
 	return observed
 }
@@ -91,7 +94,7 @@ func (p *latencyProber) sendProbes() (next time.Duration) {
 	if p.now >= p.nextProbeTime {
 		interval := min(p.options.HeartbeatInterval, maxProbeInterval)
 		p.nextProbeTime = p.now + interval/2 + time.Duration(p.intervalRandom.Int64N(int64(interval)))
-		probe := latencyProbe{sendTime: p.now, observed: p.getObservations(p.self)}
+		probe := latencyProbe{sendTime: p.now, observed: p.getObservations(p.self), isPreferred: p.self == p.getPreferredLeader()}
 		p.lastProbeTime = p.now
 		for _, peer := range p.getPeers() {
 			p.unansweredTimes[peer] = cmp.Or(p.unansweredTimes[peer], p.now)
@@ -106,7 +109,7 @@ const maxProbeInterval = 100 * time.Millisecond
 
 func (p *latencyProber) answerProbe(from int, reader *codec.Reader) {
 	if probe, err := decodeLatencyProbe(reader); err == nil {
-		p.reports[from], p.reportExpiries[from] = probe.observed, p.now+health.Lifetime
+		p.reports[from], p.reportExpiries[from] = probe, p.now+health.Lifetime
 		p.sender.sendPayload(from, codec.AppendInt(append(p.sender.buffer[:0], byte(kindLatencyEcho)), int64(probe.sendTime)))
 	}
 }

@@ -32,7 +32,8 @@ func (l *leadership) describeGroup() health.Group {
 		group.Members[follower.replica] = health.Member{
 			Standing: report.standing, Observed: l.prober.getObservations(follower.replica), Distance: l.prober.distances[follower.replica],
 			SyncLatency: report.syncLatency, SchedulingDelay: report.schedulingDelay,
-			CanLead: l.isEligibleToLead(follower), IsPrepared: report.prefersToLead, ReachesMoreShards: len(l.probe.exclusiveShards[follower.replica]) > 0,
+			IsPreferred: l.prober.reports[follower.replica].isPreferred,
+			CanLead:     l.isEligibleToLead(follower), IsPrepared: report.prefersToLead, ReachesMoreShards: len(l.probe.exclusiveShards[follower.replica]) > 0,
 		}
 	}
 	return group

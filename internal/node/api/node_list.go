@@ -5,7 +5,6 @@ import (
 	"time"
 
 	puckettv1 "github.com/puckett-rail/puckett/api/puckett/v1"
-	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/net/placement"
 )
@@ -43,7 +42,7 @@ func (s *Service) serveListNodes(ctx context.Context, _ *puckettv1.ListNodesRequ
 	for _, node := range cluster.Nodes {
 		shard, replica := node.Address.GetShard(), node.Address.GetReplica()
 		response.Nodes = append(response.Nodes, &puckettv1.Node{
-			Shard: uint32(shard), Replica: uint32(replica), Address: node.HTTPAddress, PreferredLeader: replica == keyspace.GetPreferredLeader(shard),
+			Shard: uint32(shard), Replica: uint32(replica), Address: node.HTTPAddress, PreferredLeader: node.Address == cluster.GetPreferredLeader(shard),
 		})
 	}
 	return response, nil

@@ -17,7 +17,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/net/pki"
@@ -116,7 +115,7 @@ func SelectNodeAddresses(config *clusterfile.Config, nodeCount int) (addresses [
 	nodes := config.GetAllNodes()
 	ranks, hostCounts := make([]int, len(nodes)), map[string]int{}
 	for _, node := range nodes {
-		if host := config.Nodes[node].Host; keyspace.GetPreferredLeader(node.GetShard()) == node.GetReplica() {
+		if host := config.Nodes[node].Host; config.GetPreferredLeader(node.GetShard()) == node {
 			ranks[node] = len(nodes)
 		} else {
 			ranks[node] = hostCounts[host]

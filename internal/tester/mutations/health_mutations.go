@@ -20,6 +20,7 @@ var healthMutations = []definition{
 	{name: "load-counts-as-slowness", promise: 6, detectors: []*detector{healthDetector}},
 	{name: "leader-forgets-slow-terms", promise: 6, detectors: []*detector{healthDetector}},
 	{name: "leader-overloads-its-target", promise: 6, detectors: []*detector{healthDetector}},
+	{name: "leader-returns-to-unwilling-replica", promise: 6, detectors: []*detector{healthDetector}},
 	{name: "leader-returns-without-backoff", promise: 6, detectors: []*detector{healthDetector}},
 	{name: "leader-returns-to-slow-replica", promise: 6, detectors: []*detector{healthDetector}},
 	{name: "slow-follower-stays-eager", promise: 6, detectors: []*detector{healthDetector}},

@@ -7,12 +7,11 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/base/retry"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
-	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
 const (
-	// leaderReturnTimeout exceeds the time in which leadership returns after a shortage of CPU time.
-	leaderReturnTimeout = 20 * time.Second
+	// leaderReturnTimeout exceeds the time in which leadership returns after a shortage of CPU time or a first backoff.
+	leaderReturnTimeout = 30 * time.Second
 	leaderPollInterval  = 100 * time.Millisecond
 )
 
@@ -25,7 +24,7 @@ func (r *run) waitForPreferredLeaders(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, leaderReturnTimeout)
 	defer cancel()
 	for shard := range keyspace.ShardID(r.plan.Keyspace.ShardCount) {
-		node := wire.GetNodeAddress(shard, keyspace.GetPreferredLeader(shard))
+		node := r.supervisor.GetConfig().GetPreferredLeader(shard)
 		err := retry.RunUntilSuccess(ctx, leaderPollInterval, func() error {
 			status, err := r.supervisor.GetStatus(ctx, node)
 			if err == nil && !status.IsServing {

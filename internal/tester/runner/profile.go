@@ -34,7 +34,7 @@ func (r *run) saveProfiles(ctx context.Context, gateways gatewayGroup) error {
 		return err
 	}
 	profileNode := func(shard keyspace.ShardID, replicaOffset int) func() ([]byte, error) {
-		node := wire.GetNodeAddress(shard, (keyspace.GetPreferredLeader(shard)+replicaOffset)%keyspace.ReplicaCount)
+		node := wire.GetNodeAddress(shard, (r.supervisor.GetConfig().GetPreferredLeader(shard).GetReplica()+replicaOffset)%keyspace.ReplicaCount)
 		return func() ([]byte, error) { return r.supervisor.GetClient(node).GetCPUProfile(ctx, seconds) }
 	}
 	hottest, _ := r.plan.GetHottestShards()

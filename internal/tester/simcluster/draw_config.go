@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/replica"
 )
 
@@ -42,6 +43,14 @@ func DrawConfig(seed uint64) Config {
 	// The replicas compare their rows several times in such a run, and any difference fails it.
 	if random.IntN(4) == 0 {
 		config.Options.ScrubInterval, config.Options.ScrubBytesPerSecond = 500*time.Millisecond, DrawOne(random, 0, 8000)
+	}
+	// One cluster in eight is spread over regions.
+	if random.IntN(8) == 0 {
+		for index := range config.ZoneDelays {
+			config.ZoneDelays[index] = DrawOne(random, 5*time.Millisecond, 15*time.Millisecond)
+		}
+		config.ClientZone = random.IntN(keyspace.ReplicaCount)
+		config.Options.LeaderZone, config.Options.MaxProposalsInFlight = replica.ZoneSettings[config.ClientZone], 8
 	}
 	return config
 }

@@ -27,7 +27,8 @@ type Node struct {
 	Replica *replica.Replica
 	Engine  Engine
 	Store   *storage.MemoryStore
-	// WarmupDuration replaces Config.WarmupDuration from the next Start on.
+	// Options and WarmupDuration replace those of Config from the next Start on.
+	Options        replica.Options
 	WarmupDuration time.Duration
 
 	// DiscardedStoreCount counts the restarts after replica.ErrRowsDiverged.
@@ -90,7 +91,7 @@ type Disk struct {
 }
 
 func newNode(cluster *Cluster, address wire.Address) *Node {
-	node := &Node{process: process{Address: address, cluster: cluster}, isInitialized: true, WarmupDuration: cluster.config.WarmupDuration}
+	node := &Node{process: process{Address: address, cluster: cluster}, isInitialized: true, Options: cluster.config.Options, WarmupDuration: cluster.config.WarmupDuration}
 	node.formatState = newFormatState(&cluster.config)
 	node.Store, node.log.node = storage.NewMemoryStore(cluster.config.CheckpointWriteCount), node
 	return node
@@ -114,7 +115,7 @@ func (n *Node) Start() {
 			Self: n.Address, Keyspace: keyspace.Map{ShardCount: cluster.config.ShardCount}, Options: cluster.config.Transaction, MaxFormat: n.maxFormat,
 			GetWallClock: func() time.Time { return time.Unix(0, 0).Add(WallClockOrigin + cluster.now + n.wallClockOffset) },
 		},
-		Replica: cluster.config.Options, WakeInterval: cluster.config.WakeInterval, ActiveFormat: n.activeFormat,
+		Replica: n.Options, WakeInterval: cluster.config.WakeInterval, ActiveFormat: n.activeFormat,
 		Generation: n.generation, MinRecoveryEpoch: n.record.recoveryEpoch, Seed: cluster.random.Uint64(), Recovered: n.log.getRecovered(), Marker: &n.marker,
 		Transport: &handler.transport, Log: &n.log, Store: &handler.store, GetTime: n.GetClock, WrapEngine: n.wrapEngine,
 		IsDiskFull: func() bool { return n.isDiskFull },
