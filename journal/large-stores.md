@@ -21,7 +21,28 @@ The filters had every key. So a warm-up read the whole store, and from 19M outco
 With 20M orders, a leader was warm 1.9 s after the restart of its whole shard, instead of 18.3 s. It served after 0.6 s in both cases. Counters under old UUIDv7 keys are not skipped while the cache has room.
 With random IDs nothing can be skipped. A refresh then gives up at half of the filter's capacity, and is not repeated until eight times that many writes.
 
-STORETABLE
+`BenchmarkLargeStore` on one replica. The runs had different lengths and neighbours, so the CPU times are rough.
+
+| IDs | Past orders | Purchases | CPU us | New IDs that reach the disk | Old outcome, us | Open; warm, s |
+|---|--:|--:|--:|--:|--:|---|
+| UUIDv7 | 1,000 | 4M | 4.4 | 0.04% | | 0.01; 0.1 |
+| UUIDv7 | 20M | 8M | 4.0 | 0.06% | 50 | 0.01; 0.1 |
+| UUIDv7 | 60M | 30M | 5.6 | 0.1% | 78 | 0.02; 0.1 |
+| Random | 1,000 | 4M | 5.4 | 0.04% | | 0.01; 0.1 |
+| Random | 20M | 10M | 14.8 | 0.7% | 167 | 0.01; 18 |
+| Random | 60M | 4M | 54.7 | 39% | 118 | 0.02; 65 |
+
+So 60M random IDs need about three times this memory. The filter makes that worse than necessary: its first segments keep 18 bits for each key, and the last gets 3. One segment, or the row cache's unused share, would help. Neither was built.
+
+## Memory
+
+Anonymous resident memory of a leader, while one shard committed 36M orders with UUIDv7 IDs:
+
+| Orders, millions | 1.9 | 9.9 | 15.8 | 19.0 | 20.5 | 27.7 | 32.0 | 36.0 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| MiB | 326 | 367 | 407 | 415 | 380 | 430 | 430 | 434 |
+
+The steps are the filters' segments, which reach their bound at 16M and are replaced at 20M. From 28M it rises by 0.5 bytes an order. *Inferred:* those are Pebble's metadata and the indexes of open tables.
 
 ## State transfers
 
@@ -58,5 +79,3 @@ checkpoints follow each other closely, and are unpaced from 40 sublevels. I stop
 | Random IDs, before and after | 280, 99 | 80.2, 74.8 |
 
 That postpones the work, and does not remove it. Compactions also pause on a saturated disk now, as checkpoints do. That was not measured by itself.
-
-CLUSTERTABLE

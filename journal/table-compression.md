@@ -64,7 +64,8 @@ I had expected the UUIDs to matter most. They matter least, because a Huffman co
 
 A lookup of a cold counter decodes about 190 rows. It takes 77 us of CPU time instead of 66 (`BenchmarkColdGet`), and took 90 to 105 with blocks of 8 KiB.
 
-LONGPEAK
+On real nodes, one shard at 8,333 purchases a second for 300 s wrote 322 bytes a purchase in checkpoints and 43 in compactions, on three replicas. Format 4 wrote 515 and 70.
+With random IDs it wrote 390 and 99, and its blocks then had 8 KiB.
 
 ## What failed
 

@@ -23,7 +23,16 @@ Commit 07b5699a has it behind the switch `ships_tables`, and 006cdbcd removes it
 They have whole rows, so they fit any state since the leader's previous checkpoint. After a lost shipment, an election or the end of the load, the follower applies its log and loads its cache.
 It passed the checker. It has no simulator coverage, and its receiver is a fixed replica instead of the lazy one.
 
-SHIPTABLE
+Three shards at 25,000 purchases a second. Both variants ran at the same time on a busy machine, once for the costs and once with three killed leaders, so the latencies only show the direction.
+
+| | Followers apply | One installs tables |
+|---|--:|--:|
+| CPU us a purchase: leaders, followers | 37.1, 23.8 | 38.0, 18.9 |
+| Bytes that the leaders send for a purchase | 469 | 560 |
+| The worst second's p99 after each kill, ms | 221, 237, 266 | 1,524, 369, 455 |
+| The longest stall of a shard, ms | 221 | 812 |
+
+So it saves 4 us, or 7% of the nodes' CPU time. A receiver that is elected must first apply up to two checkpoints' worth of log, with an empty cache.
 
 ## Decision
 
