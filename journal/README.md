@@ -78,6 +78,9 @@ The [manual](../docs/architecture.md) describes the present.
 | [log-compression](log-compression.md) | Compressing its entries |
 | [storage](storage.md) | Sorted checkpoints and resident counters |
 | [table-boundaries](table-boundaries.md) | Keeping appended rows out of compactions |
+| [table-compression](table-compression.md) | Columns below Pebble, in place of binary keys and a migration |
+| [large-stores](large-stores.md) | Filters, state transfers and compactions with 20M to 60M orders a shard |
+| [table-shipping](table-shipping.md) | A follower that installs its leader's tables, which lost |
 | [asynchronous-reads](asynchronous-reads.md) | Disk reads outside the event loop |
 | [cold-reads](cold-reads.md) | Data that exceeds memory |
 | [memory-budget](memory-budget.md) | Sizing a node's memory, and a leak |
