@@ -71,7 +71,7 @@ Each checkpoint then spans all orders and outcomes, so compactions rewrite them.
 | 28 to 36, 56, 64 | 143 | 13.5 | 264 |
 
 With larger checkpoints, a base level of 512 MiB instead of 256 wrote 42% more. So no setting brings a sustained full load within 15%. But a peak lasts minutes, so compactions now wait for its end: they write at 0.25 MB/s while
-checkpoints follow each other closely, and are unpaced from 40 sublevels. I stopped at 48, because a compaction has two descriptors for each. One shard for 300 s from an empty store, all four at the same time:
+checkpoints follow each other closely, and are unpaced from 40 sublevels. I stopped at 48, because a compaction has a descriptor for each, and a store may have only 64. One shard for 300 s from an empty store, all four at the same time:
 
 | | Compacted bytes a purchase, three replicas | The nodes' CPU us |
 |---|---|---|

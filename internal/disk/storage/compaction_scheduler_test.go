@@ -1,11 +1,16 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/puckett-rail/puckett/internal/disk/tablefile"
 )
 
 // compactionBlockingFS keeps compactions from writing until released is closed.
@@ -39,4 +44,27 @@ func TestOpenDoesNotWaitForCompaction(t *testing.T) {
 	waitUntil(t, "compaction without a further checkpoint", func() bool { return reopened.getSublevelCount() < maxCompactionSublevelCount })
 	requireNoError(t, reopened.Close())
 	requireNoError(t, subject.store.Close())
+}
+
+func TestCompactionOpensEachTableOnce(t *testing.T) {
+	var mutex sync.Mutex
+	openCounts := map[string]int{}
+	store := openStore(t, getTestConfig(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if operation.Kind == errorfs.OpOpen && tablefile.IsTable(operation.Path) {
+			openCounts[operation.Path]++
+		}
+		return nil
+	}))))
+	for range 3 {
+		putRows(store, 1000, "value")
+		writeUnpacedCheckpoint(t, store)
+	}
+	requireNoError(t, errors.Join(store.rewriteTables(t.Context()), store.Close()))
+	for path, count := range openCounts {
+		if count > 1 {
+			t.Errorf("%s was opened %d times, expected once", path, count)
+		}
+	}
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -202,6 +203,9 @@ func (s *DiskStore) getDatabaseOptions(scheduler pebble.CompactionScheduler) *pe
 		options.Levels[level].BlockRestartInterval = tablefile.RestartInterval
 		options.Levels[level].Compression = func() *sstable.CompressionProfile { return &indexCompression }
 	}
+	// By default a sequential read opens its table a second time, so a compaction of maxSublevelCount would exceed MinOpenTableCount.
+	options.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
+	options.Local.ReadaheadConfig.Set(objstorageprovider.SysReadahead, objstorageprovider.SysReadahead)
 	// A flushable ingestion is not durable without Pebble's own log.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	// An appended range belongs in the last level, even if a table there has keys on both sides of it.
