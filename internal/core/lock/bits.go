@@ -175,18 +175,8 @@ func (c *claim) isBehindBitWaiter() bool {
 	if queue.isDraining && queue.drainsDecreases && !c.isDecrease && !mutation.IsActive("drain-passes-bit-releases") {
 		return true
 	}
-	if !queue.isStrict {
-		return false
-	}
-	for _, waiter := range queue.waiters[ModeDelta] {
-		if !waiter.request.isOlderThan(c.request) {
-			break
-		}
-		if waiter.needsUnits && waiter.request.waitingSince <= queue.phaseStart && !waiter.request.AwaitsVotes() && !waiter.request.HasFailed() {
-			return true
-		}
-	}
-	return false
+	hasLasted := func(waiter *Request) bool { return waiter != nil && waiter.waitingSince <= queue.phaseStart }
+	return queue.isStrict && (hasLasted(c.findPrecedingWaiter(true)) || hasLasted(c.findPrecedingWaiter(false)))
 }
 
 // A claim passes over reserved bits instead of waiting for them, so claims that fail elsewhere could keep the best units from

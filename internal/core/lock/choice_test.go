@@ -360,3 +360,18 @@ func BenchmarkWaitingClaims(b *testing.B) {
 		f.DispatchLongQueues()
 	}
 }
+
+// BenchmarkDeferredWaiters is one pass over 10,000 additions to a scarce counter that await the votes of other shards.
+func BenchmarkDeferredWaiters(b *testing.B) {
+	f := newFixture(2, math.MaxInt64)
+	f.prepareRequest(0, kv.Add("a", -1))
+	for priority := range int64(10_000) {
+		r := newTestRequest(1+priority, kv.Add("a", -2+min(priority, 1)))
+		r.Policy.Deferral = DeferScarceUnits
+		f.submitRequest(r)
+	}
+	for b.Loop() {
+		f.markQueueChanged(f.queues[0])
+		f.DispatchLongQueues()
+	}
+}

@@ -69,15 +69,7 @@ func (c *claim) isBehindUnitWaiter() bool {
 	if isStopped := c.isStoppedByDrain(); isStopped || queue.unitWaiterCount == 0 || c.delta == 0 && !c.isMixed {
 		return isStopped
 	}
-	for _, waiter := range queue.waiters[ModeDelta] {
-		if !waiter.request.isOlderThan(c.request) {
-			break
-		}
-		if waiter.needsUnits && waiter.isDecrease == c.isDecrease && !waiter.request.AwaitsVotes() && !waiter.request.HasFailed() {
-			return true
-		}
-	}
-	return false
+	return c.findPrecedingWaiter(c.isDecrease) != nil
 }
 
 // GetBounds returns the range of key over all outcomes of its undecided writers. It does not set

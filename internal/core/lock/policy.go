@@ -75,4 +75,8 @@ func (r *Request) keepsLocksOnFailure() bool { return r.Policy.OnFailure == Fail
 func (r *Request) AwaitsVotes() bool { return r.Policy.Deferral != DeferNothing }
 
 // EndDeferral lets a request that is not deferred take all its locks as soon as they are free.
-func (r *Request) EndDeferral() { r.Policy.Deferral = DeferNothing }
+func (r *Request) EndDeferral() {
+	if r.Policy.Deferral = DeferNothing; r.state == stateWaiting {
+		r.updatePrecedence()
+	}
+}

@@ -25,6 +25,8 @@ type waitQueue struct {
 	entry *Entry
 	// waiters has one list per mode, oldest first.
 	waiters [ModeNone][]*claim
+	// precedingWaiters has the waiters with precedesIncreases, and those with precedesDecreases, oldest first.
+	precedingWaiters [2][]*claim
 	// tableIndex is the position in Table.queues.
 	tableIndex      int
 	waiterCount     int
@@ -38,8 +40,10 @@ type waitQueue struct {
 	drain
 }
 
-func (q *waitQueue) findWaiter(c *claim) int {
-	index, _ := slices.BinarySearchFunc(q.waiters[c.mode], c, func(a, b *claim) int { return compareAge(a.request, b.request) })
+func (q *waitQueue) findWaiter(c *claim) int { return findByAge(q.waiters[c.mode], c) }
+
+func findByAge(waiters []*claim, c *claim) int {
+	index, _ := slices.BinarySearchFunc(waiters, c, func(a, b *claim) int { return compareAge(a.request, b.request) })
 	return index
 }
 
@@ -104,6 +108,7 @@ func (t *Table) enqueueRequest(r *Request) {
 			}
 		}
 	}
+	r.updatePrecedence()
 }
 
 func (r *Request) reportWaiter() {
@@ -124,6 +129,7 @@ func (r *Request) AnticipateWaiters() {
 
 func (t *Table) dequeueRequest(r *Request) {
 	r.state = stateIdle
+	r.updatePrecedence()
 	t.waiterCount--
 	for index := range r.claims {
 		c := &r.claims[index]
@@ -255,6 +261,8 @@ func (t *Table) evaluateWaiter(r *Request) Verdict {
 	verdict := t.evaluateRequest(r)
 	if r.evaluatedChangeNumber = t.changeNumber; verdict != Waiting {
 		t.dequeueRequest(r)
+	} else {
+		r.updatePrecedence()
 	}
 	if verdict == Granted {
 		t.grantLocks(r)

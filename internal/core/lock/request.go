@@ -147,6 +147,7 @@ type claim struct {
 	candidateState candidateState
 	// needsUnits is true while the claim waits for escrow.
 	needsUnits bool
+	precedence precedence
 	// isBlockedByOrder is true if every younger waiter of this mode is blocked as well.
 	isBlockedByOrder bool
 	// bypassesQueue is true if the owner held an advisory lock on the key when the claim was queued.
