@@ -145,12 +145,13 @@ func (c *Client) beginOutcomeCall(method, transactionID string) (*Call, session.
 }
 
 // registerCommit requires that all answers for a committed ID have the same CommitTime, which a history omits.
+// The checker compares their timestamps, which differ if an accepted loss has undone the first commit.
 func (s *Scenario) registerCommit(transactionID string, outcome kv.Outcome) {
 	switch first, isKnown := s.commits[transactionID]; {
 	case outcome.Status != kv.StatusCommitted:
 	case !isKnown:
 		s.commits[transactionID] = outcome
-	case !outcome.CommitTime.Equal(first.CommitTime):
+	case outcome.Timestamp == first.Timestamp && !outcome.CommitTime.Equal(first.CommitTime):
 		s.Fail(fmt.Errorf("transaction %s has the commit time %v, and had %v in an earlier answer", transactionID, outcome.CommitTime, first.CommitTime))
 	}
 }

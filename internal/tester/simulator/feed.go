@@ -147,7 +147,9 @@ func (c *Consumer) processBatches() {
 		batch, err := c.reader.DecodeBatch(entries)
 		c.feed.checkError(err)
 		for _, transaction := range batch.Transactions {
-			c.feed.scenario.registerCommit(transaction.TransactionID, kv.Outcome{Status: kv.StatusCommitted, CommitTime: transaction.CommitTime, Selections: transaction.Selections})
+			c.feed.scenario.registerCommit(transaction.TransactionID, kv.Outcome{
+				Status: kv.StatusCommitted, Timestamp: transaction.Timestamp, CommitTime: transaction.CommitTime, Selections: transaction.Selections,
+			})
 		}
 		c.feed.scenario.recorder.RecordFeedBatch(c.position.Name, c.Checkpoint.Timestamp, &batch)
 		if c.feed.hasOutcomes {
