@@ -23,7 +23,7 @@ type route struct {
 var methodsByRole = [...][]string{
 	wire.RoleRead: {
 		"Read", "GetBounds", "GetBoundsBatch", "GetBoundsStream", "Scan", "OpenSnapshot", "CloseSnapshot", "ScanHolds", "GetOutcome", "ListNodes",
-		"ListFeeds", "Subscribe", "ReadFeed",
+		"ListFeeds", "Subscribe", "ReadFeed", "Watch",
 	},
 	wire.RoleWrite: {"Commit", "CommitBatch", "CommitStream", "DeletePrefix", "ResolveOutcome", "Fetch", "Validate", "Release", "AcknowledgeFeed"},
 	wire.RoleAdmin: {"CreateFeed", "DeleteFeed"},
