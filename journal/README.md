@@ -46,6 +46,7 @@ The [manual](../docs/architecture.md) describes the present.
 | [availability-reads](availability-reads.md) | `GetBounds` without a log entry, and shared requests |
 | [full-release](full-release.md) | Reads, holds and an audit together: a saturated generator, exact reads under overload, and expiries |
 | [change-feed](change-feed.md) | Feeds and continuous backup |
+| [watch](watch.md) | Live seat maps, and explaining a slow commit |
 | [import-and-restore](import-and-restore.md) | Bulk load, import and restore |
 | [object-storage](object-storage.md) | Encrypted backups in S3, and their layout |
 | [min-timestamp](min-timestamp.md) | Limits on a caller's `min_timestamp` |
