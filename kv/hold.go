@@ -123,6 +123,11 @@ type FailedReversal struct {
 	Timestamp uint64
 }
 
+// String has the fields of Operation, whose address the default format would print.
+func (f FailedReversal) String() string {
+	return fmt.Sprintf("{Key:%q Delta:%d Operation:%+v Reason:%v Timestamp:%d}", f.Key, f.Delta, f.Operation, f.Reason, f.Timestamp)
+}
+
 // IsHoldReason reports whether the Key of a failure with this reason is the ID of a hold.
 func (r FailureReason) IsHoldReason() bool {
 	return r >= FailureHoldNotFound && r <= FailureHoldExpired
