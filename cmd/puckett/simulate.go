@@ -85,9 +85,6 @@ func runSimulations(command *cobra.Command, batch simulator.Batch) error {
 		totals.RunCount, batch.FirstSeed, time.Since(startTime).Round(100*time.Millisecond),
 		totals.CallCount, totals.FaultCount, totals.EventCount, totals.SimulatedTime.Round(time.Second))
 	fmt.Fprintf(&summary, "%d commits, %d of them in one round, %d recoveries, and %d members of groups\n", totals.CommitCount, totals.OneRoundCount, totals.RecoveryCount, totals.MemberCount)
-	blocks := totals.Blocks
-	fmt.Fprintf(&summary, "escrow blocks: %d grants, %d additions, %d recalls, %d recovered additions, %d failovers\n",
-		blocks.GrantCount, blocks.AdditionCount, blocks.RecallCount, blocks.RecoveredAdditionCount, blocks.FailoverCount)
 	holds := totals.Holds
 	fmt.Fprintf(&summary, "holds: %d extended, %d confirmed, %d released, %d expired, %d failed reversals\n",
 		holds.ExtendedCount, holds.ConfirmedCount, holds.ReleasedCount, holds.ExpiredCount, holds.FailedReversalCount)

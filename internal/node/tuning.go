@@ -33,12 +33,6 @@ type Tuning struct {
 	Storage   storage.Options
 	Log       wal.Options
 	Transport transport.Options
-	Optional  OptionalSwitches
-}
-
-// OptionalSwitches are those whose default is not their zero value. Each is nil unless the cluster file sets it.
-type OptionalSwitches struct {
-	DisableEscrowBlocks *bool `yaml:"disable_escrow_blocks"`
 }
 
 // ParseTuning converts the tuning map of a cluster file and the test options of a node. An unknown
@@ -54,7 +48,6 @@ func ParseTuning(fileTuning, testOptions map[string]string) (Tuning, error) {
 		return Tuning{}, fmt.Errorf("tuning: %w", err)
 	}
 	tuning.deriveErasure()
-	tuning.Txn.AllowsEscrowBlocks = tuning.Optional.DisableEscrowBlocks != nil && !*tuning.Optional.DisableEscrowBlocks
 	return tuning, nil
 }
 
@@ -108,9 +101,6 @@ func setFields(fields map[string]reflect.Value, values map[string]string) error 
 
 func parseSwitch(field reflect.Value, text string) error {
 	switch {
-	case field.Kind() == reflect.Pointer:
-		field.Set(reflect.New(field.Type().Elem()))
-		return parseSwitch(field.Elem(), text)
 	case field.Type() == reflect.TypeFor[time.Duration]():
 		value, err := time.ParseDuration(text)
 		if err != nil || value < 0 {

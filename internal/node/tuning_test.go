@@ -81,14 +81,6 @@ func TestEveryReleasedSwitchIsAccepted(t *testing.T) {
 	}
 }
 
-func TestEscrowBlocksOfAReleasedFileAreOffUnlessTheirSwitchIsFalse(t *testing.T) {
-	for value, expected := range map[string]bool{"true": false, "false": true} {
-		if tuning := parseReleasedTuning(t, "disable_escrow_blocks", value); tuning.Txn.AllowsEscrowBlocks != expected {
-			t.Errorf("disable_escrow_blocks=%s gives %+v, expected AllowsEscrowBlocks %v", value, tuning.Txn, expected)
-		}
-	}
-}
-
 func TestOperationsPageListsEverySwitch(t *testing.T) {
 	page, err := os.ReadFile("../../docs/operations.md")
 	if err != nil {

@@ -58,8 +58,6 @@ type Entry struct {
 	// referenceCount counts claims, pins and nonzero contention score.
 	referenceCount int32
 	inDoubtCount   int32
-	// blockBackoff is the number of additions until the key allows blocks.
-	blockBackoff int32
 	// omittedValueBytes is the size of a large value that row lacks, or 0. The store has that value.
 	omittedValueBytes int32
 	// deleteCount versions the absent row. It is the key's counter in Table.deleteCounts as of the entry's

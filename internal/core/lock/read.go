@@ -33,7 +33,7 @@ func (t *Table) BuildFetch(r *Request, keys []string, mode Mode, scope Scope) {
 		if isContended || r.Policy.Rerun != RerunNone {
 			t.addContention(entry, waitWeight)
 		}
-		c.mode, entry.blockBackoff = ModeNone, t.blockBackoff
+		c.mode = ModeNone
 		if scope == ScopeAll || scope == ScopeContended && (isContended || entry.isHot) {
 			c.mode = mode
 		}
@@ -182,9 +182,6 @@ func (w Write) GetDelta() (sum int64, count uint64) {
 		return w.reservation.delta, 1
 	}
 	if w.usage != nil {
-		if mutation.IsActive("barrier-read-undoes-a-whole-block") {
-			return w.claim.delta, w.usage.Count
-		}
 		return w.usage.Delta, w.usage.Count
 	}
 	c := w.claim

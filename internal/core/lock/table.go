@@ -42,7 +42,6 @@ type Table struct {
 	// loadedRequests have received their last row since the last DispatchEvents.
 	loadedRequests []requestReference
 	writeBudget    int32
-	blockBackoff   int32
 
 	queues           []*waitQueue
 	changedQueues    []*waitQueue
@@ -176,12 +175,9 @@ func (t *Table) BuildClaims(r *Request) {
 		if c.mode == ModeDelta && c.isMixed {
 			c.classifyMixedDelta()
 		}
-		if c.mode != ModeDelta {
-			c.entry.blockBackoff = t.blockBackoff
-		} else if c.entry.referenceCount > 1 {
+		if c.mode == ModeDelta && c.entry.referenceCount > 1 {
 			// Another reference means that this delta overlaps with other work on the key.
 			t.addContention(c.entry, deltaWeight)
-			c.entry.blockBackoff = max(c.entry.blockBackoff-1, 0)
 			c.countRequestedUnits()
 		}
 	}

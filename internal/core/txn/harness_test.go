@@ -75,7 +75,7 @@ func newHarness(t *testing.T) *harness {
 		h.stores = append(h.stores, storage.NewMemoryStore(1<<20))
 		engine := NewEngine(Config{
 			Self: self, Keyspace: testShards, GetTime: func() time.Duration { return h.now }, GetWallClock: func() time.Time { return time.Unix(0, int64(h.now)) },
-			Options: Options{CommitRounds: 1, AllowsEscrowBlocks: true},
+			Options: Options{CommitRounds: 1},
 		}, h.stores[shard], harnessSender{h, self})
 		engine.SetReplica(readyReplica{})
 		engine.SetLeader(h.now, 1, self.GetReplica(), true)

@@ -3,7 +3,6 @@ package txn
 import (
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/flow"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/txn/admission"
@@ -12,7 +11,6 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/txn/commit"
 	"github.com/puckett-rail/puckett/internal/core/txn/cut"
 	"github.com/puckett-rail/puckett/internal/core/txn/env"
-	"github.com/puckett-rail/puckett/internal/core/txn/escrow"
 	"github.com/puckett-rail/puckett/internal/core/txn/feed"
 	"github.com/puckett-rail/puckett/internal/core/txn/hold"
 	"github.com/puckett-rail/puckett/internal/core/txn/peer"
@@ -37,7 +35,6 @@ type leader struct {
 	admission *admission.Controller
 	commits   *commit.Manager
 
-	blocks        *escrow.Table
 	expirer       *hold.Expirer
 	holdLookups   *hold.LookupTable
 	barriers      *barrier.Table
@@ -66,7 +63,6 @@ func newLeader(engine *Engine) *leader {
 		Peers: peers, Rows: rows, Loader: l.loader, Locks: l.locks, Log: l.log, Stager: l.stager, IDs: ids, Admission: l.admission,
 	})
 
-	l.blocks = escrow.NewTable(e, peers, l.locks, l.log, l.commits)
 	l.expirer = hold.NewExpirer(e, peers, rows, l.log, l.admission, l.commits, &engine.holdCounters, &state.holdClock)
 	l.holdLookups = hold.NewLookupTable(e, l.locks, l.log)
 	l.barriers = barrier.NewTable(e, l.log, l.commits)
@@ -80,7 +76,7 @@ func newLeader(engine *Engine) *leader {
 	l.feeds = feed.NewLog(e, rows, l.log, l.commits, l.barriers, &state.log, &state.feeds)
 
 	l.commits.Start(commit.Features{
-		AdvisoryLocks: l.reader, Barriers: l.barriers, BarrierReads: l.barrierReader, Feeds: l.feeds, Holds: l.expirer, Escrow: l.blocks, EscrowPolicy: l.blocks,
+		AdvisoryLocks: l.reader, Barriers: l.barriers, BarrierReads: l.barrierReader, Feeds: l.feeds, Holds: l.expirer,
 	}, state.log.GetRecords())
 	return l
 }
@@ -102,9 +98,6 @@ func (l *leader) advanceTime() time.Duration {
 		l.peers.WatchPeers()
 		l.commits.SweepAttempts()
 		l.reader.SweepFetches()
-		if !mutation.IsActive("block-never-expires") {
-			l.blocks.SweepBlocks()
-		}
 	}
 	if l.locks.HasWaiters() && l.Now >= l.nextWound {
 		l.nextWound = l.Now + lock.WoundGrace
@@ -139,7 +132,7 @@ func (l *leader) advanceTime() time.Duration {
 
 // needsTicks reports whether a component has work whose timeouts it checks at each tick.
 func (l *leader) needsTicks() bool {
-	return l.commits.HasWork() || l.blocks.HasBlocks() || l.admission.GetQueuedCount() > 0 || l.reader.HasWork() ||
+	return l.commits.HasWork() || l.admission.GetQueuedCount() > 0 || l.reader.HasWork() ||
 		l.holdLookups.HasLookups() || l.cuts.HasArmedCuts() || l.peers.IsProbing()
 }
 

@@ -84,7 +84,7 @@ func TestShardMessagesMatchTheirGoldenFiles(t *testing.T) {
 	addMessages("abort-with-owner", prepare, format.AppendOwner(encodeMessage(protocol.KindAbort, id), owner))
 	addMessages("inquiry", append(encodeMessage(protocol.KindInquiry, id, 1<<23), byte(kv.RefusalInDoubt)), prepare)
 	addMessages("vote", protocol.AppendListElement([]byte{byte(protocol.KindVote)}, ownID, (&protocol.Vote{Timestamp: 12}).AppendTo(nil)))
-	for _, kind := range []wire.Kind{protocol.KindAcknowledge, protocol.KindQuery, protocol.KindWound, protocol.KindOffer} {
+	for _, kind := range []wire.Kind{protocol.KindAcknowledge, protocol.KindQuery, protocol.KindWound} {
 		addMessages(protocol.GetMessageName([]byte{byte(kind)}), encodeMessage(kind, ownID))
 	}
 	addition, memberHeader := kv.Add(stockKey, -2), protocol.BranchHeader{Owner: owner}.AppendTo(codec.AppendUint(nil, 600))

@@ -18,8 +18,6 @@ type keyDoubt struct {
 	// isReplaced is true if any call has another operation on the key.
 	isReplaced bool
 	initialRow history.Row
-	// hasBlocks is true if escrow blocks can hold any number of its units.
-	hasBlocks bool
 }
 
 // periodSet is a union of periods.
@@ -56,7 +54,7 @@ func (w *worker) collectDoubts(excuses []history.Outage) keyDoubts {
 	w.visitTransactionCalls(func(call *history.Record) {
 		visitKeys(call, func(key string, _ *history.Operation) {
 			if call.Outcome.Refusal == kv.RefusalInDoubt && doubts[key] == nil {
-				doubts[key] = &keyDoubt{hasBlocks: w.metadata.AllowsEscrowBlocks}
+				doubts[key] = &keyDoubt{}
 				if initial := w.findInitialRange(key); initial != nil {
 					doubts[key].initialRow = initial.row
 				}
@@ -113,7 +111,7 @@ func (d *keyDoubt) addAccess(operation *history.Operation, period history.Interv
 // mayLackUnits is false if the counter stays within its bounds whichever additions commit.
 func (d *keyDoubt) mayLackUnits() bool {
 	row := &d.initialRow
-	return d.hasBlocks || d.isReplaced || row.Kind != kv.RowCounter ||
+	return d.isReplaced || row.Kind != kv.RowCounter ||
 		float64(row.Counter)+d.decrease < float64(row.Min) || float64(row.Counter)+d.increase > float64(row.Max)
 }
 

@@ -24,23 +24,21 @@ func newOutage(start, end int, keys ...string) history.Outage {
 
 func TestCommitWithinAConfirmedOutageViolatesMajorities(t *testing.T) {
 	for _, c := range []struct {
-		name         string
-		outages      []history.Outage
-		allowsBlocks bool
-		expected     Verdict
+		name     string
+		outages  []history.Outage
+		expected Verdict
 	}{
-		{"shard of a key", []history.Outage{newOutage(5, 25, "wallet/0")}, false, VerdictFail},
-		{"partition between its shards", []history.Outage{newOutage(5, 25, "wallet/0", "wallet/1")}, false, VerdictFail},
-		{"consecutive outages of two shards", []history.Outage{newOutage(5, 15, "wallet/0"), newOutage(15, 25, "wallet/1")}, false, VerdictNotExercised},
-		{"interrupted outage", []history.Outage{newOutage(5, 14, "wallet/0"), newOutage(15, 25, "wallet/0")}, false, VerdictNotExercised},
-		{"vote before the outage", []history.Outage{newOutage(11, 25, "wallet/0")}, false, VerdictNotExercised},
-		{"another shard", []history.Outage{newOutage(5, 25, "other")}, false, VerdictNotExercised},
-		{"addition with escrow blocks", []history.Outage{newOutage(5, 25, "wallet/0")}, true, VerdictNotExercised},
-		{"shard of the ID with escrow blocks", []history.Outage{newOutage(5, 25, "{t}")}, true, VerdictFail},
+		{"shard of a key", []history.Outage{newOutage(5, 25, "wallet/0")}, VerdictFail},
+		{"partition between its shards", []history.Outage{newOutage(5, 25, "wallet/0", "wallet/1")}, VerdictFail},
+		{"consecutive outages of two shards", []history.Outage{newOutage(5, 15, "wallet/0"), newOutage(15, 25, "wallet/1")}, VerdictNotExercised},
+		{"interrupted outage", []history.Outage{newOutage(5, 14, "wallet/0"), newOutage(15, 25, "wallet/0")}, VerdictNotExercised},
+		{"vote before the outage", []history.Outage{newOutage(11, 25, "wallet/0")}, VerdictNotExercised},
+		{"another shard", []history.Outage{newOutage(5, 25, "other")}, VerdictNotExercised},
+		{"shard of the ID", []history.Outage{newOutage(5, 25, "{t}")}, VerdictFail},
 	} {
 		b := newBuilder()
 		b.addTransfer()
-		b.Metadata.ShardCount, b.Metadata.ConfirmedOutages, b.Metadata.AllowsEscrowBlocks = slotShards.ShardCount, c.outages, c.allowsBlocks
+		b.Metadata.ShardCount, b.Metadata.ConfirmedOutages = slotShards.ShardCount, c.outages
 		if property := Check(history.Merge(b.finishHistory()), Options{}).Properties[PropertyMajorities]; property.Verdict != c.expected {
 			t.Errorf("%s: the property is %+v, expected %s", c.name, property, c.expected)
 		}

@@ -49,8 +49,5 @@ func (t *transactionCalls) collectRequiredShards() map[keyspace.ShardID]bool {
 			request = *decided
 		}
 	}
-	if t.metadata.AllowsEscrowBlocks {
-		request.Operations = slices.DeleteFunc(slices.Clone(request.Operations), func(operation history.Operation) bool { return operation.Kind == kv.OperationAdd })
-	}
 	return t.collectShards(history.Record{Kind: history.KindCommit, TransactionID: t.calls[0].TransactionID, Requests: []history.Request{request}})
 }

@@ -111,8 +111,6 @@ type Metadata struct {
 	Outages []Outage `json:"outages,omitempty"`
 	// ConfirmedOutages has, in order of time, the parts of Outages in which no message can have connected the majorities.
 	ConfirmedOutages []Outage `json:"confirmed_outages,omitempty"`
-	// AllowsEscrowBlocks is true if the cluster has disable_escrow_blocks=false.
-	AllowsEscrowBlocks bool `json:"allows_escrow_blocks,omitempty"`
 	// HasAcceptedLoss is true if a shard has accepted a loss, after which a write may raise the high 32 bits of a delta count.
 	HasAcceptedLoss bool `json:"has_accepted_loss,omitempty"`
 	// GeneratorCount is the number of merged histories. Times compare only within one generator.
@@ -206,7 +204,6 @@ func (m *Metadata) mergePart(part *Metadata) {
 	m.Faults = slices.Concat(m.Faults, part.Faults)
 	m.ShardCount, m.Outages = max(m.ShardCount, part.ShardCount), slices.Concat(m.Outages, part.Outages)
 	m.ConfirmedOutages = slices.Concat(m.ConfirmedOutages, part.ConfirmedOutages)
-	m.AllowsEscrowBlocks = m.AllowsEscrowBlocks || part.AllowsEscrowBlocks
 	m.HasAcceptedLoss = m.HasAcceptedLoss || part.HasAcceptedLoss
 	m.WatchViolations = slices.Concat(m.WatchViolations, part.WatchViolations)
 	m.Audits = slices.Concat(m.Audits, part.Audits)

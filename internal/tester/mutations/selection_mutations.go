@@ -35,5 +35,5 @@ var selectionMutations = []definition{
 	{name: "add-first-unlocks-skipped-key", promise: 1, detectors: claimDetectors},
 	{name: "prepare-record-omits-skipped-key", promise: 1, detectors: claimDetectors},
 	{name: "addition-crosses-undecided-condition", promise: 2, detectors: claimDetectors},
-	{name: "block-ignores-result-bounds", promise: 2, detectors: claimDetectors},
+	{name: "member-ignores-result-bounds", promise: 2, detectors: claimDetectors},
 }

@@ -8,11 +8,11 @@ import (
 	"github.com/puckett-rail/puckett/internal/tester/checker"
 )
 
-func TestOneRoundCommitsAndEscrowBlocksSurviveFaults(t *testing.T) {
+func TestOneRoundCommitsSurviveFaults(t *testing.T) {
 	t.Parallel()
-	tuning := map[string]string{"commit_rounds": "1", "disable_escrow_blocks": "false", "block_holder_count": "1"}
+	tuning := map[string]string{"commit_rounds": "1"}
 	supervisor := clustertest.StartLayout(t, clusterfile.Layout{ShardCount: 3, Tuning: tuning})
-	result := runToVerdict(t, `
+	runToVerdict(t, `
 network: {round_trip: 10ms}
 clients: {timeout: 30s, duplicate_fraction: 0.05}
 streams:
@@ -22,17 +22,15 @@ faults:
   - {start: 1s, duration: 500ms, kind: kill, target: all_leaders}
   - {start: 7s, duration: 1s, kind: partition, target: "shard:hottest"}`,
 		Options{ClusterFile: supervisor.GetConfig().Path, Executable: clustertest.GetExecutable(t)}, checker.VerdictPass)
-	var oneRoundCount, blockAdditionCount uint64
+	var oneRoundCount uint64
 	for _, node := range supervisor.GetConfig().GetAllNodes() {
 		status, err := supervisor.GetStatus(t.Context(), node)
 		if err != nil {
 			t.Fatal(err)
 		}
 		oneRoundCount += status.Txn.Counters.OneRoundCommits
-		blockAdditionCount += status.Txn.Counters.BlockAdditions
 	}
-	t.Logf("%d commits in one round, %d additions through escrow blocks", oneRoundCount, blockAdditionCount)
-	if allowsBlocks := result.History.Metadata.AllowsEscrowBlocks; oneRoundCount == 0 || blockAdditionCount == 0 || !allowsBlocks {
-		t.Errorf("AllowsEscrowBlocks is %t, expected true and commits on both paths", allowsBlocks)
+	if oneRoundCount == 0 {
+		t.Error("no commit took one round")
 	}
 }

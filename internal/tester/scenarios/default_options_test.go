@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/txn"
 	"github.com/puckett-rail/puckett/internal/tester/simcluster"
 	"github.com/puckett-rail/puckett/internal/tester/simulator"
@@ -36,7 +37,11 @@ func TestDefaultOptionsCommitNoAdditionWithoutItsShard(t *testing.T) {
 	c := newDefaultConfig(3)
 	c.Cluster.SyncLatency = 5 * time.Millisecond
 	runOnce(t, c, func(f *fixture) {
-		counter, additions := f.startHotAdditions(1 << 30)
+		counter, number := f.createCounter("counter/", 0, 1<<30), 0
+		additions := f.startOpenLoop(100*time.Microsecond, func() *call {
+			number++
+			return f.client.Commit(f.NewTransactionID(keyspace.ShardID(1+number%2)), kv.Add(counter, -1))
+		})
 		f.RunFor(600 * time.Millisecond)
 		additions.stopCalls()
 		f.IsolateNodes(getAddresses(f.GetGroup(0)...)...)

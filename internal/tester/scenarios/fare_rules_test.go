@@ -103,10 +103,10 @@ func TestFareRefundPassesAStreamOfBuyers(t *testing.T) {
 	})
 }
 
-// Rule: an escrow block serves no addition with result bounds, because its coordinator does not know the counter's value.
-func TestFareRuleBlockServesNoConditionalAddition(t *testing.T) {
-	runScenario(t, newBlockConfig(2), func(f *fixture) {
-		counter := f.openBlock()
-		f.requireRejectionReason(f.startCommit(1, kv.Add(counter, -1).WithResultMin(blockedValue)), kv.FailureBelowMinimum, counter)
+// Rule: an addition with result bounds becomes no member, whose reservation has no condition.
+func TestFareRuleMemberServesNoConditionalAddition(t *testing.T) {
+	runScenario(t, newDefaultConfig(2), func(f *fixture) {
+		counter := f.createCounter("counter/", 0, 98)
+		f.requireRejectionReason(f.startCommit(1, kv.Add(counter, -1).WithResultMin(98)), kv.FailureBelowMinimum, counter)
 	})
 }

@@ -43,17 +43,17 @@ type fixture struct {
 	isFinishing bool
 }
 
-// newConfig allows intents and escrow blocks. Attempts that use neither take two rounds, with branches.
+// newConfig allows intents. Attempts that may have one take branches, and the others take the path of the default options.
 func newConfig(shardCount int) config {
 	c := config{Cluster: simcluster.Config{ShardCount: shardCount}}
-	c.Transaction.CommitRounds, c.Transaction.AllowsEscrowBlocks = 1, true
+	c.Transaction.CommitRounds = 1
 	return c
 }
 
 // runScenario runs script with seedCount seeds. If c allows intents, it adds defaultSeedCount with the default commit path, which has members.
 func runScenario(t *testing.T, c config, script func(f *fixture)) {
-	if runSeeds(t, c, seedCount, script); c.Transaction.CommitRounds == 1 && c.Transaction.BlockHolderCount == 0 {
-		c.Transaction.CommitRounds, c.Transaction.AllowsEscrowBlocks = 2, false
+	if runSeeds(t, c, seedCount, script); c.Transaction.CommitRounds == 1 {
+		c.Transaction.CommitRounds = 2
 		runSeeds(t, c, defaultSeedCount, script)
 	}
 }

@@ -1,19 +1,22 @@
 package simulator
 
 import (
+	"slices"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/tester/simcluster"
 	"github.com/puckett-rail/puckett/kv"
 )
 
-// scheduleMembers starts concurrent additions that mostly fit, a few times within duration, so that faults find groups of several members.
-func (r *run) scheduleMembers(duration time.Duration) {
-	for range 1 + r.random.IntN(4) {
-		r.ScheduleAction(r.drawDuration(duration), r.startMembers)
+// scheduleAdditions starts concurrent additions that mostly fit, a few times within duration, so that faults find groups of several members.
+func (r *run) scheduleAdditions(duration time.Duration) {
+	for range 2 + r.random.IntN(4) {
+		r.ScheduleAction(r.drawDuration(duration), simcluster.DrawOne(r.random, r.startMembers, r.startAdditions))
 	}
 }
 
+// startMembers starts sequences of transactions that only add to stock rows.
 func (r *run) startMembers() {
 	commitAdditions := func(w *workload, client *Client) *Call {
 		var operations []kv.Operation
@@ -26,5 +29,40 @@ func (r *run) startMembers() {
 	client.Timeout = simcluster.DrawOne(r.random, 300*time.Millisecond, 2*time.Second)
 	for range 2 + r.random.IntN(10) {
 		r.continueSequence(client, &Call{}, maxSequenceLength, commitAdditions)
+	}
+}
+
+// startAdditions starts sequences of additions to one counter in one direction.
+// Some of their transactions also do something else.
+func (r *run) startAdditions() {
+	w := r.workload
+	key, sign := w.drawKey(stockPrefix, stockPrefix, mixedPrefix), simcluster.DrawOne[int64](r.random, -1, 1)
+	drawAddition := func() kv.Operation {
+		return kv.AddOrCreate(key, sign*simcluster.DrawOne[int64](r.random, 1, 1, 1, 2), -w.stockScale*maxStock, w.stockScale*maxStock)
+	}
+	commitAlone := func(w *workload, client *Client) *Call { return w.startCommit(client, drawAddition()) }
+	commitWithInsert := func(w *workload, client *Client) *Call {
+		// A row on a third shard gives the transaction a branch beside its member.
+		orderKey := "order/" + w.getNextTransactionID()
+		for r.shards.ShardCount > 2 && slices.Contains([]keyspace.ShardID{r.shards.GetShard(key), r.shards.GetTransactionShard(w.getNextTransactionID())}, r.shards.GetShard(orderKey)) {
+			orderKey += "+"
+		}
+		return w.startCommit(client, drawAddition(), kv.Put(orderKey, w.newValue()))
+	}
+	commitWithOthers := func(w *workload, client *Client) *Call {
+		return w.startCommit(client, append(w.drawMixedOperations(), drawAddition())...)
+	}
+	commitWithStock := func(w *workload, client *Client) *Call {
+		return w.startCommit(client, drawAddition(), kv.Add(w.drawKey(stockPrefix), w.drawDelta()))
+	}
+	transactWithRead := func(w *workload, client *Client) *Call {
+		operations := []kv.Operation{drawAddition()}
+		return w.startTransact(client, w.drawKeys(2, walletPrefix, listPrefix), func([]kv.Row) []kv.Operation { return operations })
+	}
+	other := simcluster.DrawOne(r.random, commitAlone, commitWithStock, commitWithStock, commitWithOthers, transactWithRead)
+	client := r.addSkewedClient()
+	client.Timeout = 300 * time.Millisecond
+	for range 2 + r.random.IntN(5) {
+		r.continueSequence(client, &Call{}, 2*maxSequenceLength, commitAlone, commitWithInsert, other)
 	}
 }

@@ -38,9 +38,8 @@ type Totals struct {
 	// PassedDryRunCount is the number of dry runs in which no guard failed.
 	PassedDryRunCount uint64 `json:"passed_trial_count"`
 	// DeferredPrepareCount is the number of prepares that were deferred because they needed scarce units.
-	DeferredPrepareCount uint64      `json:"deferred_prepare_count"`
-	Blocks               BlockTotals `json:"blocks"`
-	Holds                HoldTotals  `json:"holds"`
+	DeferredPrepareCount uint64     `json:"deferred_prepare_count"`
+	Holds                HoldTotals `json:"holds"`
 }
 
 func (t *Totals) addTotals(other Totals) {
@@ -56,7 +55,6 @@ func (t *Totals) addTotals(other Totals) {
 	t.EarlyCommitCount += other.EarlyCommitCount
 	t.PassedDryRunCount += other.PassedDryRunCount
 	t.DeferredPrepareCount += other.DeferredPrepareCount
-	t.Blocks.addTotals(other.Blocks)
 	t.Holds.addTotals(other.Holds)
 }
 
@@ -126,7 +124,6 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 		r.totals.addTotals(Totals{MemberCount: c.Members, EarlyCommitCount: c.EarlyCommits, PassedDryRunCount: c.PassedDryRuns, DeferredPrepareCount: c.DeferredPrepares})
 		r.totals.Holds.addTotals(HoldTotals{c.ExtendedHolds, c.ConfirmedHolds, c.ReleasedHolds, c.ExpiredHolds, c.FailedReversals})
 	}
-	r.totals.Blocks = r.GetBlockTotals()
 	result.Totals, result.TraceHash = r.totals, r.GetTraceHash()
 	return result
 }
@@ -144,12 +141,10 @@ func drawConfig(seed uint64, random *rand.Rand) Config {
 			DeferAllReads:         random.IntN(3) == 0,
 			StagedChunkBytes:      simcluster.DrawOne(random, 0, 0, 0, 32),
 			CommitRounds:          simcluster.DrawOne(random, 1, 1, 2, 2),
-			BlockHolderCount:      simcluster.DrawOne(random, 0, 0, 0, 1, 1, 2),
 		},
 		History:    history.Config{Name: fmt.Sprint("simulation ", seed), ListPrefix: listPrefix, GetAssets: getAssets},
 		CrossCheck: random.IntN(6) == 0,
 	}
-	config.Transaction.AllowsEscrowBlocks = config.Transaction.BlockHolderCount > 0 && (config.Transaction.CommitRounds == 1 || seed%5 == 1)
 	config.Cluster.ShardCount = simcluster.DrawOne(random, 1, 2, 2, 3, 3, 4)
 	config.Transaction.FeedPageBytes = simcluster.DrawOne(random, 0, 1, 40, 300)
 	config.Transaction.ErasureTime = simcluster.DrawOne(random, 0, 0, time.Minute)
@@ -177,10 +172,8 @@ func (r *run) executePhases() error {
 		burstCount, maxBurstSize = 12, maxCrossCheckConcurrency
 	}
 	duration := simcluster.DrawOne(r.random, 200*time.Millisecond, time.Second, 3*time.Second)
-	if r.config.Transaction.BlockHolderCount > 0 && !r.config.CrossCheck && r.shards.ShardCount > 1 {
-		if r.scheduleAdditions(duration); !r.config.Transaction.AllowsEscrowBlocks {
-			r.scheduleMembers(duration)
-		}
+	if r.workload.stockScale > 1 && !r.config.CrossCheck && r.shards.ShardCount > 1 {
+		r.scheduleAdditions(duration)
 	}
 	for range burstCount {
 		r.ScheduleAction(r.drawDuration(duration), func() { r.startBurst(maxBurstSize) })
@@ -198,8 +191,8 @@ func (r *run) executePhases() error {
 	r.scheduleFeeds(duration)
 	awaitWatches := r.scheduleWatches(duration)
 	runWithFaults := r.RunWithFaults
-	if r.GetBlockTotals().AdditionCount > 0 && r.shards.ShardCount > 2 && r.random.IntN(3) > 0 {
-		// Blocks seldom last long, so a random fault would seldom meet an intent with a reservation.
+	if r.workload.stockScale > 1 && r.shards.ShardCount > 2 && r.random.IntN(3) > 0 {
+		// A random fault would seldom leave two leaders of a coordinator, with messages of both in flight.
 		runWithFaults = r.RunWithCoordinatorFault
 	}
 	r.totals.FaultCount = runWithFaults(duration, duration/time.Duration(1+r.random.IntN(16)))

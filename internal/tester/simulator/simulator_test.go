@@ -38,9 +38,6 @@ func TestSeedsPass(t *testing.T) {
 	if totals.DeferredPrepareCount < runCount/2 {
 		t.Errorf("%d runs deferred %d prepares, expected at least one in two runs", runCount, totals.DeferredPrepareCount)
 	}
-	if b := totals.Blocks; min(b.GrantCount, b.RecallCount, b.AdditionCount) < runCount || min(b.RecoveredAdditionCount, b.FailoverCount) < runCount/50 {
-		t.Errorf("block totals are %+v, expected %d runs to reach each step often", b, runCount)
-	}
 }
 
 func TestOneSeedGivesOneTrace(t *testing.T) {

@@ -85,7 +85,7 @@ type pastRead struct {
 // newWorkload enables a random subset of the kinds of call, so that some runs repeat a few often.
 func newWorkload(scenario *Scenario, random *rand.Rand) *workload {
 	w := &workload{scenario: scenario, random: random, keyCount: simcluster.DrawOne(random, 1, 2, 2, 3, 5), stockScale: 1}
-	if scenario.config.Transaction.BlockHolderCount > 0 {
+	if random.IntN(2) == 0 {
 		w.stockScale = simcluster.DrawOne[int64](random, 2, 10, 30, 100)
 	}
 	for _, kinds := range [][]callKind{writeKinds, otherKinds} {

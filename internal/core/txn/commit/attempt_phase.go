@@ -129,7 +129,6 @@ func (t *transaction) finishAttempt(end attemptEnd, result *protocol.DecisionRes
 		t.abortVoters(end)
 	}
 	t.setPhase(phaseFinished)
-	c.settleCharges(&t.charges, result)
 	if end != endRetry && t.hasReads() {
 		c.updateAdvisoryLocks(t.owner, t.purpose, event)
 	}

@@ -24,8 +24,6 @@ type branch struct {
 	phase       branchPhase
 	// reportedDoubt is that of the attempt's recovery.
 	reportedDoubt kv.RefusalReason
-	// isRecalled is true for an escrow block whose coordinator has been asked to settle it.
-	isRecalled bool
 	// voteTimestamp and recordIndex are valid from branchRestoring or branchPrepared on.
 	voteTimestamp uint64
 	recordIndex   protocol.RecordIndex
@@ -45,7 +43,7 @@ func (p *participant) newBranch(plan branchPlan, request []byte, records []batch
 		b.request = b.requestBuffer[:]
 	}
 	b.participant, b.request, b.startTime, b.queryTime = p, append(b.request[:0], request...), p.Now, p.Now
-	b.reportedDoubt, b.isRecalled = kv.RefusalNone, false
+	b.reportedDoubt = kv.RefusalNone
 	b.locks.Reset()
 	b.locks.Handler, b.locks.Tiebreak = b, [2]uint64{plan.id.Origin, plan.id.Sequence}
 	r := codec.NewReader(b.request)
@@ -71,8 +69,6 @@ func (p *participant) newBranch(plan branchPlan, request []byte, records []batch
 // isInternal reports whether the transaction has no client that could follow a redirect.
 func (b *branch) isInternal() bool { return b.locks.Policy.OnFailure == lock.FailureListsAll }
 
-func (b *branch) isBlock() bool { return b.locks.Purpose == lock.PurposeBlock }
-
 // isInRecovery reports whether the branch has this shard's own locks of an attempt in its recoveryTable.
 func (b *branch) isInRecovery() bool { return b.id.GetShard() == b.participant.Shard }
 
@@ -94,8 +90,6 @@ func (b *branch) HandleLoaded() {
 	p := b.participant
 	mayRedirect := !b.isPinned && !b.isInternal() && p.Options.Concurrency != env.ConcurrencyOptimistic
 	switch {
-	case b.isBlock():
-		b.grantBlock()
 	case p.locks.GetWaiterCount() >= env.MaxWaiterCount, b.hasHoldStep && !b.isInternal() && !p.chargeHoldRows(&b.locks, &b.holdBytes):
 		b.declineAttempt(&protocol.Vote{Kind: protocol.VoteRefused, Refusal: kv.RefusalOverloaded})
 	case mayRedirect && b.locks.NeedsHotKey() && p.locks.AreReadsUsable(&b.locks):
@@ -140,7 +134,6 @@ func (b *branch) HandleVerdict(verdict lock.Verdict) {
 		b.recordIndex = p.log.AddRecord(protocol.RecordPrepare, b.encodePrepareRecord())
 		p.Counters.Prepares++
 		b.repeatVote()
-		b.offerBlocks()
 		b.locks.AnticipateWaiters()
 		p.log.SealIfFull()
 	case lock.Waiting:
@@ -171,20 +164,14 @@ func (b *branch) encodePrepareRecord() []byte {
 }
 
 // HandleWound asks the coordinator to abort the attempt.
-func (b *branch) HandleWound() {
-	if b.isBlock() {
-		b.recallBlock()
-	} else {
-		b.sendQuery()
-	}
-}
+func (b *branch) HandleWound() { b.sendQuery() }
 
 func (b *branch) sendQuery() {
 	p, kind := b.participant, protocol.KindQuery
 	if b.isInRecovery() {
 		return
 	}
-	if b.locks.IsWounded() || b.isRecalled {
+	if b.locks.IsWounded() {
 		kind = protocol.KindWound
 	}
 	b.queryTime = p.Now

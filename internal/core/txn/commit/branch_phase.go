@@ -22,8 +22,6 @@ type branchPlan struct {
 	isPinned bool
 	// hasHoldStep is true if a step creates, extends or ends a hold.
 	hasHoldStep bool
-	// isRestored is true if an earlier leader prepared the branch.
-	isRestored bool
 }
 
 // branchPhase says what a branch waits for. A purchase passes through Loading, Prepared and Finished.

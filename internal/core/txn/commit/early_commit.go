@@ -16,7 +16,7 @@ import (
 
 // HandleWaiter asks for an early commit, unless the attempt can have no intent.
 func (b *branch) HandleWaiter() {
-	if !b.isBlock() && !b.isPinned && !b.isInternal() && !b.locks.HasFailed() && b.staged == nil {
+	if !b.isPinned && !b.isInternal() && !b.locks.HasFailed() && b.staged == nil {
 		b.sendQuery()
 	}
 }

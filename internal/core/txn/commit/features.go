@@ -1,7 +1,6 @@
 package commit
 
 import (
-	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
 	"github.com/puckett-rail/puckett/internal/core/wire"
@@ -9,7 +8,7 @@ import (
 )
 
 // Features is everything that the commit protocol calls in the packages above it. A transaction without reads or holds,
-// on a shard without barriers, feeds or hot counters, takes the same steps as it would without any of them.
+// on a shard without barriers or feeds, takes the same steps as it would without any of them.
 type Features struct {
 	AdvisoryLocks AdvisoryLocks
 	Barriers      DecisionGate
@@ -17,8 +16,6 @@ type Features struct {
 	BarrierReads writeObserver
 	Feeds        DecisionRecorder
 	Holds        Holds
-	Escrow       Escrow
-	EscrowPolicy EscrowPolicy
 }
 
 // AdvisoryLocks are the locks that the reads of an interactive transaction keep until its commit has its own.
@@ -95,37 +92,6 @@ const (
 	// ReviewRefuse answers the client without a decision.
 	ReviewRefuse
 )
-
-// Escrow has units of other shards' counters, which a coordinator spends in place of those shards' votes. They come in
-// blocks, each of which is an attempt whose messages the coordinator passes on.
-type Escrow interface {
-	// ReserveUnits appends a charge for each operation whose element of keyShards is shard, and returns true, or does nothing.
-	ReserveUnits(charges *[]protocol.Charge, shard keyspace.ShardID, operations []kv.Operation, keyShards []keyspace.ShardID) bool
-	// SettleCharges spends the units at timestamp in the open batch if IsCommitted, and otherwise returns them.
-	SettleCharges(charges []protocol.Charge, isCommitted bool, timestamp uint64)
-
-	// HandleOffer reports that shard would grant blocks for its part of operations.
-	HandleOffer(shard keyspace.ShardID, operations []kv.Operation, keyShards []keyspace.ShardID)
-	// HandleVote reports whether id is that of a block.
-	HandleVote(shard keyspace.ShardID, id protocol.AttemptID, kind protocol.VoteKind, timestamp uint64) bool
-	// HandleQuery reports whether id is that of a block which is not closed.
-	HandleQuery(from wire.Address, id protocol.AttemptID, isWound bool) bool
-
-	// RestoreCharges reserves the units of an intent of an earlier term.
-	RestoreCharges(charges []protocol.Charge)
-	// RestoreUsages reports whether a decision record is that of a block of RestoreCharges, which then owns it.
-	RestoreUsages(index protocol.RecordIndex, body []byte) bool
-	// SetDoubt sets the refusal that the block of a restored charge causes on its counter's shard.
-	SetDoubt(charge protocol.Charge, doubt kv.RefusalReason)
-}
-
-// EscrowPolicy says when a participant gives out blocks of its counters. It affects only speed.
-type EscrowPolicy interface {
-	// AllowsOffer reports whether blocks should replace requests like this prepared one.
-	AllowsOffer(request *lock.Request) bool
-	// AllowsGrant reports whether the request for a block leaves the counter enough units.
-	AllowsGrant(request *lock.Request) bool
-}
 
 // writeObserver is told of each change to a row before it happens.
 type writeObserver interface {

@@ -17,14 +17,14 @@ import (
 
 // intent is the state of an attempt that may commit in one round.
 //
-// While the participants prepare, the coordinator logs an intent record with its own locks, the participants,
-// and the reservations in escrow blocks. The attempt is implicitly committed once that record is durable and every
+// While the participants prepare, the coordinator logs an intent record with its own locks and the participants.
+// The attempt is implicitly committed once that record is durable and every
 // participant has durably prepared within protocol.MaxVoteDistance of the coordinator's vote. Its timestamp follows
 // the highest vote, so every leader derives the same one. The client is answered then. A commit record
 // turns the intent into the decision, which is delivered as with two rounds.
 //
 // A later leader commits such an attempt (intent_recovery.go). So an attempt with an intent never aborts
-// at once: it first withdraws the intent, and keeps its locks and reservations until that is durable.
+// at once: it first withdraws the intent, and keeps its locks until that is durable.
 // See journal/one-round-commit.md.
 type intent struct {
 	recordIndex protocol.RecordIndex
@@ -249,10 +249,7 @@ func (t *transaction) answerRejection() {
 
 func (t *transaction) appendIntentRecord(buffer []byte) []byte {
 	c, record := t.coordinator, &t.coordinator.intentScratch
-	record.ID, record.Outcome, record.Charges = t.id, t.getCommitOutcome(t.intent.ownVote), t.charges
-	if mutation.IsActive("intent-omits-reservations") {
-		record.Charges = nil
-	}
+	record.ID, record.Outcome = t.id, t.getCommitOutcome(t.intent.ownVote)
 	record.Participants, record.Operations = record.Participants[:0], nil
 	for index := range t.voters {
 		if p := &t.voters[index]; p.isPending() {

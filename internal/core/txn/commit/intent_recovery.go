@@ -36,11 +36,12 @@ type recoveryTable struct {
 	log         *batchlog.Log
 	participant *participant
 	decisions   *decisionTable
-	coordinator *coordinator
 	features    *Features
 
 	// recoveries are in the order of compareID.
 	recoveries []*recovery
+	// blocks are those in which recoveries have charges.
+	blocks []*chargedBlock
 }
 
 type recovery struct {
@@ -70,9 +71,9 @@ func (table *recoveryTable) restoreIntent(index protocol.RecordIndex, body []byt
 		table.peers.BeginWork(shard)
 	}
 	attempt.charges = logged.Charges
-	table.features.Escrow.RestoreCharges(attempt.charges)
+	table.restoreCharges(attempt.charges)
 	if logged.BranchRequest != nil {
-		if own, err := table.participant.newBranch(branchPlan{id: attempt.id, isRestored: true}, logged.BranchRequest, nil); err != nil {
+		if own, err := table.participant.newBranch(branchPlan{id: attempt.id}, logged.BranchRequest, nil); err != nil {
 			r.Fail()
 		} else {
 			table.participant.addRestoredBranch(own, index, attempt.outcome.Timestamp)
@@ -185,11 +186,7 @@ func (table *recoveryTable) commitAttempt(attempt *recovery, timestamp uint64) {
 	table.Counters.RecoveredCommits++
 	attempt.outcome.Timestamp = timestamp
 	result := protocol.DecisionResult{Timestamp: timestamp, IsCommitted: true, Outcome: format.AppendOutcome(nil, &attempt.outcome)}
-	table.Counters.RecoveredAdditions += uint64(len(attempt.charges))
-	if mutation.IsActive("recovery-spends-no-block") {
-		table.coordinator.settleCharges(&attempt.charges, nil)
-	}
-	table.coordinator.settleCharges(&attempt.charges, &result)
+	table.settleCharges(attempt, timestamp)
 	table.decisions.addDecision(attempt.id, attempt.voters, table.Shard, &result)
 	own := table.takeOwnBranch(attempt)
 	if attempt.operations != nil && !mutation.IsActive("feed-omits-recovered-commit") {
@@ -220,25 +217,10 @@ func (table *recoveryTable) abortAttempt(attempt *recovery) {
 func (table *recoveryTable) removeAborted(batch uint64) {
 	table.recoveries = slices.DeleteFunc(table.recoveries, func(attempt *recovery) bool {
 		if attempt.abortBatch == batch {
-			table.coordinator.settleCharges(&attempt.charges, nil)
+			table.settleCharges(attempt, 0)
 		}
 		return attempt.abortBatch == batch
 	})
-}
-
-// updateBlockDoubts gives each block the highest doubt of the recoveries that have a charge in it.
-func (table *recoveryTable) updateBlockDoubts() {
-	doubts := map[protocol.AttemptID]kv.RefusalReason{}
-	for _, attempt := range table.recoveries {
-		for _, charge := range attempt.charges {
-			doubts[charge.BlockID] = max(doubts[charge.BlockID], attempt.doubt)
-		}
-	}
-	for _, attempt := range table.recoveries {
-		for _, charge := range attempt.charges {
-			table.features.Escrow.SetDoubt(charge, doubts[charge.BlockID])
-		}
-	}
 }
 
 // IsRecovering reports whether an intent of an earlier term is undecided. Its client may have been told of a commit

@@ -103,8 +103,6 @@ func (t *transaction) checkVotes() error {
 		return fmt.Errorf("pendingVoteCount is %d, expected %d", t.pendingVoteCount, pendingCount)
 	case hasDeferredVoter && t.deferral != deferralUsed:
 		return fmt.Errorf("a participant has deferred in deferral step %d, so nothing would resume it", t.deferral)
-	case len(t.charges) > 0 && !t.hasSentPrepares():
-		return fmt.Errorf("it has %d charges before the prepares", len(t.charges))
 	}
 	return nil
 }

@@ -28,7 +28,7 @@ type memberLists struct {
 // canUseMembers reports whether the planned attempt needs nothing of a participant but a commit or an abort. A member is wounded
 // regardless of age, so only a first attempt has any.
 func (t *transaction) canUseMembers(plan *attemptPlan) bool {
-	return plan.number == 1 && plan.purpose == lock.PurposeCommit && !plan.allowsIntent && !t.hasReads() && !t.coordinator.Options.AllowsEscrowBlocks
+	return plan.number == 1 && plan.purpose == lock.PurposeCommit && !plan.allowsIntent && !t.hasReads()
 }
 
 func (c *coordinator) getLists(shard keyspace.ShardID) *memberLists {

@@ -22,7 +22,7 @@ const (
 	voterBlocked
 	voterDeferred
 	voterPrepared
-	// voterFinished holds nothing for the attempt: it has declined, or escrow blocks replace its vote.
+	// voterFinished holds nothing for the attempt: it has declined, or the open batch commits its member.
 	voterFinished
 )
 
@@ -118,11 +118,7 @@ func (t *transaction) sendPrepares() bool {
 		t.encodeMemberHeader()
 	}
 	for index := range t.voters {
-		switch p := &t.voters[index]; {
-		case !t.needsVote(p):
-		case t.reserveBlocks(p.shard):
-			p.state = voterFinished
-		default:
+		if p := &t.voters[index]; t.needsVote(p) {
 			if t.setVoterState(p, voterAsked); !t.allowsMembers || !t.listPrepare(p) {
 				t.sendPrepare(p)
 			}
@@ -137,12 +133,8 @@ func (t *transaction) sendPrepares() bool {
 func (t *transaction) sendPrepare(p *voter) {
 	c := t.coordinator
 	p.sendTime = c.Now
-	c.SendMessage(c.peers.GetLeader(p.shard), t.appendBranchRequest(c.beginPrepare(t.id, t.ticket.GetDeadline()), p.shard, t.owner))
-}
-
-// beginPrepare starts a prepare, up to its branch request.
-func (c *coordinator) beginPrepare(id protocol.AttemptID, deadline time.Duration) []byte {
-	return c.appendTimeout(codec.AppendUint(c.BeginMessage(protocol.KindPrepare, id), c.log.GetClock()), deadline)
+	message := c.appendTimeout(codec.AppendUint(c.BeginMessage(protocol.KindPrepare, t.id), c.log.GetClock()), t.ticket.GetDeadline())
+	c.SendMessage(c.peers.GetLeader(p.shard), t.appendBranchRequest(message, p.shard, t.owner))
 }
 
 func (c *coordinator) appendTimeout(message []byte, deadline time.Duration) []byte {

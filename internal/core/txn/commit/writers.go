@@ -24,9 +24,6 @@ type writer struct {
 
 func (p *participant) listWriters(isSelected func(*branch) bool) (writers WriterList) {
 	for _, b := range p.branches.Select(func(b *branch) bool { return b.isPrepared() && isSelected(b) }) {
-		if mutation.IsActive("scan-ignores-blocks") && b.isBlock() {
-			continue
-		}
 		writers = append(writers, writer{id: b.id})
 	}
 	return writers
@@ -45,8 +42,8 @@ func (m *Manager) ListWritersUpTo(timestamp uint64) WriterList {
 	return m.participant.appendMemberWriters(writers, timestamp, func(*lock.Entry) bool { return !mutation.IsActive("cut-ignores-members") })
 }
 
-// ListRowWriters returns the writers of entries that may still commit at or below timestamp, and recalls the escrow blocks
-// among them. Each entry must have a lock.Entry.BarrierReadCount.
+// ListRowWriters returns the writers of entries that may still commit at or below timestamp.
+// Each entry must have a lock.Entry.BarrierReadCount.
 func (m *Manager) ListRowWriters(entries []*lock.Entry, timestamp uint64) (writers WriterList) {
 	for _, entry := range entries {
 		writers = appendRequestWriters(writers, entry, timestamp)
@@ -58,7 +55,6 @@ func appendRequestWriters(writers WriterList, entry *lock.Entry, timestamp uint6
 	for request := range entry.ListWriters() {
 		if b, isBranch := request.Handler.(*branch); isBranch && b.voteTimestamp <= timestamp && !mutation.IsActive("barrier-read-ignores-prepared-writer") {
 			writers = append(writers, writer{id: b.id})
-			b.recallBlock()
 		} else if own, isOwn := request.Handler.(*transaction); isOwn && own.mayCommitBy(timestamp) && !mutation.IsActive("barrier-read-ignores-intent") {
 			writers = append(writers, writer{id: own.id})
 		}
@@ -66,12 +62,9 @@ func appendRequestWriters(writers WriterList, entry *lock.Entry, timestamp uint6
 	return writers
 }
 
-// ListPreparedWriters returns the prepared branches and members that write a key from startKey up to endKey, and recalls the escrow blocks among them.
+// ListPreparedWriters returns the prepared branches and members that write a key from startKey up to endKey.
 func (m *Manager) ListPreparedWriters(startKey, endKey string) WriterList {
 	writers := m.participant.listWriters(func(b *branch) bool { return b.findFirstWrite(startKey, endKey) < endKey })
-	for _, w := range writers {
-		m.participant.findBranch(w.id).recallBlock()
-	}
 	return m.participant.appendMemberWriters(writers, math.MaxUint64, func(entry *lock.Entry) bool {
 		return entry.Key >= startKey && entry.Key < endKey && !mutation.IsActive("scan-ignores-members")
 	})

@@ -39,14 +39,6 @@ type Counters struct {
 	// Revocations and ExpiredLeases count advisory locks that were taken from their owner.
 	Revocations   uint64 `json:"revocations"`
 	ExpiredLeases uint64 `json:"expired_leases"`
-	// BlockGrants and BlockRecalls count the escrow blocks of this shard's counters. BlockAdditions counts the
-	// additions that this coordinator took from blocks, and RecoveredAdditions those of the intents of earlier leaders.
-	BlockGrants        uint64 `json:"block_grants"`
-	BlockRecalls       uint64 `json:"block_recalls"`
-	BlockAdditions     uint64 `json:"block_additions"`
-	RecoveredAdditions uint64 `json:"recovered_additions"`
-	// BlockFailovers counts the blocks that this shard settled after it or their coordinator had changed its leader.
-	BlockFailovers uint64 `json:"block_failovers"`
 	HoldCounters
 	// Resends counts repeated prepares and decisions.
 	Resends           uint64 `json:"resends"`

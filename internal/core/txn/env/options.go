@@ -42,10 +42,6 @@ type Options struct {
 	// but gives up promise 6: after a leader change, rows of healthy shards can stay in doubt until a participant returns.
 	// Select it only if those milliseconds matter more (journal/default-commit-path.md).
 	CommitRounds int `yaml:"commit_rounds"`
-	// AllowsEscrowBlocks lets coordinators spend a hot counter's units without the vote of its shard, which otherwise limits
-	// it to about 300,000 additions a second. It gives up promise 3: such a transaction commits while that shard is
-	// unreachable. Turn it on only for a counter near that rate (journal/default-commit-path.md).
-	AllowsEscrowBlocks bool `derived:"disable_escrow_blocks"`
 	// OutcomeRetention, unless it is 0, is the age from which a transaction ID that is a UUIDv7 expires, and its
 	// outcome is deleted. It bounds the store's growth. It is off by default because a later retry cannot learn
 	// its outcome (journal/retention.md).
@@ -53,9 +49,6 @@ type Options struct {
 	// ErasureTime, unless it is 0, is the time after which deleted data is in no file of a replica. It is off
 	// by default because each replica then rewrites all its rows six times in that time (journal/erasure.md).
 	ErasureTime time.Duration `yaml:"erasure_time"`
-	// BlockHolderCount replaces the number of undecided additions from which a counter has escrow blocks, and
-	// makes the blocks and their backoff tiny, so that tests use many.
-	BlockHolderCount int `test:"block_holder_count"`
 	// FeedPageBytes replaces the size of a feed's segments and pages, so that tests have many.
 	FeedPageBytes int `test:"feed_page_bytes"`
 	// DeferAllReads sends every exact read to a barrier, whatever its keys, so that tests take many.

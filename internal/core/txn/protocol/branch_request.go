@@ -17,7 +17,7 @@ const (
 	// ElementStagedValue occurs only in a prepare record. It has the RecordIndex of the value of the
 	// preceding step.
 	ElementStagedValue
-	// ElementBlock follows the only step of an escrow block. It needs format.Version2.
+	// ElementBlock follows the only step of an escrow block, in a prepare record of formats 2 to 4.
 	ElementBlock
 	// ElementStepRole occurs only in a prepare record. It has the lock.StepRole of the preceding step, and needs format.Version5.
 	ElementStepRole
@@ -102,7 +102,7 @@ func ReadBranchRequest(r *codec.Reader, locks *lock.Request, staged *[]StagedVal
 				r.Fail()
 			}
 		case ElementBlock:
-			if locks.Purpose = lock.PurposeBlock; len(locks.Steps) != 1 || r.HasMore() {
+			if locks.Purpose = lock.PurposeBlock; staged == nil || len(locks.Steps) != 1 || r.HasMore() {
 				r.Fail()
 			}
 		default:

@@ -4,6 +4,7 @@ import (
 	"math/bits"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -67,7 +68,8 @@ func ReadMemberPrepare(r *codec.Reader) (sequenceDelta int64, header, steps []by
 
 // IsMemberOperation lists the operations that a participant may grant without a branch.
 func IsMemberOperation(operation *kv.Operation) bool {
-	return operation.Kind == kv.OperationAdd && !operation.HasResultBounds() || operation.Kind.HasField(kv.FieldBits|kv.FieldCandidates)
+	isConditional := operation.HasResultBounds() && !mutation.IsActive("member-ignores-result-bounds")
+	return operation.Kind == kv.OperationAdd && !isConditional || operation.Kind.HasField(kv.FieldBits|kv.FieldCandidates)
 }
 
 // AppendMemberSteps decodes the elements of a branch request. It appends nothing unless a member can have all of them.

@@ -37,8 +37,6 @@ const (
 	// KindInquiry asks for the vote on an attempt in recovery. It has the timestamp that every later vote
 	// must exceed, and the refusal that the attempt's locks cause meanwhile.
 	KindInquiry
-	// KindOffer says that the participant would grant escrow blocks for the attempt's additions.
-	KindOffer
 	// KindEarlyCommit has the timestamp of a commit in one round, whose KindDecision follows.
 	KindEarlyCommit
 	// KindAnnouncement has a transaction ID of the receiver's shard, and whether a request with it still waits at the sender.
@@ -210,7 +208,7 @@ func AppendListElement(message []byte, id AttemptID, body []byte) []byte {
 var messageNames = map[wire.Kind]string{
 	KindPing: "shard-ping", KindPong: "shard-pong", KindPrepare: "prepare", KindVote: "vote", KindDecision: "decision",
 	KindAbort: "abort", KindAcknowledge: "acknowledge", KindQuery: "query", KindWound: "wound", KindInquiry: "inquiry", KindAnnouncement: "announcement",
-	KindOffer: "offer", KindEarlyCommit: "early-commit", KindAnnouncementRequest: "announcement-request", KindAnnouncementEnd: "announcement-end",
+	KindEarlyCommit: "early-commit", KindAnnouncementRequest: "announcement-request", KindAnnouncementEnd: "announcement-end",
 	KindFeedExpiry: "feed-expiry", KindFeedExpiryAcknowledge: "feed-expiry-acknowledge",
 	// The messages of members have the names of those that they replace, so that a test which selects one selects both.
 	KindMemberPrepares: "prepare", KindGroupVote: "vote", KindGroupQuery: "vote", KindGroupCommits: "decision", KindGroupAborts: "abort",
