@@ -64,6 +64,22 @@ A linear rule fitted the same points. But steal time delays a relay too, and at 
 The shortest epoch fell from 9 to 6.8 ms only where the disk limits it. With 144 nodes on four shared cores at 8,000 a second, 27 instead of 36 ms cost 15 and 38% more CPU time in two pairs of runs, which also differed by other changes.
 So a machine of up to 21 cores keeps at least its old length.
 
+## Whole runs
+
+Default settings with grouped prepares and table compression, before the heap's [population](huge-heap.md#the-first-use-of-a-page-again), the new pacing of checkpoints and a new profile for the compiler. One run each, in this order, without the checker.
+
+| Load | Seconds | Stolen cores | p50 / p99 ms | Notes |
+|---|--:|--:|---|---|
+| 500,000/s | 12 | 1.4 | 533 / 5,000 | The machine's first run; 164,000 not committed |
+| 500,000/s, eight generator workers | 25 | 1.6 | 245 / 5,000 | 303,000 not committed |
+| 500,000/s | 25 | 0.3 | 74 / 413 | Seconds have about 100 ms, and up to 600 in seconds 4 to 7 and 15 to 18 |
+| 350,000/s through `grpc-stream` | 15 | 0.4 | 45 / 81 | The gateway takes 9.7 us a purchase, and its profile is flat |
+| `overload` | 22 | 0.1 | 54 / 160 | The whole surge committed |
+| 500,000/s, six workers, alternating paces | 22 | 0.2 | 46 / 193 | The default's median second has 45 / 71 |
+
+**The limit is CPU time, at about 25.5 of the 32 cores.** Even in a collapse the kernel leaves five or more [idle](huge-heap.md#why-long-journeys-misses-50-ms), and a purchase takes about 50 us with the generator.
+So 500,000/s has no margin for a wave of checkpoints or page faults, and no pace supplies one. The wake delay does not even show that state: it stayed below 0.6 ms, while a vote took 90.
+
 ## Wrong guesses
 
 - **Framing once in an epoch would matter.** It saved no measurable CPU time, and cost 3 to 6 ms, because a request then waits for the commit before its prepares leave. The participant forms the groups, so they do not need it.

@@ -18,3 +18,6 @@ The generator rose by 12 to 19%. In a profile, about 6% of its time is the clien
 Looking up the ID only for an answer that is not final would avoid that.
 
 `overload` ran in the second series too. Its surge was answered to 94.2, 99.1 and 100% at ac32cf6, and to 90.2, 96.5 and 95.0% at 0a55da43. The cause is not established; the generator needed 11 to 12 us instead of 9 to 10.
+
+The client now does that, and prefetches a frame's exchanges. In one later run the generator needed 9.4 us in `overload`, and the [whole surge committed](epochs.md#whole-runs). That run also had epochs and grouped prepares.
+*Inferred:* the surge of 540,000 a second was at the machine's capacity, so that a few percent of CPU time decided the refusals.
