@@ -12,7 +12,7 @@ The [manual](../docs/architecture.md) describes the present.
 | [version-gate](version-gate.md) | Protocol versions, the active format, and golden files |
 | [default-commit-path](default-commit-path.md) | Why two rounds and no escrow blocks are the defaults |
 | [one-round-commit](one-round-commit.md) | Answering after one durable round instead of two |
-| [grouped-prepares](grouped-prepares.md) | One record, vote and decision for many additions: the protocol, its model and a plan |
+| [grouped-prepares](grouped-prepares.md) | One record, vote and decision for many additions: the protocol, its model and what it gained |
 | [forwarded-votes](forwarded-votes.md) | Letting a follower send its leader's votes, which lost |
 | [holds](holds.md) | Holds as two rows and ordinary transactions; timers, reversals and expiries |
 | [hold-clock](hold-clock.md) | Measuring a hold's timeout across leaders without trusting wall clocks |
@@ -31,7 +31,7 @@ The [manual](../docs/architecture.md) describes the present.
 | [mixed-deltas](mixed-deltas.md) | Cart changes and "sold out" from a function on a hot row |
 | [assigned-seats](assigned-seats.md) | Letting the leader choose seats and fares: escrow by bit, and conditions |
 | [scarce-units](scarce-units.md) | Keeping transactions that will fail from starving those that can commit |
-| [escrow-blocks](escrow-blocks.md) | A counter that outgrows one leader |
+| [escrow-blocks](escrow-blocks.md) | A counter that outgrows one leader; removed since |
 
 ## Reads, snapshots and backups
 

@@ -1,5 +1,8 @@
 # Escrow blocks: a counter that outgrows one shard
 
+[Grouped prepares](grouped-prepares.md#what-each-change-gained) have replaced escrow blocks, and keep promise 3. The last commit with blocks is b62b630d. `txn/commit/block_recovery.go` still settles those that a log
+of formats 2 to 4 ends with. Its test restores 12 states that those releases wrote.
+
 ## Problem
 
 In `crush.yaml` one route counter is in 14% of the purchases, and one stock row in 7%. Each addition needs a prepare, a vote and a decision at the

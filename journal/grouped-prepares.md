@@ -1,6 +1,6 @@
 # Grouped prepares
 
-This is a design with a checked model and a cost measurement. The store does not implement it yet. Paths are below `internal/core`.
+The participant is in `txn/commit/group*.go` and `lock/*reservation.go`, and the coordinator in `txn/commit/member_*.go`. Paths are below `internal/core`.
 
 ## Problem
 
@@ -43,7 +43,7 @@ A member's *address* is the timestamp of its group's vote, and its index in the 
 6. The participant applies each member at its own timestamp. The same batch forgets the group's record, or logs which members remain. It then acknowledges the delivery.
 
 A prepare may become a member if it is the first one of a first attempt with `PurposeCommit`, no reads and no `allowsIntent`, is not for the ID's shard, and has only operations from the [table below](#operations).
-It is granted if each row is in memory, has no queue, advisory lock, scarcity or holder of another mode, and has the units in every outcome.
+It is granted if each row is in memory, has no advisory lock, no holder or waiter of another mode, no waiter for units and no scarcity in its direction, and has the units in every outcome.
 
 ### Rules
 
@@ -68,7 +68,7 @@ The model has a mutation for each name in the last column.
 | An unacknowledged commit of this address | Repeats the delivery if it is durable, and otherwise does nothing |
 | Anything else | Aborts the address |
 
-These rules are outside the model, and need scenarios of the simulator:
+These rules are outside the model, and have scenarios and mutations of their own:
 
 - **Wounds.** A member has no age, so every waiter wounds it, as it does a restored branch. A wound aborts only an attempt that waits, and its next attempt has branches. So the oldest request still progresses.
 - **Doubt.** All members of a group have one coordinator. The sweep marks them together, and each counts in its entry's `inDoubtCount`.
@@ -80,15 +80,15 @@ These rules are outside the model, and need scenarios of the simulator:
 
 | Operation | A member if | Its reservation |
 |---|---|---|
-| `add`, also as a reversal | The counter exists, the additions to it have one sign, and a reversal's guard holds | The entry, the sum and the count |
+| `add`, also as a reversal | The counter exists, the additions to it have one sign, and a reversal's guard holds | The entry and the delta, for each addition |
 | `add` with `result_min` or `result_max` | Never. An undecided condition also lowers the headroom that members may take. | |
-| `claim_bits` | The candidates up to the chosen one are in memory, and it has units that are free in every outcome | The entry, the first unit, the count and the mask. A list of exact units needs a branch unless it is consecutive. |
-| `release_bits` | Its bits are set, and nobody has reserved them | The same |
-| `add_first` | The first key fits. A skipped key needs a shared lock, and so a branch. | As for `add` |
+| `claim_bits` | The candidates up to the chosen one are in memory, and it has units that are free in every outcome | The entry and the exact units |
+| `release_bits` | Its bits are set, nobody has reserved them, and the member has no claim, whose search would have to see them | The same |
+| `add_first` | The first key fits. A skipped key needs a condition, and so a branch. | As for `add` |
 
 A selection is made once, when the member is granted, and is in the group's record and in its vote. The coordinator copies that of the counted vote into the outcome, the feed and the hold's reversal, before it asks the `DecisionGate`.
 The commit names only the address, so the participant writes exactly that selection. A duplicate selects other units, which its abort frees. `no_candidate` always comes from a branch.
-Members and branches must share the entry's set of reserved bits, and the function that selects.
+Members and branches share the entry's set of reserved bits, and the function that selects.
 
 ## The model
 
@@ -112,41 +112,63 @@ From every state the retries alone end all holders and records, and free the uni
 
 The model has no deferral at a barrier, hold, second coordinator, accepted loss or member with several keys, and a deposed leader only answers votes.
 
-## Implementation plan
+## From the model to the store
 
-### Messages and records
-
-All belong to format 5. Numbers are varints, and a difference is to the previous element.
-
-| Name | Content |
+| Model | Store |
 |---|---|
-| `KindMemberPrepares` | The attempts' origin and the clock. For each: the difference of its sequence, its timeout and `BranchHeader` behind a length, so that a member skips them, and its steps. |
-| `KindGroupVote` | The origin, the timestamp, a mask of the undecided members and one of the wounded. For each member: the difference of its sequence, and its selections behind a length. |
-| `KindGroupCommits` | A delivery ID. For each: the difference of its group, its index, and the difference of its commit timestamp. `KindAcknowledge` answers it. |
-| `KindGroupAborts` | For each: a group and a mask. It is not acknowledged, because the vote is repeated. |
-| `RecordGroup` | A record index, the origin and the timestamp. For each member: its sequence, and its resolved operations. |
-| `RecordGroupProgress` | A record index and the mask of the remaining members, which `batchlog.Record` keeps beside the body, also in metadata |
-| `RecordGroupCommits` | A record index, and for each shard the list of its `KindGroupCommits`. An attempt whose voters are all members needs no `RecordDecision`. |
+| 20 mutations | Have the same names. |
+| `group-is-named-by-its-record-index`, `decision-record-omits-addresses`, `new-leader-selects-again` | Are `group-reuses-an-address`, `new-leader-forgets-member-commits` and `restored-vote-omits-selection`. |
+| `late-branch-is-committed`, `acknowledgement-before-batch`, `first-acknowledgement-ends-retention`, `reserved-units-cause-rejection` | Are in code that members share with branches, and have its mutations: `apply-repeated-prepare`, `acknowledge-decision-at-once`, `forget-decisions-at-first-acknowledgement` and `sold-out-for-reserved-units`. |
 
-### Steps
+The store has 38 mutations of groups, each with a scripted test. The model missed one rule: a repeated vote must not count as a reply in the failure detector, or a one-way partition would never be detected. So it has a kind of its own.
 
-The first step is shared and small. The three parts then proceed in parallel, and nothing sends `KindMemberPrepares` before step 4.
+Nearly all scenarios ran with `commit_rounds=1`, and seven eighths of the simulator's seeds with that or with escrow blocks, so the default path had little coverage. Each such scenario now also runs with the default, and half of the seeds do.
+The random workload is so contended that it had only 5 members in a run. Sequences of additions that fit doubled that, which is still few.
 
-1. **Encodings:** `txn/protocol/group.go` with round-trip and fuzz tests, the rows of `record_kind.go`, and a `batchlog.Sealer`, which `SealBatch` calls before it adds the rows. The `Trailer` is too late for records with an index.
-2. **Each part builds its files** from the table below, with unit tests.
-3. **Invariants:** `CheckInvariants` compares each entry's reservations with the remaining members, and gives the new records an owner. A counted address implies `voterPrepared`.
-4. **Enable it in the simulator** behind a test option that two thirds of the seeds set, with a count of members in its summary. Port the 27 mutations, and add five for the rules outside the model.
-5. **Enable it for all.** Measure whole runs of every shape, and the share of prepares that become branches. Cold wallets and scarce stock raise it.
-6. **Add claims and releases of bits** once their branches work. Then compare with escrow blocks on one counter.
+## What each change gained
 
-| Part | Files | Work |
-|---|---|---|
-| Participant | `lock/reservation.go`, `txn/commit/{group,group_recovery}.go`, `writers.go`, `in_doubt.go` | `Table.ReserveDelta`, `CommitReservation` and `ReleaseReservation`. `Entry.reservationCount` joins `len(holders)` in `getHolderMode`, `evaluateClaim`, `waitForHolders`, `mayResolveOutOfOrder`, `enqueueRequest`, the status and the invariants. Reservations add to the contention score. A `lock.Write` of a member has the form of a `BlockUsage`, so that cuts and barrier reads need no change. An entry does not list its members: wounds and readers scan the groups, once for all their keys. A group has phases like a branch: open, restoring, prepared, finished. |
-| Coordinator | `txn/commit/{member_prepare,member_vote,member_decision}.go`, `voter.go`, `attempt_plan.go`, `decision.go`, `inbox.go` | `attemptPlan.allowsMembers`, and the address in `voter`, which then has 24 bytes. The lists are sent at the end of `advanceTime`, which must precede every flush. The table of answers, also for a `VotePrepared` of a branch whose voter has counted a member. `abortVoter` names a counted address. `RecordGroupCommits` joins the batch's `decisionGroup`, and `Manager.Start` restores it. |
-| Pace and evidence | `flow`, `replica/leadership.go`, `txn/protocol/column_*.go`, the relays, `internal/tester` | Staggered epochs, which change only timing and can land first. Columns for the three records. Message names and filters for the simulator, since scenarios that delay a `prepare`, `vote` or `decision` must match the new kinds too. The scenarios, mutations and measurements of steps 4 and 5. |
+32 cores, 48 shards, three replicas, real syncs and a passing checker. Each variant ran three times for 10 s, in turn with the other, at commit 8b5ac26d, which has epochs. The PGO profile predated groups.
+The host stole at most 0.12 cores, except for 0.25 in the run that collapsed.
 
-### Risks
+| 400,000 purchases a second | Nodes' us a purchase | Of which leaders | p50 ms | p99 ms |
+|---|---|---|---|---|
+| `crush` without groups | 56.0, 55.7, 54.4 | 34.7, 36.1, 35.4 | 58, 44, 36 | 205, 143, 86 |
+| `crush` with groups | 50.0, 53.3, 52.4 | 31.8, 33.3, 33.0 | 29, 36, 33 | 48, 77, 65 |
+| One stock row and one route counter, with escrow blocks | 57.6, 48.4, 48.3 | 32.7, 30.5, 30.4 | 140, 26, 26 | 5,000 (2.4% unanswered), 49, 65 |
+| The same with groups | 45.6, 46.5, 46.2 | 28.8, 29.4, 29.2 | 28, 28, 29 | 39, 40, 47 |
+
+So groups save about 3 us by themselves, as the first prototype did, and the failure handling cost nothing that shows. The p99 falls more, because the machine is close to saturation.
+They replace [escrow blocks](escrow-blocks.md), whose last commit is b62b630d. One leader's limit above 400,000 was not measured. Blocks had none, so a cluster that needs millions of additions a second to one counter has lost something.
+
+`BenchmarkPurchase` under Cachegrind, without PGO, as the difference of two lengths above its set-up: 67,700 instructions at ac32cf6, 71,200 before groups, and 47,900 with them. These are not comparable with the first table.
+The flags and `applyRecord`, which the restructuring had made slower, matter less with one header for each attempt and one record for each group. The columns of the new records and the claims as members were not measured by themselves.
+
+| Workload | Granted prepares that are members |
+|---|--:|
+| `crush`, with 30M wallets | 100% |
+| `sold-out-crush` at a tenth of its rate | 98% |
+| `release-day` at half | 97% |
+| `full-release` at a quarter | 83% |
+| `checkout-crush` | 76% |
+
+All but the first had 12 shards and 2M wallets. A confirmation needs a branch for its hold's rows, which explains the share of `checkout-crush`. A rejection still builds a branch, and is not counted here.
+
+## What remains
+
+`perf` on 12 shards at 60,000 a second and a busy machine, in us a purchase on all nodes: applying 8.3, of which 7.6 in the store; the inbox 7.1; the start of a transaction 6.5; decompression 3.1; compression 2.9; sealing 1.4.
+The profile is flat. Its largest single item is the wait for prefetched memory, 4.4 us.
+
+| Idea | Why it was not built |
+|---|---|
+| A smaller `lock.Entry` (424 bytes) and `transaction` (1,104) | Each entry is loaded three times with a cold cache. By calculation, four lines in place of seven save 0.5 us. This is the next step. |
+| One hash for each key, in place of one for the shard, the lock table and the store | About 1% of the instructions |
+| A member after its row is read from the disk | The branch exists by then, and the read costs more than its record and vote. |
+| A rejection without a branch | The conversion to a branch was 2.4% of a leader in `sold-out-crush`. |
+
+My wrong guess was that the commit path would remain the largest cost after groups. It is a third of a leader, and the target of 30 us cannot be reached there alone.
+
+## Limits
 
 - An attempt that aborts keeps a member's units until its vote has arrived, up to a round longer than with a branch. Scarce counters have no members, so this matters only while a counter becomes scarce.
 - A lost vote leaves a member beside the branch of the resend, and that branch may wait for the member's units. The participant's sweep repeats the vote, which ends the wait.
-- The scan of all groups is cheap at a thousand members. If many keys have waiters at once, it needs an index from entries to members.
+- Wounds and readers scan all groups, which is cheap at a thousand members. If many keys have waiters at once, that needs an index from entries to members.
