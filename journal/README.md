@@ -86,6 +86,7 @@ The [manual](../docs/architecture.md) describes the present.
 | [cold-reads](cold-reads.md) | Data that exceeds memory |
 | [memory-budget](memory-budget.md) | Sizing a node's memory, and a leak |
 | [retention](retention.md) | Deleting old outcomes, also with wrong clocks |
+| [scrub](scrub.md) | Verifying files, and comparing the rows of the replicas |
 | [erasure](erasure.md) | Removing deleted data from the files |
 
 ## Network and overload

@@ -45,3 +45,8 @@ Each catalog has a directory named by its own ID, so a recovery can prepare the 
 - With a dead peer beside an excluded replica, `Plan` reported nothing, since no rule applied. It now raises an alert for a silent instance that cannot be excluded.
 - The simulator's fault first had a controller of its own. With `Plan` it makes 153 replacements in 100 seeds instead of 163, and fails 4 seeds instead of 1 without the rule that a retired instance is not readmitted.
 - A wrong guess: that the simulator's undo actions always see time advance. After a failure they do not, and the controller's loop never ended.
+- A replacement shared the catch-up rate with every replica of its host, as after a reboot, although only `copies_per_host` run at once. On 12 loopback hosts at 40,000 purchases a second,
+  each copy got 1.8 MB/s, and full redundancy took 75 s on a busy machine. `countRateShares` now gives a replacement a larger share, about 14 MB/s there.
+- With 8 shards on loopback at 3,000 purchases a second, 6 hosts grew to 12 in 23 s and shrank in 9.5 s, and a revocation reached every node in 0.7 to 0.8 s. No purchase was refused,
+  also during 75 s without agents and catalog. Separate machines are not measured.
+- `cancel-moves` without agents keeps its own orchestration. It also releases reservations that other copies of the cluster file have made, which the document cannot represent.

@@ -1,0 +1,37 @@
+# Scrub
+
+**Problem.** A damaged block was found only when something read it, so two replicas could lose the same cold rows unnoticed. Checksums also
+miss a wrong row that was written correctly, after a bug or a flipped bit in memory.
+
+## Files
+
+Each node verifies its live tables and log frames with `O_DIRECT`, because the page cache would hide damage on the disk. The repair is the existing one, a quarantine
+and a state transfer. It costs a replica for a while, so the node first hands over leadership, and waits until both peers are ready, one is undamaged, and neither is repairing.
+
+## Rows
+
+| Option | Result |
+|---|---|
+| Compare the files | Each replica compacts on its own, and the table encoding can change. |
+| One digest of a whole snapshot | Pins a snapshot for the whole pass, and starts over after each election. |
+| The controller compares digests | Does not work without agents. |
+| The leader names a range of keys and a future log index; each replica hashes the logical rows as of that index | Chosen. It needs no log entry, and a round of 1 MiB is short. |
+
+Each replica sends its digest to both peers and judges only itself, so a wrong leader is replaced like a follower. A replica that differs from two equal peers
+quarantines its store and keeps its log. If all three differ, nothing is repaired, and an alert pages. The cursor advances only when all three agree.
+
+A state transfer copies a wrong row, so two equal digests may be a single vote. A replica therefore names the source of its last copy until a pass has completed, and such a pair is no majority.
+
+A digest is labelled with the index at which it was really taken. An earlier version labelled it with the requested index, and needed a further rule against hashing too late.
+
+## Tests
+
+A quarter of the simulations compare rows. Five mutations of the comparison are detected; two survived until they got tests of their own. Tests on real files flip bytes in cold tables and logs.
+
+## Limits
+
+- The source of a copy and the schedule are in memory. A restart or a move forgets them.
+- The comparison needs all three replicas.
+- Rows that a diverged leader has computed and logged are equal on all replicas.
+- Pebble's manifest is verified only at a start.
+- The effect on latency is not measured. A pass reads 4 MiB/s on a node.
