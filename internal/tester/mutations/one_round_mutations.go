@@ -20,7 +20,7 @@ var oneRoundMutations = []definition{
 	{name: "inquiry-sets-no-fence", promise: 2, detectors: []*detector{simulatorDetector, oneRoundDetector}},
 	{name: "inquiry-is-answered-at-once", promise: 2, detectors: []*detector{simulatorDetector, oneRoundDetector}},
 	{name: "inquiry-ignores-failed-guard", promise: 2, detectors: []*detector{simulatorDetector, oneRoundDetector}},
-	{name: "recovery-counts-vote-with-failure", promise: 2, detectors: []*detector{simulatorDetector, oneRoundDetector}},
+	{name: "recovery-counts-vote-with-failure", promise: 2, detectors: []*detector{oneRoundDetector, simulatorDetector}},
 	{name: "recovery-presumes-abort", promise: 1, detectors: []*detector{simulatorDetector, oneRoundDetector}},
 	{name: "recovery-commits-absent-participant", promise: 2, detectors: []*detector{simulatorDetector, oneRoundDetector}},
 	{name: "recovery-reveals-abort-at-once", promise: 2, detectors: []*detector{oneRoundDetector, simulatorDetector}},

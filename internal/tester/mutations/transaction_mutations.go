@@ -1,7 +1,7 @@
 package main
 
 var transactionMutations = []definition{
-	{name: "new-leader-lacks-announcements", promise: 3},
+	{name: "new-leader-lacks-announcements", promise: 3, detectors: []*detector{newTestDetector("lookup scenarios", scenarioPackage, "-test.run", "^TestOutcomeLookup")}},
 	{name: "state-transfer-forgets-prepares", promise: 2},
 	{name: "state-transfer-forgets-decisions", promise: 2},
 	{name: "answer-before-commit", promise: 1},
