@@ -13,3 +13,9 @@ func ReadPlainAddition(r *codec.Reader) (key string, delta int64, isPlainAdditio
 	r.ReadUint8()
 	return r.ReadString(), r.ReadInt(), true
 }
+
+// isPlainAddition reports whether operation is encoded without any flag, and with its delta alone.
+func isPlainAddition(operation *kv.Operation) bool {
+	hasFlag := operation.Create || operation.KeepsMin || operation.KeepsMax || operation.IsUpdate || operation.IsHeld
+	return operation.Kind == kv.OperationAdd && !hasFlag && len(operation.Value) == 0 && operation.Version.Timestamp == 0
+}

@@ -70,6 +70,9 @@ func ReadVersion(r *codec.Reader) kv.Version {
 
 // AppendOperation appends the fields that the kind of operation uses.
 func AppendOperation(buffer []byte, operation *kv.Operation) []byte {
+	if isPlainAddition(operation) {
+		return codec.AppendInt(codec.AppendBytes(append(buffer, uint8(kv.OperationAdd)), operation.Key), operation.Number)
+	}
 	flags := encodeFlag(createFlag, operation.Create) | encodeFlag(keepsMinFlag, operation.KeepsMin) | encodeFlag(keepsMaxFlag, operation.KeepsMax)
 	flags |= encodeFlag(updateFlag, operation.IsUpdate) | encodeFlag(reversalFlag, operation.IsReversal())
 	flags |= encodeFlag(heldFlag, operation.IsHeld) | encodeFlag(resultBoundsFlag, operation.HasResultBounds())
