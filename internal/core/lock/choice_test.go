@@ -375,3 +375,23 @@ func BenchmarkDeferredWaiters(b *testing.B) {
 		f.DispatchLongQueues()
 	}
 }
+
+// Only the last of many waiters fits in the freed units, and the others stay undecided.
+func TestSweepsOfALongQueueOfClaimsAreBoundedAndReachEveryWaiter(t *testing.T) {
+	const waiterCount = 4 * maxRepeatedChoiceCount
+	f, _ := newTrainFixture(1)
+	f.prepareTrainRequest(0, claimSeats(1), claimSeats(1))
+	holder := f.prepareTrainRequest(1, kv.ClaimUnits(coachKeys[0], 8, 2, []int{0}), kv.ClaimUnits(coachKeys[1], 8, 2, []int{0}))
+	for priority := range int64(waiterCount) {
+		f.prepareTrainRequest(2+priority, claimSeats(1))
+	}
+	last := f.prepareTrainRequest(2+waiterCount, kv.ClaimBits(coachKeys, 8, 2, 1, 0))
+	f.abortRequest(holder)
+	callCount := 0
+	for ; last.verdict == Waiting && callCount < 100; callCount++ {
+		f.DispatchLongQueues()
+	}
+	if expectSelection(t, last, coachKeys[0], 0); callCount < 4 || callCount > 5 {
+		t.Fatalf("the sweep took %d calls, expected 4 or 5", callCount)
+	}
+}

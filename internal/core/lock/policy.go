@@ -29,6 +29,8 @@ type Policy struct {
 	// AllowsHandoff lets the request read the result of an undecided exclusive holder, and pass on
 	// its own. Only requests that this leader decides may set it.
 	AllowsHandoff bool
+	// MayRedirect says that the owner releases the request at once if it is Waiting and NeedsHotKey.
+	MayRedirect bool
 }
 
 // FailurePolicy is what a request does when one of its guards fails.

@@ -18,6 +18,9 @@ const (
 	// maxSkippedWaiterCount is the number of waiters that stay blocked after which DispatchEvents leaves
 	// the rest of a queue to DispatchLongQueues. Otherwise each release would cost a pass over all waiters.
 	maxSkippedWaiterCount = 8
+	// maxRepeatedChoiceCount is the number of requests with choices that one DispatchLongQueues evaluates in vain. Each costs
+	// microseconds, and long iterations would delay the votes and decisions that end their wait.
+	maxRepeatedChoiceCount = 256
 )
 
 // waitQueue holds the waiters of one entry.
@@ -32,11 +35,14 @@ type waitQueue struct {
 	waiterCount     int
 	unitWaiterCount int
 	bypassCount     int
+	candidateCount  int
 	// changeNumber is Table.changeNumber at the last change that can affect a waiter's verdict.
 	changeNumber uint64
 	isChanged    bool
 	// isIncomplete is true if a change has reached only the first waiters.
 	isIncomplete bool
+	// sweepNumber is the last Table.sweepNumber that has reached all waiters.
+	sweepNumber uint32
 	drain
 }
 
@@ -65,6 +71,9 @@ func (q *waitQueue) countWaiter(c *claim, change int) {
 	q.waiterCount += change
 	if c.needsUnits {
 		q.unitWaiterCount += change
+	}
+	if c.isCandidate {
+		q.candidateCount += change
 	}
 	if c.bypassesQueue {
 		q.bypassCount += change
@@ -208,16 +217,36 @@ func (t *Table) DispatchEvents() {
 
 // DispatchLongQueues is DispatchEvents for all the waiters of long queues. The table's user calls it
 // after each batch of events, and at least every WoundGrace while HasWaiters is true.
+//
+// A request with choices waits in the queues of all its candidates. It is evaluated once in each sweep, which may take several calls.
 func (t *Table) DispatchLongQueues() {
 	t.DispatchEvents()
 	queues := t.incompleteQueues
-	t.incompleteQueues = nil
+	if t.incompleteQueues = nil; !t.isSweepPaused() {
+		t.sweepNumber++
+	}
+	t.repeatedChoiceCount = 0
 	for _, queue := range queues {
+		if queue.candidateCount > 0 && (queue.sweepNumber == t.sweepNumber || t.isSweepPaused()) {
+			t.incompleteQueues = append(t.incompleteQueues, queue)
+			continue
+		}
 		queue.isIncomplete = false
 		for mode := range queue.waiters {
 			t.dispatchWaiters(queue, Mode(mode), math.MaxInt)
 		}
+		if !t.isSweepPaused() {
+			queue.sweepNumber = t.sweepNumber
+		}
 		t.DispatchEvents()
+	}
+}
+
+func (t *Table) isSweepPaused() bool { return t.repeatedChoiceCount >= maxRepeatedChoiceCount }
+
+func (t *Table) markIncomplete(queue *waitQueue) {
+	if !queue.isIncomplete {
+		queue.isIncomplete, t.incompleteQueues = true, append(t.incompleteQueues, queue)
 	}
 }
 
@@ -226,17 +255,18 @@ func (t *Table) DispatchLongQueues() {
 func (t *Table) dispatchWaiters(queue *waitQueue, mode Mode, maxSkippedCount int) {
 	for index := 0; index < len(queue.waiters[mode]); {
 		if index == maxSkippedCount {
-			if !queue.isIncomplete {
-				queue.isIncomplete, t.incompleteQueues = true, append(t.incompleteQueues, queue)
-			}
+			t.markIncomplete(queue)
 			return
 		}
 		c := queue.waiters[mode][index]
 		r := c.request
-		// One evaluation covers the earlier changes of all the request's keys. Repeating it for each would be quadratic.
-		verdict := Waiting
-		if r.evaluatedChangeNumber < queue.changeNumber {
-			verdict = t.evaluateWaiter(r)
+		verdict, isPostponed := t.refreshVerdict(c, maxSkippedCount == math.MaxInt)
+		if isPostponed && t.isSweepPaused() {
+			return
+		}
+		if isPostponed {
+			index++
+			continue
 		}
 		if verdict == Waiting {
 			if handler, hasHandler := r.Handler.(UnitHandler); hasHandler && r.AwaitsVotes() && !r.NeedsUnits() {
@@ -254,6 +284,25 @@ func (t *Table) dispatchWaiters(queue *waitQueue, mode Mode, maxSkippedCount int
 		r.Handler.HandleVerdict(verdict)
 		t.dispatchSuccessors()
 	}
+}
+
+// refreshVerdict evaluates the request of the waiter c, unless nothing has changed or a sweep postpones it.
+func (t *Table) refreshVerdict(c *claim, isSweep bool) (verdict Verdict, isPostponed bool) {
+	r, queue := c.request, c.entry.queue
+	// One evaluation covers the earlier changes of all the request's keys. Repeating it for each would be quadratic.
+	if r.evaluatedChangeNumber >= queue.changeNumber {
+		return Waiting, false
+	}
+	isCounted := isSweep && c.isCandidate
+	if isCounted && (r.sweepNumber == t.sweepNumber || t.isSweepPaused()) {
+		t.markIncomplete(queue)
+		return Waiting, true
+	}
+	if verdict = t.evaluateWaiter(r); isCounted && verdict == Waiting {
+		r.sweepNumber = t.sweepNumber
+		t.repeatedChoiceCount++
+	}
+	return verdict, false
 }
 
 // evaluateWaiter takes r out of its queues, unless the verdict is Waiting.

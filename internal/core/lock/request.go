@@ -103,6 +103,8 @@ type Request struct {
 	isInvalidated bool
 	// pendingLoadCount is the number of rows that a loading request waits for.
 	pendingLoadCount int32
+	// sweepNumber is the last Table.sweepNumber in which the choices of the request have stayed undecided.
+	sweepNumber uint32
 
 	Failure kv.Failure
 	// Failures has the failed guard of each key on which one is certain, without its Key.

@@ -48,6 +48,9 @@ type Table struct {
 	incompleteQueues []*waitQueue
 	// changeNumber counts the changes of all queues.
 	changeNumber uint64
+	// sweepNumber and repeatedChoiceCount belong to DispatchLongQueues.
+	sweepNumber         uint32
+	repeatedChoiceCount int
 	// successors are the holders whose predecessor in a hand-off chain has finished.
 	successors       []requestReference
 	scratch          []requestReference
@@ -209,6 +212,8 @@ func (t *Table) AcquireLocks(r *Request, now time.Duration) Verdict {
 		r.state, verdict = stateDeferred, Waiting
 	case verdict == Granted:
 		t.grantLocks(r)
+	case verdict == Waiting && r.Policy.MayRedirect && r.HasChoices() && r.NeedsHotKey():
+		// Entering the queues of all candidates would cost more than the evaluation.
 	case verdict == Waiting:
 		r.waitingSince = now
 		t.enqueueRequest(r)

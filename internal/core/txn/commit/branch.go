@@ -95,6 +95,7 @@ func (b *branch) HandleLoaded() {
 	case mayRedirect && b.locks.NeedsHotKey() && p.locks.AreReadsUsable(&b.locks):
 		b.declineAttempt(&protocol.Vote{Kind: protocol.VoteRedirect})
 	default:
+		b.locks.Policy.MayRedirect = mayRedirect
 		switch verdict := p.locks.AcquireLocks(&b.locks, p.Now); {
 		case verdict == lock.Waiting && mayRedirect && b.locks.NeedsHotKey():
 			// Units that a coordinator takes from its own shard are never reserved.
