@@ -70,13 +70,33 @@ A purchase with 1.5 legs of 13 coaches, at 40,000 a second on 6 shards of a busy
 |---|--:|--:|--:|--:|
 | Counters, as members | 50 | 32 | 10 | 532 |
 | Claims, as branches | 83 | 38 | 17 | 1,028 |
+| Counters, in two later runs | 48, 64 | 27, 36 | 13 | 504, 540 |
+| Claims, as members, alternating with those | 64, 75 | 32, 37 | 17, 18 | 929, 965 |
 
 `BenchmarkClaim` takes 2.1 to 2.8 us there without an allocation, also for a sold-out train. Two fifths of it pin the 13 candidates, which a member avoids. The search tests 8 bytes of units at once, and skips those without a free one.
 The keys are most of the additional bytes. Front coding would remove most of them, but a node could no longer use a key in place. It is untried.
 
+The row cache admits a coach only once it has been read from the disk, and only up to 228 bytes with its key. A branch loads all candidates. With 2,500 trains, those reads were 5% of a leader's time.
+
+## Long queues
+
+A waiting choice is in the queues of all its candidates, and any change of one may end its wait. Bursts on trains that sell out showed four costs, of which the simulator has none, because its CPU is free.
+
+| Cost | Change | Result, on a busy machine |
+|---|---|---|
+| Each evaluation searched every coach twice. | A waiter remembers its failed search until bits of that row may have been freed (`lock/search.go`). | A pass over 1,000 waiters: 3.7 to 4.5 ms before, 1.9 after |
+| Each delta scanned all older waiters for one with precedence. In a burst nearly none has it, since they await votes. Counters had this too, but a fare that is nearly sold out keeps its queue long. | Those with precedence have their own lists (`lock/unit_order.go`). | A pass over 10,000: 815 ms before, 1.1 after |
+| One iteration evaluated every waiter, once for each queue. Votes then took over a second, so reservations lasted longer and the queues grew. | A *sweep* evaluates each once, and at most 256 in vain in an iteration. A participant does not queue a choice that it redirects. | A burst of 47,000 with fares: 7.1 s before, 3.0 after. As holds: 5.5 and 1.1 s. |
+| Entering and leaving 16 queues took as many binary searches, a fifth of a leader's time. | The index in one queue is the first guess for the next. | Not measured by itself |
+
+**This is not enough.** `seat-returns`, a burst of journeys on several trains with fare tiers beside expiring holds and refunds, still refused about 87% of its requests on 8 shards of an overloaded machine, where counters answered all within 2 s.
+The hottest leader then had 11,000 waiters, most of them older than a second. A third were branches of transactions that are pinned to another train. A quarter needed no units, and so were probably stopped by a drain or a waiter on a fare.
+My reading is a convoy: while a cheap fare has an undecided return, the strict order stops every buyer of that train, and those keep seats reserved on their other trains. A smaller burst of that shape takes 63 ms in the simulator, so slow votes are part of it.
+Untried: one queue for all candidates with a hash tag, admission by that tag, and applying the returns to a fare in batches.
+
 ## Evidence
 
 `TestChoicesAndConditionsMatchASerialExecution` compares the lock table with a serial execution, across restorations. The scenarios `TestClaim*` and `TestFare*` have one script for each rule, and `selection_mutations.go` their mutations.
-The first 8,000 simulations with the independent checker found no violation. One mutation survived at first: an `add_first` that skipped an uncertain key was still stopped by the condition on that key, until the mutation dropped that too.
+20,000 simulations with the independent checker found no violation. One mutation survived at first: an `add_first` that skipped an uncertain key was still stopped by the condition on that key, until the mutation dropped that too.
 
 Running the older model test of the lock table 20,000 times found a delay from before this work: an addition of 0 stayed behind a waiter that had left, until the next decision on its counter.

@@ -123,9 +123,9 @@ type FailedReversal struct {
 	Timestamp uint64
 }
 
-// String has the fields of Operation, whose address the default format would print.
-func (f FailedReversal) String() string {
-	return fmt.Sprintf("{Key:%q Delta:%d Operation:%+v Reason:%v Timestamp:%d}", f.Key, f.Delta, f.Operation, f.Reason, f.Timestamp)
+// Format implements fmt.Formatter. It prints the fields of Operation, where the default format has its address.
+func (f FailedReversal) Format(state fmt.State, _ rune) {
+	_, _ = fmt.Fprintf(state, "{Key:%q Delta:%d Operation:%+v Reason:%v Timestamp:%d}", f.Key, f.Delta, f.Operation, f.Reason, f.Timestamp)
 }
 
 // IsHoldReason reports whether the Key of a failure with this reason is the ID of a hold.

@@ -46,7 +46,16 @@ type waitQueue struct {
 	drain
 }
 
-func (q *waitQueue) findWaiter(c *claim) int { return findByAge(q.waiters[c.mode], c) }
+// findWaiter first tries the request's index in its previous queue, because the candidates of a choice usually have the same waiters.
+func (q *waitQueue) findWaiter(c *claim) int {
+	r, waiters := c.request, q.waiters[c.mode]
+	index := min(int(r.lastQueueIndex), len(waiters))
+	if index > 0 && !waiters[index-1].request.isOlderThan(r) || index < len(waiters) && waiters[index].request.isOlderThan(r) {
+		index = findByAge(waiters, c)
+	}
+	r.lastQueueIndex = int32(index)
+	return index
+}
 
 func findByAge(waiters []*claim, c *claim) int {
 	index, _ := slices.BinarySearchFunc(waiters, c, func(a, b *claim) int { return compareAge(a.request, b.request) })

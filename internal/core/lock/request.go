@@ -105,6 +105,8 @@ type Request struct {
 	pendingLoadCount int32
 	// sweepNumber is the last Table.sweepNumber in which the choices of the request have stayed undecided.
 	sweepNumber uint32
+	// lastQueueIndex is a hint for waitQueue.findWaiter.
+	lastQueueIndex int32
 
 	Failure kv.Failure
 	// Failures has the failed guard of each key on which one is certain, without its Key.
