@@ -141,7 +141,8 @@ So groups save about 3 us by themselves, as the first prototype did, and the fai
 They replace [escrow blocks](escrow-blocks.md), whose last commit is b62b630d. One leader's limit above 400,000 was not measured. Blocks had none, so a cluster that needs millions of additions a second to one counter has lost something.
 
 `BenchmarkPurchase` under Cachegrind, without PGO, as the difference of two lengths above its set-up: 67,700 instructions at ac32cf6, 71,200 before groups, and 47,900 with them. These are not comparable with the first table.
-The flags and `applyRecord`, which the restructuring had made slower, matter less with one header for each attempt and one record for each group. The columns of the new records and the claims as members were not measured by themselves.
+The flags and `applyRecord`, which the restructuring had made slower, matter less with one header for each attempt and one record for each group. A fast path for plain additions took `AppendOperation` from 1,198 to 730.
+Assigned seats and commit times came in between, so the total is now 49,500. The columns of the new records and the claims as members were not measured by themselves.
 
 | Workload | Granted prepares that are members |
 |---|--:|
