@@ -50,3 +50,5 @@ Each catalog has a directory named by its own ID, so a recovery can prepare the 
 - With 8 shards on loopback at 3,000 purchases a second, 6 hosts grew to 12 in 23 s and shrank in 9.5 s, and a revocation reached every node in 0.7 to 0.8 s. No purchase was refused,
   also during 75 s without agents and catalog. Separate machines are not measured.
 - `cancel-moves` without agents keeps its own orchestration. It also releases reservations that other copies of the cluster file have made, which the document cannot represent.
+- One run of `host-loss` at 250,000 purchases a second on 12 hosts, with 6.8 of 32 cores stolen, reached full redundancy within 49 s, refused 6,664 of 25 million and had a p99 of 692 ms.
+  Its verdict was `fail`, with the log of a node that a rebalancing had moved, so its history was not fully checked. The cause is open.
