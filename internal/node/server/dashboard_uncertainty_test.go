@@ -37,7 +37,7 @@ func TestOutageAndOverdueHoldInBrowser(t *testing.T) {
 	mux.Handle("/dashboard/", http.StripPrefix("/dashboard", files))
 	mux.HandleFunc("/dashboard/overview", func(writer http.ResponseWriter, _ *http.Request) {
 		if !isDown.Load() {
-			fmt.Fprint(writer, `{"serving_shard_count":0,"in_doubt_count":0,"traffic":{},"shards":[],"feeds":[],"moves":[],"hot_keys":[],"in_doubt":[]}`)
+			fmt.Fprint(writer, `{"serving_shard_count":0,"in_doubt_count":0,"traffic":{},"file_scrub":{},"row_scrub":{},"shards":[],"feeds":[],"moves":[],"hot_keys":[],"in_doubt":[]}`)
 		}
 	})
 	mux.HandleFunc(servicePath+"GetOutcome", func(writer http.ResponseWriter, _ *http.Request) {

@@ -54,6 +54,12 @@ func (i *installation) checkOutdatedShardWaits() (violation error) {
 		}
 		return status.HasRejoined || strings.Contains(status.Reason, "outdated or empty data directories")
 	})
+	// A consent covers only the losses that a node knows of, so a force-rejoin must follow the start of all three.
+	for _, peer := range []wire.Address{0, 2} {
+		i.waitForNode(peer, func(status admin.Status) bool {
+			return violation != nil || strings.Contains(status.Reason, "outdated or empty data directories")
+		})
+	}
 	return violation
 }
 
