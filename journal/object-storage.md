@@ -85,9 +85,18 @@ Every host still reads the whole log, because a transaction's entry has the rows
 
 ## Measurements
 
-One run each, with SeaweedFS on loopback, encryption, and a machine that other work overloaded, so these are no benchmark figures.
+`scripts/measure-backup` at 250,000 purchases/s on 48 shards and 32 otherwise idle cores, for 30 s, with SeaweedFS on the same machine. The runs alternated, before epochs existed.
+
+| | Stolen cores | Buyers' p99 ms | Highest lag |
+|---|---|---|---|
+| No backup | 2.19, 0.09, 0.24 | 102, 45, 47 | |
+| Encrypted backup | 0.47, 1.25, 0.08 | 87, 102, 69 | 1.3 s, and 2.2 s while the rows were loaded |
+
+The lag is as intended, but the p99 rose by half. My untested guess is the barrier of each restore point, which defers all decisions once a second for a round trip. One of twelve hosts restored its replicas in 4.3 to 4.6 s.
+
+The earlier runs were single, with SeaweedFS on loopback, encryption, and a machine that other work overloaded, so these are no benchmark figures.
 
 | `crush` for 40 s | Highest lag | Other |
 |---|---|---|
 | 12 shards, 40,000 purchases/s | 1.3 s, and 2.1 s while 1.7M rows/s were loaded | The follower used 141 MB. One of twelve hosts restored its three replicas, from a log of 39.6M rows, in 6.3 s. |
-| 48 shards, 250,000/s offered, at a load average of 730 | 50 s | The starved cluster committed 17,600/s, and failed the check that an unknown outcome resolves within 10 s. The target of 2 s at this rate is unmeasured. |
+| 48 shards, 250,000/s offered, at a load average of 730 | 50 s | The starved cluster committed 17,600/s, and failed the check that an unknown outcome resolves within 10 s. |

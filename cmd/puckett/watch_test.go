@@ -27,12 +27,14 @@ func TestRangeExplainAndWatchCommands(t *testing.T) {
 	defer cancel()
 	var output bytes.Buffer
 	command, lines, result := newRootCommand(), make(lineCounter, 8), make(chan error, 1)
-	command.SetArgs(strings.Fields("watch {t}b"))
+	command.SetArgs(strings.Fields("watch {w}b"))
 	command.SetOut(io.MultiWriter(&output, lines))
 	go func() { result <- command.ExecuteContext(ctx) }()
-	for index := range 4 {
-		if index == 2 {
-			runSteps(t, []commandStep{{"commit delete {t}b put {t}c 5", "", `^committed`}})
+	// A follower's first update may precede any earlier commit, so the rows are written after it.
+	commands := map[int]string{1: "commit put {w}a 1 put {w}b 2", 3: "commit delete {w}b put {w}c 5"}
+	for index := range 5 {
+		if commands[index] != "" {
+			runSteps(t, []commandStep{{commands[index], "", `^committed`}})
 		}
 		select {
 		case <-lines:
@@ -41,8 +43,18 @@ func TestRangeExplainAndWatchCommands(t *testing.T) {
 		}
 	}
 	cancel()
-	expected := regexp.MustCompile(`^# all rows: 1\n{t}b\t"2"\n# changed rows: 1\n{t}b\tabsent\n$`)
+	expected := regexp.MustCompile(`^# all rows: 0\n# changed rows: 1\n{w}b\t"2"\n# changed rows: 1\n{w}b\tabsent\n$`)
 	if err := <-result; err != nil || !expected.Match(output.Bytes()) {
 		t.Errorf("the command printed %q and ended with %v, expected %q", &output, err, expected)
+	}
+	const allRows = "# all rows: 1\n{t}b\t\"2\"\n"
+	for output.Reset(); output.String() != allRows; {
+		output.Reset()
+		command = newRootCommand()
+		command.SetArgs(strings.Fields("watch {t}b --updates 1"))
+		command.SetOut(&output)
+		if err := command.ExecuteContext(t.Context()); err != nil || output.String() != allRows && output.String() != "# all rows: 0\n" {
+			t.Fatalf("the command printed %q and ended with %v, expected %q", &output, err, allRows)
+		}
 	}
 }

@@ -1,11 +1,11 @@
 package main
 
 var sessionMutations = []definition{
-	{name: "lookup-ignores-announcements", promise: 3},
+	{name: "lookup-ignores-announcements", promise: 3, detectors: []*detector{lookupDetector}},
 	{name: "merged-page-passes-in-doubt-row", promise: 1},
 	{name: "scan-ends-at-in-doubt-row", promise: 1},
 	{name: "report-unknown-as-refused", promise: 3},
-	{name: "reused-id-is-a-rerun", promise: 4},
+	{name: "reused-id-is-a-rerun", promise: 4, detectors: []*detector{lookupDetector}},
 	{name: "own-attempt-is-a-mismatch", promise: 4, detectors: []*detector{transactDetector}},
 	{name: "mixed-delta-reserves-only-its-sum", promise: 2},
 	{name: "refusal-assumes-no-outcome", promise: 3, detectors: []*detector{scenarioDetector}},
@@ -14,5 +14,7 @@ var sessionMutations = []definition{
 }
 
 var hotKeyBurstDetector = newTestDetector("hot-key bursts", scenarioPackage, "-test.run", "TestBurstOnTenHotKeys|JustBeforeItsDeadline")
+
+var lookupDetector = newTestDetector("lookup scenarios", scenarioPackage, "-test.run", "TestOutcomeLookup|ReusedID")
 
 var transactDetector = newTestDetector("transact tests", "./internal/core/session/transact")
