@@ -64,7 +64,7 @@ type Config struct {
 	// LoopCount is the number of goroutines that send requests and run callbacks. The default is 1.
 	LoopCount int
 	// MaxQueuedBytes limits the memory of unfinished requests. Further calls are refused with
-	// kv.RefusalOverloaded. The default is 192 MiB, about 500,000 purchases.
+	// kv.RefusalOverloaded. The default is 384 MiB, about 1,000,000 purchases, or half as many with assigned seats.
 	MaxQueuedBytes int
 	// IsGateway marks a client that forwards the requests of other clients, which retry through any server. It does
 	// not remember the IDs that it has reported as unknown, so each status describes one request.

@@ -89,10 +89,10 @@ A waiting choice is in the queues of all its candidates, and any change of one m
 | One iteration evaluated every waiter, once for each queue. Votes then took over a second, so reservations lasted longer and the queues grew. | A *sweep* evaluates each once, and at most 256 in vain in an iteration. A participant does not queue a choice that it redirects. | A burst of 47,000 with fares: 7.1 s before, 3.0 after. As holds: 5.5 and 1.1 s. |
 | Entering and leaving 16 queues took as many binary searches, a fifth of a leader's time. | The index in one queue is the first guess for the next. | Not measured by itself |
 
-**This is not enough.** `seat-returns`, a burst of journeys on several trains with fare tiers beside expiring holds and refunds, still refused about 87% of its requests on 8 shards of an overloaded machine, where counters answered all within 2 s.
+**This was not enough.** `seat-returns`, a burst of journeys on several trains with fare tiers beside expiring holds and refunds, still refused about 87% of its requests on 8 shards of an overloaded machine, where counters answered all within 2 s.
 The hottest leader then had 11,000 waiters, most of them older than a second. A third were branches of transactions that are pinned to another train. A quarter needed no units, and so were probably stopped by a drain or a waiter on a fare.
 My reading is a convoy: while a cheap fare has an undecided return, the strict order stops every buyer of that train, and those keep seats reserved on their other trains. A smaller burst of that shape takes 63 ms in the simulator, so slow votes are part of it.
-Untried: one queue for all candidates with a hash tag, admission by that tag, and applying the returns to a fare in batches.
+[Return groups](return-groups.md) confirmed the convoy and ended it. Its parking replaced the sweeps and the guessed index of this table.
 
 ## Evidence
 

@@ -44,7 +44,7 @@ train enters the history. The lag is that of sampled claims, from the buyer's an
 ## What the tests found
 
 The simulator found no wrong answer in over 20,000 seeds. Within 1,200 seeds it detected 21 of the 28 mutations of these operations; scenarios and unit tests detect the rest.
-The workloads found two causes of overload in the lock table's queues. One was a scan of a queue for each waiter, and is fixed. The other, the repeated search of waiting choices, is bounded but remains; `seat-returns` shows it.
+The workloads found two causes of overload in the lock table's queues. One was a scan of a queue for each waiter, and is fixed. The other, the repeated search of waiting choices, needed [return groups](return-groups.md); `seat-returns` showed it.
 
 These are the workloads at c1bf8be3, with default settings on 32 quiet vCPUs. All have the verdict `pass`. Only the first was repeated.
 

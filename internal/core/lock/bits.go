@@ -172,11 +172,10 @@ func (w Write) ContinuesBitRow() bool {
 // drain stops the releases, and once it is strict also the operations that are younger than a waiter that has lasted through it.
 func (c *claim) isBehindBitWaiter() bool {
 	queue := c.entry.queue
-	if queue.isDraining && queue.drainsDecreases && !c.isDecrease && !mutation.IsActive("drain-passes-bit-releases") {
+	if queue.isDraining && queue.drainsDecreases && !c.isDecrease && !c.passesDrain() && !mutation.IsActive("drain-passes-bit-releases") {
 		return true
 	}
-	hasLasted := func(waiter *Request) bool { return waiter != nil && waiter.waitingSince <= queue.phaseStart }
-	return queue.isStrict && (hasLasted(c.findPrecedingWaiter(true)) || hasLasted(c.findPrecedingWaiter(false)))
+	return c.isBehindLastingWaiter(true) || c.isBehindLastingWaiter(false)
 }
 
 // A claim passes over reserved bits instead of waiting for them, so claims that fail elsewhere could keep the best units from

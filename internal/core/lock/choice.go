@@ -55,6 +55,12 @@ type selector struct {
 	values []byte
 	// isExact is true while a claim_bits may not pass over units that could be free.
 	isExact bool
+	// blockedClaimIndex is that of the first claim for which the last evaluation had to wait, or 0.
+	blockedClaimIndex int
+	isBlocked         bool
+	// backlog is nil unless the request is queued or parked. heapIndex is the position of a parked one.
+	backlog   *backlog
+	heapIndex int
 }
 
 type choice struct {
@@ -196,6 +202,7 @@ func (t *Table) evaluateCandidates(r *Request) Verdict {
 			c.markScarce()
 		}
 		if c.candidateState >= candidateLocked {
+			c.markBlocked()
 			isWaiting, verdict = true, min(verdict, max(c.evaluateWait(false), Waiting))
 		}
 	}
@@ -353,6 +360,9 @@ func (t *Table) selectCounter(r *Request, ch *choice) kv.Failure {
 		case state != candidateOpen:
 			c.candidateState = state
 			return r.markUndecided(candidates[index:])
+		case reason == kv.FailureNone && index < len(candidates)-1 && r.yieldsUnits(candidates):
+			c.candidateState = candidateLocked
+			return r.markUndecided(candidates[index:])
 		case reason == kv.FailureNone:
 			step.Operation, step.Role = addition, StepSelected
 			c.linkStep(ch.stepIndex + int32(index))
@@ -417,13 +427,24 @@ func (r *Request) hasFailedOnCandidate() bool {
 		slices.ContainsFunc(r.selector.candidates, func(option candidate) bool { return option.key == r.Failure.Key })
 }
 
-// findFirstCandidate returns the first key of a choice that has the candidate c.
-func (r *Request) findFirstCandidate(c *claim) string {
+// findFirstCandidate returns the first candidate of a choice that has the candidate c, or else the entry of c.
+func (r *Request) findFirstCandidate(c *claim) *Entry {
 	s := r.selector
 	for index := range s.choices {
 		if slices.ContainsFunc(s.listCandidates(&s.choices[index]), func(option candidate) bool { return &r.claims[option.claimIndex] == c }) {
-			return s.choices[index].operation.Key
+			return r.claims[s.candidates[s.choices[index].firstCandidate].claimIndex].entry
 		}
 	}
-	return c.entry.Key
+	return c.entry
+}
+
+// markBlocked records that the current evaluation of a request has to wait for c.
+func (c *claim) markBlocked() {
+	r := c.request
+	if s := r.selector; s != nil && !s.isBlocked {
+		s.isBlocked = true
+		for &r.claims[s.blockedClaimIndex] != c {
+			s.blockedClaimIndex++
+		}
+	}
 }

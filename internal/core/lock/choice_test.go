@@ -286,6 +286,35 @@ func TestDrainStopsBitReleasesForAWaitingClaim(t *testing.T) {
 	expectVerdict(t, Failed, claim)
 }
 
+// A stream of younger choices that abort could keep the units of a waiter reserved forever.
+func TestStrictDrainStopsChoicesBehindALastingWaiter(t *testing.T) {
+	for name, operations := range map[string][3]kv.Operation{
+		"bits":  {kv.ClaimUnits(coachKeys[0], 8, 1, []int{0}), kv.ClaimBits(coachKeys[:1], 8, 1, 2, 0), kv.ClaimBits(coachKeys[:1], 8, 1, 1, 0)},
+		"fares": {kv.Add(fareKeys[0], -1), kv.AddFirst(fareKeys, -2), kv.AddFirst(fareKeys, -1)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, _ := newTrainFixture(2)
+			holder, waiter := f.prepareTrainRequest(1, operations[0]), f.prepareTrainRequest(3, operations[1])
+			submitChoice := func(priority int64, expected Verdict) {
+				t.Helper()
+				r := f.prepareTrainRequest(priority, operations[2])
+				expectVerdict(t, expected, r)
+				f.abortRequest(r)
+			}
+			f.WoundHolders(minCommitTime)
+			submitChoice(4, Granted)
+			f.WoundHolders((1 + lenientCommitCount) * minCommitTime)
+			submitChoice(2, Granted)
+			younger := f.prepareTrainRequest(5, operations[2])
+			expectVerdict(t, Waiting, waiter, younger)
+			f.abortRequest(holder)
+			expectVerdict(t, Granted, waiter)
+			f.abortRequest(waiter)
+			expectVerdict(t, Granted, younger)
+		})
+	}
+}
+
 func TestConditionDelaysOnlyTheAdditionsThatCouldCrossIt(t *testing.T) {
 	f := newFixture(10, math.MaxInt64)
 	agency := f.prepareRequest(1, kv.Add("a", -2).WithResultMin(5))
@@ -344,7 +373,7 @@ func TestAdditionOfZeroPassesAWaiterForUnits(t *testing.T) {
 	expectVerdict(t, Granted, f.prepareRequest(3, kv.Add("a", 0)))
 }
 
-// BenchmarkWaitingClaims is one pass over 1,000 claims that wait for the reserved units of a train of 13 coaches.
+// BenchmarkWaitingClaims is one change of a coach while 1,000 claims wait for the reserved units of a train of 13 coaches.
 func BenchmarkWaitingClaims(b *testing.B) {
 	rows, keys := mapSource{}, make([]string, 13)
 	f := &fixture{Table: NewTable(1, rows, getTestTraits)}
@@ -373,25 +402,5 @@ func BenchmarkDeferredWaiters(b *testing.B) {
 	for b.Loop() {
 		f.markQueueChanged(f.queues[0])
 		f.DispatchLongQueues()
-	}
-}
-
-// Only the last of many waiters fits in the freed units, and the others stay undecided.
-func TestSweepsOfALongQueueOfClaimsAreBoundedAndReachEveryWaiter(t *testing.T) {
-	const waiterCount = 4 * maxRepeatedChoiceCount
-	f, _ := newTrainFixture(1)
-	f.prepareTrainRequest(0, claimSeats(1), claimSeats(1))
-	holder := f.prepareTrainRequest(1, kv.ClaimUnits(coachKeys[0], 8, 2, []int{0}), kv.ClaimUnits(coachKeys[1], 8, 2, []int{0}))
-	for priority := range int64(waiterCount) {
-		f.prepareTrainRequest(2+priority, claimSeats(1))
-	}
-	last := f.prepareTrainRequest(2+waiterCount, kv.ClaimBits(coachKeys, 8, 2, 1, 0))
-	f.abortRequest(holder)
-	callCount := 0
-	for ; last.verdict == Waiting && callCount < 100; callCount++ {
-		f.DispatchLongQueues()
-	}
-	if expectSelection(t, last, coachKeys[0], 0); callCount < 4 || callCount > 5 {
-		t.Fatalf("the sweep took %d calls, expected 4 or 5", callCount)
 	}
 }

@@ -56,10 +56,11 @@ func (t *Table) DecayContention(now time.Duration) {
 		entry.contentionScore *= factor
 		entry.writeRate *= factor
 		entry.isHot = entry.isHot && entry.contentionScore >= optimisticThreshold
+		entry.reviewGrouping()
 		if entry.reviewScarcity(); entry.contentionScore >= forgetThreshold {
 			return false
 		}
-		entry.contentionScore, entry.isScarce = 0, false
+		entry.contentionScore, entry.isScarce, entry.returnGrouping = 0, false, returnGrouping{}
 		t.UnpinEntry(entry)
 		return true
 	})

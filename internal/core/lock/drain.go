@@ -3,6 +3,8 @@ package lock
 import (
 	"slices"
 	"time"
+
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 )
 
 // A delta that brings units passes the waiters for units, but a steady stream of such deltas keeps
@@ -33,7 +35,13 @@ type drain struct {
 
 func (c *claim) isStoppedByDrain() bool {
 	queue := c.entry.queue
-	return queue != nil && queue.isDraining && c.mode == ModeDelta && c.isDecrease != queue.drainsDecreases
+	return queue != nil && queue.isDraining && c.mode == ModeDelta && c.isDecrease != queue.drainsDecreases && !c.passesDrain()
+}
+
+// isBehindLastingWaiter reports whether a drain is strict, and an older waiter for units in one direction has lasted through it.
+func (c *claim) isBehindLastingWaiter(isDecrease bool) bool {
+	queue, waiter := c.entry.queue, c.findPrecedingWaiter(isDecrease)
+	return queue.isStrict && waiter != nil && waiter.waitingSince <= queue.phaseStart && !mutation.IsActive("strict-drain-passes-younger-choices")
 }
 
 // prolongsStrictDrain reports whether the holder c is wounded at any age. The drain of another key may have stopped
@@ -68,7 +76,7 @@ func (r *Request) NeedsUnits() bool {
 func (r *Request) FindAwaitedUnits() (key string, isDecrease bool) {
 	for index := range r.claims {
 		if c := &r.claims[index]; c.needsUnits && c.isCandidate {
-			return r.findFirstCandidate(c), c.isDecrease
+			return r.findFirstCandidate(c).Key, c.isDecrease
 		} else if c.needsUnits {
 			return c.entry.Key, c.isDecrease
 		}

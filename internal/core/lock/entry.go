@@ -58,6 +58,8 @@ type Entry struct {
 	// referenceCount counts claims, pins and nonzero contention score.
 	referenceCount int32
 	inDoubtCount   int32
+	// parkedAttemptCount is the number of parked requests with this outcome row.
+	parkedAttemptCount int32
 	// omittedValueBytes is the size of a large value that row lacks, or 0. The store has that value.
 	omittedValueBytes int32
 	// deleteCount versions the absent row. It is the key's counter in Table.deleteCounts as of the entry's
@@ -84,10 +86,13 @@ type Entry struct {
 	reservationState
 	advisoryLocks
 	scarcity
+	returnGrouping
 	// extension is nil until a holder has had bit operations or conditions.
 	extension *escrowExtension
 	// queue is nil while the entry has no waiter.
 	queue *waitQueue
+	// backlogs is nil until a request with choices has waited for the key.
+	backlogs *backlogs
 }
 
 // maxPooledValueBytes keeps the buffers of large values out of the pool of entries.

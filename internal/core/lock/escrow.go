@@ -66,10 +66,28 @@ func (c *claim) isBehindUnitWaiter() bool {
 	if c.hasBits {
 		return c.isBehindBitWaiter()
 	}
+	if c.isCandidate {
+		return c.isBehindCounterWaiter()
+	}
 	if isStopped := c.isStoppedByDrain(); isStopped || queue.unitWaiterCount == 0 || c.delta == 0 && !c.isMixed {
 		return isStopped
 	}
 	return c.findPrecedingWaiter(c.isDecrease) != nil
+}
+
+// isBehindCounterWaiter is isBehindUnitWaiter for a candidate of an add_first. A waiter for its units can use a later candidate
+// instead, so like a bit operation it passes that waiter until a drain is strict.
+func (c *claim) isBehindCounterWaiter() bool {
+	if !c.hasWrite && c.request.Policy.DecidesAtOnce {
+		// Its condition on the skipped key ends at once, and so delays no return.
+		return false
+	}
+	if c.isStoppedByDrain() || c.hasWrite && c.isBehindLastingWaiter(c.isDecrease) {
+		return true
+	}
+	// A drain could not stop it in time, because that of a return group's first returns has the opposite direction.
+	return c.hasCondition && c.entry.groupsDirection(!c.isDecrease) && c.findPrecedingWaiter(!c.isDecrease) != nil &&
+		!mutation.IsActive("skipped-fare-overtakes-return-group")
 }
 
 // GetBounds returns the range of key over all outcomes of its undecided writers. It does not set

@@ -11,6 +11,9 @@ func (t *Table) evaluateRequest(r *Request) Verdict {
 	for index := range r.claims {
 		r.claims[index].isBlockedByOrder = false
 	}
+	if r.selector != nil {
+		r.selector.isBlocked, r.selector.blockedClaimIndex = false, 0
+	}
 	// A recorded outcome takes precedence over every guard, so the outcome row is settled first.
 	if r.OutcomeKey != "" {
 		if outcome := &r.claims[0]; len(outcome.entry.holders) > 0 {
@@ -43,6 +46,9 @@ func (t *Table) evaluateClaims(r *Request, verdict Verdict) Verdict {
 		}
 		mode, needsUnits := c.mode, c.needsUnits
 		claimVerdict := t.evaluateClaim(c)
+		if claimVerdict == Waiting {
+			c.markBlocked()
+		}
 		if r.state == stateWaiting && (c.mode != mode || c.needsUnits != needsUnits) {
 			t.invalidateVerdicts(c.entry.queue)
 		}

@@ -31,6 +31,8 @@ type Policy struct {
 	AllowsHandoff bool
 	// MayRedirect says that the owner releases the request at once if it is Waiting and NeedsHotKey.
 	MayRedirect bool
+	// DecidesAtOnce says that the owner has all its votes, and so commits as soon as the request is granted.
+	DecidesAtOnce bool
 }
 
 // FailurePolicy is what a request does when one of its guards fails.

@@ -18,9 +18,6 @@ const (
 	// maxSkippedWaiterCount is the number of waiters that stay blocked after which DispatchEvents leaves
 	// the rest of a queue to DispatchLongQueues. Otherwise each release would cost a pass over all waiters.
 	maxSkippedWaiterCount = 8
-	// maxRepeatedChoiceCount is the number of requests with choices that one DispatchLongQueues evaluates in vain. Each costs
-	// microseconds, and long iterations would delay the votes and decisions that end their wait.
-	maxRepeatedChoiceCount = 256
 )
 
 // waitQueue holds the waiters of one entry.
@@ -35,26 +32,12 @@ type waitQueue struct {
 	waiterCount     int
 	unitWaiterCount int
 	bypassCount     int
-	candidateCount  int
 	// changeNumber is Table.changeNumber at the last change that can affect a waiter's verdict.
 	changeNumber uint64
 	isChanged    bool
 	// isIncomplete is true if a change has reached only the first waiters.
 	isIncomplete bool
-	// sweepNumber is the last Table.sweepNumber that has reached all waiters.
-	sweepNumber uint32
 	drain
-}
-
-// findWaiter first tries the request's index in its previous queue, because the candidates of a choice usually have the same waiters.
-func (q *waitQueue) findWaiter(c *claim) int {
-	r, waiters := c.request, q.waiters[c.mode]
-	index := min(int(r.lastQueueIndex), len(waiters))
-	if index > 0 && !waiters[index-1].request.isOlderThan(r) || index < len(waiters) && waiters[index].request.isOlderThan(r) {
-		index = findByAge(waiters, c)
-	}
-	r.lastQueueIndex = int32(index)
-	return index
 }
 
 func findByAge(waiters []*claim, c *claim) int {
@@ -63,12 +46,12 @@ func findByAge(waiters []*claim, c *claim) int {
 }
 
 func (q *waitQueue) insertWaiter(c *claim) {
-	q.waiters[c.mode] = slices.Insert(q.waiters[c.mode], q.findWaiter(c), c)
+	q.waiters[c.mode] = slices.Insert(q.waiters[c.mode], findByAge(q.waiters[c.mode], c), c)
 	q.countWaiter(c, 1)
 }
 
 func (q *waitQueue) removeWaiter(c *claim) {
-	if index := q.findWaiter(c); index == 0 {
+	if index := findByAge(q.waiters[c.mode], c); index == 0 {
 		pool.TakeFirst(&q.waiters[c.mode])
 	} else {
 		q.waiters[c.mode] = slices.Delete(q.waiters[c.mode], index, index+1)
@@ -80,9 +63,6 @@ func (q *waitQueue) countWaiter(c *claim, change int) {
 	q.waiterCount += change
 	if c.needsUnits {
 		q.unitWaiterCount += change
-	}
-	if c.isCandidate {
-		q.candidateCount += change
 	}
 	if c.bypassesQueue {
 		q.bypassCount += change
@@ -148,7 +128,9 @@ func (r *Request) AnticipateWaiters() {
 func (t *Table) dequeueRequest(r *Request) {
 	r.state = stateIdle
 	r.updatePrecedence()
-	t.waiterCount--
+	if t.waiterCount--; r.HasChoices() {
+		t.leaveBacklog(r)
+	}
 	for index := range r.claims {
 		c := &r.claims[index]
 		if c.mode == ModeNone {
@@ -209,6 +191,9 @@ func (t *Table) markQueueChanged(queue *waitQueue) {
 func (t *Table) DispatchEvents() {
 	for {
 		t.dispatchSuccessors()
+		if t.dispatchParked(); len(t.successors) > 0 {
+			continue
+		}
 		if len(t.changedQueues) == 0 {
 			if len(t.loadedRequests) == 0 {
 				return
@@ -226,32 +211,19 @@ func (t *Table) DispatchEvents() {
 
 // DispatchLongQueues is DispatchEvents for all the waiters of long queues. The table's user calls it
 // after each batch of events, and at least every WoundGrace while HasWaiters is true.
-//
-// A request with choices waits in the queues of all its candidates. It is evaluated once in each sweep, which may take several calls.
 func (t *Table) DispatchLongQueues() {
+	t.unparkedCount = 0
 	t.DispatchEvents()
 	queues := t.incompleteQueues
-	if t.incompleteQueues = nil; !t.isSweepPaused() {
-		t.sweepNumber++
-	}
-	t.repeatedChoiceCount = 0
+	t.incompleteQueues = nil
 	for _, queue := range queues {
-		if queue.candidateCount > 0 && (queue.sweepNumber == t.sweepNumber || t.isSweepPaused()) {
-			t.incompleteQueues = append(t.incompleteQueues, queue)
-			continue
-		}
 		queue.isIncomplete = false
 		for mode := range queue.waiters {
 			t.dispatchWaiters(queue, Mode(mode), math.MaxInt)
 		}
-		if !t.isSweepPaused() {
-			queue.sweepNumber = t.sweepNumber
-		}
 		t.DispatchEvents()
 	}
 }
-
-func (t *Table) isSweepPaused() bool { return t.repeatedChoiceCount >= maxRepeatedChoiceCount }
 
 func (t *Table) markIncomplete(queue *waitQueue) {
 	if !queue.isIncomplete {
@@ -269,17 +241,21 @@ func (t *Table) dispatchWaiters(queue *waitQueue, mode Mode, maxSkippedCount int
 		}
 		c := queue.waiters[mode][index]
 		r := c.request
-		verdict, isPostponed := t.refreshVerdict(c, maxSkippedCount == math.MaxInt)
-		if isPostponed && t.isSweepPaused() {
-			return
-		}
-		if isPostponed {
-			index++
-			continue
+		verdict := Waiting
+		// One evaluation covers the earlier changes of all the request's keys. Repeating it for each would be quadratic.
+		if r.evaluatedChangeNumber < queue.changeNumber {
+			if maxSkippedCount != math.MaxInt && r.awaitsBatch() {
+				t.markIncomplete(queue)
+				index++
+				continue
+			}
+			verdict = t.evaluateWaiter(r)
 		}
 		if verdict == Waiting {
-			if handler, hasHandler := r.Handler.(UnitHandler); hasHandler && r.AwaitsVotes() && !r.NeedsUnits() {
-				handler.HandleFreeUnits()
+			if r.reportFreeUnits(); r.state != stateWaiting {
+				t.dispatchParked()
+				t.markQueueChanged(queue)
+				continue
 			}
 			if c.mode == mode && c.isBlockedByOrder && !queue.mayResolveOutOfOrder(mode) {
 				return
@@ -292,35 +268,18 @@ func (t *Table) dispatchWaiters(queue *waitQueue, mode Mode, maxSkippedCount int
 		t.markQueueChanged(queue)
 		r.Handler.HandleVerdict(verdict)
 		t.dispatchSuccessors()
+		t.dispatchParked()
 	}
-}
-
-// refreshVerdict evaluates the request of the waiter c, unless nothing has changed or a sweep postpones it.
-func (t *Table) refreshVerdict(c *claim, isSweep bool) (verdict Verdict, isPostponed bool) {
-	r, queue := c.request, c.entry.queue
-	// One evaluation covers the earlier changes of all the request's keys. Repeating it for each would be quadratic.
-	if r.evaluatedChangeNumber >= queue.changeNumber {
-		return Waiting, false
-	}
-	isCounted := isSweep && c.isCandidate
-	if isCounted && (r.sweepNumber == t.sweepNumber || t.isSweepPaused()) {
-		t.markIncomplete(queue)
-		return Waiting, true
-	}
-	if verdict = t.evaluateWaiter(r); isCounted && verdict == Waiting {
-		r.sweepNumber = t.sweepNumber
-		t.repeatedChoiceCount++
-	}
-	return verdict, false
 }
 
 // evaluateWaiter takes r out of its queues, unless the verdict is Waiting.
 func (t *Table) evaluateWaiter(r *Request) Verdict {
+	awaited := r.findAwaitedCandidate()
 	verdict := t.evaluateRequest(r)
 	if r.evaluatedChangeNumber = t.changeNumber; verdict != Waiting {
 		t.dequeueRequest(r)
-	} else {
-		r.updatePrecedence()
+	} else if r.updatePrecedence(); r.HasChoices() {
+		t.continueChoiceWait(r, awaited)
 	}
 	if verdict == Granted {
 		t.grantLocks(r)

@@ -140,11 +140,11 @@ func (t *Table) PeekRow(key string) (row kv.Row, hasWriter bool) {
 	return *t.GetRow(entry), entry.hasWriter()
 }
 
-// HasWaiter reports whether a request that needs key is queued, for that key or for another, or is a pending attempt.
+// HasWaiter reports whether a request that needs key is queued, for that key or for another, or is a pending or parked attempt.
 func (t *Table) HasWaiter(key string) bool {
 	entry := t.PinKey(key)
 	defer t.UnpinEntry(entry)
-	return entry.queue != nil || entry.PendingAttemptCount > 0
+	return entry.queue != nil || entry.PendingAttemptCount > 0 || entry.parkedAttemptCount > 0
 }
 
 // AreReadsUsable reports whether the reads of a built request can still pass validation.

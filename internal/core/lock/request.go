@@ -62,6 +62,8 @@ const (
 	stateLoading
 	// stateDeferred waits for ResumeRequest outside the queues.
 	stateDeferred
+	// stateParked waits outside the queues, in a backlog.
+	stateParked
 	stateWaiting
 	stateHolding
 )
@@ -103,10 +105,6 @@ type Request struct {
 	isInvalidated bool
 	// pendingLoadCount is the number of rows that a loading request waits for.
 	pendingLoadCount int32
-	// sweepNumber is the last Table.sweepNumber in which the choices of the request have stayed undecided.
-	sweepNumber uint32
-	// lastQueueIndex is a hint for waitQueue.findWaiter.
-	lastQueueIndex int32
 
 	Failure kv.Failure
 	// Failures has the failed guard of each key on which one is certain, without its Key.
@@ -194,8 +192,8 @@ func (r *Request) IsHolding() bool { return r.state == stateHolding }
 // IsLoading reports whether the request waits for its rows.
 func (r *Request) IsLoading() bool { return r.state == stateLoading }
 
-// IsWaiting reports whether the request is queued.
-func (r *Request) IsWaiting() bool { return r.state == stateWaiting }
+// IsWaiting reports whether the request is queued or parked.
+func (r *Request) IsWaiting() bool { return r.state == stateWaiting || r.state == stateParked }
 
 // IsWounded reports whether an older request has waited for this one.
 func (r *Request) IsWounded() bool { return r.isWounded }

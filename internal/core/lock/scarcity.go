@@ -27,6 +27,13 @@ type UnitHandler interface {
 	HandleFreeUnits()
 }
 
+// reportFreeUnits follows a verdict of Waiting.
+func (r *Request) reportFreeUnits() {
+	if handler, hasHandler := r.Handler.(UnitHandler); hasHandler && r.AwaitsVotes() && !r.NeedsUnits() {
+		handler.HandleFreeUnits()
+	}
+}
+
 func (c *claim) markScarce() {
 	if !c.takesScarceUnits() {
 		c.entry.beginScarcity(c.isDecrease)
@@ -101,7 +108,9 @@ func (r *Request) TakesScarceUnits() bool {
 // ResumeRequest ends the Deferral of a waiting request, and returns its verdict as AcquireLocks does. If
 // isRejected, its transaction has failed elsewhere and has no reads, so it needs only its outcome row.
 func (t *Table) ResumeRequest(r *Request, isRejected bool, now time.Duration) Verdict {
-	if r.EndDeferral(); r.state != stateDeferred {
+	if r.EndDeferral(); r.state == stateParked {
+		t.unparkRequest(r)
+	} else if r.state != stateDeferred {
 		if mutation.IsActive("resumed-request-skips-its-guards") {
 			t.dequeueRequest(r)
 			t.grantLocks(r)

@@ -31,7 +31,7 @@ type Status struct {
 	HotKeys []KeyStatus `json:"hot_keys"`
 }
 
-// GetWaiterCount returns the number of queued requests.
+// GetWaiterCount returns the number of queued and parked requests.
 func (t *Table) GetWaiterCount() int { return t.waiterCount }
 
 // GetStatus returns the table's counts and at most keyLimit keys.
@@ -56,7 +56,7 @@ func (t *Table) GetStatus(keyLimit int) Status {
 			key.Mode = "lock_queue"
 		}
 		if entry.queue != nil {
-			key.QueueDepth = entry.queue.waiterCount
+			key.QueueDepth = entry.queue.waiterCount + entry.backlogs.countParked()
 		}
 		status.HotKeys = append(status.HotKeys, key)
 	}
@@ -114,5 +114,5 @@ func (e *Entry) checkInvariants(reservations []Reservation) error {
 	if claimCount := e.countHolders() + len(e.advisoryHolders); int(e.referenceCount) < max(claimCount, 1) {
 		return fmt.Errorf("reference count is %d with %d holders", e.referenceCount, claimCount)
 	}
-	return nil
+	return e.backlogs.checkInvariants()
 }

@@ -48,9 +48,11 @@ type Table struct {
 	incompleteQueues []*waitQueue
 	// changeNumber counts the changes of all queues.
 	changeNumber uint64
-	// sweepNumber and repeatedChoiceCount belong to DispatchLongQueues.
-	sweepNumber         uint32
-	repeatedChoiceCount int
+	// changedBacklogs have lost a queued request, and have parked ones.
+	changedBacklogs []*backlog
+	// unparkedCount is the number of parked requests that were evaluated since DispatchLongQueues began.
+	unparkedCount       int
+	groupingWaiterCount int
 	// successors are the holders whose predecessor in a hand-off chain has finished.
 	successors       []requestReference
 	scratch          []requestReference
@@ -78,7 +80,9 @@ func (f requestReference) isInState(state requestState) bool {
 
 // NewTable returns an empty table for a leader of term.
 func NewTable(term uint64, rows RowSource, getTraits RowClassifier) *Table {
-	return &Table{term: term, rows: rows, getTraits: getTraits, loads: map[*Entry][]requestReference{}}
+	return &Table{
+		term: term, rows: rows, getTraits: getTraits, loads: map[*Entry][]requestReference{}, groupingWaiterCount: defaultGroupingWaiterCount,
+	}
 }
 
 func hashKey(key string) uint64 {
@@ -214,6 +218,9 @@ func (t *Table) AcquireLocks(r *Request, now time.Duration) Verdict {
 		t.grantLocks(r)
 	case verdict == Waiting && r.Policy.MayRedirect && r.HasChoices() && r.NeedsHotKey():
 		// Entering the queues of all candidates would cost more than the evaluation.
+	case verdict == Waiting && r.HasChoices():
+		r.waitingSince = now
+		t.beginChoiceWait(r)
 	case verdict == Waiting:
 		r.waitingSince = now
 		t.enqueueRequest(r)
@@ -338,10 +345,13 @@ func (t *Table) CommitWrites(r *Request, timestamp uint64, beforeWrite func(Writ
 func (t *Table) ReleaseRequest(r *Request) { t.releaseLocks(r, false) }
 
 func (t *Table) releaseLocks(r *Request, hasCommitted bool) {
-	if r.state == stateWaiting {
+	switch r.state {
+	case stateIdle, stateLoading, stateDeferred:
+	case stateWaiting:
 		t.dequeueRequest(r)
-	}
-	if r.state == stateHolding {
+	case stateParked:
+		t.unparkRequest(r)
+	case stateHolding:
 		t.SetDoubt(r, kv.RefusalNone)
 		for index := range r.claims {
 			if c := &r.claims[index]; c.mode != ModeNone {

@@ -54,6 +54,7 @@ func newLeader(engine *Engine) *leader {
 	e, peers, rows, state := &engine.env, engine.peers, engine.rows, &engine.state
 	l := &leader{Environment: e, peers: peers, loader: batchlog.NewRowLoader(e, rows)}
 	l.locks = lock.NewTable(e.Term, l.loader, hold.GetRowTraits)
+	l.locks.SetGroupingWaiterCount(e.Options.GroupingWaiterCount)
 	l.log = batchlog.NewLog(e, l.locks, &state.log)
 	ids, bulkPacer := retention.NewIDExpiry(l.log, &state.log), &flow.BulkPacer{}
 	l.stager = batchlog.NewStager(e, l.log, bulkPacer)
@@ -152,7 +153,7 @@ func (l *leader) getNextDeadline() time.Duration {
 		next = min(next, dueTime)
 	}
 	return min(next, l.reader.GetNextDeadline(), l.stager.GetNextChunkTime(), l.admission.GetNextBulkTime(), l.barrierReader.GetNextDeadline(),
-		l.barriers.GetNextDeadline(), l.expirer.GetNextDeadline())
+		l.barriers.GetNextDeadline(), l.expirer.GetNextDeadline(), l.commits.GetNextGroupTime())
 }
 
 // stepDown answers every waiting client. The environment already has the new term and leader.

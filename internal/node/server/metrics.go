@@ -106,6 +106,7 @@ func (s metricSink) addTransactionMetrics(status *admin.Status) {
 	s.addCounter("early_commits", counters.EarlyCommits, "Commits in one round that this participant applied before their decision was logged, because other requests waited.")
 	s.addCounter("passed_trials", counters.PassedDryRuns, "Attempts with shared locks on their reads in which no guard failed, and which ran again.")
 	s.addCounter("deferred_prepares", counters.DeferredPrepares, "Prepares that needed scarce units, and waited for the other guards of their transaction.")
+	s.addCounter("grouped_returns", counters.GroupedReturns, "Times that a transaction has waited for a return group, because buyers queued for the units that it returns.")
 	s.addCounter("grouped_prepares", counters.Members, "Prepares that were granted as members of groups.")
 	s.addCounter("holds_created", counters.Holds, "Holds committed with an ID of this shard.")
 	s.addCounter("holds_extended", counters.ExtendedHolds, "Extensions of holds.")

@@ -25,7 +25,7 @@ import (
 // Engine is the state machine of a simulated node.
 type Engine interface {
 	replica.Engine
-	// CheckInvariants is called after every step of the node.
+	// CheckInvariants is called after every step of the node, unless Config.InvariantInterval is set.
 	CheckInvariants() error
 }
 
@@ -52,6 +52,8 @@ type Config struct {
 	MaxPageRowCount int
 	// MaxStepDelay is the longest time for which a process collects input before it advances.
 	MaxStepDelay time.Duration
+	// InvariantInterval is the least time between two checks of an engine's invariants, each of which visits all its transactions.
+	InvariantInterval time.Duration
 	// WarmupDuration is the time from the start of a node until its store is warm.
 	WarmupDuration time.Duration
 	// CheckpointWriteCount is the argument of storage.NewMemoryStore.

@@ -27,6 +27,8 @@ type nodeHandler struct {
 	hasRecordedJoin bool
 	// activatingFormat is the highest whose activation this process has begun.
 	activatingFormat format.Version
+	// nextCheckTime belongs to checkEngine.
+	nextCheckTime time.Duration
 }
 
 func (h *nodeHandler) HandleMessage(from wire.Address, payload []byte) {
@@ -49,7 +51,7 @@ func (h *nodeHandler) Advance() (next time.Duration) {
 		node.discardAbandonedDisk(err)
 		return math.MaxInt64
 	}
-	if err = errors.Join(err, node.Replica.CheckInvariants(), node.Engine.CheckInvariants(), node.checkScrub()); err != nil {
+	if err = errors.Join(err, node.Replica.CheckInvariants(), h.checkEngine(), node.checkScrub()); err != nil {
 		node.cluster.Fail(fmt.Errorf("invariant of node %v: %w", node.Address, err))
 	}
 	node.trackRecoveryEpoch()
@@ -118,4 +120,14 @@ func (s *simulatedStore) scheduleCheckpoint() {
 			s.node.receiveInput(func() { s.isCheckpointWritten = true })
 		})
 	}
+}
+
+// checkEngine checks the engine's invariants, at most once in each Config.InvariantInterval.
+func (h *nodeHandler) checkEngine() error {
+	cluster := h.node.cluster
+	if cluster.now < h.nextCheckTime {
+		return nil
+	}
+	h.nextCheckTime = cluster.now + cluster.config.InvariantInterval
+	return h.node.Engine.CheckInvariants()
 }

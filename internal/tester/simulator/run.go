@@ -38,8 +38,10 @@ type Totals struct {
 	// PassedDryRunCount is the number of dry runs in which no guard failed.
 	PassedDryRunCount uint64 `json:"passed_trial_count"`
 	// DeferredPrepareCount is the number of prepares that were deferred because they needed scarce units.
-	DeferredPrepareCount uint64     `json:"deferred_prepare_count"`
-	Holds                HoldTotals `json:"holds"`
+	DeferredPrepareCount uint64 `json:"deferred_prepare_count"`
+	// GroupedReturnCount is the number of times that a transaction has waited for a return group.
+	GroupedReturnCount uint64     `json:"grouped_return_count"`
+	Holds              HoldTotals `json:"holds"`
 }
 
 func (t *Totals) addTotals(other Totals) {
@@ -55,6 +57,7 @@ func (t *Totals) addTotals(other Totals) {
 	t.EarlyCommitCount += other.EarlyCommitCount
 	t.PassedDryRunCount += other.PassedDryRunCount
 	t.DeferredPrepareCount += other.DeferredPrepareCount
+	t.GroupedReturnCount += other.GroupedReturnCount
 	t.Holds.addTotals(other.Holds)
 }
 
@@ -120,7 +123,7 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 	r.totals.RunCount, r.totals.EventCount, r.totals.SimulatedTime = 1, r.GetEventCount(), r.GetTime()
 	for _, engine := range r.StartedEngines {
 		c := engine.GetCounters()
-		r.totals.addTotals(Totals{CommitCount: c.Committed, OneRoundCount: c.OneRoundCommits, RecoveryCount: c.RecoveredCommits + c.RecoveredAborts})
+		r.totals.addTotals(Totals{CommitCount: c.Committed, OneRoundCount: c.OneRoundCommits, RecoveryCount: c.RecoveredCommits + c.RecoveredAborts, GroupedReturnCount: c.GroupedReturns})
 		r.totals.addTotals(Totals{MemberCount: c.Members, EarlyCommitCount: c.EarlyCommits, PassedDryRunCount: c.PassedDryRuns, DeferredPrepareCount: c.DeferredPrepares})
 		r.totals.Holds.addTotals(HoldTotals{c.ExtendedHolds, c.ConfirmedHolds, c.ReleasedHolds, c.ExpiredHolds, c.FailedReversals})
 	}
@@ -148,6 +151,9 @@ func drawConfig(seed uint64, random *rand.Rand) Config {
 	config.Cluster.ShardCount = simcluster.DrawOne(random, 1, 2, 2, 3, 3, 4)
 	config.Transaction.FeedPageBytes = simcluster.DrawOne(random, 0, 1, 40, 300)
 	config.Transaction.ErasureTime = simcluster.DrawOne(random, 0, 0, time.Minute)
+	if seed%3 != 0 {
+		config.Transaction.GroupingWaiterCount = 1
+	}
 	config.Cluster.StartsOnPreviousBuild = seed%4 == 3
 	return config
 }

@@ -35,6 +35,9 @@ func TestSeedsPass(t *testing.T) {
 	if totals.PassedDryRunCount < runCount/4 {
 		t.Errorf("%d runs had %d passed trials, expected at least one in four runs", runCount, totals.PassedDryRunCount)
 	}
+	if totals.GroupedReturnCount < runCount/4 {
+		t.Errorf("%d runs had %d grouped returns, expected at least one in four runs", runCount, totals.GroupedReturnCount)
+	}
 	if totals.DeferredPrepareCount < runCount/2 {
 		t.Errorf("%d runs deferred %d prepares, expected at least one in two runs", runCount, totals.DeferredPrepareCount)
 	}

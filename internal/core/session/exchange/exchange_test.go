@@ -379,3 +379,25 @@ func TestRoleErrorIsFinalOnlyIfNoRequestMayHaveCommitted(t *testing.T) {
 		}
 	}
 }
+
+// A release day's burst arrives before any answer, and each leg of a purchase lists all coaches and fares of its train.
+func TestDefaultMemoryLimitHoldsABurstOfSeatPurchases(t *testing.T) {
+	const burstCount = 250_000
+	var operations []kv.Operation
+	for train := range 2 {
+		var coaches, fares []string
+		for index := range 13 {
+			coaches = append(coaches, fmt.Sprintf("c/{%d}/0/%d", 10_000+train, index))
+		}
+		for tier := range 3 {
+			fares = append(fares, fmt.Sprintf("f/{%d}/0/%d", 10_000+train, tier))
+		}
+		operations = append(operations, kv.ClaimBits(coaches, 16, 1, 2, 0), kv.AddFirst(fares, -2))
+	}
+	operations = append(operations, kv.Add("w/1000000", -100), kv.Put("o/{order-1000000}", make([]byte, 200)))
+	h := sessiontest.NewHarness(t, session.Config{})
+	h.Commit(session.Options{}, sessiontest.GetKey(0, "id"), operations, new(sessiontest.OutcomeResult).SetResult)
+	if byteCount := h.Router.GetQueuedBytes(); byteCount == 0 || burstCount*byteCount > session.DefaultMaxQueuedBytes {
+		t.Errorf("a purchase takes %d bytes, expected 1 to %d", byteCount, session.DefaultMaxQueuedBytes/burstCount)
+	}
+}

@@ -29,8 +29,8 @@ const (
 	Never time.Duration = math.MaxInt64
 	// DefaultTimeout applies to a call whose Options.Timeout is 0.
 	DefaultTimeout = 10 * time.Second
-	// DefaultMaxQueuedBytes holds about 500,000 purchases.
-	DefaultMaxQueuedBytes = 192 << 20
+	// DefaultMaxQueuedBytes holds about 1,000,000 purchases, or half as many with assigned seats, which list their coaches.
+	DefaultMaxQueuedBytes = 384 << 20
 	// DefaultResendDelay exceeds the time that a request spends in a server queue during a burst.
 	DefaultResendDelay = 3 * time.Second
 	// nonceMask keeps an Owner's nonce within three varint bytes.

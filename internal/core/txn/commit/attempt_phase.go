@@ -30,6 +30,8 @@ type attemptPhase uint8
 const (
 	// phaseFinished holds nothing. It also precedes a transaction's first attempt.
 	phaseFinished attemptPhase = iota
+	// phasePostponed waits for its return group, and holds nothing. See return_group.go.
+	phasePostponed
 	// phaseLoading waits for the coordinator's own rows.
 	phaseLoading
 	// phaseLocking waits for the coordinator's own locks, and holds nothing on other shards.
@@ -57,7 +59,8 @@ var attemptPhases = [attemptPhaseCount]struct {
 	name       string
 	successors uint16
 }{
-	phaseFinished:      {"finished", 1 << phaseLoading},
+	phaseFinished:      {"finished", 1<<phasePostponed | 1<<phaseLoading},
+	phasePostponed:     {"postponed", 1<<phaseLoading | 1<<phaseFinished},
 	phaseLoading:       {"loading", 1<<phaseLocking | 1<<phaseFinished},
 	phaseLocking:       {"locking", 1<<phaseDeferred | 1<<phasePreparing | 1<<phaseFinished},
 	phaseDeferred:      {"deferred", 1<<phasePreparing | 1<<phaseDeciding | 1<<phaseFinished},
@@ -72,7 +75,7 @@ func (phase attemptPhase) String() string { return attemptPhases[phase].name }
 
 // awaitsOwnVerdict is false in phaseDeciding, although a rejection can get there from phaseDeferred: it needs no own lock.
 func (phase attemptPhase) awaitsOwnVerdict() bool {
-	return phase >= phaseLoading && phase <= phaseDeferred
+	return phase >= phasePostponed && phase <= phaseDeferred
 }
 
 func (a *attempt) hasSentPrepares() bool { return a.phase >= phaseDeferred }

@@ -89,9 +89,11 @@ func (b *branch) loadRows() {
 func (b *branch) HandleLoaded() {
 	p := b.participant
 	mayRedirect := !b.isPinned && !b.isInternal() && p.Options.Concurrency != env.ConcurrencyOptimistic
-	switch {
+	switch interval := p.checkReturnGroup(&b.locks, b.timeout); {
 	case p.locks.GetWaiterCount() >= env.MaxWaiterCount, b.hasHoldStep && !b.isInternal() && !p.chargeHoldRows(&b.locks, &b.holdBytes):
 		b.declineAttempt(&protocol.Vote{Kind: protocol.VoteRefused, Refusal: kv.RefusalOverloaded})
+	case interval > 0:
+		b.declineAttempt(&protocol.Vote{Kind: protocol.VoteGrouped, GroupInterval: interval})
 	case mayRedirect && b.locks.NeedsHotKey() && p.locks.AreReadsUsable(&b.locks):
 		b.declineAttempt(&protocol.Vote{Kind: protocol.VoteRedirect})
 	default:

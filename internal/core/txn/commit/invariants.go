@@ -55,6 +55,8 @@ func (t *transaction) checkLocks() error {
 	switch t.phase {
 	case phaseFinished:
 		return errors.New("it is still in the table")
+	case phasePostponed:
+		isExpectedState = !locks.IsLoading() && !locks.IsWaiting() && !locks.IsHolding()
 	case phaseLoading:
 		isExpectedState = locks.IsLoading()
 	case phaseLocking:

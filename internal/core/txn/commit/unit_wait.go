@@ -114,6 +114,7 @@ func (t *transaction) resumeOwnRequest() {
 	if t.pendingVoteCount > 0 && (!t.isRejectedWithoutLocks() || t.outcomeShard != t.coordinator.Shard) {
 		return
 	}
+	t.locks.Policy.DecidesAtOnce = t.pendingVoteCount == 0
 	if verdict := t.coordinator.locks.ResumeRequest(&t.locks, t.isRejectedWithoutLocks(), t.coordinator.Now); verdict != lock.Waiting {
 		t.HandleVerdict(verdict)
 	} else if t.beginLongWait(admission.ClassUnitWait); t.isWounded {

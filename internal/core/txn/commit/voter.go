@@ -175,6 +175,8 @@ func (t *transaction) countVote(p *voter, v *protocol.Vote) {
 		t.answerWithoutDecision(retention.NewExpiredIDResponse())
 	case protocol.VoteRefused:
 		t.refuseRequest(v.Refusal)
+	case protocol.VoteGrouped:
+		t.joinReturnGroup(v.GroupInterval)
 	case protocol.VoteRedirect:
 		t.coordinator.Counters.Redirects++
 		t.abortAttempt(endRetry)

@@ -26,7 +26,9 @@ type Counters struct {
 	Redirects uint64 `json:"redirects"`
 	// DeferredPrepares counts the prepares that a participant deferred because they needed scarce units.
 	DeferredPrepares uint64 `json:"deferred_prepares"`
-	Prepares         uint64 `json:"prepares"`
+	// GroupedReturns counts the times that a transaction has waited for a return group.
+	GroupedReturns uint64 `json:"grouped_returns"`
+	Prepares       uint64 `json:"prepares"`
 	// Members is the part of Prepares without a branch. DeclinedMembers counts the prepares that could have been one, and needed a branch.
 	Members         uint64 `json:"members"`
 	DeclinedMembers uint64 `json:"declined_members"`

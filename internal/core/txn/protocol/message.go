@@ -7,6 +7,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/base/mutation"
+	"github.com/puckett-rail/puckett/internal/core/flow"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/kv"
@@ -88,10 +89,12 @@ const (
 	// VoteDeferred is not final either. No guard has failed, but the prepare needs scarce units. The participant
 	// keeps nothing, and the coordinator asks again after the other guards.
 	VoteDeferred
+	// VoteGrouped is final. It asks the transaction to join a return group, and the participant keeps nothing.
+	VoteGrouped
 )
 
 // IsFinal reports whether no other vote follows for the same prepare.
-func (k VoteKind) IsFinal() bool { return k < VoteBlocked }
+func (k VoteKind) IsFinal() bool { return k < VoteBlocked || k == VoteGrouped }
 
 // CanDecideOutcome reports whether a final answer can follow from a vote of this kind.
 func (k VoteKind) CanDecideOutcome() bool {
@@ -111,6 +114,8 @@ type Vote struct {
 	AdditionHash uint64
 	// BlockingKey is the result of lock.Request.FindBlockingKey for a VoteBlocked.
 	BlockingKey string
+	// GroupInterval is that of the return groups for a VoteGrouped: a positive multiple of flow.MinGroupInterval.
+	GroupInterval time.Duration
 }
 
 // AppendTo appends the vote.
@@ -127,6 +132,8 @@ func (v *Vote) AppendTo(buffer []byte) []byte {
 		return format.AppendOutcome(codec.AppendUint(buffer, v.Timestamp), &v.Outcome)
 	case VoteRedirect:
 		return codec.AppendUint(buffer, v.AdditionHash)
+	case VoteGrouped:
+		return append(buffer, byte(v.GroupInterval/flow.MinGroupInterval-1))
 	case VoteBlocked:
 		return codec.AppendBytes(buffer, v.BlockingKey)
 	default:
@@ -136,7 +143,7 @@ func (v *Vote) AppendTo(buffer []byte) []byte {
 
 // ReadFrom decodes the result of AppendTo.
 func (v *Vote) ReadFrom(r *codec.Reader) {
-	switch v.Kind = VoteKind(r.ReadBounded(int(VoteDeferred))); v.Kind {
+	switch v.Kind = VoteKind(r.ReadBounded(int(VoteGrouped))); v.Kind {
 	case VotePrepared, VoteFailed:
 		v.Timestamp, v.Failure = r.ReadUint(), format.ReadFailure(r)
 		for v.Kind == VoteFailed && r.HasMore() {
@@ -147,6 +154,8 @@ func (v *Vote) ReadFrom(r *codec.Reader) {
 		format.ReadOutcome(r, &v.Outcome)
 	case VoteRedirect:
 		v.AdditionHash = r.ReadUint()
+	case VoteGrouped:
+		v.GroupInterval = (time.Duration(r.ReadUint8()) + 1) * flow.MinGroupInterval
 	case VoteBlocked:
 		v.BlockingKey = r.ReadString()
 	default:

@@ -3,6 +3,7 @@ package read
 import (
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/flow"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -13,9 +14,6 @@ import (
 // back at the next multiple of an interval on their wall clocks, where they share one pause on all
 // shards. See journal/read-groups.md.
 const (
-	// The interval is minGroupInterval times a power of two, so that the intervals of different
-	// shards share their boundaries.
-	minGroupInterval = 25 * time.Millisecond
 	maxGroupInterval = 400 * time.Millisecond
 	// pausesPerInterval makes the pause a minor part of the interval.
 	pausesPerInterval = 3
@@ -48,19 +46,15 @@ func (g *readGrouper) recordPause(sample time.Duration) {
 func (g *readGrouper) getInterval(now, timeout, voteDelay time.Duration) time.Duration {
 	gap := now - g.lastActivityTime
 	g.recordActivity(now)
-	if gap >= loneReadGap || timeout/4 < minGroupInterval {
+	if gap >= loneReadGap || timeout/4 < flow.MinGroupInterval {
 		return 0
 	}
 	return g.computeInterval(timeout, voteDelay)
 }
 
-// computeInterval returns at least minGroupInterval.
+// computeInterval returns at least flow.MinGroupInterval.
 func (g *readGrouper) computeInterval(timeout, voteDelay time.Duration) time.Duration {
-	interval, limit := minGroupInterval, min(maxGroupInterval, timeout/4)
-	for interval < pausesPerInterval*max(g.pause, minPauseVoteCount*voteDelay) && 2*interval <= limit {
-		interval *= 2
-	}
-	return interval
+	return flow.RoundGroupInterval(pausesPerInterval*max(g.pause, minPauseVoteCount*voteDelay), min(maxGroupInterval, timeout/4))
 }
 
 // deferFetch ends a fetch that holds nothing, and asks its client to join the next read group.

@@ -1,0 +1,79 @@
+package commit
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/base/pool"
+	"github.com/puckett-rail/puckett/internal/core/flow"
+	"github.com/puckett-rail/puckett/internal/core/lock"
+	"github.com/puckett-rail/puckett/internal/core/txn/admission"
+	"github.com/puckett-rail/puckett/internal/core/txn/env"
+	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
+)
+
+// A transaction that returns units to a key with a long queue of choices (lock/return_group.go) ends its attempt. The next one begins at
+// a multiple of an interval on the wall clock, and has that time as its priority. So it holds nothing until then, and is younger than every
+// buyer that arrived before its group. See journal/return-groups.md.
+
+// voteDelaysPerReturnGroup makes the pause of a group, which is about four commits, at most half of the interval.
+const voteDelaysPerReturnGroup = 16
+
+// postponedAttempt refers to an attempt in phasePostponed, which may have ended since.
+type postponedAttempt struct {
+	id        protocol.AttemptID
+	startTime time.Duration
+}
+
+// checkReturnGroup returns 0 if a built request with timeout left may run now, and otherwise the interval of the groups that it must
+// join. The priority of a transaction with reads cannot change, because it identifies the advisory locks.
+//
+// A shard with a longer interval postpones the transaction again. Each such interval is at least twice the last, which bounds the total.
+func (s *services) checkReturnGroup(locks *lock.Request, timeout time.Duration) (interval time.Duration) {
+	if locks.Policy.OnFailure == lock.FailureKeepsLocks || !locks.HasGroupedReturn() {
+		return 0
+	}
+	interval = flow.RoundGroupInterval(voteDelaysPerReturnGroup*s.peers.GetVoteDelay(), min(lock.MaxReturnInterval, timeout/4))
+	if locks.Owner.IsInGroup(interval) {
+		return 0
+	}
+	return interval
+}
+
+// joinReturnGroup replaces the attempt with one in phasePostponed.
+func (t *transaction) joinReturnGroup(interval time.Duration) {
+	c := t.coordinator
+	t.abortAttempt(endRetry)
+	wallClock := time.Duration(c.GetWallClock().UnixNano())
+	boundary := wallClock.Truncate(interval) + interval
+	t.owner.Priority = boundary.Microseconds()
+	t.buildAttempt(t.number+1, phasePostponed)
+	c.Counters.GroupedReturns++
+	postponed := postponedAttempt{id: t.id, startTime: c.Now + boundary - wallClock}
+	index, _ := slices.BinarySearchFunc(c.postponed, postponed.startTime+1, func(other postponedAttempt, startTime time.Duration) int {
+		return cmp.Compare(other.startTime, startTime)
+	})
+	c.postponed = slices.Insert(c.postponed, index, postponed)
+	t.beginLongWait(admission.ClassUnitWait)
+	t.announceWait()
+}
+
+// startReturnGroups continues the attempts whose group is due.
+func (c *coordinator) startReturnGroups() {
+	for len(c.postponed) > 0 && c.postponed[0].startTime <= c.Now {
+		if t := c.findTransaction(pool.TakeFirst(&c.postponed).id); t != nil {
+			t.setPhase(phaseLoading)
+			t.loadRows()
+			c.locks.DispatchEvents()
+		}
+	}
+}
+
+// GetNextGroupTime returns the time at which AdvanceAttempts starts a return group, or env.Never.
+func (m *Manager) GetNextGroupTime() time.Duration {
+	if postponed := m.coordinator.postponed; len(postponed) > 0 {
+		return postponed[0].startTime
+	}
+	return env.Never
+}

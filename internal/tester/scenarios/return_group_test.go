@@ -1,0 +1,187 @@
+package scenarios
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/flow"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/tester/simcluster"
+	"github.com/puckett-rail/puckett/internal/tester/simulator"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// seatSale draws journeys on up to three trains, of which the first are the most popular.
+type seatSale struct {
+	f              *fixture
+	shardCount     int
+	coaches, fares [][]string
+	wallets        []string
+	random         *rand.Rand
+	popularity     *rand.Zipf
+	// purchases has the operations of the calls of startPurchase, and refunds the inverse of those that have committed.
+	purchases map[*call][]kv.Operation
+	refunds   [][]kv.Operation
+}
+
+func (f *fixture) newSeatSale(shardCount, trainCount int, fareValues ...int64) *seatSale {
+	s := &seatSale{f: f, shardCount: shardCount, random: rand.New(rand.NewPCG(1, 2)), purchases: map[*call][]kv.Operation{}}
+	s.popularity = rand.NewZipf(s.random, 1.01, 1, uint64(trainCount-1))
+	for index := range trainCount {
+		shard, fares := keyspace.ShardID(index%shardCount), make([]string, len(fareValues))
+		tag := f.NewKey("train", shard)
+		for tier, value := range fareValues {
+			fares[tier] = fmt.Sprintf("fare/{%s}/%d", tag, tier)
+			f.commitOperations(shard, kv.PutCounter(fares[tier], value, 0, math.MaxInt64))
+		}
+		s.coaches, s.fares = append(s.coaches, f.createCoaches(shard, 6, 40)), append(s.fares, fares)
+		s.wallets = append(s.wallets, f.createCounter("money/", shard, initialBalance))
+	}
+	return s
+}
+
+func (s *seatSale) drawJourney() (operations []kv.Operation) {
+	var trains []uint64
+	for partySize, legCount := 1+s.random.IntN(3), 1+s.random.IntN(5)/2; len(trains) < legCount; {
+		train, segmentCount := s.popularity.Uint64(), 1+s.random.IntN(8)
+		if slices.Contains(trains, train) {
+			continue
+		}
+		trains = append(trains, train)
+		operations = append(operations, kv.ClaimBits(s.coaches[train], 8, uint64(1<<segmentCount-1)<<s.random.IntN(9-segmentCount), partySize, 0))
+		if len(s.fares[train]) > 0 {
+			operations = append(operations, kv.AddFirst(s.fares[train], -int64(partySize)))
+		}
+	}
+	return operations
+}
+
+func (s *seatSale) startCommit(operations ...kv.Operation) *call {
+	return s.f.startCommit(keyspace.ShardID(s.random.IntN(s.shardCount)), operations...)
+}
+
+func (s *seatSale) startPurchase() *call {
+	operations := append(s.drawJourney(), kv.Add(s.wallets[s.random.IntN(len(s.wallets))], -price))
+	c := s.startCommit(operations...)
+	s.purchases[c] = operations
+	return c
+}
+
+func (s *seatSale) startHold() *call {
+	return s.startCommit(append(s.drawJourney(), kv.Hold(300*time.Millisecond))...)
+}
+
+// recordPurchase adds the refund of an ended call of startPurchase, if that has committed.
+func (s *seatSale) recordPurchase(c *call) {
+	if c.Outcome.Status != kv.StatusCommitted {
+		return
+	}
+	refund := s.purchases[c]
+	refund[len(refund)-1].Number = price
+	for _, selection := range c.Outcome.Selections {
+		if operation := &refund[selection.OperationIndex]; operation.Kind == kv.OperationClaimBits {
+			*operation = kv.ReleaseBits(selection.Key, 8, operation.GetBits().Mask, selection.Units)
+		} else {
+			*operation = kv.Add(selection.Key, -operation.Number)
+		}
+	}
+	s.refunds = append(s.refunds, refund)
+}
+
+// startRefund starts a purchase instead if none is left to refund.
+func (s *seatSale) startRefund() *call {
+	if len(s.refunds) == 0 {
+		return s.startPurchase()
+	}
+	index := s.random.IntN(len(s.refunds))
+	c := s.startCommit(s.refunds[index]...)
+	s.refunds = slices.Delete(s.refunds, index, index+1)
+	return c
+}
+
+// Rule: returns to trains with long queues share one pause. A commit takes about 35 ms here. Without return groups, each return pauses all
+// the trains, and the queues grow without a bound.
+func TestClaimBurstBesideHoldsAndRefundsFormsNoConvoy(t *testing.T) {
+	const shardCount, trainCount, burstCount = 4, 8, 2000
+	const maxBuyerLatency, maxRefundLatency = 400 * time.Millisecond, 1500 * time.Millisecond
+	c := newDefaultConfig(shardCount)
+	c.Cluster.SyncLatency, c.Cluster.NetworkLatency, c.Cluster.WakeInterval = 5*time.Millisecond, time.Millisecond, time.Millisecond
+	c.Cluster.InvariantInterval = 20 * time.Millisecond
+	for name, fareValues := range map[string][]int64{"without fares": nil, "with fares": {50, 50, 1_000_000}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runOnce(t, c, func(f *fixture) {
+				sale := f.newSeatSale(shardCount, trainCount, fareValues...)
+				f.client.Timeout = waitTimeout
+				buyers, holds := f.startOpenLoop(500*time.Microsecond, sale.startPurchase), f.startOpenLoop(750*time.Microsecond, sale.startHold)
+				buyers.onEnd = sale.recordPurchase
+				f.RunFor(200 * time.Millisecond)
+				refunds := f.startOpenLoop(1500*time.Microsecond, sale.startRefund)
+				f.RunFor(200 * time.Millisecond)
+				for range burstCount {
+					buyers.addCall(sale.startPurchase())
+				}
+				f.RunFor(1200 * time.Millisecond)
+				for _, l := range []*load{buyers, holds, refunds} {
+					l.stopCalls()
+					for _, open := range l.open {
+						l.maxLatency = max(l.maxLatency, f.GetTime()-open.startTime)
+					}
+				}
+				f.requireTrue(max(buyers.maxLatency, holds.maxLatency) < maxBuyerLatency && refunds.maxLatency < maxRefundLatency,
+					"a buyer took %v, a hold %v and a refund %v; expected less than %v, and %v for a refund",
+					buyers.maxLatency, holds.maxLatency, refunds.maxLatency, maxBuyerLatency, maxRefundLatency)
+			})
+		})
+	}
+}
+
+// startGroupedRefund leaves a refund waiting for its return group at coordinator. Its fares are sold out, and on shard 0.
+func (f *fixture) startGroupedRefund(coordinator keyspace.ShardID) (refund *call, transactionID string, fares []string) {
+	f.t.Helper()
+	fares = f.createFares(1, 0)
+	holder, slowVote := f.prepareOnShard0(false, kv.AddFirst(fares, -1))
+	buyers := make([]*call, 20)
+	for index := range buyers {
+		buyers[index] = f.startCommit(0, kv.AddFirst(fares, -1))
+	}
+	f.requirePending(buyers[0])
+	slowVote.Release()
+	f.requireStatus(holder, kv.StatusCommitted)
+	f.requireTrue(f.countStatus(buyers, kv.StatusRejected) == len(buyers), "a buyer of a sold-out fare was not rejected")
+	// The next boundary is then almost a whole interval away.
+	const interval = 8 * flow.MinGroupInterval
+	f.RunFor(interval - (f.GetTime()+simcluster.WallClockOrigin)%interval + time.Millisecond)
+	transactionID = f.NewTransactionID(coordinator)
+	refund = f.client.Commit(transactionID, kv.Add(fares[0], 1))
+	f.waitUntil("the refund waits for its group", func() bool { return simulator.GetEngineStatus(f.FindLeader(coordinator)).Counters.GroupedReturns > 0 })
+	return refund, transactionID, fares
+}
+
+// Rule: a transaction that waits for its return group holds nothing, and a lookup of its ID waits for it.
+func TestFareRuleGroupedReturnDelaysNoBuyer(t *testing.T) {
+	for coordinator := range keyspace.ShardID(2) {
+		runScenario(t, newConfig(3), func(f *fixture) {
+			refund, transactionID, fares := f.startGroupedRefund(coordinator)
+			lookup := f.client.GetOutcome(transactionID)
+			f.requireStatus(f.startCommit(0, kv.AddFirst(fares, -1)), kv.StatusRejected)
+			f.requireTrue(!refund.IsDone, "the refund ended before the buyer")
+			f.requireStatus(refund, kv.StatusCommitted)
+			f.requireStatus(lookup, kv.StatusCommitted)
+			f.requireSelection(f.startCommit(0, kv.AddFirst(fares, -1)), 0, fares[0])
+		})
+	}
+}
+
+func TestFareRuleGroupedReturnCommitsOnceAfterItsCoordinatorCrashes(t *testing.T) {
+	runScenario(t, newDefaultConfig(3), func(f *fixture) {
+		refund, _, fares := f.startGroupedRefund(1)
+		f.FindLeader(1).Crash()
+		f.requireStatus(refund, kv.StatusCommitted)
+		f.requireCounter(fares[0], 1)
+	})
+}

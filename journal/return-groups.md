@@ -1,0 +1,75 @@
+# Return groups: refunds and expiries of busy trains share one pause
+
+Paths are below `internal/core`. A *return* brings back what choices take: a `release_bits`, or an addition to a fare.
+
+## Problem
+
+`seat-returns` on 8 shards refused 83% of its steady buyers, and answered a third of its burst. Without fares it still refused 39%. The hottest leader had a core full of lock queues,
+so the [first changes](assigned-seats.md#long-queues) had made those cheaper. That was the wrong end: the queues also grow in the simulator, whose CPU is free.
+
+The simulator had seemed too slow to show it, but two thirds of its time were the invariant checks after each step. `simcluster.Config.InvariantInterval` spaces them out.
+The model has 12 trains on 4 shards, commits of 35 ms, a burst of 6,000, and each second 4,000 buyers, 2,700 holds that expire and 1,300 refunds. Three in five journeys take two or three trains.
+Printing each queue's holders and waiters every 25 ms showed the causes:
+
+1. **A train is never quiet.** A claim is rejected only when no coach has an undecided release that would fit. A drain stops the releases of one coach, and the claim then waits for the next.
+2. **A fare alternates between three states.** A return waits for the buyers that have skipped the fare, buyers wait for the return, and then for those who have reserved its units. Each waiter holds its other trains, which alternate at other moments.
+3. **Returned units went to the oldest buyer,** usually a branch of a longer journey. It reserved one unit, waited at its other train, and so stopped hundreds of buyers, once for each unit that was left.
+4. **Each waiter was in 16 queues,** and was evaluated again in each iteration of the event loop.
+
+## Changes
+
+- **Return groups** (`lock/return_group.go`, `txn/commit/return_group.go`). Once 16 choices wait for a train, its rows decline returns for 2 s. The coordinator aborts the attempt, and begins the next at a multiple of an interval on
+  its wall clock, with that time as the priority. This is the idea of [read groups](read-groups.md): all shards pause together, and the order stays global. The interval is at least 16 vote delays of the declining shard, and at most 1.6 s or a quarter of the timeout.
+- **A group passes lenient drains.** Otherwise its first return starts a drain that stops its last ones, which hold other trains, and then begin another pause.
+- **A coordinator with all its votes takes a contended fare first** (`yieldsUnits`). It decides at once, so returned units are gone without ever being reserved. Each buyer still gets the cheapest fare of its position in the serial order.
+- **An `add_first` passes waiters for units** until a drain is strict, as a claim does. One that would hold a skipped fare stays behind an older group.
+- **Parking** (`lock/backlog.go`). Of the choices that wait for one thing, two are queued, and start the drains and wounds. The others are in a heap by age, and cost nothing until one of those leaves. A choice that only awaits its votes is in no queue.
+
+Simulated time, single seeds. Cells are the steady buyers' p99 in ms. A queue that grows was cut off within 2 s, so its figure is a lower bound.
+
+| | Without fares | With fares |
+|---|--:|--:|
+| The same sale with counters that sell out | 340 | |
+| The start | 516 | over 479, growing |
+| Return groups alone | 77 | over 605, growing |
+| All changes, with four queued choices | 81 | 145 |
+| All but return groups | | over 1,412, growing |
+| All but passing the drain | | 662 |
+| All but the coordinator's precedence | | 520 |
+| All but the two rules of `add_first` | | 175 |
+| All, with an interval of 32 vote delays | | 151 |
+
+The price is the latency of returns to such a train: a median of 236 ms instead of 40 there, and a p99 of 678 ms. Twice the interval gained nothing, and doubled that median.
+A return that waits also counts toward the 8,192 waiters for units or the 2,048 running expiries of its coordinator.
+
+## The burst
+
+Real nodes then answered everybody, but the burst took 2.6 to 4.5 s, against 0.51 s with counters that sell out and 0.65 s without returns. A temporary cost for each attempt and evaluation reproduced that in the simulator.
+A saturated leader's commit takes 200 to 350 ms, and a pause is four or five of those. Cells are the time for the whole burst, with one figure for each seed.
+
+| Change, in addition to those above it | Seconds |
+|---|--:|
+| Four queued choices, evaluated at each event | 2.2 |
+| A backlog with parked choices is evaluated once in an iteration, and older arrivals displace its queued ones | 1.1, 2.1 |
+| A shard with a longer interval postpones a return again | 1.2, 1.5 |
+| At most 256 parked choices are evaluated in an iteration | 1.1, 1.2, 1.3 |
+| Two queued choices (chosen) | 0.9, 1.0, 1.4 |
+
+The seeds differ by more than the last three rows do, depending on where a boundary falls in the burst. The limit of 256 also keeps iterations short: without it, one run was left without a leader.
+
+Three runs of `seat-returns` on 8 shards of a shared machine then refused nothing, and passed. Their bursts took 1.2, 1.8 and 3.3 s, at 0.8, 0.5 and 4.4 stolen cores, and the steady buyers' median was 12 to 22 ms.
+So the collapse is gone, but the burst still takes two to four times as long as with counters, and longer on a slow machine. The hottest leader coordinates most buyers of its trains, and no function stood out in its profile.
+
+## What did not help
+
+- **An older priority for a group,** so that it wounds the buyers in its way: 145 ms against 160 in the first table, but slower bursts on real nodes.
+- **Evaluating the coordinator's own choices again before its participants prepare.** It cost as much as it saved.
+- **Sixteen queued choices** brought the refusals back on real nodes.
+- **Promoting a parked choice as soon as a queued one left** let it overtake the other queued one, which is older. A test found that.
+
+Not built: a group could skip its boundary while a burst is being served. Returns to plain counters form no groups, because their waiters are rejected together, and hold nothing meanwhile.
+
+## The refusals of `seat-release`
+
+On 12 shards it refused 2% as overloaded. A count at each place that refuses found all 4,984 in the Go SDK, at `MaxQueuedBytes`. A purchase on two trains takes about 900 bytes there, because it lists their coaches,
+so 250,000 exceed 192 MiB unless the cluster answers while they are submitted. The default is now 384 MiB, and two runs refused nothing. These runs had a smaller data set than the file. Front coding of the keys would address the size itself, and is untried.
