@@ -21,6 +21,8 @@ const (
 	detectorTimeout = 15 * time.Minute
 	// cleanupTimeout is how long an interrupted detector has to stop its processes.
 	cleanupTimeout = 30 * time.Second
+	// shortRunCount is the number of seeds of shortSimulatorDetector.
+	shortRunCount = 200
 )
 
 //go:embed workload.yaml
@@ -45,9 +47,10 @@ type detector struct {
 const scenarioPackage, replicaPackage = "./internal/tester/scenarios", "./internal/core/replica"
 
 var (
-	simulatorDetector = &detector{"simulator", getSimulatorCommand, summarizeSimulation}
-	clockDetector     = &detector{"wrong clocks", getClockCommand, summarizeViolations}
-	processDetector   = &detector{"processes", getProcessCommand, summarizeViolations}
+	simulatorDetector      = &detector{"simulator", getSimulatorCommand, summarizeSimulation}
+	shortSimulatorDetector = &detector{"short simulation", getShortSimulatorCommand, summarizeSimulation}
+	clockDetector          = &detector{"wrong clocks", getClockCommand, summarizeViolations}
+	processDetector        = &detector{"processes", getProcessCommand, summarizeViolations}
 
 	scenarioDetector     = newTestDetector("scenarios", scenarioPackage)
 	oneRoundDetector     = newTestDetector("one-round scenarios", scenarioPackage, "-test.run", "OneRound|Intent|Recovery|Withdrawal")
@@ -88,6 +91,11 @@ func newClusterTestDetector(name, packagePath string, flags ...string) *detector
 func getSimulatorCommand(ctx context.Context, b *builder, s *settings) ([]string, error) {
 	binaryPath, err := b.buildBinary(ctx, "./cmd/puckett", "build")
 	return []string{binaryPath, "simulate", "--runs", strconv.Itoa(s.runCount), "--workers", strconv.Itoa(coresPerJob)}, err
+}
+
+// getShortSimulatorCommand runs only the first seeds, which find most mutations sooner than the scenarios do.
+func getShortSimulatorCommand(ctx context.Context, b *builder, s *settings) ([]string, error) {
+	return getSimulatorCommand(ctx, b, &settings{runCount: min(s.runCount, shortRunCount)})
 }
 
 func getProcessCommand(ctx context.Context, b *builder, _ *settings) ([]string, error) {

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -63,22 +64,22 @@ func selectMutations(names []string) ([]*definition, error) {
 	return selected, nil
 }
 
-// trial is the test of one mutation. The control has no mutation, and shows that the detectors pass without one.
+// trial is the test of one mutation. A control has no mutation, and shows that its one detector passes without one.
 type trial struct {
-	mutation  *definition
-	detectors []*detector
-	// report is complete once done is closed.
+	mutation   *definition
+	detectors  []*detector
 	report     strings.Builder
 	isDetected bool
 	err        error
-	done       chan struct{}
+	duration   time.Duration
 }
 
+// newTrials returns the controls first, since no failure ends them early.
 func newTrials(selected []*definition, s *settings) []*trial {
-	control := &trial{done: make(chan struct{})}
-	trials := []*trial{control}
+	var controls, trials []*trial
+	hasControl := map[*detector]bool{}
 	for _, m := range selected {
-		t := &trial{mutation: m, done: make(chan struct{})}
+		t := &trial{mutation: m}
 		if t.detectors = m.detectors; t.detectors == nil {
 			t.detectors = defaultDetectors
 		}
@@ -86,13 +87,14 @@ func newTrials(selected []*definition, s *settings) []*trial {
 			t.detectors = append(slices.Clip(t.detectors), processDetector)
 		}
 		for _, d := range t.detectors {
-			if !slices.Contains(control.detectors, d) {
-				control.detectors = append(control.detectors, d)
+			if !hasControl[d] {
+				hasControl[d] = true
+				controls = append(controls, &trial{detectors: []*detector{d}})
 			}
 		}
 		trials = append(trials, t)
 	}
-	return trials
+	return append(controls, trials...)
 }
 
 func testMutations(ctx context.Context, s *settings, names []string) (err error) {
@@ -113,18 +115,25 @@ func testMutations(ctx context.Context, s *settings, names []string) (err error)
 	}
 	defer func() { err = errors.Join(err, b.remove()) }()
 	trials := newTrials(selected, s)
+	finished := make(chan *trial)
 	go func() {
 		var jobs errgroup.Group
 		jobs.SetLimit(s.jobCount)
 		for _, t := range trials {
 			jobs.Go(func() error {
-				defer close(t.done)
+				startTime := time.Now()
 				t.err = t.run(ctx, b, s)
+				t.duration = time.Since(startTime)
+				finished <- t
 				return nil
 			})
 		}
 	}()
-	return printTrials(ctx, trials)
+	if err := printTrials(ctx, finished, len(trials)); err != nil {
+		return err
+	}
+	fmt.Printf("\nall %d mutations were detected\n", len(selected))
+	return nil
 }
 
 func (t *trial) run(ctx context.Context, b *builder, s *settings) error {
@@ -157,7 +166,7 @@ func (t *trial) run(ctx context.Context, b *builder, s *settings) error {
 
 // getVerdict returns the heading of the trial's report, and whether the result is the expected one.
 func (t *trial) getVerdict() (heading string, isExpected bool) {
-	name := "control (no mutation)"
+	name := "control of " + t.detectors[0].name
 	if t.mutation != nil {
 		name = fmt.Sprintf("%s (promise %d)", t.mutation.name, t.mutation.promise)
 	}
@@ -174,16 +183,16 @@ func (t *trial) getVerdict() (heading string, isExpected bool) {
 	return "SURVIVED  " + name, false
 }
 
-// printTrials prints the trials in order, as they finish.
-func printTrials(ctx context.Context, trials []*trial) error {
+// printTrials prints trialCount trials as they finish.
+func printTrials(ctx context.Context, finished <-chan *trial, trialCount int) error {
 	unexpectedCount := 0
-	for _, t := range trials {
-		<-t.done
+	for range trialCount {
+		t := <-finished
 		if ctx.Err() != nil {
 			continue
 		}
 		heading, isExpected := t.getVerdict()
-		fmt.Printf("%s\n%s", heading, t.report.String())
+		fmt.Printf("%s, %.0f s\n%s", heading, t.duration.Seconds(), t.report.String())
 		if !isExpected {
 			unexpectedCount++
 		}
@@ -192,8 +201,7 @@ func printTrials(ctx context.Context, trials []*trial) error {
 	case ctx.Err() != nil:
 		return errors.New("interrupted")
 	case unexpectedCount > 0:
-		return fmt.Errorf("%d of %d trials had an unexpected result", unexpectedCount, len(trials))
+		return fmt.Errorf("%d of %d trials had an unexpected result", unexpectedCount, trialCount)
 	}
-	fmt.Printf("\nall %d mutations were detected\n", len(trials)-1)
 	return nil
 }

@@ -11,7 +11,7 @@ type definition struct {
 	detectors []*detector
 }
 
-var defaultDetectors = []*detector{simulatorDetector, scenarioDetector}
+var defaultDetectors = []*detector{shortSimulatorDetector, scenarioDetector, simulatorDetector}
 
 var allMutations = slices.Concat(
 	backupMutations,
