@@ -164,3 +164,9 @@ A server without leaders looks healthy, so they return after 10 s, and leave aga
 The checker needs 25 GiB and 3 minutes on 8 cores for 60M purchases, and a generator about 10 us for each. One that is more than 60% busy, or has steal time, adds its own tail.
 
 Growing and shrinking has [its own experiments](moving-replicas.md#latency-during-a-resize).
+
+## Groups, epochs and the health model on twelve servers
+
+**Question.** Do the defaults hold 400,000 purchases/s at 50 ms on twelve servers, with few changes of leader, also while one server is slow, and what limits them below 1,000,000?
+One machine of 32 cores cannot answer it. With TCP and TLS between its 12 loopback hosts it saturates at about 250,000 a second, its hosts share one disk and one steal time, and its packet loss is a model without a congestion window.
+The smallest cluster is the twelve servers, a generator for each 200,000 a second, and one machine for the checker.
