@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/base/retry"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/disk/datadir"
@@ -19,6 +20,9 @@ import (
 	"github.com/puckett-rail/puckett/internal/node/admin"
 	"github.com/puckett-rail/puckett/internal/node/monitor"
 )
+
+// The other nodes of a host hear of a move at the same time, and each locks the cluster directory to save it.
+const saveTimeout, saveRetryInterval = 2 * time.Second, 20 * time.Millisecond
 
 // ErrMoved means that this machine does not hold the replica, or no longer does. A restart would not change that.
 var ErrMoved = errors.New("the replica is on another host")
@@ -115,11 +119,18 @@ func (m *Mover) RunInstance(ctx context.Context) (err error) {
 		err = m.source.runUntilMoved(ctx)
 	}
 	if errors.Is(err, ErrMoved) {
-		_ = m.SaveMoves(m.Configured.Reload()) // Without the file, the next start ends in the same way.
+		m.saveOwnMove()
 	} else if ctx.Err() != nil && errors.Is(err, context.Canceled) {
 		return nil
 	}
 	return err
+}
+
+// saveOwnMove keeps an agent from starting this instance again. After a failure, that start ends with ErrMoved too.
+func (m *Mover) saveOwnMove() {
+	ctx, cancel := context.WithTimeout(context.Background(), saveTimeout)
+	defer cancel()
+	_ = retry.RunUntilSuccess(ctx, saveRetryInterval, func() error { return m.SaveMoves(m.Configured.Reload()) })
 }
 
 // checkIsLatestInstance fails with ErrMoved if m.Locations has an instance that supersedes this one.

@@ -231,6 +231,7 @@ func TestClusterGrowsAndShrinksWithoutACopiedFile(t *testing.T) {
 		if stores := m.listStores(); len(stores) > 0 {
 			t.Errorf("the removed host %s still has %v", m.address, stores)
 		}
+		m.expectNoStartOfAMovedNode()
 		m.losePower()
 	}
 	c.waitForLayout(0, 0, 0, 4, 4, 4)

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -109,6 +110,16 @@ func (m *machine) listPIDs() (pids []int) {
 		pids = append(pids, readPID(m.directory, name))
 	}
 	return pids
+}
+
+// expectNoStartOfAMovedNode fails if the agent has started a first instance, which 'cluster up' runs until it has moved.
+func (m *machine) expectNoStartOfAMovedNode() {
+	m.t.Helper()
+	content, err := os.ReadFile(filepath.Join(m.directory, "..", "agent.log"))
+	requireNoError(m.t, err)
+	if lines := regexp.MustCompile(`started a node.* node=\d\S* generation=0`).FindAllString(string(content), -1); len(lines) > 0 {
+		m.t.Errorf("the agent of %s has logged %q, expected no start of a node that has moved", m.address, lines)
+	}
 }
 
 // listStores returns the directories with rows of data nodes.

@@ -133,10 +133,16 @@ func (a *agent) reconcileProcesses() {
 	for _, instance := range active {
 		// Another process of the replica may have the same directory or ports.
 		isRunning := slices.ContainsFunc(running, func(process localInstance) bool { return process.ReplicaID == instance.ReplicaID })
-		if !isRunning && a.processes.reserveStart(instance.key, time.Now()) {
+		if !isRunning && !current.hasMoved(instance) && a.processes.reserveStart(instance.key, time.Now()) {
 			a.problems.recordResult(fmt.Sprint("start node ", instance.ReplicaID), a.startNode(current, instance))
 		}
 	}
+}
+
+// hasMoved reports whether a node of this host has recorded a successor of instance. The source of a move exits
+// before the controller has seen its end, so the document lists it for some seconds more.
+func (v *view) hasMoved(instance localInstance) bool {
+	return v.configs[instance.Group].Reload().Nodes[instance.Address].Generation > instance.Generation
 }
 
 func (k processKey) getRevisionPath() string {
