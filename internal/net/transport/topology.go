@@ -62,8 +62,9 @@ func newTopology(locations []placement.Location, relaysPerHost int) topology {
 	for _, host := range slices.Sorted(maps.Keys(nodesByHost)) {
 		nodes, firstGroup := nodesByHost[host], len(layout.groups)
 		groupCount := cmp.Or(relaysPerHost, min((len(nodes)+nodesPerRelay-1)/nodesPerRelay, maxRelaysPerHost))
+		byArrival := slices.SortedStableFunc(slices.Values(nodes), func(a, b wire.Address) int { return getArrivalRank(locations[a]) - getArrivalRank(locations[b]) })
 		for index := range groupCount {
-			layout.groups = append(layout.groups, relayGroup{host: host, relays: chooseRelays(nodes, index)})
+			layout.groups = append(layout.groups, relayGroup{host: host, relays: chooseRelays(byArrival, index)})
 		}
 		for index, node := range nodes {
 			group := firstGroup + index*groupCount/len(nodes)
@@ -73,6 +74,15 @@ func newTopology(locations []placement.Location, relaysPerHost int) topology {
 		}
 	}
 	return layout
+}
+
+// getArrivalRank orders the nodes of a host: the original ones, and then the others by port, because those are assigned in
+// ascending order. A node that arrives must not take over the relay, least of all while it copies its data.
+func getArrivalRank(location placement.Location) int {
+	if location.Generation == 0 {
+		return 0
+	}
+	return location.BinaryPort
 }
 
 // countGroupLeaders returns the number of preferred leaders in the group of node. The groups of a host are equally large.

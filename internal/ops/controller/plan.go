@@ -14,6 +14,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/replica"
+	"github.com/puckett-rail/puckett/internal/net/placement"
 	"github.com/puckett-rail/puckett/internal/node/admin"
 	"github.com/puckett-rail/puckett/internal/ops/catalog"
 )
@@ -77,8 +78,20 @@ type planner struct {
 	loads map[catalog.HostID]*hostLoad
 }
 
-// hostLoad counts the data nodes that a host has or will receive, and the copies in which it takes part.
-type hostLoad struct{ nodeCount, copyCount int }
+// hostLoad counts the data nodes that a host has or will receive, the preferred leaders among them, and the copies in which it takes part.
+type hostLoad struct{ nodeCount, leaderCount, copyCount int }
+
+func (l *hostLoad) addNode(id catalog.ReplicaID, factor int) {
+	l.nodeCount, l.leaderCount = l.nodeCount+factor, l.leaderCount+factor*countPreferredLeader(id)
+}
+
+// countPreferredLeader returns 1 for the preferred leader of a data shard, and otherwise 0.
+func countPreferredLeader(id catalog.ReplicaID) int {
+	if id.Group == catalog.DataGroup && id.Address == placement.GetPreferredLeader(id.Address.GetShard()) {
+		return 1
+	}
+	return 0
+}
 
 // Plan returns the next step for document, given the observations of its nodes and agents. It modifies neither.
 // A shard has at most one active operation. The order is: the catalog, replacements, drains, restarts, balancing.
@@ -154,7 +167,7 @@ func (p *planner) countLoads() {
 	}
 	for _, id := range p.ListReplicas() {
 		if id.Group == catalog.DataGroup {
-			p.loads[p.GetReplica(id).Instance.HostID].nodeCount++
+			p.loads[p.GetReplica(id).Instance.HostID].addNode(id, 1)
 		}
 		p.countOperation(id, 1)
 	}
@@ -174,7 +187,7 @@ func (p *planner) countOperation(id catalog.ReplicaID, factor int) {
 		destination.copyCount += factor
 	}
 	if destination != nil {
-		destination.nodeCount += factor
+		destination.addNode(id, factor)
 	}
 }
 

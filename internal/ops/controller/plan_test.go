@@ -59,6 +59,24 @@ func TestDeadHostIsReplacedAfterTheDelayAndRefilledWhenItReturns(t *testing.T) {
 	}
 }
 
+func TestReplacementsNeedNoMoveAfterwards(t *testing.T) {
+	for index := range 12 {
+		m := newModel(t, 48, 12)
+		before := m.loadDocument()
+		m.setHostDown(getHostID(index), true)
+		m.expectConvergence()
+		for address, entry := range m.loadDocument().Data.Replicas {
+			previous, expectedCount := before.Data.Replicas[address], replica.Generation(0)
+			if previous.Instance.HostID == getHostID(index) {
+				expectedCount = 1
+			}
+			if actualCount := entry.NextGeneration - previous.NextGeneration; actualCount != expectedCount {
+				t.Errorf("without host %d, replica %d has had %d new instances, expected %d", index, address, actualCount, expectedCount)
+			}
+		}
+	}
+}
+
 func TestReplacementDoesNotStart(t *testing.T) {
 	const other = 3
 	for name, c := range map[string]struct {

@@ -23,8 +23,11 @@ const startAllowance = time.Minute
 // reservedBytesPerNode is the space that a host must keep for a checkpoint and a compaction of each node.
 const reservedBytesPerNode = 256 << 20
 
+// startReplacements begins with the preferred leaders, as the balancer does, so that it needs no move afterwards.
 func (p *planner) startReplacements() {
-	for _, id := range p.ListReplicas() {
+	ids := p.ListReplicas()
+	slices.SortStableFunc(ids, func(a, b catalog.ReplicaID) int { return countPreferredLeader(b) - countPreferredLeader(a) })
+	for _, id := range ids {
 		entry := p.GetReplica(id)
 		// A recovered catalog can lack a retirement that a peer has begun.
 		isRetired := p.getMinGeneration(id) > entry.Instance.Generation
@@ -142,24 +145,23 @@ func (p *planner) selectHost(id catalog.ReplicaID) *catalog.Host {
 			members = append(members, host)
 		}
 	}
-	if len(members) == 0 {
-		return spare
-	}
-	entry := p.GetReplica(id)
-	// A host on which an earlier instance has failed comes last.
-	countFormer := func(host *catalog.Host) int { return countOnHost(entry.FormerInstances, host.ID) }
-	best := slices.MinFunc(members, func(a, b *catalog.Host) int {
-		loadA, loadB := p.loads[a.ID], p.loads[b.ID]
-		return cmp.Or(cmp.Compare(countFormer(a), countFormer(b)), cmp.Compare(loadA.nodeCount, loadB.nodeCount), cmp.Compare(loadA.copyCount, loadB.copyCount))
-	})
-	originalCount := 0
+	entry, originalCount := p.GetReplica(id), 0
 	for index := range p.Data.Replicas {
 		originalCount += countOnHost(p.Data.Replicas[index].ListAssignedInstances(), entry.Instance.HostID)
 	}
-	if spare != nil && p.loads[best.ID].nodeCount >= originalCount {
+	if spare != nil {
+		members = slices.DeleteFunc(members, func(host *catalog.Host) bool { return p.loads[host.ID].nodeCount >= originalCount })
+	}
+	if len(members) == 0 {
 		return spare
 	}
-	return best
+	// A host on which an earlier instance has failed comes last.
+	countFormer := func(host *catalog.Host) int { return countOnHost(entry.FormerInstances, host.ID) }
+	return slices.MinFunc(members, func(a, b *catalog.Host) int {
+		loadA, loadB := p.loads[a.ID], p.loads[b.ID]
+		return cmp.Or(cmp.Compare(countFormer(a), countFormer(b)), countPreferredLeader(id)*cmp.Compare(loadA.leaderCount, loadB.leaderCount),
+			cmp.Compare(loadA.nodeCount, loadB.nodeCount), cmp.Compare(loadA.copyCount, loadB.copyCount))
+	})
 }
 
 func countOnHost(instances []catalog.Instance, host catalog.HostID) (instanceCount int) {
