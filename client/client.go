@@ -118,7 +118,7 @@ func (c *Client) GetClusterID() uint64 { return c.clusterID }
 func (c *Client) ListMovedNodes() []NodeLocation { return c.pool.ListMovedNodes() }
 
 // GetShardCount returns the number of shards of the cluster.
-func (c *Client) GetShardCount() int { return c.shardMap.ShardCount }
+func (c *Client) GetShardCount() int { return c.shardMap.GetShardCount() }
 
 // GetShard returns the shard that owns key.
 func (c *Client) GetShard(key string) int { return int(c.shardMap.GetShard(key)) }
@@ -139,7 +139,7 @@ func (c *Client) WithOptions(options CallOptions) *Client {
 // ReportRefusals adds count transactions that the caller has refused by its own limits to the cluster's
 // dashboard and metrics, at a random shard. Each counts as taking options.Timeout.
 func (c *Client) ReportRefusals(options CallOptions, count int) {
-	shard, timeout := keyspace.ShardID(rand.IntN(c.shardMap.ShardCount)), c.applyDefaults(options).Timeout
+	shard, timeout := keyspace.ShardID(rand.IntN(c.shardMap.GetShardCount())), c.applyDefaults(options).Timeout
 	// A closed client reports nothing.
 	_ = c.pool.GetLoop(shard).PostTask(func(s *session.Session) { s.RecordRefusals(shard, uint64(max(count, 0)), timeout) })
 }

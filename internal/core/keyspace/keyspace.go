@@ -3,7 +3,6 @@
 package keyspace
 
 import (
-	"slices"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
@@ -79,7 +78,8 @@ type Slot uint16
 // GetTag is kv.GetHashTag.
 func GetTag(key string) (tag string, found bool) { return kv.GetHashTag(key) }
 
-// GetSlot returns the slot of a client key or of the stored key of an outcome row or a hold.
+// GetSlot returns the slot of a client key or of the stored key of an outcome row or a hold. A system key has none, and
+// the result for it is meaningless.
 func GetSlot(key string) Slot {
 	if transactionID, isOutcome := strings.CutPrefix(key, OutcomePrefix); isOutcome {
 		return getTransactionSlot(transactionID)
@@ -102,30 +102,6 @@ func getTransactionSlot(transactionID string) Slot {
 }
 
 func hashText(text string) Slot { return Slot(xxhash.Sum64String(text) % SlotCount) }
-
-// Map assigns contiguous slot ranges to ShardCount shards.
-type Map struct{ ShardCount int }
-
-// GetSlotShard returns the shard that owns slot.
-func (m Map) GetSlotShard(slot Slot) ShardID { return ShardID(int(slot) * m.ShardCount / SlotCount) }
-
-// GetShard returns the shard that owns key.
-func (m Map) GetShard(key string) ShardID { return m.GetSlotShard(GetSlot(key)) }
-
-// GetTransactionShard returns the shard that owns the outcome row of transactionID.
-func (m Map) GetTransactionShard(transactionID string) ShardID {
-	return m.GetSlotShard(getTransactionSlot(transactionID))
-}
-
-// FindOverlappingShards returns the shards of other that share a slot with shard of m, in ascending order.
-func (m Map) FindOverlappingShards(shard ShardID, other Map) (shards []ShardID) {
-	for slot := range Slot(SlotCount) {
-		if m.GetSlotShard(slot) == shard {
-			shards = append(shards, other.GetSlotShard(slot))
-		}
-	}
-	return slices.Compact(shards)
-}
 
 // GetPreferredLeader returns the replica that leads shard while all three are healthy. Replica r
 // of every shard is in zone r, so leaders spread evenly over the zones.

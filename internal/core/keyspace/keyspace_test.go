@@ -16,7 +16,7 @@ func TestOnlyTheFirstTagIsHashed(t *testing.T) {
 }
 
 func TestOrderSharesTheShardOfItsTransactionID(t *testing.T) {
-	shards := Map{ShardCount: SlotCount}
+	shards := NewInitialMap(SlotCount)
 	for _, id := range []string{"a", "checkout-17", "a}b", "{a}", "é"} {
 		expected := shards.GetTransactionShard(id)
 		if order, outcome := shards.GetShard("order/{"+id+"}"), shards.GetShard(OutcomePrefix+id); order != expected || outcome != expected {
@@ -29,7 +29,7 @@ func TestKeysSpreadEvenly(t *testing.T) {
 	const shardCount, keysPerShard = 48, 2000
 	var counts [shardCount]int
 	for index := range shardCount * keysPerShard {
-		counts[Map{ShardCount: shardCount}.GetShard("w/"+strconv.Itoa(index))]++
+		counts[NewInitialMap(shardCount).GetShard("w/"+strconv.Itoa(index))]++
 	}
 	for shard, count := range counts {
 		if count < keysPerShard*9/10 || count > keysPerShard*11/10 {

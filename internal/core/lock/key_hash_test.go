@@ -9,7 +9,7 @@ import (
 
 func TestKeysOfOneShardSpreadOverTheTable(t *testing.T) {
 	const keyCount = deleteBucketCount
-	table, shards := newFixture(0, 0), keyspace.Map{ShardCount: 48}
+	table, shards := newFixture(0, 0), keyspace.NewInitialMap(48)
 	buckets := map[uint64]bool{}
 	for number, insertedCount := 0, 0; insertedCount < keyCount; number++ {
 		if key := "wallet/" + strconv.Itoa(number); shards.GetShard(key) == 0 {

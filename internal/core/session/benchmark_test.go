@@ -41,7 +41,7 @@ func (q *requestQueue) answerRequests(s *Session) (requestCount int) {
 func BenchmarkCommit(b *testing.B) {
 	var queue requestQueue
 	var now time.Duration
-	s := New(Config{Keyspace: keyspace.Map{ShardCount: 48}, Sender: &queue, Clock: func() time.Duration { return now }})
+	s := New(Config{Keyspace: keyspace.NewInitialMap(48), Sender: &queue, Clock: func() time.Duration { return now }})
 	operations := []kv.Operation{kv.Add("s/12345/123", -1), kv.Add("w/12345678", -5000), kv.Put("order/{id-1234567}", make([]byte, 96)), kv.Add("r/1234", 1)}
 	transactionIDs := make([]string, 4096)
 	for index := range transactionIDs {
@@ -63,7 +63,7 @@ func BenchmarkCommit(b *testing.B) {
 func BenchmarkGetBounds(b *testing.B) {
 	var queue requestQueue
 	var now time.Duration
-	s := New(Config{Keyspace: keyspace.Map{ShardCount: 48}, Sender: &queue, Clock: func() time.Duration { return now }})
+	s := New(Config{Keyspace: keyspace.NewInitialMap(48), Sender: &queue, Clock: func() time.Duration { return now }})
 	keys, zipf := make([]string, 1<<16), rand.NewZipf(rand.New(rand.NewPCG(1, 1)), 1.01, 2, 3000)
 	for index := range keys {
 		keys[index] = fmt.Sprint("s/12345/", zipf.Uint64())

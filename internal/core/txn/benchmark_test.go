@@ -116,10 +116,10 @@ func BenchmarkCheckout(b *testing.B) { runCommitBenchmark(b, true) }
 
 func runCommitBenchmark(b *testing.B, usesHolds bool) {
 	const pace, pacesPerProposal, purchasesPerPace = 2 * time.Millisecond, 3, 1000
-	shards := keyspace.Map{ShardCount: 48}
+	shards := keyspace.NewInitialMap(48)
 	rows := counterRows{counter: format.AppendRow(nil, &kv.Row{Kind: kv.RowCounter, Counter: 1 << 40, Max: 1 << 50})}
 	rows.activeHold = format.AppendRow(nil, &kv.Row{Kind: kv.RowBytes, Value: format.AppendActiveHold(nil, &format.ActiveHold{Timeout: time.Hour})})
-	leaders, now := make([]*benchmarkLeader, shards.ShardCount), time.Second
+	leaders, now := make([]*benchmarkLeader, shards.GetShardCount()), time.Second
 	for index := range leaders {
 		shard := keyspace.ShardID(index)
 		self := wire.GetNodeAddress(shard, keyspace.GetPreferredLeader(shard))

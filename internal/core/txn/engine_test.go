@@ -204,7 +204,7 @@ func FuzzRestoreMetadata(f *testing.F) {
 func TestPrepareOfAnotherShardsKeyTakesNoLock(t *testing.T) {
 	h := newStockedHarness(t, 1)
 	// The coordinator sends the wallet's key to shard 1, which does not own it.
-	h.engines[0].env.Shards.ShardCount = testShardCount - 1
+	h.engines[0].env.Shards = keyspace.NewInitialMap(testShardCount - 1)
 	h.sendCommit(getKey("a", 0), kv.Put(walletKey, nil))
 	h.runFor(10 * time.Millisecond)
 	if status := h.engines[1].GetStatus(h.now); status.Counters.MalformedMessages != 1 || status.LockCount != 0 {

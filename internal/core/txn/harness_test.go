@@ -16,7 +16,7 @@ import (
 
 const testShardCount = 3
 
-var testShards = keyspace.Map{ShardCount: testShardCount}
+var testShards = keyspace.NewInitialMap(testShardCount)
 
 type envelope struct {
 	from, to wire.Address

@@ -127,7 +127,7 @@ func (c *Config) GetDirectory() string { return filepath.Dir(c.Path) }
 func (c *Config) GetDataPath() string { return c.document.DataDirectory }
 
 // GetKeyspace returns the map from keys to shards.
-func (c *Config) GetKeyspace() keyspace.Map { return keyspace.Map{ShardCount: c.ShardCount} }
+func (c *Config) GetKeyspace() keyspace.Map { return keyspace.NewInitialMap(c.ShardCount) }
 
 // GetLocations returns the location of every node, indexed by wire.Address.
 func (c *Config) GetLocations() []placement.Location {

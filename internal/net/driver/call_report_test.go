@@ -27,7 +27,7 @@ func TestConcurrentRefusalsAreReportedOnceAtTheirShard(t *testing.T) {
 	const shardCount, goroutineCount, refusalCount = 3, 8, 10_000
 	totals := refusalTotals{}
 	loop := &Loop{gates: make([]overloadGate, shardCount), refusals: make([]refusalCounter, refusalStripeCount*shardCount)}
-	loop.session = session.New(session.Config{Keyspace: keyspace.Map{ShardCount: shardCount}, Sender: totals, Clock: loop.getTime})
+	loop.session = session.New(session.Config{Keyspace: keyspace.NewInitialMap(shardCount), Sender: totals, Clock: loop.getTime})
 	sendReport := func() {
 		// A session reports only to a node that has responded.
 		response := wire.Response{Method: wire.MethodProbe, Leader: wire.NoLeader}

@@ -10,7 +10,7 @@ import (
 
 func drawSlots(random *rand.Rand, shard keyspace.ShardID, shardCount, rowCount int) (slots []keyspace.Slot) {
 	for len(slots) < rowCount {
-		if slot := keyspace.Slot(random.IntN(keyspace.SlotCount)); (keyspace.Map{ShardCount: shardCount}).GetSlotShard(slot) == shard {
+		if slot := keyspace.Slot(random.IntN(keyspace.SlotCount)); keyspace.NewInitialMap(shardCount).GetSlotShard(slot) == shard {
 			slots = append(slots, slot)
 		}
 	}
@@ -25,7 +25,7 @@ func TestRowsOfLastShardDecideTheShardCount(t *testing.T) {
 			slots := drawSlots(random, shard, actualCount, random.IntN(30))
 			// The right count is refused exactly if no row of the last shard excludes a cluster with one more.
 			isAmbiguous := int(shard) == actualCount-1 && !slices.ContainsFunc(slots, func(slot keyspace.Slot) bool {
-				return (keyspace.Map{ShardCount: actualCount + 1}).GetSlotShard(slot) != shard
+				return keyspace.NewInitialMap(actualCount+1).GetSlotShard(slot) != shard
 			})
 			if err := checkUsedSlots(slots, shard, actualCount); (err != nil) != isAmbiguous {
 				t.Errorf("the right shard count %d has error %v for slots %v, expected a refusal: %v", actualCount, err, slots, isAmbiguous)

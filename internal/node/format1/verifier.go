@@ -184,7 +184,7 @@ func (v *Verifier) visitLogKeys(visit func(key string)) (err error) {
 // checkUsedSlots fails if the rows of shard, which are in slots, were placed by another shard count, or may have been.
 func checkUsedSlots(slots []keyspace.Slot, shard keyspace.ShardID, shardCount int) error {
 	fitsCount := func(count int) bool {
-		placement := keyspace.Map{ShardCount: count}
+		placement := keyspace.NewInitialMap(count)
 		return len(slots) == 0 || placement.GetSlotShard(slots[0]) == shard && placement.GetSlotShard(slots[len(slots)-1]) == shard
 	}
 	// Under a lowered count the rows can fit too. Only a row of the last shard that no higher count explains excludes that.

@@ -54,7 +54,7 @@ func checkLargeFeedTransactions(t *testing.T, c *client.Client, service puckettv
 	timestamps := map[string]uint64{}
 	for number := 0; len(expected) < 3; number++ {
 		transactionID := fmt.Sprintf("%d-%04d", feedNumber, number)
-		if shard := (keyspace.Map{ShardCount: c.GetShardCount()}).GetTransactionShard(transactionID); int(shard) != len(expected) {
+		if shard := keyspace.NewInitialMap(c.GetShardCount()).GetTransactionShard(transactionID); int(shard) != len(expected) {
 			continue
 		}
 		var puts []kv.Operation

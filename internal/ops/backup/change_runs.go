@@ -121,7 +121,7 @@ func (b *Backup) sortFrames(frames []*frame, runs *changeRuns, batch *changeBatc
 }
 
 func (c *changeRuns) addBatch() *changeBatch {
-	batch := &changeBatch{shards: make([]shardChanges, c.shardMap.ShardCount), isOmitted: c.isOmitted}
+	batch := &changeBatch{shards: make([]shardChanges, c.shardMap.GetShardCount()), isOmitted: c.isOmitted}
 	c.batches = append(c.batches, batch)
 	return batch
 }

@@ -65,12 +65,15 @@ func (m *Manifest) HasSeveralCuts() bool {
 	return m.getFirstTimestamp() < m.Timestamp && !mutation.IsActive("copy-of-several-cuts-is-restored-alone")
 }
 
+// getSlotMap returns the map by which the copy's rows are divided among Shards.
+func (m *Manifest) getSlotMap() keyspace.Map { return keyspace.NewInitialMap(len(m.Shards)) }
+
 // findCutTimestamp returns the cut at which the copy has key.
 func (m *Manifest) findCutTimestamp(key string) uint64 {
 	if mutation.IsActive("restore-ignores-cuts-of-parts") {
 		return m.Timestamp
 	}
-	parts := m.Shards[keyspace.Map{ShardCount: len(m.Shards)}.GetShard(key)].Parts
+	parts := m.Shards[m.getSlotMap().GetShard(key)].Parts
 	return parts[sort.Search(len(parts)-1, func(index int) bool { return key < string(parts[index].EndKey) })].Timestamp
 }
 

@@ -34,7 +34,7 @@ func (b *Backup) openReplay(ctx context.Context, isOmitted []bool, temporaryDire
 	if err != nil {
 		return nil, err
 	}
-	r := &Replay{backup: b, runs: changeRuns{shardMap: keyspace.Map{ShardCount: len(isOmitted)}, isOmitted: isOmitted, file: file}}
+	r := &Replay{backup: b, runs: changeRuns{shardMap: keyspace.NewInitialMap(len(isOmitted)), isOmitted: isOmitted, file: file}}
 	if err = os.Remove(file.Name()); err == nil {
 		err = b.sortChanges(ctx, &r.runs)
 	}
@@ -51,7 +51,7 @@ func (r *Replay) Close() error { return r.runs.file.Close() }
 // visited concurrently.
 func (r *Replay) VisitShard(ctx context.Context, shard keyspace.ShardID, visit func(wire.StoredRow) error) error {
 	var sources []merge.Source[wire.StoredRow]
-	for _, source := range r.runs.shardMap.FindOverlappingShards(shard, keyspace.Map{ShardCount: len(r.backup.Manifest.Shards)}) {
+	for _, source := range r.runs.shardMap.FindOverlappingShards(shard, r.backup.Manifest.getSlotMap()) {
 		reader, err := r.backup.chain[0].openShard(ctx, r.backup.Manifest, source)
 		if err != nil {
 			return err
@@ -72,7 +72,7 @@ func (r *Replay) VisitShard(ctx context.Context, shard keyspace.ShardID, visit f
 
 // readOwnRows returns the next rows of reader, which reads the source shard, that belong to shard. It returns none at the end.
 func (r *Replay) readOwnRows(ctx context.Context, reader *shardReader, source, shard keyspace.ShardID) ([]wire.StoredRow, error) {
-	sourceMap := keyspace.Map{ShardCount: len(r.backup.Manifest.Shards)}
+	sourceMap := r.backup.Manifest.getSlotMap()
 	for ctx.Err() == nil {
 		rows, err := reader.readRows()
 		if len(rows) == 0 {
@@ -82,7 +82,7 @@ func (r *Replay) readOwnRows(ctx context.Context, reader *shardReader, source, s
 		if slices.ContainsFunc(rows, func(row wire.StoredRow) bool { return sourceMap.GetShard(row.Key) != source }) {
 			return nil, fmt.Errorf("%w: %s has a row of another shard", ErrDamaged, reader.description)
 		}
-		if sourceMap.ShardCount != r.runs.shardMap.ShardCount {
+		if !sourceMap.IsEqualTo(r.runs.shardMap) {
 			rows = slices.DeleteFunc(rows, func(row wire.StoredRow) bool { return r.runs.shardMap.GetShard(row.Key) != shard })
 		}
 		if len(rows) > 0 {

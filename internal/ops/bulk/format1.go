@@ -29,7 +29,7 @@ func (c *committer) checkNoFormat1Import(ctx context.Context, options *ImportOpt
 func listFormat1MarkerTags() (tags []string) {
 	for shardCount, tagNumber := 1, 0; shardCount <= keyspace.SlotCount; shardCount++ {
 		// Shard 0 shrinks as the count grows, so the number of its first tag never decreases.
-		for (keyspace.Map{ShardCount: shardCount}).GetTransactionShard(formatTag(tagNumber)) != 0 {
+		for keyspace.NewInitialMap(shardCount).GetTransactionShard(formatTag(tagNumber)) != 0 {
 			tagNumber++
 		}
 		tags = append(tags, formatTag(tagNumber))

@@ -85,7 +85,7 @@ func visitBatches(ctx context.Context, source *Source, shardCount int, batchPref
 func visitChunkBatches(ctx context.Context, reader *rowfile.Reader, chunk rowfile.Chunk, shardCount int, batchPrefix string, visit func(context.Context, *importBatch) error) error {
 	shardRecords := make([][]rowfile.Record, shardCount)
 	err := reader.ParseChunk(chunk, func(record *rowfile.Record) error {
-		shard := keyspace.Map{ShardCount: shardCount}.GetShard(record.Operation.Key)
+		shard := keyspace.NewInitialMap(shardCount).GetShard(record.Operation.Key)
 		shardRecords[shard] = append(shardRecords[shard], *record)
 		return nil
 	})

@@ -341,13 +341,13 @@ var outcomeAnomalies = []anomaly{
 		b.setFinalRows(afterDebit, afterCredit)
 	}},
 	{"commit without a majority", []Property{PropertyMajorities}, "had no connected majorities", func(b *builder) {
-		b.Metadata.ShardCount, b.Metadata.ConfirmedOutages = slotShards.ShardCount, []history.Outage{newOutage(5, 45, "wallet/0")}
+		b.Metadata.ShardCount, b.Metadata.ConfirmedOutages = slotShards.GetShardCount(), []history.Outage{newOutage(5, 45, "wallet/0")}
 		b.addCommit(10, 20, "t", unknownOutcome, transfer...)
 		b.addQuery(30, 40, true, newRecorded(newCommitted(10), transfer...))
 		b.setFinalRows(afterDebit, afterCredit)
 	}},
 	{"stall of reachable shards", []Property{PropertyIsolation}, "during an outage of other shards", func(b *builder) {
-		b.Metadata.ShardCount, b.Metadata.Outages = slotShards.ShardCount, []history.Outage{newOutage(5, 12000, "other")}
+		b.Metadata.ShardCount, b.Metadata.Outages = slotShards.GetShardCount(), []history.Outage{newOutage(5, 12000, "other")}
 		for invoked := 10; invoked < 11000; invoked += 100 {
 			b.addCommit(invoked, invoked+10, "t", refusedOutcome, transfer...)
 		}

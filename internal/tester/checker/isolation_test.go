@@ -10,7 +10,7 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-var slotShards = keyspace.Map{ShardCount: keyspace.SlotCount}
+var slotShards = keyspace.NewInitialMap(keyspace.SlotCount)
 
 // newOutage returns an outage of the set of the shards of keys. Times are in milliseconds.
 func newOutage(start, end int, keys ...string) history.Outage {
@@ -38,7 +38,7 @@ func TestCommitWithinAConfirmedOutageViolatesMajorities(t *testing.T) {
 	} {
 		b := newBuilder()
 		b.addTransfer()
-		b.Metadata.ShardCount, b.Metadata.ConfirmedOutages = slotShards.ShardCount, c.outages
+		b.Metadata.ShardCount, b.Metadata.ConfirmedOutages = slotShards.GetShardCount(), c.outages
 		if property := Check(history.Merge(b.finishHistory()), Options{}).Properties[PropertyMajorities]; property.Verdict != c.expected {
 			t.Errorf("%s: the property is %+v, expected %s", c.name, property, c.expected)
 		}
@@ -68,7 +68,7 @@ func TestStallDuringAnOutageOfAnotherShardViolatesIsolation(t *testing.T) {
 		{"another key in doubt", kv.Delete("seat"), 1, kv.RefusalInDoubt, 12, nil, VerdictFail},
 	} {
 		b := newBuilder()
-		b.Metadata.ShardCount, b.Metadata.Outages = slotShards.ShardCount, []history.Outage{newOutage(1000, 9000, "other"), newOutage(9000, 16000, "other")}
+		b.Metadata.ShardCount, b.Metadata.Outages = slotShards.GetShardCount(), []history.Outage{newOutage(1000, 9000, "other"), newOutage(9000, 16000, "other")}
 		if c.faultNodes != nil {
 			b.AddFault(history.Fault{Kind: "kill", Nodes: c.faultNodes, End: 16 * time.Second})
 		}
@@ -103,7 +103,7 @@ func TestRareSuccessesDoNotEndAStall(t *testing.T) {
 		{"timeouts of an overloaded row with five commits a second", kv.RefusalTimeout, 2, 100, VerdictPass},
 	} {
 		b := newBuilder()
-		b.Metadata.ShardCount, b.Metadata.Outages = slotShards.ShardCount, []history.Outage{newOutage(1000, 16000, "other")}
+		b.Metadata.ShardCount, b.Metadata.Outages = slotShards.GetShardCount(), []history.Outage{newOutage(1000, 16000, "other")}
 		b.recorder.RecordInitialRow("hot", newCounter(1000, 0, 0))
 		for invoked := 1000; invoked < 16000; invoked += c.callIntervalMS {
 			outcome := kv.Outcome{Status: kv.StatusRefused, Refusal: c.refusal}
@@ -132,7 +132,7 @@ func TestDecidedTransactionExplainsNoLaterRefusal(t *testing.T) {
 	} {
 		for _, inDoubt := range []kv.Operation{kv.Delete("hot"), kv.Add("hot", -1)} {
 			b := newBuilder()
-			b.Metadata.ShardCount, b.Metadata.Outages = slotShards.ShardCount, c.outages
+			b.Metadata.ShardCount, b.Metadata.Outages = slotShards.GetShardCount(), c.outages
 			b.recorder.RecordInitialRow("hot", newCounter(1, 0, 0))
 			b.addCommit(990, 2000, "t", unknownOutcome, inDoubt, kv.Put("other", nil))
 			for invoked := 40_000; invoked < 55_000; invoked += 100 {

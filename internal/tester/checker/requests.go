@@ -36,7 +36,7 @@ func visitKeys(call *history.Record, visit func(key string, operation *history.O
 
 // collectShards returns the shards of the ID of calls, and of all keys of their requests.
 func (c *check) collectShards(calls ...history.Record) map[keyspace.ShardID]bool {
-	shardMap := keyspace.Map{ShardCount: c.metadata.ShardCount}
+	shardMap := keyspace.NewInitialMap(c.metadata.ShardCount)
 	shards := map[keyspace.ShardID]bool{shardMap.GetTransactionShard(calls[0].TransactionID): true}
 	for index := range calls {
 		visitKeys(&calls[index], func(key string, _ *history.Operation) { shards[shardMap.GetShard(key)] = true })

@@ -11,7 +11,7 @@ import (
 )
 
 func TestOnlyAnOutageOfItsShardsExcusesALateResolution(t *testing.T) {
-	shardMap := keyspace.Map{ShardCount: keyspace.SlotCount}
+	shardMap := keyspace.NewInitialMap(keyspace.SlotCount)
 	ownShard, keyShard, otherShard := shardMap.GetTransactionShard("t"), shardMap.GetShard(transfer[0].Key), shardMap.GetShard("other")
 	for _, c := range []struct {
 		name      string
@@ -28,7 +28,7 @@ func TestOnlyAnOutageOfItsShardsExcusesALateResolution(t *testing.T) {
 		b := newBuilder()
 		b.AddFault(history.Fault{Kind: "kill", Nodes: []string{"1.2"}, Start: 9 * time.Second, End: 10 * time.Second})
 		// The outage includes the restart, which the fault does not.
-		b.Metadata.ShardCount, b.Metadata.Outages = shardMap.ShardCount, []history.Outage{{Start: 9 * time.Second, End: 12 * time.Second, ShardSets: c.shardSets}}
+		b.Metadata.ShardCount, b.Metadata.Outages = shardMap.GetShardCount(), []history.Outage{{Start: 9 * time.Second, End: 12 * time.Second, ShardSets: c.shardSets}}
 		b.addCommit(10, 20, "t", unknownOutcome, transfer...)
 		b.addQuery(1000, 19000, true, kv.Outcome{Status: kv.StatusAborted, Timestamp: 5})
 		result := Check(b.finishHistory(), Options{})

@@ -54,11 +54,11 @@ type Nemesis struct {
 
 // New returns a nemesis that has injected nothing.
 func New(config Config) *Nemesis {
-	n := &Nemesis{Config: config, Timeline: NewTimeline(config.Plan.Keyspace.ShardCount)}
+	n := &Nemesis{Config: config, Timeline: NewTimeline(config.Plan.Keyspace.GetShardCount())}
 	for _, address := range config.Supervisor.GetConfig().GetAllNodes() {
 		n.nodes = append(n.nodes, &nodeController{address: address, supervisor: config.Supervisor, hasAgent: config.Hosts != nil})
 	}
-	for range config.Plan.Keyspace.ShardCount {
+	for range config.Plan.Keyspace.GetShardCount() {
 		n.recoverySlots = append(n.recoverySlots, make(chan struct{}, 1))
 	}
 	return n

@@ -37,7 +37,7 @@ func (w *worker) processAnswer(c *call) error {
 		})
 		w.finalIDs.offerCall(c)
 	case c.request.Stream.Kind == workload.KindAudit:
-		for shard := range keyspace.ShardID(w.plan.Keyspace.ShardCount) {
+		for shard := range keyspace.ShardID(w.plan.Keyspace.GetShardCount()) {
 			w.shards = append(w.shards, shard)
 		}
 	case c.request.Stream.Kind.IsRead():

@@ -153,7 +153,7 @@ func (r *run) scanPreexistingKeys(ctx context.Context) error {
 	var mutex sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxScanCount)
-	for shard := range r.plan.Keyspace.ShardCount {
+	for shard := range r.plan.Keyspace.GetShardCount() {
 		group.Go(func() error {
 			return r.scanShard(ctx, shard, "", func(entries []kv.Entry) {
 				for index := range entries {

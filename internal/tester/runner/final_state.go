@@ -149,7 +149,7 @@ func (r *run) recordFinalRows(ctx context.Context) (int64, error) {
 	var rowCount, pastOrderCount atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxScanCount)
-	for shard := range r.plan.Keyspace.ShardCount {
+	for shard := range r.plan.Keyspace.GetShardCount() {
 		group.Go(func() error {
 			recorder := r.history.NewRecorder()
 			return r.scanShard(ctx, shard, "", func(entries []kv.Entry) {

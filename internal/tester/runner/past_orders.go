@@ -41,7 +41,7 @@ func (r *run) loadPastOrders(ctx context.Context) error {
 	var nextIndex atomic.Int64
 	nextIndex.Store(firstIndex)
 	group, groupContext := errgroup.WithContext(ctx)
-	for range min(pastOrderCallsPerShard*r.plan.Keyspace.ShardCount, maxPastOrderCallCount) {
+	for range min(pastOrderCallsPerShard*r.plan.Keyspace.GetShardCount(), maxPastOrderCallCount) {
 		group.Go(func() error {
 			generator := r.plan.NewGenerator(r.rendezvous.number)
 			for index := nextIndex.Add(1) - 1; index < count; index = nextIndex.Add(1) - 1 {

@@ -23,7 +23,7 @@ func (r *run) waitForPreferredLeaders(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, leaderReturnTimeout)
 	defer cancel()
-	for shard := range keyspace.ShardID(r.plan.Keyspace.ShardCount) {
+	for shard := range keyspace.ShardID(r.plan.Keyspace.GetShardCount()) {
 		node := r.supervisor.GetConfig().GetPreferredLeader(shard)
 		err := retry.RunUntilSuccess(ctx, leaderPollInterval, func() error {
 			status, err := r.supervisor.GetStatus(ctx, node)

@@ -42,7 +42,7 @@ func (r *run) saveProfiles(ctx context.Context, gateways gatewayGroup) error {
 		"generator":      func() ([]byte, error) { return profileGenerator(ctx, duration) },
 		"hottest-leader": profileNode(hottest, 0),
 	}
-	other := keyspace.ShardID((int(hottest) + 1) % r.plan.Keyspace.ShardCount)
+	other := keyspace.ShardID((int(hottest) + 1) % r.plan.Keyspace.GetShardCount())
 	if profilers["follower"] = profileNode(other, 1); other != hottest {
 		profilers["leader"] = profileNode(other, 0)
 	}

@@ -87,7 +87,7 @@ func newWorker(shared *load, partition workload.Partition, recorder *history.Rec
 		recorder:    recorder,
 		random:      shared.plan.NewRandom(workload.PurposeRefunds, uint64(partition.Index)),
 		statistics:  newStatistics(shared.plan),
-		resolutions: resolutionQueue{shards: make([]shardResolutions, shared.plan.Keyspace.ShardCount)},
+		resolutions: resolutionQueue{shards: make([]shardResolutions, shared.plan.Keyspace.GetShardCount())},
 		pendingEnds: endSchedule{ticks: map[time.Duration][]pendingEnd{}},
 		delayedCalls: btree.NewG(treeDegree, func(a, b delayedCall) bool {
 			return a.dueTime < b.dueTime || a.dueTime == b.dueTime && a.number < b.number

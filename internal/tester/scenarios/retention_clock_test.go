@@ -28,7 +28,7 @@ func commitAfterClockError(t *testing.T, useID func(f *fixture, futureID string)
 	createID := func(offset time.Duration) string {
 		for number := 0; ; number++ {
 			idTime := uint64((simcluster.WallClockOrigin + f.GetTime() + offset).Milliseconds())
-			if id := fmt.Sprintf("%s-7000-8000-%012x", format.FormatIDTime(idTime), number); (keyspace.Map{ShardCount: 3}).GetTransactionShard(id) == 0 {
+			if id := fmt.Sprintf("%s-7000-8000-%012x", format.FormatIDTime(idTime), number); keyspace.NewInitialMap(3).GetTransactionShard(id) == 0 {
 				return id
 			}
 		}

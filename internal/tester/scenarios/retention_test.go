@@ -226,7 +226,7 @@ func TestRetentionReportsOnlyADurableExpiry(t *testing.T) {
 	f := newWrongClockFixture(t, year, func(wire.Address) bool { return true })
 	f.RunFor(testRetention)
 	futureID := format.FormatIDTime(uint64((simcluster.WallClockOrigin + time.Hour).Milliseconds())) + "-7000-8000-000000000000"
-	shard := keyspace.Map{ShardCount: 3}.GetTransactionShard(futureID)
+	shard := keyspace.NewInitialMap(3).GetTransactionShard(futureID)
 	// The shard of a large value coordinates, so the ID's shard votes.
 	put := kv.Put(f.NewKey("large/", (shard+1)%3), make([]byte, flow.BulkBytes))
 	appends := f.DropMessages(simcluster.MatchName("MsgApp"), simcluster.MatchFrom(f.FindLeader(shard).Address))

@@ -55,7 +55,7 @@ type Harness struct {
 // NewHarness returns a Harness in which replica n leads shard n. It overrides the Keyspace, Sender and clocks of config.
 func NewHarness(t *testing.T, config session.Config) *Harness {
 	h := &Harness{T: t, Leaders: [ShardCount]int{0, 1, 2}, Terms: [ShardCount]uint64{1, 1, 1}, IsUnresponsive: map[wire.Address]bool{}}
-	config.Keyspace.ShardCount, config.Sender, config.Clock = ShardCount, h, func() time.Duration { return h.now }
+	config.Keyspace, config.Sender, config.Clock = keyspace.NewInitialMap(ShardCount), h, func() time.Duration { return h.now }
 	config.WallClockOrigin = 1e15
 	h.Router = exchange.NewRouter(config)
 	h.Session, h.Reports = session.NewWithRouter(h.Router), map[wire.Address][]wire.CallReport{}
@@ -148,7 +148,7 @@ func (h *Harness) SetShardUnresponsive(shard keyspace.ShardID, isUnresponsive bo
 // GetKey returns a key of shard. It is also a transaction ID of that shard.
 func GetKey(shard keyspace.ShardID, prefix string) string {
 	for number := 0; ; number++ {
-		if key := fmt.Sprint(prefix, number); (keyspace.Map{ShardCount: ShardCount}).GetShard(key) == shard {
+		if key := fmt.Sprint(prefix, number); keyspace.NewInitialMap(ShardCount).GetShard(key) == shard {
 			return key
 		}
 	}

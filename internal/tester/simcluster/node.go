@@ -112,7 +112,7 @@ func (n *Node) Start() {
 	handler := &nodeHandler{node: n}
 	config := eventloop.Config{
 		Engine: txn.Config{
-			Self: n.Address, Keyspace: keyspace.Map{ShardCount: cluster.config.ShardCount}, Options: cluster.config.Transaction, MaxFormat: n.maxFormat,
+			Self: n.Address, Keyspace: keyspace.NewInitialMap(cluster.config.ShardCount), Options: cluster.config.Transaction, MaxFormat: n.maxFormat,
 			GetWallClock: func() time.Time { return time.Unix(0, 0).Add(WallClockOrigin + cluster.now + n.wallClockOffset) },
 		},
 		Replica: n.Options, WakeInterval: cluster.config.WakeInterval, ActiveFormat: n.activeFormat,

@@ -22,7 +22,7 @@ func (r *run) scheduleFeeds(duration time.Duration) {
 	for index := range simcluster.DrawOne(r.random, 0, 0, 0, 1, 2) {
 		definition := kv.Feed{
 			Name: fmt.Sprint("feed", index), Prefixes: simcluster.DrawOne(r.random, nil, nil, []string{stockPrefix}, []string{walletPrefix, listPrefix}),
-			PartitionCount: 1 + r.random.IntN(r.shards.ShardCount), MaxBytes: simcluster.DrawOne[int64](r.random, 0, 0, 0, 500),
+			PartitionCount: 1 + r.random.IntN(r.shards.GetShardCount()), MaxBytes: simcluster.DrawOne[int64](r.random, 0, 0, 0, 500),
 		}
 		r.ScheduleAction(r.drawDuration(duration/2), func() {
 			if feed := r.addFeed(definition, false); r.random.IntN(2) == 0 {

@@ -39,8 +39,8 @@ func (s *Scenario) checkHistory() error {
 	if err := s.Err(); err != nil {
 		return err
 	}
-	s.history.Metadata.ShardCount = s.shards.ShardCount
-	for shard := range keyspace.ShardID(s.shards.ShardCount) {
+	s.history.Metadata.ShardCount = s.shards.GetShardCount()
+	for shard := range keyspace.ShardID(s.shards.GetShardCount()) {
 		s.history.Metadata.HasAcceptedLoss = s.history.Metadata.HasAcceptedLoss || s.GetRecoveryEpoch(shard) > 0
 	}
 	for _, audit := range audits {
@@ -89,7 +89,7 @@ func (s *Scenario) resolveTransactions() {
 // replicas have applied its whole log. It returns the audits of those instants. They may differ between shards,
 // because each leader logs the cutoff of outcome retention periodically, and its followers apply that at the next heartbeat.
 func (s *Scenario) awaitIdleness() []history.Audit {
-	shardAudits := make([][]history.Audit, s.shards.ShardCount)
+	shardAudits := make([][]history.Audit, s.shards.GetShardCount())
 	s.pollCluster(func() (lagErr error) {
 		if err := checkNodes(s.GetNodes(), s.checkIdleness); err != nil {
 			clear(shardAudits)

@@ -44,7 +44,7 @@ func (r *run) startAdditions() {
 	commitWithInsert := func(w *workload, client *Client) *Call {
 		// A row on a third shard gives the transaction a branch beside its member.
 		orderKey := "order/" + w.getNextTransactionID()
-		for r.shards.ShardCount > 2 && slices.Contains([]keyspace.ShardID{r.shards.GetShard(key), r.shards.GetTransactionShard(w.getNextTransactionID())}, r.shards.GetShard(orderKey)) {
+		for r.shards.GetShardCount() > 2 && slices.Contains([]keyspace.ShardID{r.shards.GetShard(key), r.shards.GetTransactionShard(w.getNextTransactionID())}, r.shards.GetShard(orderKey)) {
 			orderKey += "+"
 		}
 		return w.startCommit(client, drawAddition(), kv.Put(orderKey, w.newValue()))

@@ -26,7 +26,7 @@ func (w *workload) readWithWrongMinTimestamp(client *Client) *Call {
 	client.MinTimestamp = w.scenario.highestTimestamp + 1<<w.random.IntN(36)
 	defer func() { client.MinTimestamp = 0 }()
 	if w.random.IntN(4) == 0 {
-		client.SendClockAdvance(keyspace.ShardID(w.random.IntN(w.scenario.shards.ShardCount)), client.MinTimestamp)
+		client.SendClockAdvance(keyspace.ShardID(w.random.IntN(w.scenario.shards.GetShardCount())), client.MinTimestamp)
 	}
 	return w.readKeys(client)
 }

@@ -161,7 +161,7 @@ func drawConfig(seed uint64, random *rand.Rand) Config {
 func (r *run) executePhases() error {
 	r.AwaitReadiness()
 	if r.config.Cluster.Seed >= firstLossSeed {
-		r.RunAcceptedLoss(keyspace.ShardID(r.random.IntN(r.shards.ShardCount)), func() {})
+		r.RunAcceptedLoss(keyspace.ShardID(r.random.IntN(r.shards.GetShardCount())), func() {})
 		r.AwaitReadiness()
 		r.RunFor(settlingTime)
 	}
@@ -178,7 +178,7 @@ func (r *run) executePhases() error {
 		burstCount, maxBurstSize = 12, maxCrossCheckConcurrency
 	}
 	duration := simcluster.DrawOne(r.random, 200*time.Millisecond, time.Second, 3*time.Second)
-	if r.workload.stockScale > 1 && !r.config.CrossCheck && r.shards.ShardCount > 1 {
+	if r.workload.stockScale > 1 && !r.config.CrossCheck && r.shards.GetShardCount() > 1 {
 		r.scheduleAdditions(duration)
 	}
 	for range burstCount {
@@ -188,7 +188,7 @@ func (r *run) executePhases() error {
 		r.ScheduleAction(r.drawDuration(duration), r.startUnevenBackup)
 		r.ScheduleAction(r.drawDuration(duration), r.startUnevenRead)
 	}
-	if !r.config.CrossCheck && r.shards.ShardCount > 2 && r.random.IntN(4) > 0 {
+	if !r.config.CrossCheck && r.shards.GetShardCount() > 2 && r.random.IntN(4) > 0 {
 		r.ScheduleAction(r.drawDuration(duration), r.startScarceSale)
 	}
 	if r.seats != nil && !r.config.CrossCheck {
@@ -197,7 +197,7 @@ func (r *run) executePhases() error {
 	r.scheduleFeeds(duration)
 	awaitWatches := r.scheduleWatches(duration)
 	runWithFaults := r.RunWithFaults
-	if r.workload.stockScale > 1 && r.shards.ShardCount > 2 && r.random.IntN(3) > 0 {
+	if r.workload.stockScale > 1 && r.shards.GetShardCount() > 2 && r.random.IntN(3) > 0 {
 		// A random fault would seldom leave two leaders of a coordinator, with messages of both in flight.
 		runWithFaults = r.RunWithCoordinatorFault
 	}
@@ -310,7 +310,7 @@ func (r *run) startUnevenBarrier(startObserver func(*Client) *Call, kinds ...cal
 // addUnevenClient returns a client for one call, whose requests that pass filters reach some shards late.
 func (r *run) addUnevenClient(filters ...simcluster.Filter) *Client {
 	client := r.addSkewedClient()
-	for shard := range keyspace.ShardID(r.shards.ShardCount) {
+	for shard := range keyspace.ShardID(r.shards.GetShardCount()) {
 		if delay := simcluster.DrawOne(r.random, 0, 0, 10*time.Millisecond, 80*time.Millisecond, 400*time.Millisecond); delay > 0 {
 			isToShard := func(m *simcluster.Message) bool { return m.From == client.Address && m.To.GetShard() == shard }
 			r.DelayMessages(delay, append([]simcluster.Filter{isToShard}, filters...)...)

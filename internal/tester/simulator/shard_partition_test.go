@@ -36,7 +36,7 @@ func TestSeedsPassWithPartitionsBetweenShards(t *testing.T) {
 // runShardPartition starts purchases while one shard's prepares do not reach a second, and then separates it from
 // the third. The two faults end in random order.
 func (r *run) runShardPartition() {
-	shards := r.random.Perm(r.shards.ShardCount)
+	shards := r.random.Perm(r.shards.GetShardCount())
 	matchLink := func(from, to int) simcluster.Filter {
 		return func(m *simcluster.Message) bool {
 			return !m.From.IsClient() && !m.To.IsClient() && m.From.GetShard() == keyspace.ShardID(from) && m.To.GetShard() == keyspace.ShardID(to)

@@ -65,7 +65,7 @@ func (g *Generator) GenerateRequest(key RequestKey, request *Request) error {
 	}
 	return fmt.Errorf("stream %s: shards is %d, but %d draws found no keys that span exactly that many of %d shards; "+
 		"raise hot_row_limit, dataset.hot_trains, dataset.routes or dataset.wallets",
-		g.stream.Name, g.stream.ShardCount, maxRequestDraws, g.plan.Keyspace.ShardCount)
+		g.stream.Name, g.stream.ShardCount, maxRequestDraws, g.plan.Keyspace.GetShardCount())
 }
 
 // PredictCommitID returns the ID of a one-request transaction without generating it. It returns false
@@ -205,7 +205,7 @@ func (g *Generator) drawWallet(wallet *int64) bool {
 }
 
 func (g *Generator) drawWalletBelow(wallet *int64, walletCount int64) bool {
-	for range walletDrawsPerShard * min(walletCount, int64(g.plan.Keyspace.ShardCount)) {
+	for range walletDrawsPerShard * min(walletCount, int64(g.plan.Keyspace.GetShardCount())) {
 		*wallet = g.random.Int64N(walletCount)
 		if g.stream.ShardCount == 0 || g.claimKey(g.builder.rail.FormatWalletKey(int(*wallet))) {
 			return true

@@ -35,7 +35,7 @@ func NewPlan(workload *Workload, shardCount int) (*Plan, error) {
 	if err := workload.validateShardCount(shardCount); err != nil {
 		return nil, err
 	}
-	plan := &Plan{Workload: workload, Layout: newLayout(workload), Keyspace: keyspace.Map{ShardCount: shardCount}, duration: workload.GetDuration()}
+	plan := &Plan{Workload: workload, Layout: newLayout(workload), Keyspace: keyspace.NewInitialMap(shardCount), duration: workload.GetDuration()}
 	for index := range workload.Streams {
 		stream := &workload.Streams[index]
 		planned := streamPlan{Stream: stream, legCounts: stream.Legs.toDistribution(), seatCounts: stream.Seats.toDistribution()}

@@ -103,7 +103,7 @@ func SelectCoordinator(shardMap keyspace.Map, request *wire.CommitRequest) keysp
 	if totalBytes < flow.BulkBytes {
 		return idShard
 	}
-	shardBytes := make([]int, shardMap.ShardCount)
+	shardBytes := make([]int, shardMap.GetShardCount())
 	for index := range request.Operations {
 		shard := shardMap.GetShard(request.Operations[index].Key)
 		if shardBytes[shard] += getBytes(index); shardBytes[shard] > totalBytes/2 {

@@ -97,13 +97,13 @@ type Router struct {
 func NewRouter(config Config) *Router {
 	config.MaxQueuedBytes = cmp.Or(config.MaxQueuedBytes, DefaultMaxQueuedBytes)
 	config.ResendDelay = cmp.Or(config.ResendDelay, DefaultResendDelay)
-	paths := forward.NewPaths(config.Sender, config.Keyspace.ShardCount, config.Clock)
+	paths := forward.NewPaths(config.Sender, config.Keyspace.GetShardCount(), config.Clock)
 	config.Sender = paths
 	r := &Router{
 		config:        config,
 		paths:         paths,
 		random:        rand.New(rand.NewPCG(config.Seed, 0)),
-		routes:        make([]route, config.Keyspace.ShardCount),
+		routes:        make([]route, config.Keyspace.GetShardCount()),
 		routesDueTime: Never,
 		exchanges:     exchangeTable{sweepTime: Never},
 	}

@@ -98,7 +98,7 @@ type decidedTicket struct {
 // NewController returns a controller without transactions.
 func NewController(e *env.Environment, peers *peer.Table, log *batchlog.Log, bulkPacer *flow.BulkPacer) *Controller {
 	return &Controller{
-		Environment: e, peers: peers, log: log, bulkPacer: bulkPacer, peerQueues: make([]transactionQueue, e.Shards.ShardCount),
+		Environment: e, peers: peers, log: log, bulkPacer: bulkPacer, peerQueues: make([]transactionQueue, e.Shards.GetShardCount()),
 		lockWaits: lockWaitTracker{}, bulkWaits: lockWaitTracker{},
 	}
 }

@@ -104,7 +104,7 @@ type Trailer interface {
 func NewLog(e *env.Environment, locks *lock.Table, state *State) *Log {
 	log := &Log{
 		Environment: e, locks: locks, state: state, clock: state.GetReservedClock(), formatVersion: state.GetFormatVersion(),
-		indexCount: protocol.RecordIndex(len(state.records)), voteListIndexes: make([]int, e.Shards.ShardCount),
+		indexCount: protocol.RecordIndex(len(state.records)), voteListIndexes: make([]int, e.Shards.GetShardCount()),
 	}
 	for index, content := range slices.Backward(state.records) {
 		if content.Kind == protocol.RecordForget {

@@ -77,7 +77,7 @@ type announcementTable struct {
 
 func newAnnouncementTable(e *env.Environment) announcementTable {
 	table := announcementTable{byTransactionID: map[string][]announcement{}, recoveryEnd: e.Now + announcementLifetime}
-	for shard := range keyspace.ShardID(e.Shards.ShardCount) {
+	for shard := range keyspace.ShardID(e.Shards.GetShardCount()) {
 		if shard != e.Shard && e.Term > 1 {
 			table.missingShards = append(table.missingShards, shard)
 		}

@@ -49,7 +49,7 @@ func ValidateReads(reads []lock.ReadStamp, validateKey func(string) error) error
 // ValidateOwnership checks that key belongs to this shard.
 func (e *Environment) ValidateOwnership(key string) error {
 	if owner := e.Shards.GetShard(key); owner != e.Shard {
-		return fmt.Errorf("key %q belongs to shard %d of %d, not to shard %d", key, owner, e.Shards.ShardCount, e.Shard)
+		return fmt.Errorf("key %q belongs to shard %d of %d, not to shard %d", key, owner, e.Shards.GetShardCount(), e.Shard)
 	}
 	return nil
 }

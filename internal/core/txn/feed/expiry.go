@@ -67,7 +67,7 @@ func (f *Log) listPartitionPeers(feed *format.Feed) (shards []keyspace.ShardID) 
 	if mutation.IsActive("feed-expiry-reaches-other-partitions") {
 		partitionCount = 1
 	}
-	for shard := int(f.Shard) % partitionCount; shard < f.Shards.ShardCount; shard += partitionCount {
+	for shard := int(f.Shard) % partitionCount; shard < f.Shards.GetShardCount(); shard += partitionCount {
 		if shard != int(f.Shard) {
 			shards = append(shards, keyspace.ShardID(shard))
 		}

@@ -72,7 +72,7 @@ func (f *Log) HandleList(replyTo env.ReplyAddress) {
 
 // HandleCreate begins to record a feed.
 func (f *Log) HandleCreate(replyTo env.ReplyAddress, request *wire.FeedCreateRequest) {
-	definition, err := request.Definition, request.Definition.Validate(f.Shards.ShardCount)
+	definition, err := request.Definition, request.Definition.Validate(f.Shards.GetShardCount())
 	feed := f.findFeed(definition.Name)
 	switch {
 	case err != nil:

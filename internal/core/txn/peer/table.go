@@ -58,7 +58,7 @@ type Table struct {
 
 // NewTable returns a table that assumes each shard's preferred leader.
 func NewTable(env *env.Environment) *Table {
-	t := &Table{Environment: env, peers: make([]peer, env.Shards.ShardCount)}
+	t := &Table{Environment: env, peers: make([]peer, env.Shards.GetShardCount())}
 	for index := range t.peers {
 		shard := keyspace.ShardID(index)
 		t.peers[index].leader = wire.GetNodeAddress(shard, keyspace.GetPreferredLeader(shard))
