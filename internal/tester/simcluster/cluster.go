@@ -33,6 +33,8 @@ type Engine interface {
 type Config struct {
 	Seed       uint64
 	ShardCount int
+	// SlotMap is the map of every node and client, and has ShardCount shards. The default is the initial map.
+	SlotMap keyspace.Map
 	// NewEngine, if set, returns a substitute for the transaction engine.
 	NewEngine   func(self wire.Address, store rowstore.Store, sender wire.Sender) Engine
 	Options     replica.Options
@@ -103,6 +105,9 @@ type Cluster struct {
 // New returns an initialized cluster whose nodes have just started.
 func New(config Config) *Cluster {
 	config.ShardCount = cmp.Or(config.ShardCount, 1)
+	if config.SlotMap.GetShardCount() == 0 {
+		config.SlotMap = keyspace.NewInitialMap(config.ShardCount)
+	}
 	config.NetworkLatency = cmp.Or(config.NetworkLatency, 200*time.Microsecond)
 	config.SyncLatency = cmp.Or(config.SyncLatency, time.Millisecond)
 	config.CheckpointLatency = cmp.Or(config.CheckpointLatency, 20*time.Millisecond)
@@ -122,6 +127,9 @@ func New(config Config) *Cluster {
 	}
 	return c
 }
+
+// GetSlotMap returns Config.SlotMap or its default.
+func (c *Cluster) GetSlotMap() keyspace.Map { return c.config.SlotMap }
 
 // GetTime returns the simulated time since New.
 func (c *Cluster) GetTime() time.Duration { return c.now }

@@ -9,7 +9,6 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/eventloop"
 	"github.com/puckett-rail/puckett/internal/core/flow"
 	"github.com/puckett-rail/puckett/internal/core/format"
-	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/core/replica/rejoin"
 	"github.com/puckett-rail/puckett/internal/core/txn"
@@ -112,7 +111,7 @@ func (n *Node) Start() {
 	handler := &nodeHandler{node: n}
 	config := eventloop.Config{
 		Engine: txn.Config{
-			Self: n.Address, Keyspace: keyspace.NewInitialMap(cluster.config.ShardCount), Options: cluster.config.Transaction, MaxFormat: n.maxFormat,
+			Self: n.Address, Keyspace: cluster.config.SlotMap, Options: cluster.config.Transaction, MaxFormat: n.maxFormat,
 			GetWallClock: func() time.Time { return time.Unix(0, 0).Add(WallClockOrigin + cluster.now + n.wallClockOffset) },
 		},
 		Replica: n.Options, WakeInterval: cluster.config.WakeInterval, ActiveFormat: n.activeFormat,

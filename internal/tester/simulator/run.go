@@ -89,7 +89,12 @@ type run struct {
 }
 
 // Run executes one seed. A trace that is not nil receives every message, fault and call.
-func Run(seed uint64, trace io.Writer) (result Result) {
+func Run(seed uint64, trace io.Writer) Result {
+	return runSeed(seed, func(config *Config) { config.Cluster.Trace = trace })
+}
+
+// runSeed executes one seed, after adjustConfig has modified the drawn configuration.
+func runSeed(seed uint64, adjustConfig func(*Config)) (result Result) {
 	result.Seed = seed
 	defer func() {
 		if value := recover(); value != nil {
@@ -98,7 +103,7 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 	}()
 	random := rand.New(rand.NewPCG(seed, 2))
 	config := drawConfig(seed, random)
-	config.Cluster.Trace = trace
+	adjustConfig(&config)
 	// The second condition selects a quarter of the runs with holds.
 	if seed%6 == 1 || seed%12 == 3 {
 		config.Transaction.OutcomeRetention = simcluster.DrawOne(random, 300*time.Millisecond, time.Second)

@@ -70,7 +70,7 @@ func attachScenario(cluster *simcluster.Cluster, config Config) *Scenario {
 	config.History.KeepsValue = func(string) bool { return true }
 	recorded := history.New(config.History)
 	s := &Scenario{
-		Cluster: cluster, config: config, shards: keyspace.NewInitialMap(config.Cluster.ShardCount),
+		Cluster: cluster, config: config, shards: cluster.GetSlotMap(),
 		history: recorded, recorder: recorded.NewRecorder(), statuses: map[string]kv.Status{}, holds: map[string]requestedHold{},
 		extensions: map[string][]requestedExtension{}, hasOtherRequest: map[string]bool{}, commits: map[string]kv.Outcome{},
 	}
