@@ -1,5 +1,7 @@
 package rowstore
 
+import "github.com/puckett-rail/puckett/internal/core/keyspace"
+
 // Presence is what memory alone knows of a key.
 type Presence uint8
 
@@ -25,10 +27,12 @@ type Range struct {
 	RowLimit, ByteLimit int
 	// IsReverse makes the page descend from EndKey.
 	IsReverse bool
+	// Slots, unless it is nil, omits the rows of other slots and all system rows. It must not change until the page is delivered.
+	Slots *keyspace.SlotSet
 }
 
 // Page has all rows from the start of a Range up to NextKey, in ascending order. The work for one
-// page is bounded, so among deleted rows it may be short or empty.
+// page is bounded, so among deleted or omitted rows it may be short or empty.
 type Page struct {
 	Rows []Row
 	// NextKey is above StartKey and starts the next page. It is empty if the range has no more rows.

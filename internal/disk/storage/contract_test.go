@@ -141,6 +141,7 @@ func (r *contractRun) checkScan(scanner rowstore.Scanner, model modelState, star
 			r.t.Fatalf("%s rows from %q to %q are %q, expected %q", direction, startKey, endKey, actual, expected)
 		}
 	}
+	r.checkSlotScan(scanner, model, rowstore.Range{StartKey: startKey, EndKey: endKey, RowLimit: rowLimit, ByteLimit: 100 * rowLimit})
 }
 
 // replaceView verifies the view that an earlier step opened, and opens another.

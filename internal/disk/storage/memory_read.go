@@ -15,7 +15,7 @@ type MemoryDisk struct {
 	OnBlockingGet func(key string)
 	// ScheduleRead must call complete once, or never after a crash. The next Poll delivers the result.
 	ScheduleRead func(complete func())
-	// MaxPageRowCount, if not 0, ends pages early, as deleted rows do on a disk.
+	// MaxPageRowCount, if not 0, ends pages early, as deleted and omitted rows do on a disk.
 	MaxPageRowCount int
 }
 
@@ -78,10 +78,10 @@ type memoryView struct {
 }
 
 func (v memoryView) BeginScan(selection rowstore.Range, onDone func(rowstore.Page)) {
+	builder := newPageBuilder(selection)
 	if limit := v.store.Disk.MaxPageRowCount; limit > 0 {
-		selection.RowLimit = min(selection.RowLimit, limit)
+		builder.selection.RowLimit, builder.maxOmittedRowCount = min(selection.RowLimit, limit), limit
 	}
-	builder := pageBuilder{selection: selection}
 	if selection.IsReverse {
 		v.rows.DescendLessOrEqual(memoryRow{key: selection.EndKey}, func(row memoryRow) bool {
 			return row.key == selection.EndKey || row.key >= selection.StartKey && builder.addRow(row.key, row.value)

@@ -19,6 +19,8 @@ const (
 	// maxPageKeyCount bounds the keys, deleted ones included, that one page visits in Pebble. It is
 	// about 10 ms of work.
 	maxPageKeyCount = 1 << 16
+	// maxPageOmittedBytes bounds the keys and values that one page reads and omits because of Range.Slots.
+	maxPageOmittedBytes = 4 << 20
 	// maxCopiedTombstoneCount bounds the buffered deletions that the event loop copies for one page.
 	maxCopiedTombstoneCount = 4096
 	// pagePauseRatio limits scans to a quarter of a core while the store is being written.
@@ -33,15 +35,30 @@ type pageBuilder struct {
 	page      rowstore.Page
 	keys      strings.Builder
 	values    []byte
+	// omittedRowCount and omittedBytes count the rows outside selection.Slots. The page ends at maxOmittedRowCount, which is positive.
+	omittedRowCount, omittedBytes, maxOmittedRowCount int
+}
+
+func newPageBuilder(selection rowstore.Range) pageBuilder {
+	return pageBuilder{selection: selection, maxOmittedRowCount: maxPageKeyCount}
+}
+
+func (b *pageBuilder) isFull() bool {
+	return len(b.page.Rows) >= b.selection.RowLimit || b.keys.Len()+len(b.values) >= b.selection.ByteLimit ||
+		b.omittedRowCount >= b.maxOmittedRowCount || b.omittedBytes >= maxPageOmittedBytes
 }
 
 // addRow returns false, and ends the page before key, if the page is full.
 func (b *pageBuilder) addRow(key string, value []byte) bool {
-	if len(b.page.Rows) >= b.selection.RowLimit || b.keys.Len()+len(b.values) >= b.selection.ByteLimit {
+	if b.isFull() {
 		if b.page.NextKey = strings.Clone(key); b.selection.IsReverse {
 			b.page.NextKey += "\x00"
 		}
 		return false
+	}
+	if slots := b.selection.Slots; slots != nil && !slots.ContainsKey(key) {
+		b.omittedRowCount, b.omittedBytes = b.omittedRowCount+1, b.omittedBytes+len(key)+len(value)
+		return true
 	}
 	if len(b.page.Rows) == sampledRowCount {
 		b.reserveFullPage()
@@ -85,7 +102,7 @@ type pageReader struct {
 }
 
 func newPageReader(selection rowstore.Range) *pageReader {
-	r := &pageReader{pageBuilder: pageBuilder{selection: selection}, bufferedStartKey: selection.StartKey, bufferedEndKey: selection.EndKey, limit: []byte(rowstore.KeyLimit)}
+	r := &pageReader{pageBuilder: newPageBuilder(selection), bufferedStartKey: selection.StartKey, bufferedEndKey: selection.EndKey, limit: []byte(rowstore.KeyLimit)}
 	if selection.IsReverse {
 		r.limit = []byte{0}
 	}

@@ -31,7 +31,8 @@ func (s *DiskStore) collectTombstones(reader *pageReader) {
 		collector.bufferedKeyCount += reader.tombstoneCount
 	}
 	isCompacting := collector.compaction != nil && !collector.compaction.hasSucceeded.Load()
-	if isCompacting || reader.keyCount < maxCopiedTombstoneCount+minSkippedKeysPerRow*len(reader.page.Rows) {
+	rowCount := len(reader.page.Rows) + reader.omittedRowCount
+	if isCompacting || reader.keyCount < maxCopiedTombstoneCount+minSkippedKeysPerRow*rowCount {
 		return
 	}
 	if collector.storedKeyCount += reader.keyCount; collector.storedKeyCount < maxSkippedStoredKeyCount {
