@@ -33,6 +33,7 @@ type Table struct {
 	pool      pool.Pool[Entry]
 	lastID    uint64
 	gap       DeltaCountGap
+	slotLoad  slotLoadCounter
 	// deleteCounts, indexed by key hash, makes a read of an absent row detect an insert that was
 	// followed by a delete, even if the key has no entry in between.
 	deleteCounts [deleteBucketCount]uint32
@@ -101,6 +102,7 @@ func (t *Table) findEntry(key string) (entry *Entry, hash uint64) {
 
 // PinKey returns the entry of key, and keeps it in the table until UnpinEntry.
 func (t *Table) PinKey(key string) *Entry {
+	t.slotLoad.countAccess(key)
 	entry, hash := t.findEntry(key)
 	if entry == nil {
 		entry = t.pool.Get()

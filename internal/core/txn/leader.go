@@ -111,6 +111,7 @@ func (l *leader) advanceTime() time.Duration {
 	l.reader.AdvanceLargeReads()
 	l.locks.DispatchLongQueues()
 	l.locks.DecayContention(l.Now)
+	l.locks.AdvanceSlotLoad(l.Now)
 	l.barriers.AdvanceBarriers()
 	l.scanner.AdvancePages()
 	l.feeds.EnforceRetention()

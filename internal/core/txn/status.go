@@ -78,6 +78,14 @@ func (e *Engine) GetStatus(now time.Duration) Status {
 	return status
 }
 
+// ListSlotLoads returns the recent load of each slot in use, highest first. It is empty on a replica that does not serve.
+func (e *Engine) ListSlotLoads(now time.Duration) []lock.SlotLoad {
+	if e.leader == nil {
+		return nil
+	}
+	return e.leader.locks.ListSlotLoads(now)
+}
+
 // ListInDoubtIDs returns the InDoubtAttempt.Attempt of all that Status.InDoubtCount counts, so that an
 // attempt which blocks several shards can be counted once.
 func (e *Engine) ListInDoubtIDs() (ids []string) {
