@@ -25,14 +25,16 @@ const (
 	Version4
 	// Version5 adds the records and fields that docs/storage-format.md marks with format 5.
 	Version5
+	// Version6 adds the records and fields that docs/storage-format.md marks with format 6.
+	Version6
 )
 
 const (
 	// CurrentVersion is the highest version that this build reads and writes.
-	CurrentVersion = Version5 + VersionOffset
+	CurrentVersion = Version6 + VersionOffset
 	// MinPeerVersion is active on every node of this build. A leader raises its shard to it before it handles a request.
 	// The first release of a version keeps the previous one here, so that nodes can be upgraded one at a time.
-	MinPeerVersion = Version5
+	MinPeerVersion = Version5 + VersionOffset
 )
 
 // Feature is a part of the format that not every version has. Its value is the first version with it.
@@ -57,6 +59,8 @@ const (
 
 	FeatureHoldClock = Feature(Version5)
 	FeatureGroups    = Feature(Version5)
+
+	FeatureMigrations = Feature(Version6)
 )
 
 // GetOperationFeature returns the feature that operations of kind need.

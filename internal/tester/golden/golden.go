@@ -30,7 +30,7 @@ type Family struct {
 
 // The families.
 var (
-	Format         = Family{Name: "format", LastReleasedVersion: 4}
+	Format         = Family{Name: "format", LastReleasedVersion: 5}
 	NodeProtocol   = Family{Name: "node-protocol", LastReleasedVersion: 5}
 	ClientProtocol = Family{Name: "client-protocol", LastReleasedVersion: 0}
 	// ShardMessages and ReplicaMessages have the versions of Format.
