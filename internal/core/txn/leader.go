@@ -13,6 +13,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/txn/env"
 	"github.com/puckett-rail/puckett/internal/core/txn/feed"
 	"github.com/puckett-rail/puckett/internal/core/txn/hold"
+	"github.com/puckett-rail/puckett/internal/core/txn/migration"
 	"github.com/puckett-rail/puckett/internal/core/txn/peer"
 	"github.com/puckett-rail/puckett/internal/core/txn/read"
 	"github.com/puckett-rail/puckett/internal/core/txn/retention"
@@ -43,6 +44,7 @@ type leader struct {
 	scanner       *read.Scanner
 	cuts          *cut.Table
 	feeds         *feed.Log
+	migrator      *migration.Migrator
 
 	hints                                 hintLimiter
 	nextTick, nextWound, nextErasureBatch time.Duration
@@ -75,6 +77,7 @@ func newLeader(engine *Engine) *leader {
 	l.scanner = read.NewScanner(e, rows, l.log, l.commits)
 	l.cuts = cut.NewTable(e, peers, l.locks, l.log, l.commits, l.barriers, engine.views)
 	l.feeds = feed.NewLog(e, rows, l.log, l.commits, l.barriers, &state.log, &state.feeds)
+	l.migrator = migration.NewMigrator(e, rows, l.log, peers, bulkPacer, &state.migration)
 
 	l.commits.Start(commit.Features{
 		AdvisoryLocks: l.reader, Barriers: l.barriers, BarrierReads: l.barrierReader, Feeds: l.feeds, Holds: l.expirer,
@@ -125,6 +128,7 @@ func (l *leader) advanceTime() time.Duration {
 		l.locks.DispatchEvents()
 	}
 	l.stager.AdvanceStaging()
+	l.migrator.AdvanceMigration()
 	l.expirer.AdvanceExpiries()
 	l.locks.DispatchEvents()
 	l.holdLookups.AdvanceLookups()
@@ -154,7 +158,7 @@ func (l *leader) getNextDeadline() time.Duration {
 		next = min(next, dueTime)
 	}
 	return min(next, l.reader.GetNextDeadline(), l.stager.GetNextChunkTime(), l.admission.GetNextBulkTime(), l.barrierReader.GetNextDeadline(),
-		l.barriers.GetNextDeadline(), l.expirer.GetNextDeadline(), l.commits.GetNextGroupTime())
+		l.barriers.GetNextDeadline(), l.expirer.GetNextDeadline(), l.commits.GetNextGroupTime(), l.migrator.GetNextDeadline())
 }
 
 // stepDown answers every waiting client. The environment already has the new term and leader.

@@ -40,6 +40,12 @@ func describeEffects(t *testing.T, encoded []byte) (effects []string, _ error) {
 	return append(effects, fmt.Sprintf("%d prepared, row %x", status.PreparedCount, value)), r.Finish()
 }
 
+func addMigrationMessages(addMessages func(label string, messages ...[]byte)) {
+	cursor := protocol.ImportCursor{NextKey: "key", HasAllRows: true, OutboxOffset: 7}
+	addMessages("slot-pull", (&protocol.SlotPull{ID: 3, Cursor: cursor, ByteLimit: 100}).AppendMessage(nil))
+	addMessages("slot-data", (&protocol.SlotData{ID: 3, NextCursor: cursor, Records: getSampleRecords()[protocol.RecordPutRow]}).AppendMessage(nil))
+}
+
 // Most messages between shards have no type, and are decoded by their handlers. So a sample is a sequence
 // of them, and its meaning is its effects. The prepare's clock and the timestamps differ, so that an exchange shows.
 func TestShardMessagesMatchTheirGoldenFiles(t *testing.T) {
@@ -99,6 +105,7 @@ func TestShardMessagesMatchTheirGoldenFiles(t *testing.T) {
 	addMessages("announcements", codec.AppendFlags(codec.AppendBytes(encodeMessage(protocol.KindAnnouncement, id), getKey("a", 1)), true),
 		encodeMessage(protocol.KindAnnouncementEnd, id), encodeMessage(protocol.KindAnnouncementRequest, id))
 	addMessages("feed-expiry", append([]byte{byte(protocol.KindFeedExpiry)}, feedIdentity...), append([]byte{byte(protocol.KindFeedExpiryAcknowledge)}, feedIdentity...))
+	addMigrationMessages(addMessages)
 
 	for kind := wire.FirstShardKind; kind < wire.KindRequest; kind++ {
 		if name := protocol.GetMessageName([]byte{byte(kind)}); name != "" && !sampledKinds[kind] {

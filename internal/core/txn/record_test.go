@@ -59,6 +59,10 @@ func getSampleRecords() map[protocol.RecordKind][]byte {
 	group := build(protocol.RecordGroup, 0, builder.FinishRecord(nil, 3))
 	commits := protocol.AppendMemberCommits(nil, []protocol.MemberCommit{{MemberAddress: protocol.MemberAddress{Group: 3, Index: 1}, Timestamp: 5}}, 7)
 	cutOpen, chunk := build(protocol.RecordCutOpen, 1<<14, 0), build(protocol.RecordFeedChunk, 1, 9, "chunk")
+	migration := protocol.MigrationRecord{
+		LastID: 9, Phase: protocol.MigrationImporting, Migration: protocol.Migration{ID: 8, Source: 1, Target: 3, Slots: keyspace.NewSlotSet(5, 6, 4095)},
+		Cursor: protocol.ImportCursor{NextKey: "key", HasAllRows: true, OutboxOffset: 7},
+	}
 	return map[protocol.RecordKind][]byte{
 		protocol.RecordPutRow:             build(protocol.RecordPutRow, "key", "stored value"),
 		protocol.RecordDeleteRow:          build(protocol.RecordDeleteRow, "key"),
@@ -85,6 +89,8 @@ func getSampleRecords() map[protocol.RecordKind][]byte {
 		protocol.RecordGroup:              group,
 		protocol.RecordGroupProgress:      protocol.AppendGroupProgress(slices.Clone(group), 0, 2),
 		protocol.RecordGroupCommits:       build(protocol.RecordGroupCommits, 0, codec.AppendBytes([]byte{7, 1}, commits)),
+		protocol.RecordMigration:          migration.AppendRecord(nil),
+		protocol.RecordOutboxSize:         build(protocol.RecordOutboxSize, 4000),
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/txn/env"
 	"github.com/puckett-rail/puckett/internal/core/txn/feed"
 	"github.com/puckett-rail/puckett/internal/core/txn/hold"
+	"github.com/puckett-rail/puckett/internal/core/txn/migration"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
 )
 
@@ -22,6 +23,7 @@ type shardState struct {
 	cuts      cut.OpenList
 	feeds     feed.Store
 	holdClock hold.Clock
+	migration migration.State
 }
 
 // applyTarget is what a batch changes besides the shardState. For metadata it has only maxFormat.
@@ -60,6 +62,8 @@ func (s *shardState) applyRecord(kind protocol.RecordKind, r *codec.Reader, targ
 		s.feeds.ApplyRecord(kind, r, target.rows, target.options)
 	case protocol.ComponentHoldClock:
 		s.holdClock.ApplyRecord(r)
+	case protocol.ComponentMigration:
+		s.migration.ApplyRecord(kind, r)
 	case protocol.ComponentNone:
 		return fmt.Errorf("record %v is unknown", kind)
 	}
@@ -71,7 +75,7 @@ func (s *shardState) applyRecord(kind protocol.RecordKind, r *codec.Reader, targ
 
 // encodeMetadata returns a batch that recreates the state.
 func (s *shardState) encodeMetadata() []byte {
-	return s.holdClock.AppendMetadata(s.feeds.AppendMetadata(s.cuts.AppendMetadata(s.log.EncodeMetadata())))
+	return s.migration.AppendMetadata(s.holdClock.AppendMetadata(s.feeds.AppendMetadata(s.cuts.AppendMetadata(s.log.EncodeMetadata()))))
 }
 
 func decodeShardState(metadata []byte, maxFormat format.Version) (state shardState, err error) {

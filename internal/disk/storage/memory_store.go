@@ -78,6 +78,14 @@ func (s *MemoryStore) PeekValue(key string) (value []byte, found bool) {
 	return row.value, found
 }
 
+// PeekRows visits all rows in key order, and bypasses the simulated disk.
+func (s *MemoryStore) PeekRows(visit func(key string, value []byte)) {
+	s.rows.Ascend(func(row memoryRow) bool {
+		visit(row.key, row.value)
+		return true
+	})
+}
+
 // Put implements Store.
 func (s *MemoryStore) Put(key string, value []byte) {
 	checkKey(key)

@@ -65,7 +65,8 @@ func TestNodeConnectionMatchesItsGoldenFiles(t *testing.T) {
 		protocol.Vote{Kind: protocol.VoteAbsent}, protocol.Vote{Kind: protocol.VoteExpiredID}, protocol.Vote{Kind: protocol.VoteBlocked, BlockingKey: "k"},
 		protocol.Vote{Kind: protocol.VoteLoading}, protocol.Vote{Kind: protocol.VoteDeferred})
 	addKind := suite.AddDecoder("shard-message-kind", func(encoded []byte) (any, []byte, error) { return protocol.GetMessageName(encoded), encoded, nil })
-	for kind := wire.FirstShardKind; kind < wire.KindRequest; kind++ {
+	// Later kinds belong to a format, and not to a node protocol. The golden files of package txn have them.
+	for kind := wire.FirstShardKind; kind <= protocol.KindGroupAborts; kind++ {
 		if name := protocol.GetMessageName([]byte{byte(kind)}); name != "" {
 			addKind(name, []byte{byte(kind)})
 		}

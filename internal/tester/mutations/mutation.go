@@ -28,6 +28,7 @@ var allMutations = slices.Concat(
 	holdMutations,
 	lockMutations,
 	lossMutations,
+	migrationMutations,
 	moveMutations,
 	networkMutations,
 	catalogMutations,

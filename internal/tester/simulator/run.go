@@ -40,8 +40,10 @@ type Totals struct {
 	// DeferredPrepareCount is the number of prepares that were deferred because they needed scarce units.
 	DeferredPrepareCount uint64 `json:"deferred_prepare_count"`
 	// GroupedReturnCount is the number of times that a transaction has waited for a return group.
-	GroupedReturnCount uint64     `json:"grouped_return_count"`
-	Holds              HoldTotals `json:"holds"`
+	GroupedReturnCount uint64 `json:"grouped_return_count"`
+	// CopiedRowCount is the number of rows that were compared between the source and the target of a migration.
+	CopiedRowCount uint64     `json:"copied_row_count,omitempty"`
+	Holds          HoldTotals `json:"holds"`
 }
 
 func (t *Totals) addTotals(other Totals) {
@@ -58,6 +60,7 @@ func (t *Totals) addTotals(other Totals) {
 	t.PassedDryRunCount += other.PassedDryRunCount
 	t.DeferredPrepareCount += other.DeferredPrepareCount
 	t.GroupedReturnCount += other.GroupedReturnCount
+	t.CopiedRowCount += other.CopiedRowCount
 	t.Holds.addTotals(other.Holds)
 }
 
@@ -200,7 +203,7 @@ func (r *run) executePhases() error {
 		r.seats.scheduleSales(duration)
 	}
 	r.scheduleFeeds(duration)
-	awaitWatches := r.scheduleWatches(duration)
+	awaitWatches, finishMigrations := r.scheduleWatches(duration), r.scheduleMigrations(duration)
 	runWithFaults := r.RunWithFaults
 	if r.workload.stockScale > 1 && r.shards.GetShardCount() > 2 && r.random.IntN(3) > 0 {
 		// A random fault would seldom leave two leaders of a coordinator, with messages of both in flight.
@@ -220,6 +223,7 @@ func (r *run) executePhases() error {
 	}
 	r.expectAnswers(calls...)
 	awaitWatches()
+	finishMigrations()
 	return r.checkHistory()
 }
 

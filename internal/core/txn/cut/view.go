@@ -51,6 +51,8 @@ func (t *ViewTable) CountViews() int { return len(t.views) }
 // cutView is the store at the cut's open record, corrected by the rows that had changed since the cut.
 type cutView struct {
 	rows rowstore.View
+	// slots is env.Environment.VisibleSlots as of the open record, since a view keeps rows through their purge.
+	slots *keyspace.SlotSet
 	// preserved is in key order. An empty value stands for an absent row.
 	preserved []rowstore.Row
 	// openTime is the monotonic time at which this replica applied the open record.
@@ -70,7 +72,7 @@ func (t *ViewTable) openView(timestamp uint64, preservedCount int) {
 		t.pendingRows = nil
 	}
 	if len(t.pendingRows) == preservedCount && timestamp != t.discardedTimestamp {
-		t.views[timestamp] = &cutView{rows: t.rows.OpenView(), preserved: t.pendingRows, openTime: t.GetTime()}
+		t.views[timestamp] = &cutView{rows: t.rows.OpenView(), slots: t.VisibleSlots, preserved: t.pendingRows, openTime: t.GetTime()}
 	}
 	t.pendingRows = nil
 }
@@ -106,6 +108,9 @@ func (t *ViewTable) handleScan(replyTo env.ReplyAddress, request *wire.CutScanRe
 		return
 	}
 	*pageCount++
+	if selection.Slots = view.slots; mutation.IsActive("view-uses-current-visible-slots") {
+		selection.Slots = t.VisibleSlots
+	}
 	view.rows.BeginScan(selection, func(page rowstore.Page) {
 		*pageCount--
 		page = view.rewindPage(selection, page)

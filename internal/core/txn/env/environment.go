@@ -27,6 +27,10 @@ type Environment struct {
 	// handled, so a timer that must never fire early starts from GetTime.
 	GetTime func() time.Duration
 
+	// VisibleSlots is the rowstore.Range.Slots of every scan for the shard's own rows. It is nil unless the applied store may
+	// also have rows of other shards' slots. Engine replaces it, and never modifies the set.
+	VisibleSlots *keyspace.SlotSet
+
 	Now  time.Duration
 	Term uint64
 	// LeaderReplica is the leader of this shard, or wire.NoLeader.

@@ -126,7 +126,7 @@ func (e *Expirer) startTimeout(step *lock.Step, result *protocol.DecisionResult)
 
 func (e *Expirer) scanActiveRows() {
 	e.isScanning = true
-	selection := rowstore.Range{StartKey: e.scanKey, EndKey: keyspace.EndedHoldPrefix, RowLimit: holdPageRowCount, ByteLimit: env.MaxPageBytes / 4}
+	selection := rowstore.Range{StartKey: e.scanKey, EndKey: keyspace.EndedHoldPrefix, RowLimit: holdPageRowCount, ByteLimit: env.MaxPageBytes / 4, Slots: e.VisibleSlots}
 	e.rows.BeginScan(selection, func(page rowstore.Page) {
 		e.isScanning, e.scanKey = false, page.NextKey
 		for _, stored := range page.Rows {

@@ -89,7 +89,7 @@ func (s *Splitter) splitRecord(r *codec.Reader) (isAdded bool) {
 	case RecordGroupProgress:
 		r.ReadUint()
 		r.ReadUint()
-	case RecordDeleteRow:
+	case RecordDeleteRow, RecordMigration:
 		r.ReadBytes()
 	case RecordHoldClock:
 		r.ReadUint()

@@ -13,7 +13,7 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-// The messages between shards. All but ping, pong, the votes, KindGroupAborts and those of feeds start with an AttemptID. Any of them may be
+// The messages between shards. All but ping, pong, the votes, KindGroupAborts and those of feeds and migrations start with an AttemptID. Any of them may be
 // lost, duplicated or delayed without harm to safety.
 const (
 	// KindPing has the sender's time.
@@ -58,6 +58,9 @@ const (
 	KindGroupCommits
 	// KindGroupAborts has a list of groups, each with the members that can never commit.
 	KindGroupAborts
+	// KindSlotPull has a SlotPull, and KindSlotData a SlotData. They need format.FeatureMigrations.
+	KindSlotPull
+	KindSlotData
 	// KindDeliveryEnd is never sent. In the inbox, it follows the decisions of one delivery.
 	KindDeliveryEnd
 )
@@ -218,7 +221,7 @@ var messageNames = map[wire.Kind]string{
 	KindPing: "shard-ping", KindPong: "shard-pong", KindPrepare: "prepare", KindVote: "vote", KindDecision: "decision",
 	KindAbort: "abort", KindAcknowledge: "acknowledge", KindQuery: "query", KindWound: "wound", KindInquiry: "inquiry", KindAnnouncement: "announcement",
 	KindEarlyCommit: "early-commit", KindAnnouncementRequest: "announcement-request", KindAnnouncementEnd: "announcement-end",
-	KindFeedExpiry: "feed-expiry", KindFeedExpiryAcknowledge: "feed-expiry-acknowledge",
+	KindFeedExpiry: "feed-expiry", KindFeedExpiryAcknowledge: "feed-expiry-acknowledge", KindSlotPull: "slot-pull", KindSlotData: "slot-data",
 	// The messages of members have the names of those that they replace, so that a test which selects one selects both.
 	KindMemberPrepares: "prepare", KindGroupVote: "vote", KindGroupQuery: "vote", KindGroupCommits: "decision", KindGroupAborts: "abort",
 }

@@ -62,6 +62,10 @@ const (
 	// RecordGroupCommits has a RecordIndex, and a body with a base timestamp and, for each participant, its shard and a
 	// length-prefixed list of MemberCommit.
 	RecordGroupCommits RecordKind = 34
+	// RecordMigration has a length-prefixed MigrationRecord.
+	RecordMigration RecordKind = 35
+	// RecordOutboxSize occurs only in metadata. It has the bytes of a migration's outbox.
+	RecordOutboxSize RecordKind = 36
 )
 
 // Component is the part of a shard's replicated state that applies a record.
@@ -75,6 +79,7 @@ const (
 	ComponentCuts
 	ComponentFeeds
 	ComponentHoldClock
+	ComponentMigration
 )
 
 // RecordDescriptor has the properties of a RecordKind.
@@ -114,6 +119,8 @@ var recordDescriptors = [0x80]RecordDescriptor{
 	RecordGroup:              {"group", ComponentLog, format.FeatureGroups, true},
 	RecordGroupProgress:      {"group-progress", ComponentLog, format.FeatureGroups, true},
 	RecordGroupCommits:       {"group-commits", ComponentLog, format.FeatureGroups, true},
+	RecordMigration:          {"migration", ComponentMigration, format.FeatureMigrations, true},
+	RecordOutboxSize:         {"outbox-size", ComponentMigration, format.FeatureMigrations, true},
 }
 
 // GetDescriptor returns the kind's row of the table, which is zero for an unknown kind. The caller must not change it.

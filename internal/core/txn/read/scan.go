@@ -122,6 +122,7 @@ func (s *Scanner) refusePage(page *pageRequest, reason kv.RefusalReason) {
 // readPage answers even if the leader steps down meanwhile, because the rows are committed.
 func (s *Scanner) readPage(page *pageRequest) {
 	s.readingCount++
+	page.selection.Slots = s.VisibleSlots
 	s.rows.BeginScan(page.selection, func(stored rowstore.Page) {
 		s.readingCount--
 		if page.doubt != kv.RefusalNone && stored.NextKey == "" && !mutation.IsActive("scan-ends-at-in-doubt-row") {

@@ -128,7 +128,7 @@ func (s *Sweeper) beginPage() {
 	prefix, guardPrefix := sweptPrefixes[s.prefixIndex].prefix, sweptPrefixes[s.prefixIndex].guardPrefix
 	selection := rowstore.Range{
 		StartKey: max(prefix+format.FormatIDTime(0), s.nextKey), EndKey: prefix + format.FormatIDTime(s.ids.getEndTime()),
-		RowLimit: sweepPageRowCount, ByteLimit: env.MaxPageBytes,
+		RowLimit: sweepPageRowCount, ByteLimit: env.MaxPageBytes, Slots: s.VisibleSlots,
 	}
 	s.nextPageTime = env.Never
 	s.rows.BeginScan(selection, func(page rowstore.Page) {

@@ -1,0 +1,61 @@
+package migration
+
+import (
+	"github.com/puckett-rail/puckett/internal/base/mutation"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/rowstore"
+	"github.com/puckett-rail/puckett/internal/core/txn/env"
+	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
+)
+
+// purgeState is not logged. The next leader starts again, and passes the deleted rows.
+type purgeState struct {
+	// remainingRanges is nil before the first page.
+	remainingRanges []rowstore.Range
+}
+
+func (m *Migrator) beginPurge() {
+	record := m.current
+	record.Phase = protocol.MigrationPurging
+	m.logStep(record)
+}
+
+// listPurgeRanges returns the outbox, and the rows of the migration's slots that the shard does not own. So no state of
+// a migration can make a purge delete a row that the shard serves.
+func (m *Migrator) listPurgeRanges() []rowstore.Range {
+	ranges, foreignSlots := []rowstore.Range{{StartKey: OutboxPrefix, EndKey: outboxEndKey}}, &keyspace.SlotSet{}
+	for slot := range m.current.Migration.Slots.IterateSlots() {
+		if m.Shards.GetSlotShard(slot) != m.Shard || mutation.IsActive("purge-deletes-owned-rows") {
+			foreignSlots.AddSlot(slot)
+		}
+	}
+	if foreignSlots.CountSlots() > 0 {
+		ranges = append(ranges, rowstore.Range{EndKey: rowstore.KeyLimit, Slots: foreignSlots})
+	}
+	return ranges
+}
+
+// purgePage logs the deletion of the next rows. The purge record is applied, so the store has all rows that the migration
+// has written. The page may arrive after a step-down, and its deletions then go to a batch that is never proposed.
+func (m *Migrator) purgePage() {
+	if m.remainingRanges == nil {
+		m.remainingRanges = m.listPurgeRanges()
+	}
+	selection := m.remainingRanges[0]
+	selection.RowLimit, selection.ByteLimit, m.nextStepTime = pageRowCount, m.getStepBytes(), env.Never
+	m.rows.BeginScan(selection, func(page rowstore.Page) {
+		var records []byte
+		for _, row := range page.Rows {
+			records = appendDeleteRecord(records, row.Key)
+		}
+		if m.nextStepTime = m.Now; records != nil {
+			m.logRecords(records)
+		}
+		if m.remainingRanges[0].StartKey = page.NextKey; page.NextKey == "" {
+			m.remainingRanges = m.remainingRanges[1:]
+		}
+		if len(m.remainingRanges) == 0 {
+			m.logStep(protocol.MigrationRecord{LastID: m.current.LastID})
+		}
+	})
+}

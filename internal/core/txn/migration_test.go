@@ -1,0 +1,265 @@
+package txn
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/txn/migration"
+	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// testMigration has all slots of shard 1.
+var testMigration = protocol.Migration{ID: 5, Source: 1, Target: 2, Slots: testShards.GetShardSlots(1)}
+
+// newMigrationHarness has ten rows on the source, which take several pages.
+func newMigrationHarness(t *testing.T) *harness {
+	t.Helper()
+	h := newHarness(t)
+	for _, engine := range h.engines {
+		engine.SetSupportedFormat(format.CurrentVersion)
+		engine.env.Options.StagedChunkBytes = 32
+	}
+	for number := range 10 {
+		h.expectStatus(h.sendCommit(getKey(fmt.Sprint("load", number, "-"), 0), kv.Put(getSourceKey(number), []byte("first"))), kv.StatusCommitted)
+	}
+	return h
+}
+
+func getSourceKey(number int) string { return getKey(fmt.Sprint("row", number, "-"), 1) }
+
+func (h *harness) beginMigration(m protocol.Migration, shards ...keyspace.ShardID) {
+	h.t.Helper()
+	for _, shard := range shards {
+		if err := h.engines[shard].BeginMigration(h.now, m); err != nil {
+			h.t.Fatal(err)
+		}
+	}
+}
+
+func (h *harness) cancelMigration(m protocol.Migration) {
+	h.t.Helper()
+	if err := h.engines[m.Source].CancelMigration(h.now, m); err != nil {
+		h.t.Fatal(err)
+	}
+}
+
+func (h *harness) waitUntil(description string, condition func() bool) {
+	h.t.Helper()
+	for end := h.now + time.Minute; !condition(); h.runFor(time.Millisecond) {
+		if h.now >= end {
+			h.t.Fatalf("timeout while waiting for %s", description)
+		}
+	}
+}
+
+// collectRows returns the stored rows of shard whose keys pass isSelected.
+func (h *harness) collectRows(shard keyspace.ShardID, isSelected func(key string) bool) map[string]string {
+	rows := map[string]string{}
+	h.stores[shard].PeekRows(func(key string, value []byte) {
+		if isSelected(key) {
+			rows[key] = string(value)
+		}
+	})
+	return rows
+}
+
+// expectCopy waits until the target of testMigration has read the whole outbox, and compares its rows with those of the source.
+func (h *harness) expectCopy(rowCount int) {
+	h.t.Helper()
+	h.runFor(100 * time.Millisecond)
+	h.waitUntil("the end of the outbox", func() bool {
+		return h.engines[2].GetMigrationState().Cursor == protocol.ImportCursor{HasAllRows: true, OutboxOffset: h.engines[1].GetMigrationState().OutboxBytes}
+	})
+	if expected, actual := h.collectRows(1, testMigration.Slots.ContainsKey), h.collectRows(2, testMigration.Slots.ContainsKey); !maps.Equal(actual, expected) || len(actual) != rowCount {
+		h.t.Fatalf("the target has the rows %.100q, expected the %d rows %.100q", actual, rowCount, expected)
+	}
+}
+
+func (h *harness) waitForPurge() {
+	h.t.Helper()
+	h.waitUntil("the purge", func() bool {
+		return h.engines[1].GetMigrationState().Phase == protocol.MigrationIdle && h.engines[2].GetMigrationState().Phase == protocol.MigrationIdle
+	})
+}
+
+// restartShard replaces the leader of shard with one of term that has restored its metadata.
+func (h *harness) restartShard(shard keyspace.ShardID, term uint64) {
+	h.t.Helper()
+	engine := h.engines[shard]
+	engine.SetLeader(h.now, term, wire.NoLeader, false)
+	if err := engine.Restore(engine.EncodeMetadata()); err != nil {
+		h.t.Fatal(err)
+	}
+	engine.SetLeader(h.now, term, engine.env.Self.GetReplica(), true)
+}
+
+func TestMigrationCopiesChangesBehindItsCursor(t *testing.T) {
+	h := newMigrationHarness(t)
+	h.beginMigration(testMigration, 1, 2)
+	h.waitUntil("two copied rows", func() bool { return h.engines[2].GetMigrationState().Cursor.NextKey > getSourceKey(1) })
+	h.isDropped = func(message envelope) bool { return wire.Kind(message.payload[0]) == protocol.KindSlotData }
+	h.expectStatus(h.sendCommit(getKey("change", 1), kv.Delete(getSourceKey(0)), kv.Put(getSourceKey(1), []byte("second"))), kv.StatusCommitted)
+	h.runFor(100 * time.Millisecond)
+	h.restartShard(1, 2)
+	h.restartShard(2, 2)
+	// These rows take several chunks in one batch.
+	largeValue := bytes.Repeat([]byte{1}, 200<<10)
+	h.expectStatus(h.sendCommit(getKey("large", 0), kv.Put(getKey("a", 1), largeValue), kv.Put(getKey("b", 1), largeValue)), kv.StatusCommitted)
+	h.isDropped = func(envelope) bool { return false }
+	h.expectCopy(9 + 1 + 2)
+}
+
+func TestMigrationIgnoresARepeatedAnswer(t *testing.T) {
+	h := newMigrationHarness(t)
+	var answers []envelope
+	h.isDropped = func(message envelope) bool {
+		if wire.Kind(message.payload[0]) == protocol.KindSlotData {
+			answers = append(answers, message)
+		}
+		return false
+	}
+	h.beginMigration(testMigration, 1, 2)
+	h.expectCopy(10)
+	h.expectStatus(h.sendCommit(getKey("change", 0), kv.Delete(getSourceKey(0))), kv.StatusCommitted)
+	h.expectCopy(9)
+	expected := h.engines[2].GetMigrationState().Cursor
+	h.isDropped = func(message envelope) bool { return wire.Kind(message.payload[0]) == protocol.KindSlotPull }
+	for index := range answers {
+		h.deliverMessage(answers[len(answers)-1-index])
+	}
+	if h.runFor(10 * time.Millisecond); h.engines[2].GetMigrationState().Cursor != expected {
+		t.Errorf("cursor is %+v, expected %+v", h.engines[2].GetMigrationState().Cursor, expected)
+	}
+	h.expectCopy(9)
+}
+
+func TestMigrationWaitsForASourceThatHasNotBegun(t *testing.T) {
+	h := newMigrationHarness(t)
+	h.beginMigration(testMigration, 2)
+	h.runFor(5 * time.Second)
+	h.beginMigration(testMigration, 1)
+	h.expectCopy(10)
+}
+
+func TestMigrationHidesItsCopiesAndPurgesOnlyThem(t *testing.T) {
+	h, ownKey := newMigrationHarness(t), getKey("own", 2)
+	h.expectStatus(h.sendCommit(getKey("own", 0), kv.Put(ownKey, nil)), kv.StatusCommitted)
+	h.beginMigration(testMigration, 1, 2)
+	h.expectStatus(h.sendCommit(getKey("hold", 1), kv.Hold(time.Hour), kv.PutHeld(getKey("other", 1), nil)), kv.StatusCommitted)
+	h.expectCopy(10 + 3)
+	expectOwnRow := func(phase string, body wire.Body) {
+		t.Helper()
+		if rows := h.waitForResponse(h.sendRequest(2, wire.Request{Body: body})).StoredRows; len(rows) != 1 || rows[0].Key != ownKey {
+			t.Errorf("%s: rows are %q, expected only %q", phase, rows, ownKey)
+		}
+	}
+	h.restartShard(2, 2)
+	expectOwnRow("import", &wire.ScanRequest{Limit: 100})
+	if h.runFor(5 * time.Second); h.engines[2].GetStatus(h.now).ActiveHoldCount != 0 {
+		t.Error("the target has a timer for a hold of the source, expected none")
+	}
+	h.engines[2].leader.log.AddStateRecord(codec.AppendCount(codec.AppendUint([]byte{byte(protocol.RecordCutOpen)}, testCutTimestamp), 0))
+	h.runFor(100 * time.Millisecond)
+
+	expectedRows := h.collectRows(1, testMigration.Slots.ContainsKey)
+	h.cancelMigration(testMigration)
+	h.waitUntil("the start of the purge", func() bool { return h.engines[2].GetMigrationState().Phase == protocol.MigrationPurging })
+	expectOwnRow("purge", &wire.ScanRequest{Limit: 100})
+	h.restartShard(2, 3)
+	h.waitForPurge()
+	expectOwnRow("view from before the purge", &wire.CutScanRequest{CutTimestamp: testCutTimestamp, Page: wire.ScanRequest{Limit: 100}})
+	isAnyKey := func(string) bool { return true }
+	if source, target := h.collectRows(1, isAnyKey), h.collectRows(2, isAnyKey); !maps.Equal(source, expectedRows) || len(target) != 1 {
+		t.Errorf("the source has %q and the target %q, expected %q and only %q", source, target, expectedRows, ownKey)
+	}
+}
+
+func TestMigrationThatIsCanceledFirstNeverBegins(t *testing.T) {
+	h := newMigrationHarness(t)
+	h.cancelMigration(testMigration)
+	h.beginMigration(testMigration, 2)
+	h.runFor(10 * time.Millisecond)
+	h.restartShard(1, 2)
+	if err := h.engines[1].BeginMigration(h.now, testMigration); !errors.Is(err, migration.ErrSuperseded) {
+		t.Errorf("error is %v, expected ErrSuperseded", err)
+	}
+	h.waitForPurge()
+	h.expectIdle()
+}
+
+func TestMigrationIsCanceledAtTheOutboxLimit(t *testing.T) {
+	h := newMigrationHarness(t)
+	h.beginMigration(testMigration, 1, 2)
+	h.expectCopy(10)
+	h.engines[1].state.migration.OutboxBytes = 1 << 30
+	h.waitForPurge()
+}
+
+func TestMigrationRefusesInvalidCalls(t *testing.T) {
+	if err := newHarness(t).engines[1].BeginMigration(0, testMigration); format.MinPeerVersion < format.Version6 && (err == nil || !strings.Contains(err.Error(), "finalize")) {
+		t.Errorf("error in format 5 is %v, expected a refusal", err)
+	}
+	h, slots := newMigrationHarness(t), testMigration.Slots
+	expectError := func(expected string, shard keyspace.ShardID, m protocol.Migration) {
+		t.Helper()
+		if err := h.engines[shard].BeginMigration(h.now, m); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error of shard %d for %+v is %v, expected one with %q", shard, m, err, expected)
+		}
+	}
+	expectError("expected shard 0 and another", 0, testMigration)
+	expectError("expected shard 1 and another", 1, protocol.Migration{ID: 1, Source: 1, Target: 1, Slots: slots})
+	expectError("another one below 3", 2, protocol.Migration{ID: 1, Source: 3, Target: 2, Slots: slots})
+	expectError("a shard below 3", 1, protocol.Migration{ID: 1, Source: 1, Target: 3, Slots: slots})
+	expectError("has no slot", 1, protocol.Migration{ID: 1, Source: 1, Target: 2, Slots: keyspace.NewSlotSet()})
+	expectError("belongs to shard 1, expected the source 0", 0, protocol.Migration{ID: 1, Source: 0, Target: 2, Slots: slots})
+	expectError("belongs to shard 1, expected the source 0", 1, protocol.Migration{ID: 1, Source: 0, Target: 1, Slots: slots})
+	h.beginMigration(testMigration, 1, 1)
+	expectError("expected a new ID", 1, protocol.Migration{ID: testMigration.ID, Source: 1, Target: 0, Slots: slots})
+	expectError("another migration, with ID 5", 1, protocol.Migration{ID: 6, Source: 1, Target: 0, Slots: slots})
+	if err := h.engines[2].CancelMigration(h.now, testMigration); err == nil {
+		t.Error("the target cancels a migration, expected an error")
+	}
+}
+
+func TestMigrationRefusesRecordsOutsideItsSlots(t *testing.T) {
+	encodeDeletion := func(key string) []byte { return codec.AppendBytes([]byte{byte(protocol.RecordDeleteRow)}, key) }
+	for name, records := range map[string][]byte{
+		"own row": encodeDeletion(getKey("own", 2)), "system row": encodeDeletion(keyspace.SystemPrefix + "{" + getSourceKey(0) + "}"),
+		"other kind": codec.AppendBytes([]byte{byte(protocol.RecordValue)}, getSourceKey(0)), "no value": codec.AppendBytes([]byte{byte(protocol.RecordPutRow)}, getSourceKey(0)),
+	} {
+		h := newMigrationHarness(t)
+		h.beginMigration(testMigration, 2)
+		data := protocol.SlotData{ID: testMigration.ID, NextCursor: protocol.ImportCursor{HasAllRows: true}, Records: records}
+		h.engines[2].HandleMessage(h.now, h.engines[1].env.Self, data.AppendMessage(nil))
+		if h.runFor(10 * time.Millisecond); h.engines[2].GetCounters().MalformedMessages != 1 || h.engines[2].GetMigrationState().Cursor.HasAllRows {
+			t.Errorf("%s: state is %+v, expected a malformed message and no progress", name, h.engines[2].GetMigrationState())
+		}
+	}
+}
+
+func FuzzMigrationMessage(f *testing.F) {
+	f.Add((&protocol.SlotPull{ID: testMigration.ID, ByteLimit: 100}).AppendMessage(nil)[1:])
+	f.Add((&protocol.SlotData{ID: testMigration.ID, Records: codec.AppendBytes([]byte{byte(protocol.RecordDeleteRow)}, getSourceKey(0))}).AppendMessage(nil)[1:])
+	f.Fuzz(func(t *testing.T, body []byte) {
+		h := newMigrationHarness(t)
+		h.beginMigration(testMigration, 1, 2)
+		h.runFor(time.Millisecond)
+		h.engines[1].HandleMessage(h.now, h.engines[2].env.Self, append([]byte{byte(protocol.KindSlotPull)}, body...))
+		h.engines[2].HandleMessage(h.now, h.engines[1].env.Self, append([]byte{byte(protocol.KindSlotData)}, body...))
+		h.cancelMigration(testMigration)
+		h.waitForPurge()
+		if source, target := h.collectRows(1, testMigration.Slots.ContainsKey), h.collectRows(2, func(string) bool { return true }); len(source) != 10 || len(target) != 0 {
+			t.Errorf("the source has %d rows and the target %d, expected 10 and 0", len(source), len(target))
+		}
+	})
+}
