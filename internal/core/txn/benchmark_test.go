@@ -127,6 +127,7 @@ func runCommitBenchmark(b *testing.B, usesHolds bool) {
 		leaders[index].Engine = NewEngine(Config{
 			Self: self, Keyspace: shards, GetTime: func() time.Duration { return now }, GetWallClock: func() time.Time { return time.Unix(1<<31, int64(now)) },
 		}, rows, leaders[index])
+		leaders[index].SetSupportedFormat(format.CurrentVersion)
 		leaders[index].SetLeader(now, 1, self.GetReplica(), true)
 	}
 	payloads, coordinators := encodePurchases(min(b.N+purchasesPerPace, 1<<17), shards, usesHolds)
