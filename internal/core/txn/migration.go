@@ -33,9 +33,7 @@ func (e *Engine) GetMigrationState() migration.State { return e.state.migration 
 
 // updateVisibleSlots follows each change of the applied state.
 func (e *Engine) updateVisibleSlots() {
-	if !e.state.migration.MayHaveForeignRows() || mutation.IsActive("imported-rows-are-visible") {
-		e.env.VisibleSlots = nil
-	} else if e.env.VisibleSlots == nil {
-		e.env.VisibleSlots = e.env.Shards.GetShardSlots(e.env.Shard)
+	if e.env.VisibleSlots = nil; e.state.migration.MayHaveForeignRows() && !mutation.IsActive("imported-rows-are-visible") {
+		e.env.VisibleSlots = e.env.OwnedSlots
 	}
 }

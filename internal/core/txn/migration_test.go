@@ -184,6 +184,56 @@ func TestMigrationHidesItsCopiesAndPurgesOnlyThem(t *testing.T) {
 	}
 }
 
+// Only the owner may expire an ID: the target could miss the active hold that keeps its outcome.
+func TestMigrationKeepsItsCopiesFromTheSweeper(t *testing.T) {
+	h := newMigrationHarness(t)
+	idPrefix := format.FormatIDTime(1) + "-7000-8000-00000000000"
+	ownID, foreignID := findID(t, idPrefix, 2), findID(t, idPrefix, 1)
+	for _, transactionID := range []string{ownID, foreignID} {
+		h.expectStatus(h.sendCommit(transactionID, kv.Delete(getKey("absent", 0))), kv.StatusCommitted)
+	}
+	h.beginMigration(testMigration, 1, 2)
+	h.expectCopy(10 + 1)
+	h.engines[2].env.Options.OutcomeRetention = time.Second
+	h.waitUntil("the sweep of the target's own outcome", func() bool {
+		_, found := h.stores[2].PeekValue(keyspace.OutcomePrefix + ownID)
+		return !found
+	})
+	h.expectCopy(10 + 1)
+}
+
+// findID returns prefix and a hexadecimal digit with which it belongs to shard.
+func findID(t *testing.T, prefix string, shard keyspace.ShardID) string {
+	t.Helper()
+	for _, digit := range "0123456789abcdef" {
+		if transactionID := prefix + string(digit); testShards.GetTransactionShard(transactionID) == shard {
+			return transactionID
+		}
+	}
+	t.Fatalf("no ID with prefix %q belongs to shard %d", prefix, shard)
+	return ""
+}
+
+// A purge and an ownership check must not follow a map that another shard has supplied.
+func TestMigrationIgnoresTheRoutingMap(t *testing.T) {
+	h := newMigrationHarness(t)
+	h.beginMigration(testMigration, 1, 2)
+	h.expectCopy(10)
+	hint, err := testShards.WithMigration(testMigration.ID, testMigration.Slots, 2)
+	if err != nil {
+		t.Fatal(err)
+	}
+	h.engines[1].env.Shards, h.engines[2].env.Shards = hint, hint
+	if response := h.waitForResponse(h.sendRequest(2, wire.Request{Body: &wire.FetchRequest{Keys: []string{getSourceKey(0)}}})); response.Code != wire.CodeInvalid {
+		t.Errorf("the target answers a fetch with %+v, expected CodeInvalid", response)
+	}
+	h.cancelMigration(testMigration)
+	h.waitForPurge()
+	if source, target := h.collectRows(1, testMigration.Slots.ContainsKey), h.collectRows(2, testMigration.Slots.ContainsKey); len(source) != 10 || len(target) != 0 {
+		t.Errorf("the source has %d rows and the target %d, expected 10 and 0", len(source), len(target))
+	}
+}
+
 func TestMigrationThatIsCanceledFirstNeverBegins(t *testing.T) {
 	h := newMigrationHarness(t)
 	h.cancelMigration(testMigration)

@@ -12,5 +12,6 @@ var migrationMutations = []definition{
 	{name: "imported-rows-are-visible", promise: 1, detectors: []*detector{migrationDetector}},
 	{name: "purged-rows-are-visible", promise: 1, detectors: []*detector{migrationDetector}},
 	{name: "view-uses-current-visible-slots", promise: 1, detectors: []*detector{migrationDetector}},
+	{name: "sweep-deletes-imported-rows", promise: 1, detectors: []*detector{migrationDetector}},
 	{name: "purge-deletes-owned-rows", promise: 1, detectors: []*detector{migrationDetector}},
 }

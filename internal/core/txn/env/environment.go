@@ -20,15 +20,17 @@ import (
 type Environment struct {
 	Self         wire.Address
 	Shard        keyspace.ShardID
-	Shards       keyspace.Map
 	Options      Options
 	GetWallClock func() time.Time
 	// GetTime reads the clock of Now. A pause of the process can put Now any duration before the event that is being
 	// handled, so a timer that must never fire early starts from GetTime.
 	GetTime func() time.Duration
 
-	// VisibleSlots is the rowstore.Range.Slots of every scan for the shard's own rows. It is nil unless the applied store may
-	// also have rows of other shards' slots. Engine replaces it, and never modifies the set.
+	// Shards routes to other shards. It is a hint, and only OwnedSlots says what this shard may lock or read.
+	Shards     keyspace.Map
+	OwnedSlots *keyspace.SlotSet
+	// VisibleSlots is the rowstore.Range.Slots of every scan for the shard's own rows. It is OwnedSlots if the applied store
+	// may also have rows of other slots, and otherwise nil. Engine replaces these sets, and never modifies one.
 	VisibleSlots *keyspace.SlotSet
 
 	Now  time.Duration

@@ -88,8 +88,8 @@ func (m *Migrator) validateMigration(migration *protocol.Migration) (protocol.Mi
 	}
 	// A map is only a hint for the slots of other shards, so a target checks only that it owns none.
 	for slot := range migration.Slots.IterateSlots() {
-		if owner := m.Shards.GetSlotShard(slot); (owner == m.Shard) != isSource {
-			return 0, fmt.Errorf("slot %d belongs to shard %d, expected the source %d", slot, owner, migration.Source)
+		if m.OwnedSlots.ContainsSlot(slot) != isSource {
+			return 0, fmt.Errorf("slot %d belongs to shard %d, expected the source %d", slot, m.Shards.GetSlotShard(slot), migration.Source)
 		}
 	}
 	if isSource {

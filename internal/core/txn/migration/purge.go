@@ -25,7 +25,7 @@ func (m *Migrator) beginPurge() {
 func (m *Migrator) listPurgeRanges() []rowstore.Range {
 	ranges, foreignSlots := []rowstore.Range{{StartKey: OutboxPrefix, EndKey: outboxEndKey}}, &keyspace.SlotSet{}
 	for slot := range m.current.Migration.Slots.IterateSlots() {
-		if m.Shards.GetSlotShard(slot) != m.Shard || mutation.IsActive("purge-deletes-owned-rows") {
+		if !m.OwnedSlots.ContainsSlot(slot) || mutation.IsActive("purge-deletes-owned-rows") {
 			foreignSlots.AddSlot(slot)
 		}
 	}

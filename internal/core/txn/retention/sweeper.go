@@ -130,6 +130,9 @@ func (s *Sweeper) beginPage() {
 		StartKey: max(prefix+format.FormatIDTime(0), s.nextKey), EndKey: prefix + format.FormatIDTime(s.ids.getEndTime()),
 		RowLimit: sweepPageRowCount, ByteLimit: env.MaxPageBytes, Slots: s.VisibleSlots,
 	}
+	if mutation.IsActive("sweep-deletes-imported-rows") {
+		selection.Slots = nil
+	}
 	s.nextPageTime = env.Never
 	s.rows.BeginScan(selection, func(page rowstore.Page) {
 		// In this order, one record raises the minimum ID time for the whole page.
