@@ -89,6 +89,7 @@ The [manual](../docs/architecture.md) describes the present.
 | [retention](retention.md) | Deleting old outcomes, also with wrong clocks |
 | [scrub](scrub.md) | Verifying files, and comparing the rows of the replicas |
 | [erasure](erasure.md) | Removing deleted data from the files |
+| [slot-migration](slot-migration.md) | The slot map, the load of slots, and copying a slot's rows while they change |
 
 ## Network and overload
 
