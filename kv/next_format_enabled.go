@@ -6,5 +6,5 @@ package kv
 const OperationCheckNothing OperationKind = 31
 
 func init() {
-	operationDescriptors[OperationCheckNothing] = OperationDescriptor{Name: "check_nothing", Access: AccessCheck, Fields: FieldKey, MinFormat: 7}
+	operationDescriptors[OperationCheckNothing] = OperationDescriptor{Name: "check_nothing", Access: AccessCheck, Fields: FieldKey, MinFormat: 6}
 }

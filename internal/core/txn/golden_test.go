@@ -89,7 +89,12 @@ func addBatches(suite *golden.Suite) {
 		return append(rows, fmt.Sprintf("metadata %x", metadata)), encoded, err
 	})
 	for _, kind := range protocol.ListRecordKinds() {
-		addSample(kind, newSampleBatch(format.Version(kind.GetDescriptor().Feature), kind))
+		version := format.Version(kind.GetDescriptor().Feature)
+		if addBatch := func() { addSample(kind, newSampleBatch(version, kind)) }; version > format.CurrentVersion {
+			suite.AddUnfinishedSamples(addBatch)
+		} else {
+			addBatch()
+		}
 	}
 }
 

@@ -105,7 +105,7 @@ func TestShardMessagesMatchTheirGoldenFiles(t *testing.T) {
 	addMessages("announcements", codec.AppendFlags(codec.AppendBytes(encodeMessage(protocol.KindAnnouncement, id), getKey("a", 1)), true),
 		encodeMessage(protocol.KindAnnouncementEnd, id), encodeMessage(protocol.KindAnnouncementRequest, id))
 	addMessages("feed-expiry", append([]byte{byte(protocol.KindFeedExpiry)}, feedIdentity...), append([]byte{byte(protocol.KindFeedExpiryAcknowledge)}, feedIdentity...))
-	addMigrationMessages(addMessages)
+	suite.AddUnfinishedSamples(func() { addMigrationMessages(addMessages) })
 
 	for kind := wire.FirstShardKind; kind < wire.KindRequest; kind++ {
 		if name := protocol.GetMessageName([]byte{byte(kind)}); name != "" && !sampledKinds[kind] {

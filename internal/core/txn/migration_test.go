@@ -26,7 +26,7 @@ func newMigrationHarness(t *testing.T) *harness {
 	t.Helper()
 	h := newHarness(t)
 	for _, engine := range h.engines {
-		engine.SetSupportedFormat(format.CurrentVersion)
+		engine.SetSupportedFormat(format.LatestVersion)
 		engine.env.Options.StagedChunkBytes = 32
 	}
 	for number := range 10 {

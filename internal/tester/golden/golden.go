@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -30,7 +31,7 @@ type Family struct {
 
 // The families.
 var (
-	Format         = Family{Name: "format", LastReleasedVersion: 5}
+	Format         = Family{Name: "format", LastReleasedVersion: 4}
 	NodeProtocol   = Family{Name: "node-protocol", LastReleasedVersion: 5}
 	ClientProtocol = Family{Name: "client-protocol", LastReleasedVersion: 0}
 	// ShardMessages and ReplicaMessages have the versions of Format.
@@ -51,6 +52,8 @@ type Suite struct {
 type line struct {
 	name    string
 	encoded []byte
+	// isUnfinished is true if the sample belongs to the version after the build's.
+	isUnfinished bool
 }
 
 // AddDecoder registers a type, and returns the function that adds a sample of it.
@@ -60,7 +63,7 @@ func (s *Suite) AddDecoder(typeName string, decoder Decoder) (addSample func(lab
 	}
 	s.decoders[typeName] = decoder
 	return func(label any, encoded []byte) {
-		s.lines = append(s.lines, line{fmt.Sprint(typeName, "/", label), encoded})
+		s.lines = append(s.lines, line{name: fmt.Sprint(typeName, "/", label), encoded: encoded})
 	}
 }
 
@@ -77,12 +80,36 @@ func AddType[T any](s *Suite, typeName string, appendValue func([]byte, *T) []by
 	}
 }
 
+// AddUnfinishedSamples assigns the samples that addSamples adds to the version after the build's. That file has no others.
+func (s *Suite) AddUnfinishedSamples(addSamples func()) {
+	firstIndex := len(s.lines)
+	addSamples()
+	for index := firstIndex; index < len(s.lines); index++ {
+		s.lines[index].isUnfinished = true
+	}
+}
+
 // CheckFiles compares the suite with all files of family. version is that of the build.
 func (s *Suite) CheckFiles(t *testing.T, family Family, version int) {
 	t.Helper()
+	s.checkOwnFile(t, family, version, false)
+	if slices.ContainsFunc(s.lines, func(sample line) bool { return sample.isUnfinished }) {
+		s.checkOwnFile(t, family, version+1, true)
+	}
+	paths, _ := filepath.Glob("testdata/" + family.Name + "-*.golden") // The pattern is well-formed.
+	for _, path := range paths {
+		s.checkFile(t, path)
+	}
+}
+
+// checkOwnFile requires the file of version to have exactly the samples with that value of isUnfinished.
+func (s *Suite) checkOwnFile(t *testing.T, family Family, version int, isUnfinished bool) {
+	t.Helper()
 	var expected strings.Builder
 	for _, sample := range s.lines {
-		expected.WriteString(s.formatLine(sample))
+		if sample.isUnfinished == isUnfinished {
+			expected.WriteString(s.formatLine(sample))
+		}
 	}
 	if strings.Contains(expected.String(), "\tERROR: ") {
 		t.Fatalf("a sample fails its round trip:\n%s", &expected)
@@ -99,10 +126,6 @@ func (s *Suite) CheckFiles(t *testing.T, family Family, version int) {
 	if actual, err := os.ReadFile(ownPath); string(actual) != expected.String() {
 		t.Errorf("the samples differ from %s (read error: %v); %s", ownPath, err, advice)
 	}
-	paths, _ := filepath.Glob("testdata/" + family.Name + "-*.golden") // The pattern is well-formed.
-	for _, path := range paths {
-		s.checkFile(t, path)
-	}
 }
 
 func (s *Suite) checkFile(t *testing.T, path string) {
@@ -115,7 +138,7 @@ func (s *Suite) checkFile(t *testing.T, path string) {
 		name, rest, _ := strings.Cut(expected, "\t")
 		hexText, _, _ := strings.Cut(rest, "\t")
 		encoded, err := hex.DecodeString(hexText)
-		if actual := s.formatLine(line{name, encoded}); err != nil || actual != expected {
+		if actual := s.formatLine(line{name: name, encoded: encoded}); err != nil || actual != expected {
 			t.Errorf("%s has\n%sbut this build gives\n%s", path, expected, actual)
 		}
 	}

@@ -32,6 +32,9 @@ func newFormatState(config *Config) formatState {
 	if config.StartsOnPreviousBuild {
 		return formatState{maxFormat: PreviousFormat, activeFormat: PreviousFormat}
 	}
+	if config.HasMigrations {
+		return formatState{maxFormat: format.LatestVersion, activeFormat: format.LatestVersion}
+	}
 	return formatState{maxFormat: format.CurrentVersion, activeFormat: format.CurrentVersion}
 }
 

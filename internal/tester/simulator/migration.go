@@ -32,7 +32,7 @@ type migrationWorkload struct {
 // scheduleMigrations returns the function that follows the healing of all faults. That function requires the target of
 // the last migration to get exactly the source's rows, and then cancels it and requires that no copy remains.
 func (r *run) scheduleMigrations(duration time.Duration) (finishMigrations func()) {
-	if !r.config.HasMigrations || r.shards.GetShardCount() == 1 {
+	if !r.config.Cluster.HasMigrations || r.shards.GetShardCount() == 1 {
 		return func() {}
 	}
 	w := &migrationWorkload{run: r, random: rand.New(rand.NewPCG(r.config.Cluster.Seed, 3))}

@@ -13,7 +13,7 @@ func TestSeedsPassWithMigrations(t *testing.T) {
 			t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 				t.Parallel()
 				result := runSeed(seed, func(config *Config) {
-					config.HasMigrations, config.Cluster.ShardCount = true, max(config.Cluster.ShardCount, 2)
+					config.Cluster.HasMigrations, config.Cluster.ShardCount = true, max(config.Cluster.ShardCount, 2)
 				})
 				if copiedRowCount.Add(result.CopiedRowCount); result.Err != nil {
 					t.Error(result.Err)

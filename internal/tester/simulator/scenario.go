@@ -25,8 +25,6 @@ type Config struct {
 	History     history.Config
 	// CrossCheck is checker.Options.CrossCheck.
 	CrossCheck bool
-	// HasMigrations adds migrations to a random run.
-	HasMigrations bool
 }
 
 // Scenario is a simulated cluster whose clients record a history. A test starts calls through
