@@ -377,6 +377,21 @@ func TestChangedSwitchRestartsEveryNodeWithoutAFailedCall(t *testing.T) {
 	verifyKeys(false)
 }
 
+func TestRestartStopsNoNodeThatCouldNotStartAgain(t *testing.T) {
+	c := startManagedCluster(t, 1, 3, "--tls")
+	c.waitForLayout(1, 1, 1)
+	m := c.machines[0]
+	pids, keyPath := m.listPIDs(), filepath.Join(m.directory, "credentials", "node-key.pem")
+	requireNoError(t, os.Rename(keyPath, keyPath+".away"))
+	c.requireCommand("set", "memory_bytes=33554432")
+	c.waitForCommand("it could not start again", "status")
+	if actual := m.listPIDs(); !slices.Equal(actual, pids) {
+		t.Errorf("the PIDs are %v, expected %v", actual, pids)
+	}
+	requireNoError(t, os.Rename(keyPath+".away", keyPath))
+	c.requireCommand("restart")
+}
+
 func TestReplaceHostEndsAWaitThatRetirementCannot(t *testing.T) {
 	c := startManagedCluster(t, 2, 6)
 	verifyKeys := c.startWriter()

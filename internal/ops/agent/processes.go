@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -13,7 +14,9 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/retry"
+	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/node"
 	"github.com/puckett-rail/puckett/internal/ops/catalog"
 	"github.com/puckett-rail/puckett/internal/ops/cluster"
 )
@@ -183,11 +186,32 @@ func (v *view) listOutdatedInstances() (outdated []catalog.InstanceID) {
 	return outdated
 }
 
+// checkCanRestart verifies what the next start of the running instance with id needs.
+func (a *agent) checkCanRestart(current *view, id catalog.InstanceID) error {
+	config := current.configs[id.Group]
+	if generation := config.Nodes[id.Address].Generation; generation != id.Generation {
+		return fmt.Errorf("the cluster file has generation %d, expected %d", generation, id.Generation)
+	}
+	if _, err := exec.LookPath(a.selectNodeOptions(current.Release).Executable); err != nil {
+		return fmt.Errorf("find the puckett binary: %w", err)
+	}
+	// Another build may accept files and switches that this one refuses.
+	if target := current.Release.TargetBuild; target == "" || target == a.builds.getBuilds().Running {
+		if err := node.CheckStart(config, []wire.Address{id.Address}); err != nil {
+			return err
+		}
+	}
+	return node.CheckRunningDirectory(&config.Nodes[id.Address])
+}
+
 // restartNode checks the peers itself, because the call may come late.
 func (a *agent) restartNode(ctx context.Context, id catalog.InstanceID) error {
 	current := a.current.Load()
 	if current == nil || !slices.Contains(current.listOutdatedInstances(), id) {
 		return nil
+	}
+	if err := a.checkCanRestart(current, id); err != nil {
+		return fmt.Errorf("it could not start again: %w", err)
 	}
 	for _, peer := range id.ListPeers() {
 		if err := current.monitors[id.Group].CheckServing(ctx, peer.Address); err != nil {
