@@ -5,17 +5,10 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
-	"github.com/puckett-rail/puckett/internal/core/txn"
 	"github.com/puckett-rail/puckett/internal/tester/simcluster"
 	"github.com/puckett-rail/puckett/internal/tester/simulator"
 	"github.com/puckett-rail/puckett/kv"
 )
-
-func newDefaultConfig(shardCount int) config {
-	c := newConfig(shardCount)
-	c.Transaction = txn.Options{}
-	return c
-}
 
 // The coordinator's leader crashes as shard 2 is cut off. Its successor aborts without that shard.
 func TestDefaultOptionsStrandNoUnitsOfAHealthyShard(t *testing.T) {

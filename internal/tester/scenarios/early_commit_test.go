@@ -15,7 +15,7 @@ import (
 func TestEarlyCommitPrecedesTheRecordAndSurvivesRecovery(t *testing.T) {
 	for name, asksAfterAnswer := range map[string]bool{"query before the answer": false, "query after the answer": true} {
 		t.Run(name, func(t *testing.T) {
-			runIntentScenario(t, newConfig(3), func(f *intentFixture) {
+			runIntentScenario(t, withIntents(newConfig(3)), func(f *intentFixture) {
 				votes := f.DeferMessages(simcluster.MatchName("vote"))
 				debit := f.startDebit(f.client)
 				f.DropMessages(simcluster.MatchName("MsgApp"), simcluster.MatchFrom(f.FindLeader(0).Address))
@@ -45,9 +45,7 @@ func TestEarlyCommitPrecedesTheRecordAndSurvivesRecovery(t *testing.T) {
 
 // Rule: a decision of two rounds is no early commit, because a crash can undo it.
 func TestRuleQueryRevealsNoUnloggedDecisionWithoutIntent(t *testing.T) {
-	c := newConfig(3)
-	c.Transaction.CommitRounds = 2
-	runIntentScenario(t, c, func(f *intentFixture) {
+	runIntentScenario(t, newDefaultConfig(3), func(f *intentFixture) {
 		appends := f.DeferMessages(simcluster.MatchName("MsgApp"), simcluster.MatchFrom(f.FindLeader(0).Address))
 		debitClient := f.AddClient(0)
 		debitClient.Commit(f.transactionID, kv.Add(f.keys[0], -1), kv.Add(f.keys[1], -1))

@@ -144,7 +144,7 @@ func TestFailingTransactionsStarveNoBuyer(t *testing.T) {
 // The bots read the rows before they add to them. Those that can pay take turns, at a fraction of the rate at which they arrive.
 func TestInteractiveTransactionsStarveNoBuyer(t *testing.T) {
 	for name, isFailing := range map[string]bool{"empty wallets": true, "paying": false} {
-		for optionsName, c := range map[string]config{"one round": newConfig(6), "default options": newDefaultConfig(6)} {
+		for optionsName, c := range map[string]config{"one round": withIntents(newConfig(6)), "default options": newDefaultConfig(6)} {
 			for _, rowCount := range []int{1, 4} {
 				t.Run(fmt.Sprintf("%s/%d rows/%s", name, rowCount, optionsName), func(t *testing.T) { runInteractiveBots(t, c, rowCount, isFailing) })
 			}
@@ -154,7 +154,7 @@ func TestInteractiveTransactionsStarveNoBuyer(t *testing.T) {
 
 // With these seeds, a lease of the bots' client expires just before its queued fetches are due to move to a later group.
 func TestExpiredLeaseDoesNotProlongTheWaitOfBuyers(t *testing.T) {
-	for seed, c := range map[uint64]config{1: newConfig(6), 21: newConfig(6), 3: newDefaultConfig(6), 23: newDefaultConfig(6)} {
+	for seed, c := range map[uint64]config{1: withIntents(newConfig(6)), 21: withIntents(newConfig(6)), 3: newDefaultConfig(6), 23: newDefaultConfig(6)} {
 		c.Cluster.Seed = seed
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { runInteractiveBots(t, c, 4, false) })
 	}

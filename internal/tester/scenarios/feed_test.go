@@ -19,7 +19,7 @@ func (f *fixture) createFeed() *simulator.Feed {
 
 // Rule: an intent from before a feed lacks its operations, so it cannot commit after the feed's start.
 func TestRuleFeedStartsAfterEveryEarlierIntent(t *testing.T) {
-	runIntentScenario(t, newConfig(3), func(f *intentFixture) {
+	runIntentScenario(t, withIntents(newConfig(3)), func(f *intentFixture) {
 		prepares := f.DeferMessages(simcluster.MatchName("prepare"))
 		f.DropMessages(simcluster.MatchName("vote"), simcluster.MatchTo(f.FindLeader(0).Address))
 		f.startDebit(f.client)
@@ -34,7 +34,7 @@ func TestRuleFeedStartsAfterEveryEarlierIntent(t *testing.T) {
 
 // The end of the scenario requires the transaction in the feed.
 func TestFeedHasARecoveredTransactionWithoutOperations(t *testing.T) {
-	runIntentScenario(t, newConfig(3), func(f *intentFixture) {
+	runIntentScenario(t, withIntents(newConfig(3)), func(f *intentFixture) {
 		f.createFeed()
 		votes := f.DeferMessages(simcluster.MatchName("vote"))
 		check := f.client.Transact(f.transactionID, simulator.Transaction{
@@ -50,7 +50,7 @@ func TestFeedHasARecoveredTransactionWithoutOperations(t *testing.T) {
 
 // Rule: a read up to the present includes a commit that was answered in one round, and is still in recovery.
 func TestRuleFeedPresentIncludesACommitInRecovery(t *testing.T) {
-	runIntentScenario(t, newConfig(3), func(f *intentFixture) {
+	runIntentScenario(t, withIntents(newConfig(3)), func(f *intentFixture) {
 		consumer := f.createFeed().Consumers[0]
 		// The commit's timestamp is then above every clock, also that of a new leader, which skips 2^16 timestamps.
 		f.advanceClock(1, 1<<20+1<<17)
@@ -101,7 +101,7 @@ func TestFeedOfAnIdleClusterCausesNoLogWrite(t *testing.T) {
 // A reader that buffered that backlog would deliver it in one poll.
 func TestFeedDeliversTheBacklogOfAnInDoubtIntentInBoundedSteps(t *testing.T) {
 	const commitCount, valueBytes, maxPollBytes = 400, 16 << 10, 3 << 20
-	runIntentScenario(t, newConfig(3), func(f *intentFixture) {
+	runIntentScenario(t, withIntents(newConfig(3)), func(f *intentFixture) {
 		consumer := f.createFeed().Consumers[0]
 		votes := f.DropMessages(simcluster.MatchName("vote"))
 		f.startDebit(f.client)

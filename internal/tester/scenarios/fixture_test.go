@@ -18,7 +18,7 @@ import (
 
 const (
 	// seedCount is the number of seeds of a short scenario. They vary latencies, not the script.
-	seedCount, defaultSeedCount = 6, 2
+	seedCount, intentSeedCount = 6, 2
 	// waitTimeout limits each wait for a condition, in simulated time.
 	waitTimeout = 10 * time.Second
 
@@ -43,18 +43,28 @@ type fixture struct {
 	isFinishing bool
 }
 
-// newConfig allows intents. Attempts that may have one take branches, and the others take the path of the default options.
+// newDefaultConfig is for a script that needs the default commit path, which has members.
+func newDefaultConfig(shardCount int) config {
+	return config{Cluster: simcluster.Config{ShardCount: shardCount}}
+}
+
+// newConfig is for a script that is valid on both commit paths. It selects the default one explicitly.
 func newConfig(shardCount int) config {
-	c := config{Cluster: simcluster.Config{ShardCount: shardCount}}
+	c := newDefaultConfig(shardCount)
+	c.Transaction.CommitRounds = 2
+	return c
+}
+
+// withIntents selects commit_rounds=1. Attempts that may have an intent take branches, and the others take the default path.
+func withIntents(c config) config {
 	c.Transaction.CommitRounds = 1
 	return c
 }
 
-// runScenario runs script with seedCount seeds. If c allows intents, it adds defaultSeedCount with the default commit path, which has members.
+// runScenario runs script with seedCount seeds. If c is from newConfig, it adds intentSeedCount seeds with intents.
 func runScenario(t *testing.T, c config, script func(f *fixture)) {
-	if runSeeds(t, c, seedCount, script); c.Transaction.CommitRounds == 1 {
-		c.Transaction.CommitRounds = 2
-		runSeeds(t, c, defaultSeedCount, script)
+	if runSeeds(t, c, seedCount, script); c.Transaction.CommitRounds == 2 {
+		runSeeds(t, withIntents(c), intentSeedCount, script)
 	}
 }
 

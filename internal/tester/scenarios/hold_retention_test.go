@@ -13,27 +13,25 @@ import (
 )
 
 func TestDeletedHoldIsReportedAsAnExpiredID(t *testing.T) {
-	for _, roundCount := range []int{1, 2} {
-		c := newConfig(3)
-		c.Transaction.OutcomeRetention, c.Transaction.CommitRounds = testRetention, roundCount
-		runScenario(t, c, func(f *fixture) {
-			holdID := f.NewUUIDv7(0)
-			f.requireStatus(f.client.Commit(holdID, kv.Add(f.createCounter("seats/", 0, 5), -2), kv.Hold(time.Hour)), kv.StatusCommitted)
-			f.commitOperations(0, kv.ConfirmHold(holdID))
-			f.RunFor(testRetention / 2)
-			f.waitUntil("the end row is deleted", func() bool { return !f.hasStoredKey(keyspace.EndedHoldPrefix + holdID) })
-			for coordinator := range keyspace.ShardID(3) {
-				for _, operation := range []kv.Operation{kv.ConfirmHold(holdID), kv.ReleaseHold(holdID), kv.ExtendHold(holdID, time.Hour)} {
-					end := f.client.Commit(f.NewTransactionID(coordinator), operation)
-					f.AwaitCalls(end)
-					f.requireTrue(errors.Is(end.Err, session.ErrIDExpired) && strings.Contains(end.Err.Error(), holdID),
-						"%v ended with %+v and error %v, expected ErrIDExpired with the hold's ID", operation.Kind, end.Outcome, end.Err)
-				}
+	c := newConfig(3)
+	c.Transaction.OutcomeRetention = testRetention
+	runScenario(t, c, func(f *fixture) {
+		holdID := f.NewUUIDv7(0)
+		f.requireStatus(f.client.Commit(holdID, kv.Add(f.createCounter("seats/", 0, 5), -2), kv.Hold(time.Hour)), kv.StatusCommitted)
+		f.commitOperations(0, kv.ConfirmHold(holdID))
+		f.RunFor(testRetention / 2)
+		f.waitUntil("the end row is deleted", func() bool { return !f.hasStoredKey(keyspace.EndedHoldPrefix + holdID) })
+		for coordinator := range keyspace.ShardID(3) {
+			for _, operation := range []kv.Operation{kv.ConfirmHold(holdID), kv.ReleaseHold(holdID), kv.ExtendHold(holdID, time.Hour)} {
+				end := f.client.Commit(f.NewTransactionID(coordinator), operation)
+				f.AwaitCalls(end)
+				f.requireTrue(errors.Is(end.Err, session.ErrIDExpired) && strings.Contains(end.Err.Error(), holdID),
+					"%v ended with %+v and error %v, expected ErrIDExpired with the hold's ID", operation.Kind, end.Outcome, end.Err)
 			}
-			failure := f.requireStatus(f.client.Commit("end", kv.ConfirmHold(f.NewUUIDv7(1))), kv.StatusRejected).Failure
-			f.requireTrue(failure.Reason == kv.FailureHoldNotFound, "the failure of an unused recent ID is %+v, expected hold_not_found", failure)
-		})
-	}
+		}
+		failure := f.requireStatus(f.client.Commit("end", kv.ConfirmHold(f.NewUUIDv7(1))), kv.StatusRejected).Failure
+		f.requireTrue(failure.Reason == kv.FailureHoldNotFound, "the failure of an unused recent ID is %+v, expected hold_not_found", failure)
+	})
 }
 
 func TestRetentionOfAnExpiredHoldRunsFromItsExpiry(t *testing.T) {

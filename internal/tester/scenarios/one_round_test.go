@@ -49,7 +49,7 @@ func (f *fixture) waitForRecovery(leader *simcluster.Node, commitCount, abortCou
 
 // The coordinator answers without logging anything after its intent. Its successor derives the same outcome.
 func TestOneRoundCommitSurvivesTheLossOfItsDecision(t *testing.T) {
-	runIntentScenario(t, newConfig(3), func(f *intentFixture) {
+	runIntentScenario(t, withIntents(newConfig(3)), func(f *intentFixture) {
 		votes := f.DeferMessages(simcluster.MatchName("vote"))
 		debit := f.startDebit(f.client)
 		// The successor does not have this clock.
@@ -68,7 +68,7 @@ func TestOneRoundCommitSurvivesTheLossOfItsDecision(t *testing.T) {
 
 // Rule: a commit in one round waits for the coordinator's intent as for a vote.
 func TestRuleAnswerWaitsForTheIntent(t *testing.T) {
-	runIntentScenario(t, newConfig(3), func(f *intentFixture) {
+	runIntentScenario(t, withIntents(newConfig(3)), func(f *intentFixture) {
 		appends := f.DeferMessages(simcluster.MatchName("MsgApp"), simcluster.MatchFrom(f.FindLeader(0).Address))
 		votes := f.ObserveMessages(simcluster.MatchName("vote"))
 		debit := f.client.Commit(f.transactionID, kv.Add(f.keys[0], -1), kv.Add(f.keys[1], -1))
@@ -87,7 +87,7 @@ func TestRuleAnswerWaitsForTheIntent(t *testing.T) {
 func TestRuleRecoveryFencesUnpreparedParticipant(t *testing.T) {
 	for name, isDeposed := range map[string]bool{"current participant": false, "deposed participant": true} {
 		t.Run(name, func(t *testing.T) {
-			runIntentScenario(t, newDualLeaderConfig(3), func(f *intentFixture) {
+			runIntentScenario(t, withIntents(newDualLeaderConfig(3)), func(f *intentFixture) {
 				prepares := f.DeferMessages(simcluster.MatchName("prepare"), matchToShard(2))
 				debit := f.startDebit(f.addClientOf(f.FindLeader(0)))
 				inquiries := f.DeferMessages(simcluster.MatchName("inquiry"), matchToShard(2))
@@ -127,7 +127,7 @@ func TestRuleAbortWaitsForTheWithdrawal(t *testing.T) {
 	}
 	for name, causeAbort := range causes {
 		t.Run(name, func(t *testing.T) {
-			runIntentScenario(t, newDualLeaderConfig(3), func(f *intentFixture) {
+			runIntentScenario(t, withIntents(newDualLeaderConfig(3)), func(f *intentFixture) {
 				f.commitOperations(2, kv.Add(f.keys[2], -5))
 				client := f.addClientOf(f.FindLeader(0))
 				client.Timeout = 2 * time.Second
@@ -157,7 +157,7 @@ func TestRuleAbortWaitsForTheWithdrawal(t *testing.T) {
 // guard is prepared too, because it keeps the reads locked.
 func TestRuleRecoveryCommitsNoFailedGuard(t *testing.T) {
 	for debit, commitCount := range map[int64]uint64{1: 1, 6: 0} {
-		runIntentScenario(t, newConfig(3), func(f *intentFixture) {
+		runIntentScenario(t, withIntents(newConfig(3)), func(f *intentFixture) {
 			votes := f.DeferMessages(simcluster.MatchName("vote"))
 			f.client.Transact(f.transactionID, simulator.Transaction{
 				Rounds: [][]string{{f.keys[1]}},
@@ -178,7 +178,7 @@ func TestRuleRecoveryCommitsNoFailedGuard(t *testing.T) {
 // Rule: a recovery does not count the vote on the original prepare if that reports a failed guard. Such a
 // vote reaches a recovery if the same replica is elected again.
 func TestRuleRecoveryIgnoresLateVoteWithFailure(t *testing.T) {
-	runIntentScenario(t, newConfig(3), func(f *intentFixture) {
+	runIntentScenario(t, withIntents(newConfig(3)), func(f *intentFixture) {
 		votes := f.DeferMessages(simcluster.MatchName("vote"), simcluster.MatchFrom(f.FindLeader(2).Address))
 		f.client.Transact(f.transactionID, simulator.Transaction{
 			Rounds: [][]string{{f.keys[1]}},
@@ -202,7 +202,7 @@ func TestRuleRecoveryIgnoresLateVoteWithFailure(t *testing.T) {
 
 // Rule: a leader that steps down with an intent reports that the request may still commit.
 func TestRuleStepDownWithAnIntentIsUnknown(t *testing.T) {
-	runIntentScenario(t, newConfig(3), func(f *intentFixture) {
+	runIntentScenario(t, withIntents(newConfig(3)), func(f *intentFixture) {
 		coordinator := f.FindLeader(0)
 		client := f.addClientOf(coordinator)
 		client.Timeout = 3 * time.Second
@@ -221,7 +221,7 @@ func TestRuleStepDownWithAnIntentIsUnknown(t *testing.T) {
 // The leader that recovers is deposed. Its successor commits, and shard 2 applies that before shard 1.
 // Shard 2 then tells the deposed leader that it has not prepared.
 func TestRuleDeposedRecoveryAbortsNothing(t *testing.T) {
-	runIntentScenario(t, newDualLeaderConfig(3), func(f *intentFixture) {
+	runIntentScenario(t, withIntents(newDualLeaderConfig(3)), func(f *intentFixture) {
 		first := f.FindLeader(0)
 		votes := f.DropMessages(simcluster.MatchName("vote"))
 		f.startDebit(f.client)
@@ -250,7 +250,7 @@ func TestRuleDeposedRecoveryAbortsNothing(t *testing.T) {
 // The coordinator's leader crashes as shard 2 is cut off. The attempt can neither commit nor abort, and
 // is in doubt on both reachable shards. It blocks only the requests that need it to end.
 func TestRecoveryWithoutAParticipantBlocksOnlyItsOwnUnits(t *testing.T) {
-	runIntentScenario(t, newConfig(3), func(f *intentFixture) {
+	runIntentScenario(t, withIntents(newConfig(3)), func(f *intentFixture) {
 		votes := f.DropMessages(simcluster.MatchName("vote"))
 		f.startDebit(f.client)
 		f.RunFor(40 * time.Millisecond)
@@ -282,7 +282,7 @@ func TestRuleCutAndBarrierReadWaitForAnIntent(t *testing.T) {
 	}
 	for name, startObserver := range observers {
 		t.Run(name, func(t *testing.T) {
-			runIntentScenario(t, withBarrierReads(newConfig(3)), func(f *intentFixture) {
+			runIntentScenario(t, withIntents(withBarrierReads(newConfig(3))), func(f *intentFixture) {
 				client, votes := f.addBarrierClient(), f.DeferMessages(simcluster.MatchName("vote"))
 				debit := f.startDebit(f.client)
 				f.RunFor(20 * time.Millisecond)
@@ -306,7 +306,7 @@ func TestRuleCutAndBarrierReadWaitForAnIntent(t *testing.T) {
 func TestRuleBarrierReadHasNoCommitWithoutAnEarlierOneRoundCommit(t *testing.T) {
 	for name, isDeposed := range map[string]bool{"same leader": false, "deposed leader": true} {
 		t.Run(name, func(t *testing.T) {
-			runIntentScenario(t, withBarrierReads(newDualLeaderConfig(3)), func(f *intentFixture) {
+			runIntentScenario(t, withIntents(withBarrierReads(newDualLeaderConfig(3))), func(f *intentFixture) {
 				prepares := f.DeferMessages(simcluster.MatchName("prepare"))
 				earlier := f.addClientOf(f.FindLeader(0)).Commit(f.transactionID, kv.Add(f.keys[1], -1))
 				f.waitForMessage(prepares)

@@ -84,7 +84,7 @@ func TestWaiterForUnitsNeedsNoVoteAfterItsVerdict(t *testing.T) {
 func TestRedirectBeforeWithdrawalLeavesOutcomeUnknown(t *testing.T) {
 	for name, expected := range map[string]kv.Status{"durable withdrawal": kv.StatusRefused, "delayed withdrawal": kv.StatusUnknown} {
 		t.Run(name, func(t *testing.T) {
-			runSeeds(t, newConfig(3), seedCount, func(f *fixture) {
+			runSeeds(t, withIntents(newConfig(3)), seedCount, func(f *fixture) {
 				const seatCount = 32
 				stock := f.createCounter("seats/", 1, seatCount)
 				slowDecisions := f.DeferMessages(matchDecisions, matchFromShard(2))
