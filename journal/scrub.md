@@ -21,6 +21,9 @@ Each replica sends its digest to both peers and judges only itself, so a wrong l
 quarantines its store and keeps its log. If all three differ, nothing is repaired, and an alert pages. The cursor advances only when all three agree.
 
 A state transfer copies a wrong row, so two equal digests may be a single vote. A replica therefore names the source of its last copy until a pass has completed, and such a pair is no majority.
+That source was first kept in memory. After a restart or a move of the copy, the only right replica was then outvoted, and replaced by the wrong rows. It is now a flag of the state record, synced before the installation.
+
+The ends of the last passes are in `scrub.json`. Without that, each start drew a new delay of 2.4 to 12 hours. Overdue nodes spread their passes over 2.4 hours.
 
 A digest is labelled with the index at which it was really taken. An earlier version labelled it with the requested index, and needed a further rule against hashing too late.
 
@@ -30,7 +33,9 @@ A quarter of the simulations compare rows. Five mutations of the comparison are 
 
 ## Limits
 
-- The source of a copy and the schedule are in memory. A restart or a move forgets them.
+- A restart begins the interrupted pass of the files again, so a node must run for as long as one pass takes.
+- The source of a repair can have damage of its own. It finds that during the transfer, and the shard then waits until the third replica has supplied one of them.
+- A copy that an earlier release made counts as a witness.
 - The comparison needs all three replicas.
 - Rows that a diverged leader has computed and logged are equal on all replicas.
 - Pebble's manifest is verified only at a start.

@@ -67,8 +67,11 @@ func (n *node) scrubFilesPeriodically(ctx context.Context, options replica.Optio
 		n.fileScrub.updateStatus(func(status *admin.FileScrub) { status.VerifiedBytes += uint64(byteCount) })
 		return retry.Sleep(ctx, time.Duration(byteCount)*time.Second/time.Duration(bytesPerSecond))
 	}}
-	for delay := replica.DrawScrubDelay(random, interval); retry.Sleep(ctx, delay) == nil; {
-		delay = replica.DrawScrubDelay(random, interval)
+	passAge, _ := n.loadScrubAges()
+	n.fileScrub.updateStatus(func(*admin.FileScrub) { n.fileScrub.passTime = n.GetUptime() - passAge })
+	go n.saveScrubSchedulePeriodically(ctx, interval)
+	for delay := replica.DrawScrubDelay(random, interval, passAge); retry.Sleep(ctx, delay) == nil; {
+		delay = replica.DrawScrubDelay(random, interval, 0)
 		if err := n.scrubFiles(ctx, source); err != nil {
 			if delay = min(delay, maxScrubRetryDelay); ctx.Err() == nil && !errors.Is(err, errNoLoop) {
 				n.Logger.Warn("cannot verify the files", "error", err)

@@ -2,12 +2,14 @@ package node_test
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
@@ -77,14 +79,18 @@ func (f *fixture) expectRepairs(nodes ...wire.Address) {
 	f.verifyBalances()
 }
 
-func TestScrubRepairsAColdTableOfTheLeader(t *testing.T) {
-	f := startScrubbedFixture(t, "3s")
-	f.flipByte(0, "store/tables/*.sst", func(content []byte) int {
+func (f *fixture) flipTableByte(node wire.Address) {
+	f.flipByte(node, "store/tables/*.sst", func(content []byte) int {
 		if len(content) < 100<<10 {
 			return -1
 		}
 		return len(content) / 2
 	})
+}
+
+func TestScrubRepairsAColdTableOfTheLeader(t *testing.T) {
+	f := startScrubbedFixture(t, "3s")
+	f.flipTableByte(0)
 	f.expectRepairs(0)
 }
 
@@ -99,5 +105,37 @@ func TestScrubRepairsTwoLogsInTurnOnceAllReplicasAreUp(t *testing.T) {
 	}
 	f.waitForCommits()
 	f.requireSuccess(f.Start(2))
+	f.expectRepairs(0, 1)
+}
+
+func TestScrubScheduleSurvivesARestart(t *testing.T) {
+	t.Parallel()
+	f := startFixtureOnCluster(t, clustertest.StartLayout(t, clusterfile.Layout{ShardCount: shardCount, Tuning: map[string]string{"scrub_interval": "40s"}}))
+	path := filepath.Join(f.getDataDirectory(0), "scrub.json")
+	readSchedule := func() (schedule struct{ Files, Rows time.Time }) {
+		content, _ := os.ReadFile(path) // Without the file, the times are zero.
+		_ = json.Unmarshal(content, &schedule)
+		return schedule
+	}
+	f.waitUntil("the schedule is saved", func() bool { return !readSchedule().Files.IsZero() })
+	f.requireSuccess(f.Stop(0))
+	passTime := time.Now().Add(-time.Hour)
+	f.requireSuccess(os.WriteFile(path, fmt.Appendf(nil, `{"files":%q,"rows":%[1]q}`, passTime.Format(time.RFC3339)), 0o600))
+	startTime := time.Now()
+	f.requireSuccess(f.Start(0))
+	f.waitForStatus(0, "has both passes", func(status admin.Status) bool {
+		if files, rows := status.FileScrub, status.Scrub; status.HasOpenedFiles && (files.PassCount == 0 && files.PassAge < time.Hour || rows.PassCount == 0 && rows.PassAge < time.Hour) {
+			t.Fatalf("the scrubs are %+v and %+v, expected an age of an hour until the first pass", files, rows)
+		}
+		return status.FileScrub.PassCount > 0 && status.Scrub.PassCount > 0
+	})
+	f.waitUntil("both passes are saved", func() bool { return readSchedule().Files.After(startTime) && readSchedule().Rows.After(startTime) })
+}
+
+// The second damaged replica can be the source of the first one's copy.
+func TestScrubRepairsTwoColdTables(t *testing.T) {
+	f := startScrubbedFixture(t, "3s")
+	f.flipTableByte(0)
+	f.flipTableByte(1)
 	f.expectRepairs(0, 1)
 }

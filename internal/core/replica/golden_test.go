@@ -100,7 +100,7 @@ func TestReplicaMessagesMatchTheirGoldenFiles(t *testing.T) {
 		exclusionReport{state: makeExclusionState(1, phaseConfirmed), term: 2, last: position{3, 4}})
 	addDecodedType(&suite, "scrub-digest", func(digest *rangeDigest) []byte { return digest.appendTo(nil) },
 		func(reader *codec.Reader) (rangeDigest, error) { return readRangeDigest(reader), reader.Finish() },
-		rangeDigest{scrubRange{1, "start", 3}, 4, rangeContent{"next", 5, 6}, 2})
+		rangeDigest{scrubRange{1, "start", 3}, 4, rangeContent{"next", 5, 6}, replicaSet{1: true}})
 	suite.CheckFiles(t, golden.ReplicaMessages, int(format.CurrentVersion))
 }
 

@@ -38,7 +38,7 @@ const (
 
 // ScrubStatus describes the comparison of the rows.
 type ScrubStatus struct {
-	// PassAge is the time since all rows were last found equal, or since New if PassCount is 0.
+	// PassAge is the time since all rows were last found equal, or since New if no such time is known.
 	PassAge       time.Duration `json:"pass_age"`
 	PassCount     uint64        `json:"pass_count"`
 	ComparedBytes uint64        `json:"compared_bytes"`
@@ -48,10 +48,11 @@ type ScrubStatus struct {
 	Mismatch string `json:"mismatch,omitempty"`
 }
 
-// DrawScrubDelay returns the time from the end of a pass to the start of the next. It leaves half of interval for the passes
-// themselves, and keeps the replicas of a machine from scrubbing together.
-func DrawScrubDelay(random *rand.Rand, interval time.Duration) time.Duration {
-	return time.Duration((0.1 + 0.4*random.Float64()) * float64(interval))
+// DrawScrubDelay returns the time until the next pass, if the last one ended passAge ago. It leaves half of interval for the
+// passes themselves, and keeps the replicas of a machine from scrubbing together, even if all are overdue.
+func DrawScrubDelay(random *rand.Rand, interval, passAge time.Duration) time.Duration {
+	fraction := random.Float64()
+	return max(time.Duration((0.1+0.4*fraction)*float64(interval))-passAge, time.Duration(0.1*fraction*float64(interval)))
 }
 
 // scrubber is the part of one replica in the comparison.
@@ -70,18 +71,17 @@ type scrubber struct {
 	scan      *rangeScan
 	// digests has the latest of each replica that has not been compared.
 	digests [keyspace.ReplicaCount]*rangeDigest
-	// copySource is the peer whose state transfer the store has installed, until a later pass is complete.
-	// isCopyInPass is true if the current pass began after that installation.
-	copySource   int
+	// copySources is that of durableState. isCopyInPass is true if the current pass began after the last installation.
+	copySources  *replicaSet
 	isCopyInPass bool
 
 	status   ScrubStatus
 	passTime time.Duration
 }
 
-func newScrubber(env *environment, store rowstore.Store, sender *peerSender, seed uint64) scrubber {
-	s := scrubber{environment: env, store: store, sender: sender, schedule: rand.New(rand.NewPCG(^seed, uint64(env.address))), copySource: noReplica, passTime: env.now}
-	s.nextRoundTime = s.now + DrawScrubDelay(s.schedule, s.options.ScrubInterval)
+func newScrubber(env *environment, store rowstore.Store, sender *peerSender, copySources *replicaSet, seed uint64) scrubber {
+	s := scrubber{environment: env, store: store, sender: sender, schedule: rand.New(rand.NewPCG(^seed, uint64(env.address))), copySources: copySources, passTime: env.now}
+	s.nextRoundTime = s.now + DrawScrubDelay(s.schedule, s.options.ScrubInterval, 0)
 	return s
 }
 
@@ -91,10 +91,18 @@ func (s *scrubber) getStatus() ScrubStatus {
 	return status
 }
 
+// announceCopySource precedes announceLogBase, which then waits for the record of source too.
+func (w *logWriter) announceCopySource(source int) {
+	if !w.state.copySources[source] {
+		w.state.copySources[source], w.isDirty, w.nextLogBaseSequence = true, true, w.state.sequence+1
+	}
+}
+
 // recordCopy notes that the store has the rows of source, and so is no second witness of them.
 func (s *scrubber) recordCopy(source int) {
 	s.abortRound()
-	s.copySource, s.isCopyInPass = source, false
+	*s.copySources, s.isCopyInPass = replicaSet{}, false
+	s.copySources[source] = true
 }
 
 // abortRound releases the view of a scan.
@@ -126,7 +134,7 @@ func (s *scrubber) handleApplied(applied position) {
 	if s.requested == nil || applied.index < s.requested.index && !mutation.IsActive("scrub-hashes-before-its-index") {
 		return
 	}
-	digest := rangeDigest{scrubRange: *s.requested, term: applied.term, copySource: s.copySource}
+	digest := rangeDigest{scrubRange: *s.requested, term: applied.term, copySources: *s.copySources}
 	digest.index = max(digest.index, applied.index)
 	s.requested, s.scan = nil, newRangeScan(s.store.OpenView(), digest)
 }
@@ -167,10 +175,10 @@ func (s *scrubber) completeRange(own *rangeDigest) {
 		return
 	}
 	if s.isCopyInPass {
-		s.copySource = noReplica
+		*s.copySources = replicaSet{}
 	}
 	s.status.PassCount++
-	s.passTime, s.nextRoundTime = s.now, s.now+DrawScrubDelay(s.schedule, s.options.ScrubInterval)
+	s.passTime, s.nextRoundTime = s.now, s.now+DrawScrubDelay(s.schedule, s.options.ScrubInterval, 0)
 }
 
 // handleMismatch leaves nextKey unchanged, so the range is compared again until it is repaired. Its text has no key, which is user data.
@@ -195,7 +203,7 @@ func findMinority(digests [keyspace.ReplicaCount]*rangeDigest) (minority int, re
 		first, second := (minority+1)%keyspace.ReplicaCount, (minority+2)%keyspace.ReplicaCount
 		switch {
 		case digests[first].rangeContent != digests[second].rangeContent && !mutation.IsActive("scrub-repairs-without-a-majority"):
-		case (digests[first].copySource == second || digests[second].copySource == first) && !mutation.IsActive("scrub-counts-a-copy-as-a-witness"):
+		case (digests[first].copySources[second] || digests[second].copySources[first]) && !mutation.IsActive("scrub-counts-a-copy-as-a-witness"):
 			return noReplica, fmt.Sprintf("replica %d differs from its peers, of which one has since copied its rows from the other", minority)
 		default:
 			return minority, ""
@@ -233,3 +241,9 @@ func (r *Replica) advanceScrub() (next time.Duration) {
 
 // GetScrubStatus returns Status.Scrub as of the last Advance.
 func (r *Replica) GetScrubStatus() ScrubStatus { return r.scrubber.getStatus() }
+
+// RestoreScrubSchedule follows New. passAge is the ScrubStatus.PassAge that an earlier process would report by now.
+func (r *Replica) RestoreScrubSchedule(passAge time.Duration) {
+	s := &r.scrubber
+	s.passTime, s.nextRoundTime = r.now-passAge, r.now+DrawScrubDelay(s.schedule, r.options.ScrubInterval, passAge)
+}

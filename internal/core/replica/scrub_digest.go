@@ -45,8 +45,8 @@ type rangeDigest struct {
 	scrubRange
 	term uint64
 	rangeContent
-	// copySource is that of the sender's scrubber.
-	copySource int
+	// copySources is that of the sender's durableState.
+	copySources replicaSet
 }
 
 // isComparableTo reports whether other, which may be nil, describes the same rows after the same entries.
@@ -56,15 +56,16 @@ func (d *rangeDigest) isComparableTo(other *rangeDigest) bool {
 
 func (d *rangeDigest) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendBytes(codec.AppendUint(d.scrubRange.appendTo(buffer), d.term), d.nextKey)
-	return codec.AppendCount(codec.AppendFixed(codec.AppendCount(buffer, d.byteCount), d.hash), d.copySource)
+	return codec.AppendFlags(codec.AppendFixed(codec.AppendCount(buffer, d.byteCount), d.hash), d.copySources[:]...)
 }
 
 func readRangeDigest(reader *codec.Reader) rangeDigest {
-	return rangeDigest{
+	digest := rangeDigest{
 		scrubRange: readScrubRange(reader), term: reader.ReadUint(),
 		rangeContent: rangeContent{nextKey: string(reader.ReadBytes()), byteCount: reader.ReadBounded(math.MaxInt / 2), hash: reader.ReadFixed()},
-		copySource:   reader.ReadBounded(noReplica),
 	}
+	reader.ReadFlags(&digest.copySources[0], &digest.copySources[1], &digest.copySources[2])
+	return digest
 }
 
 // rangeScan computes a rangeDigest from the pages of a view.

@@ -126,11 +126,27 @@ func (g *group) copyLeaderStore() {
 
 // The only replica with the right row is the minority.
 func TestScrubDoesNotCountACopyOfAWrongStore(t *testing.T) {
-	g := startScrubbedGroup(t, simcluster.Config{Options: replica.Options{RetainedLogBytes: 1}})
-	g.waitForScrubPass()
-	g.nodes[0].CorruptRow(corruptKey, []byte("wrong"))
-	g.copyLeaderStore()
-	g.expectLastingMismatch("copied its rows from the other", 0, 0, 0)
+	for _, restartsCopy := range []bool{false, true} {
+		g := startScrubbedGroup(t, simcluster.Config{Options: replica.Options{RetainedLogBytes: 1}})
+		g.waitForScrubPass()
+		g.nodes[0].CorruptRow(corruptKey, []byte("wrong"))
+		if g.copyLeaderStore(); restartsCopy {
+			g.nodes[2].Crash()
+			g.nodes[2].Start()
+		}
+		g.expectLastingMismatch("copied its rows from the other", 0, 0, 0)
+	}
+}
+
+func TestScrubDelayShrinksWithThePassAge(t *testing.T) {
+	const interval = 100 * time.Hour
+	random := rand.New(rand.NewPCG(1, 0))
+	for range 1000 {
+		passAge := time.Duration(random.Int64N(int64(interval)))
+		if delay := replica.DrawScrubDelay(random, interval, passAge); delay < 0 || delay > max(interval/2-passAge, interval/10) {
+			t.Fatalf("the delay is %v for the age %v, expected a start within half of %v, or a tenth of it from now", delay, passAge, interval)
+		}
+	}
 }
 
 func TestScrubCountsACopyAfterAPass(t *testing.T) {

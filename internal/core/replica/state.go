@@ -84,13 +84,19 @@ type durableState struct {
 	acceptedEpoch format.RecoveryEpoch
 	// minGenerations has, for each peer, the generation below which its instances are retired.
 	minGenerations GenerationSet
+	// copySources has the peers whose state transfer the store may hold, until a later pass of the scrub is complete.
+	copySources replicaSet
 }
+
+// replicaSet is indexed by the number of a replica.
+type replicaSet [keyspace.ReplicaCount]bool
 
 func (s *durableState) appendTo(buffer []byte) []byte {
 	for _, value := range [...]uint64{s.sequence, s.term, s.vote, s.commit} {
 		buffer = codec.AppendUint(buffer, value)
 	}
-	buffer = codec.AppendFlags(buffer, s.data != DataAbsent, s.data != DataComplete, s.data == DataDiverged, s.hasLogBase, s.lossBound.isKnown)
+	buffer = codec.AppendFlags(buffer, s.data != DataAbsent, s.data != DataComplete, s.data == DataDiverged, s.hasLogBase, s.lossBound.isKnown,
+		s.copySources[0], s.copySources[1], s.copySources[2])
 	for replica := range keyspace.ReplicaCount {
 		buffer = s.incarnations[replica].appendTo(buffer)
 		buffer = codec.AppendUint(buffer, s.minLogPositions[replica].incarnationNumber)
@@ -113,7 +119,7 @@ func decodeState(data []byte) (durableState, error) {
 		sequence: reader.ReadUint(), term: reader.ReadUint(), vote: reader.ReadUint(), commit: reader.ReadUint(),
 	}
 	var isInitialized, isOutdated, isDiverged bool
-	reader.ReadFlags(&isInitialized, &isOutdated, &isDiverged, &state.hasLogBase, &state.lossBound.isKnown)
+	reader.ReadFlags(&isInitialized, &isOutdated, &isDiverged, &state.hasLogBase, &state.lossBound.isKnown, &state.copySources[0], &state.copySources[1], &state.copySources[2])
 	switch {
 	case !isInitialized:
 		state.data = DataAbsent

@@ -127,6 +127,7 @@ func (r *stateTransferReceiver) advanceStateTransfer(term, commitIndex uint64) (
 			return never, r.newSnapshotMessage()
 		}
 		// After a crash, only this record tells the installed checkpoint from an abandoned one.
+		r.writer.announceCopySource(stream.from)
 		if !r.writer.announceLogBase(position{term: checkpoint.Term, index: checkpoint.Index}) {
 			return stream.lastAckTime + r.options.ElectionTimeout, nil
 		}

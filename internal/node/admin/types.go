@@ -98,7 +98,7 @@ func (s *Status) GetAcknowledgementAge(feed *txn.FeedStatus) time.Duration {
 
 // FileScrub describes the verification of a node's tables and log. Its counters last as long as the process.
 type FileScrub struct {
-	// PassAge is the time since all files were last found intact, or the uptime if PassCount is 0.
+	// PassAge is the time since all files were last found intact, or since the first start.
 	PassAge       time.Duration `json:"pass_age"`
 	PassCount     uint64        `json:"pass_count"`
 	VerifiedBytes uint64        `json:"verified_bytes"`
