@@ -19,22 +19,22 @@ const (
 	minHuffmanGainLog = 4
 	// A table is built again after maxTableReuseCount columns, or once a byte costs 1/maxCostRiseDivisor more than it did at first.
 	maxTableReuseCount, maxCostRiseDivisor = 255, 8
-	// A table is built from a column of up to maxSampledBytes together with the symbols of earlier ones. The column is repeated
-	// up to minWeightedBytes, so that those get the longest codes.
-	minWeightedBytes, maxSampledBytes = 2 << 10, 64 << 10
+	// The counts of a column's symbols are multiplied up to a sum of minWeightedBytes, so that those of only earlier columns get the longest codes.
+	minWeightedBytes = 2 << 10
 )
 
 // HuffmanEncoder codes successive columns with similar content. Building a table and reading it each cost as much as 3 KiB of a
 // column, so it repeats its last table while that fits. Each code still starts with its table. The zero value is ready for use.
 type HuffmanEncoder struct {
-	scratch *huff0.Scratch
-	// table is the description of the table in scratch. It coded firstDataBytes as firstStreamBytes.
+	// table is the description of codes. It coded firstDataBytes as firstStreamBytes.
 	table                            []byte
 	firstDataBytes, firstStreamBytes int
 	// remainingReuseCount is 0 if the next column needs a new table, without the earlier symbols.
 	remainingReuseCount int
+	streams             []byte
+	codes               codeTable
 	hasSymbol           [256]bool
-	sample              []byte
+	scratch             *huff0.Scratch
 }
 
 // AppendColumn appends the length of data, and then its length-prefixed code, which is a Huff0 table and four streams. If data is
@@ -55,69 +55,72 @@ func AppendPlainColumn(buffer, data []byte) []byte {
 
 // encodeStreams returns the streams that follow e.table, or nil.
 func (e *HuffmanEncoder) encodeStreams(data []byte) []byte {
-	if len(data) < MinHuffmanBytes {
+	if len(data) < MinHuffmanBytes || len(data) > huff0.BlockSizeMax {
 		return nil
-	}
-	if e.scratch == nil {
-		e.scratch = &huff0.Scratch{WantLogLess: minHuffmanGainLog}
 	}
 	if e.remainingReuseCount == 0 {
 		e.hasSymbol, e.remainingReuseCount = [256]bool{}, maxTableReuseCount
-		return e.encodeWithNewTable(data, data)
+		return e.encodeWithNewTable(data, 1)
 	}
 	e.remainingReuseCount--
-	streams := e.compressData(data, huff0.ReusePolicyMust)
+	streams := e.encodeWithTable(data)
 	switch {
 	case streams == nil:
-		return e.encodeWithNewTable(data, e.buildSample(data))
+		// Without the earlier symbols, a table would often lack a rare symbol of the next column.
+		return e.encodeWithNewTable(data, (minWeightedBytes+len(data)-1)/len(data))
 	case len(streams)*e.firstDataBytes > (e.firstStreamBytes+e.firstStreamBytes/maxCostRiseDivisor)*len(data):
 		e.remainingReuseCount = 0
 	}
 	return streams
 }
 
-// buildSample adds the earlier symbols to data, or a table would often lack a rare symbol of the next column.
-func (e *HuffmanEncoder) buildSample(data []byte) []byte {
-	if len(data) > maxSampledBytes {
-		return data
-	}
-	for e.sample = e.sample[:0]; len(e.sample) < minWeightedBytes; {
-		e.sample = append(e.sample, data...)
+// encodeWithNewTable builds the table from weight copies of data, and one of each symbol in hasSymbol.
+func (e *HuffmanEncoder) encodeWithNewTable(data []byte, weight int) (streams []byte) {
+	var counts [256]uint32
+	for _, symbol := range data {
+		counts[symbol] += uint32(weight)
 	}
 	for symbol, isUsed := range &e.hasSymbol {
 		if isUsed {
-			e.sample = append(e.sample, byte(symbol))
+			counts[symbol]++
 		}
+		e.hasSymbol[symbol] = counts[symbol] > 0
 	}
-	return e.sample
-}
-
-// encodeWithNewTable builds the table from sample, which is data or starts with it.
-func (e *HuffmanEncoder) encodeWithNewTable(data, sample []byte) (streams []byte) {
-	if code := e.compressData(sample, huff0.ReusePolicyNone); code != nil {
-		e.table, streams = append(e.table[:0], e.scratch.OutTable...), code[len(e.scratch.OutTable):]
-		if len(sample) > len(data) {
-			streams = e.compressData(data, huff0.ReusePolicyMust)
-		}
+	if e.buildTable(&counts, weight*len(data)) {
+		streams = e.encodeWithTable(data)
 	}
 	if e.firstDataBytes, e.firstStreamBytes = len(data), len(streams); streams == nil {
 		e.remainingReuseCount = 0
-		return nil
-	}
-	for _, symbol := range data {
-		e.hasSymbol[symbol] = true
 	}
 	return streams
 }
 
-// compressData returns nil if data is too large or too random, or has a symbol that the table which it must reuse lacks.
-func (e *HuffmanEncoder) compressData(data []byte, policy huff0.ReusePolicy) []byte {
-	e.scratch.Reuse = policy
-	code, _, err := huff0.Compress4X(data, e.scratch)
-	if err != nil {
+// buildTable returns false if the byteCount symbols of counts are all the same, or too random.
+func (e *HuffmanEncoder) buildTable(counts *[256]uint32, byteCount int) (isBuilt bool) {
+	if e.scratch == nil {
+		e.scratch = &huff0.Scratch{}
+	}
+	// If no symbol has twice its share of 256, no code is shorter than 7 bits.
+	isUniform := int(slices.Max(counts[:])) < 2*byteCount/len(counts)
+	if isUniform || e.scratch.BuildCTable(counts) != nil || !hasGain(byteCount, e.scratch.EstimateSize(counts)) {
+		return false
+	}
+	var err error
+	e.table, err = e.scratch.AppendTable(e.table[:0])
+	e.codes.copyCodes(e.scratch, counts)
+	return err == nil
+}
+
+func hasGain(dataBytes, codeBytes int) bool {
+	return codeBytes < dataBytes-dataBytes>>minHuffmanGainLog
+}
+
+// encodeWithTable returns nil if data is too random for the table, or has a symbol that it lacks.
+func (e *HuffmanEncoder) encodeWithTable(data []byte) []byte {
+	if e.streams = e.codes.encodeStreams(e.streams, data); len(e.streams) == 0 || !hasGain(len(data), len(e.streams)) {
 		return nil
 	}
-	return code
+	return e.streams
 }
 
 // HuffmanDecoder reads columns in any order, and is faster if a code repeats the previous table. The zero value is ready for use.
