@@ -6,3 +6,8 @@ import "unsafe"
 //
 //go:noescape
 func LoadLines(address unsafe.Pointer, lineCount int)
+
+// loadAddresses prefetches one cache line for each of count addresses. count must be positive.
+//
+//go:noescape
+func loadAddresses(addresses *uintptr, count int)

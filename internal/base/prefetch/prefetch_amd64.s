@@ -11,3 +11,16 @@ loop:
 	DECQ       CX
 	JNZ        loop
 	RET
+
+// func loadAddresses(addresses *uintptr, count int)
+TEXT ·loadAddresses(SB), NOSPLIT, $0-16
+	MOVQ addresses+0(FP), AX
+	MOVQ count+8(FP), CX
+
+loop:
+	MOVQ       (AX), BX
+	PREFETCHT0 (BX)
+	ADDQ       $8, AX
+	DECQ       CX
+	JNZ        loop
+	RET

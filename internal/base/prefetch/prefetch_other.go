@@ -6,3 +6,5 @@ import "unsafe"
 
 // LoadLines does nothing on this architecture.
 func LoadLines(unsafe.Pointer, int) {}
+
+func loadAddresses(*uintptr, int) {}

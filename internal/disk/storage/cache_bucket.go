@@ -1,5 +1,10 @@
 package storage
 
+import (
+	"encoding/binary"
+	"math/bits"
+)
+
 const (
 	cacheBucketBytes     = 512
 	cacheBucketRowCount  = 24
@@ -20,18 +25,37 @@ type cacheBucket struct {
 	data  [cacheBucketDataBytes]byte
 }
 
-// findRow returns the index and data offset of key's row. If there is none, index is rowCount
-// and offset is the end of the data.
+// findRow returns the index and data offset of key's row. If there is none, index is rowCount.
 func (b *cacheBucket) findRow(tag uint8, key string) (index, offset int) {
-	for ; index < int(b.rowCount); index++ {
-		if b.tags[index] == tag {
-			if rowKey, _ := b.getRow(index, offset); rowKey == key {
-				break
-			}
+	for matches := b.matchTag(tag); matches != 0; matches &= matches - 1 {
+		index = bits.TrailingZeros32(matches)
+		offset = b.getOffset(index)
+		if rowKey, _ := b.getRow(index, offset); rowKey == key {
+			return index, offset
 		}
-		offset += int(b.sizes[index])
 	}
-	return index, offset
+	return int(b.rowCount), 0
+}
+
+// matchTag returns a bit for each row with tag. Like getOffset it handles 8 rows in a word, because the end of a loop over the rows is unpredictable.
+func (b *cacheBucket) matchTag(tag uint8) uint32 {
+	const lowBits, gatherFactor = 0x7f7f7f7f7f7f7f7f, 0x0002040810204081
+	repeated := uint64(tag) * 0x0101010101010101
+	matchWord := func(tags []uint8) uint32 {
+		differences := binary.LittleEndian.Uint64(tags) ^ repeated
+		return uint32(^(differences&lowBits + lowBits | differences | lowBits) * gatherFactor >> 56)
+	}
+	return (matchWord(b.tags[:]) | matchWord(b.tags[8:])<<8 | matchWord(b.tags[16:])<<16) & (1<<(b.rowCount%32) - 1)
+}
+
+// guessRow returns the data of the first row with tag, or nil. It reads only the header.
+func (b *cacheBucket) guessRow(tag uint8) []byte {
+	matches := b.matchTag(tag)
+	if matches == 0 {
+		return nil
+	}
+	index := bits.TrailingZeros32(matches)
+	return b.data[b.getOffset(index):][:b.sizes[index]]
 }
 
 func (b *cacheBucket) getRow(index, offset int) (key string, value []byte) {
@@ -41,11 +65,12 @@ func (b *cacheBucket) getRow(index, offset int) (key string, value []byte) {
 
 // getOffset returns the data offset of the row at index, which may be rowCount.
 func (b *cacheBucket) getOffset(index int) int {
-	offset := 0
-	for _, size := range b.sizes[:index] {
-		offset += int(size)
+	const evenBytes = 0x00ff00ff00ff00ff
+	sumPairs := func(start int) uint64 {
+		sizes := binary.LittleEndian.Uint64(b.sizes[start:]) & (1<<uint(8*max(index-start, 0)) - 1)
+		return sizes&evenBytes + sizes>>8&evenBytes
 	}
-	return offset
+	return int((sumPairs(0) + sumPairs(8) + sumPairs(16)) * 0x0001000100010001 >> 48)
 }
 
 // markReferenced ignores the newest row, because the transaction that loads a row also uses it.

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
+	"github.com/puckett-rail/puckett/internal/base/prefetch"
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
 )
 
@@ -20,8 +21,9 @@ const populateThresholdBytes = 512 << 10
 // ingesting tables. The current value of a key is in the first of the active buffer, the immutable
 // buffer and Pebble that has the key. The row cache and the key filter only shorten that search.
 type DiskStore struct {
-	queue  rowBatch
-	active *writeBuffer
+	queue      rowBatch
+	prefetches prefetch.Batch
+	active     *writeBuffer
 	// immutable has the writes of the checkpoint in progress, and is empty if there is none.
 	immutable *writeBuffer
 	// bufferCapacityBytes is the capacity that a buffer gets when it is next emptied.

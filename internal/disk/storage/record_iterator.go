@@ -8,8 +8,9 @@ import (
 	"github.com/puckett-rail/puckett/internal/base/prefetch"
 )
 
-// recordLineCount is the number of cache lines that a merge prefetches of each record.
-const recordLineCount = 3
+// A merge prefetches recordLineCount cache lines of each record, prefetchDistance records ahead in its run. A run of time-ordered
+// keys yields many records in a row.
+const recordLineCount, prefetchDistance = 3, 4
 
 // runCursor is a position in one sorted run.
 type runCursor struct {
@@ -29,8 +30,8 @@ func (c *runCursor) loadKey() bool {
 	}
 	c.key = c.records.getKey(c.offsets[0])
 	c.abbreviation = [2]uint64{abbreviateKey(c.key), abbreviateKey(c.key[min(len(c.key), abbreviationBytes):])}
-	if len(c.offsets) > 1 {
-		prefetch.LoadLines(unsafe.Pointer(&c.records[c.offsets[1]]), recordLineCount)
+	if len(c.offsets) > prefetchDistance {
+		prefetch.LoadLines(unsafe.Pointer(&c.records[c.offsets[prefetchDistance]]), recordLineCount)
 	}
 	return true
 }

@@ -105,6 +105,16 @@ func (c *rowCache) prefetchBucket(hash uint64, withRows bool) {
 	prefetch.LoadLines(unsafe.Pointer(c.getBucket(hash)), lineCount)
 }
 
+// prefetchRow reads the header of a bucket, and adds the row that hash probably has, or else the memory of a new row.
+func (c *rowCache) prefetchRow(batch *prefetch.Batch, hash uint64) {
+	bucket := c.getBucket(hash)
+	if row := bucket.guessRow(uint8(hash)); row != nil {
+		batch.AddEnds(row)
+	} else {
+		batch.AddLine(unsafe.Pointer(&bucket.data[min(bucket.getOffset(int(bucket.rowCount)), len(bucket.data)-1)]))
+	}
+}
+
 func (c *rowCache) getValue(hash uint64, key string) (value []byte, found bool) {
 	bucket := c.getBucket(hash)
 	index, offset := bucket.findRow(uint8(hash), key)

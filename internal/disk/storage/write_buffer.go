@@ -2,7 +2,6 @@ package storage
 
 import (
 	"time"
-	"unsafe"
 
 	"github.com/puckett-rail/puckett/internal/base/prefetch"
 )
@@ -105,8 +104,17 @@ func (b *writeBuffer) getFillPercent() int {
 
 func getSlotOffset(slot uint64) uint32 { return uint32(slot) - 1 }
 
-func (b *writeBuffer) prefetchSlot(hash uint64) {
-	prefetch.LoadLines(unsafe.Pointer(&b.slots[scaleHash(hash, len(b.slots))]), 1)
+func (b *writeBuffer) getFirstSlot(hash uint64) *uint64 {
+	return &b.slots[scaleHash(hash, len(b.slots))]
+}
+
+// prefetchRecord adds the start of the record in the first slot of hash, if that is probably the record of its key.
+func (b *writeBuffer) prefetchRecord(batch *prefetch.Batch, hash uint64) {
+	const typicalRecordBytes = 32
+	if slot := *b.getFirstSlot(hash); slot != 0 && (slot^hash)&^slotOffsetMask == 0 {
+		record := b.records[getSlotOffset(slot):]
+		batch.AddEnds(record[:min(len(record), typicalRecordBytes)])
+	}
 }
 
 // findSlot returns the slot of key, or the empty slot where it belongs.

@@ -1,11 +1,15 @@
 package storage
 
-import "github.com/cespare/xxhash/v2"
+import (
+	"unsafe"
+
+	"github.com/cespare/xxhash/v2"
+)
 
 // The queue is drained when it reaches either bound.
 const (
-	maxQueuedWriteCount = 16
-	maxQueuedWriteBytes = 8 << 10
+	maxQueuedWriteCount = 64
+	maxQueuedWriteBytes = 16 << 10
 )
 
 // rowBatch is a sequence of rows or tombstones with the hashes of their keys.
@@ -17,6 +21,8 @@ type rowBatch struct {
 type batchRow struct {
 	hash   uint64
 	offset uint32
+	// isSmall is set in the write queue for a row that the cache admits.
+	isSmall bool
 }
 
 func (b *rowBatch) addRow(hash uint64, key string, value []byte, isDeleted bool) {
@@ -29,37 +35,58 @@ func (s *DiskStore) Put(key string, value []byte) { s.queueWrite(key, value, fal
 // Delete implements Store.
 func (s *DiskStore) Delete(key string) { s.queueWrite(key, nil, true) }
 
-// queueWrite delays a write until the memory that it modifies has been prefetched, so that the
-// cache misses of several writes overlap. Every read of the store drains the queue first.
+// queueWrite delays a write, so that the cache misses of many writes overlap. Every read of the store drains the queue first.
 func (s *DiskStore) queueWrite(key string, value []byte, isDeleted bool) {
 	checkKey(key)
-	hash := xxhash.Sum64String(key)
-	s.active.prefetchSlot(hash)
-	// A small row is usually cached already, and a large one is usually new. See writeRow.
-	isSmall := !isOutcomeKey(key) && isCachedOnWrite(key, value)
-	if isSmall {
-		s.cache.prefetchBucket(hash, true)
-	}
-	if !isSmall || s.isInsertingSmallRows {
-		s.filters.selectFilter(key).prefetchBlock(hash)
-	}
-	s.queue.addRow(hash, key, value, isDeleted)
-	if len(s.queue.rows) >= maxQueuedWriteCount || len(s.queue.records) >= maxQueuedWriteBytes {
-		s.drainWrites()
+	queue := &s.queue
+	queue.addRow(xxhash.Sum64String(key), key, value, isDeleted)
+	queue.rows[len(queue.rows)-1].isSmall = !isOutcomeKey(key) && isCachedOnWrite(key, value)
+	if len(queue.rows) >= maxQueuedWriteCount || len(queue.records) >= maxQueuedWriteBytes {
+		s.applyQueuedWrites()
 	}
 }
 
 func (s *DiskStore) drainWrites() {
-	queue := &s.queue
-	if len(queue.rows) > 0 && !s.hasRecentWrite.Load() {
+	if len(s.queue.rows) > 0 {
+		s.applyQueuedWrites()
+	}
+}
+
+func (s *DiskStore) applyQueuedWrites() {
+	if !s.hasRecentWrite.Load() {
 		s.hasRecentWrite.Store(true)
 	}
+	s.prefetchQueuedWrites()
+	queue := &s.queue
 	for _, write := range queue.rows {
 		key := queue.records.getKey(write.offset)
 		value, isDeleted := queue.records.getValue(write.offset)
 		s.writeRow(write.hash, key, value, isDeleted)
 	}
 	queue.records, queue.rows = queue.records[:0], queue.rows[:0]
+}
+
+// prefetchQueuedWrites loads the memory that the writes modify, one level of pointers at a time.
+func (s *DiskStore) prefetchQueuedWrites() {
+	batch := &s.prefetches
+	for _, write := range s.queue.rows {
+		batch.AddLine(unsafe.Pointer(s.active.getFirstSlot(write.hash)))
+		// A small row is usually cached already, and a large one is usually new. See writeRow.
+		if write.isSmall {
+			batch.AddLine(unsafe.Pointer(s.cache.getBucket(write.hash)))
+		}
+		if !write.isSmall || s.isInsertingSmallRows {
+			batch.AddLine(unsafe.Pointer(s.filters.selectFilter(s.queue.records.getKey(write.offset)).getLastSegment().getBlock(write.hash)))
+		}
+	}
+	batch.Flush()
+	for _, write := range s.queue.rows {
+		if write.isSmall {
+			s.active.prefetchRecord(batch, write.hash)
+			s.cache.prefetchRow(batch, write.hash)
+		}
+	}
+	batch.Flush()
 }
 
 // writeRow usually touches only one of the cache and the filter, each of which costs a CPU cache miss.
