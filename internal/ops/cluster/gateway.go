@@ -44,7 +44,7 @@ func (s *Supervisor) StartGateway(ctx context.Context, arguments ...string) (_ *
 	g.Admin.BaseURL = strings.Replace(config.GetURL(0), config.Nodes[0].HTTPAddress, g.Address, 1)
 	g.command = exec.Command(s.options.Executable, append([]string{"gateway", "--cluster", config.Path, "--listen", g.Address}, arguments...)...)
 	g.command.Stdout, g.command.Stderr, g.command.SysProcAttr = g.logFile, g.logFile, newProcessAttributes(false)
-	if g.process, err = startChild(g.command); err == nil {
+	if g.process, err = startChild(g.command, 0); err == nil {
 		err = retry.RunUntilSuccess(ctx, exitPollInterval, func() error {
 			if err := g.CheckRunning(); err != nil {
 				return retry.MarkPermanent(err)

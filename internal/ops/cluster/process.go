@@ -23,6 +23,11 @@ import (
 // overrides them. The runtime sizes its threads before main runs, so a node cannot set them as well itself.
 var nodeEnvironment = []string{"GOMAXPROCS=2"}
 
+// nodeTimerSlack is the time by which the kernel may delay a timer of a node. Whenever an idle process makes a system call, the
+// monitor thread of its runtime sleeps 50 times for 20 us. Only the parent can set the slack of that thread. The event loops
+// restore their own. See journal/purchase-cost.md.
+const nodeTimerSlack = 500 * time.Microsecond
+
 // child is a process that this supervisor started.
 type child struct {
 	pid int
@@ -122,7 +127,7 @@ func (o *Options) startProcess(config *clusterfile.Config, instance *clusterfile
 	command.Dir = config.GetDirectory()
 	command.Stderr, command.ExtraFiles = logFile, []*os.File{pidFile}
 	command.SysProcAttr = newProcessAttributes(o.IsDetached)
-	process, err := startChild(command)
+	process, err := startChild(command, nodeTimerSlack)
 	if err != nil {
 		return nil, err
 	}
@@ -143,14 +148,16 @@ func (o *Options) listTestFlags() (flags []string) {
 	return flags
 }
 
-// startChild starts command, and reaps its process in the background.
-func startChild(command *exec.Cmd) (*child, error) {
+// startChild starts command, and reaps its process in the background. A timerSlack of 0 is the default.
+func startChild(command *exec.Cmd, timerSlack time.Duration) (*child, error) {
 	process, started := &child{exited: make(chan struct{})}, make(chan error)
 	go func() {
 		// Linux sends the parent-death signal when the forking thread ends, so that thread is kept.
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
+		setTimerSlack(timerSlack)
 		err := command.Start()
+		setTimerSlack(0)
 		if started <- err; err == nil {
 			_ = command.Wait() // The exit status is in ProcessState.
 			process.state = command.ProcessState

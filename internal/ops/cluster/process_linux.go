@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 )
 
 // newProcessAttributes takes a node out of the terminal's process group, so that Ctrl-C reaches
@@ -17,6 +18,11 @@ func newProcessAttributes(isDetached bool) *syscall.SysProcAttr {
 		return &syscall.SysProcAttr{Setsid: true}
 	}
 	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+}
+
+// setTimerSlack applies to the calling thread, and to the processes that it starts. 0 restores the thread's default.
+func setTimerSlack(slack time.Duration) {
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(slack), 0, 0, 0) // A failure costs only CPU time.
 }
 
 // ReadProcessUsage returns zero for a process that has just ended.

@@ -63,7 +63,7 @@ func (t *Temporary) StartAgent(directory, host string) (*Agent, error) {
 	defer logFile.Close()
 	command := exec.Command(t.options.Executable, append([]string{"agent", directory, "--host", host, "--attach-nodes"}, t.options.listTestFlags()...)...)
 	command.Stderr, command.SysProcAttr = logFile, newProcessAttributes(false)
-	process, err := startChild(command)
+	process, err := startChild(command, 0)
 	if err != nil {
 		return nil, err
 	}
