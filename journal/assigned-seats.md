@@ -100,3 +100,17 @@ My reading is a convoy: while a cheap fare has an undecided return, the strict o
 20,000 simulations with the independent checker found no violation. One mutation survived at first: an `add_first` that skipped an uncertain key was still stopped by the condition on that key, until the mutation dropped that too.
 
 Running the older model test of the lock table 20,000 times found a delay from before this work: an addition of 0 stayed behind a waiter that had left, until the next decision on its counter.
+
+## Selections in the order's row
+
+A purchase in one request encodes its order before the store chooses, so only the outcome had its seats, and `outcome_retention` made it impossible to refund.
+
+| Option | Why not |
+|---|---|
+| The client writes the seats in a second transaction. | A crash between the two leaves the same order, and every purchase commits twice. |
+| Outcomes with selections never expire. | Retention and erasure would not apply to a sale of assigned seats. |
+| A new operation writes the selections to a row of their own. | One more row for each purchase. |
+| **A put appends them to its value** | Chosen. |
+
+Its shard completes the value when it applies the decision, as it does a hold's reversal. So the decision carries the outcome to that shard, no follower derives the row from the prepare record, and no transaction reads it by hand-off.
+The line is JSON, which every client's language can parse. The checker keeps only a hash of most values, which is now two CRCs, because those can be extended by the line.

@@ -141,6 +141,10 @@ func validateOperation(operations []Operation, index int) error {
 		return fmt.Errorf("%w: set_bounds requires min or max", ErrInvalid)
 	case operation.Min > operation.Max && !keepsBound:
 		return fmt.Errorf("%w: min %d is greater than max %d", ErrInvalid, operation.Min, operation.Max)
+	case operation.StoresSelections:
+		if err := validateStoredSelections(operations, index); err != nil {
+			return err
+		}
 	case operation.Kind.IsHoldKind():
 		return validateHoldOperation(operations, index)
 	case operation.Kind.HasField(FieldBits | FieldCandidates), operation.HasResultBounds():

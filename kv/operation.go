@@ -10,7 +10,7 @@ import (
 
 // Operation is one step of a transaction. Build it with Put, PutCounter, SetCounter, SetBounds,
 // SetMin, SetMax, Add, AddOrCreate, AddFirst, ClaimBits, ClaimUnits, ReleaseBits, Delete, CheckExists, CheckAbsent, CheckVersion,
-// Hold, PutHeld, ExtendHold, ConfirmHold or ReleaseHold.
+// PutWithSelections, Hold, PutHeld, ExtendHold, ConfirmHold or ReleaseHold.
 type Operation struct {
 	Kind OperationKind
 	// Create makes an addition to an absent row start from a counter of 0 bounded by Min and Max.
@@ -23,6 +23,8 @@ type Operation struct {
 	IsUpdate bool
 	// IsHeld marks the put of PutHeld.
 	IsHeld bool
+	// StoresSelections marks the put of PutWithSelections. A held put may have it too.
+	StoresSelections bool
 	// Key is the first key of a claim_bits or add_first, and the transaction ID of the hold for an operation that extends or ends one.
 	Key string
 	// Value is that of a put. Other operations encode their rarer arguments here, so that the struct stays small and a node

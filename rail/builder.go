@@ -104,7 +104,7 @@ func (b *Builder) BuildPurchase(transactionID string, order *Order, orderBytes i
 	start := len(b.operations)
 	b.addLegs(order.Legs, -1)
 	b.addClaims(order.SeatLegs)
-	b.addPayment(transactionID, order, orderBytes)
+	b.addPayment(transactionID, order, orderBytes, !order.IsAssigned())
 	return b.getOperations(start)
 }
 
@@ -127,7 +127,7 @@ func (b *Builder) BuildOrderHold(order *Order, timeout time.Duration, extraOpera
 func (b *Builder) BuildConfirmation(transactionID, holdID string, order *Order, orderBytes int) []kv.Operation {
 	start := len(b.operations)
 	b.addOperations(kv.ConfirmHold(holdID))
-	b.addPayment(transactionID, order, orderBytes)
+	b.addPayment(transactionID, order, orderBytes, false)
 	return b.getOperations(start)
 }
 
@@ -139,9 +139,10 @@ func (b *Builder) BuildRelease(holdID string) []kv.Operation {
 }
 
 // addPayment adds the operations of a purchase besides those on stock.
-func (b *Builder) addPayment(transactionID string, order *Order, orderBytes int) {
-	orderKey := b.formatTaggedKey(OrderPrefix, transactionID)
-	b.addOperations(kv.Add(order.WalletKey, -order.Amount), kv.Put(orderKey, b.takeAppendedBytes(appendOrder(b.buffer, order, orderBytes))))
+func (b *Builder) addPayment(transactionID string, order *Order, orderBytes int, storesSelections bool) {
+	put := kv.Put(b.formatTaggedKey(OrderPrefix, transactionID), b.takeAppendedBytes(appendOrder(b.buffer, order, orderBytes)))
+	put.StoresSelections = storesSelections
+	b.addOperations(kv.Add(order.WalletKey, -order.Amount), put)
 	b.addRoute(order, 1)
 }
 

@@ -22,6 +22,7 @@ func (s Service) Hold(ctx context.Context, holdID string, order Order, timeout t
 		return kv.Outcome{}, err
 	}
 	cart := kv.Put(FormatCartKey(holdID), appendOrder(nil, &order, 0))
+	cart.StoresSelections = !order.IsAssigned()
 	return s.Client.Commit(ctx, holdID, new(Builder).BuildOrderHold(&order, timeout, cart)...)
 }
 
@@ -37,11 +38,7 @@ func (s Service) GetCart(ctx context.Context, holdID string) (Order, error) {
 	case !result.Rows[0].Exists():
 		return Order{}, cmp.Or(kv.ValidateUnusedTransactionID(holdID), fmt.Errorf("%w: %q", ErrHoldNotFound, holdID))
 	}
-	order, err := ParseOrder(result.Rows[0].Value)
-	if err != nil {
-		return Order{}, err
-	}
-	return s.assignOrder(ctx, holdID, order)
+	return ParseOrder(result.Rows[0].Value)
 }
 
 // Confirm buys the cart of a hold, and stores it with transactionID as its order ID. It is rejected with

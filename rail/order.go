@@ -2,6 +2,7 @@ package rail
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"math"
 	"strconv"
@@ -14,7 +15,7 @@ import (
 // MaxLegCount limits the legs of an order or a restock.
 const MaxLegCount = 1000
 
-// CommentSeparator ends the fields of an encoded order. Any text may follow it.
+// CommentSeparator ends the fields of an encoded order. Any text may follow it, and the selections of a choice are the last line.
 const CommentSeparator = '\n'
 
 // noRoute encodes an empty RouteKey in an encoded order.
@@ -94,7 +95,7 @@ func GetRowTotals(key string, row kv.Row) (seatCount, money int64) {
 	case strings.HasPrefix(key, RefundPrefix):
 		return 0, -row.Counter
 	case strings.HasPrefix(key, OrderPrefix):
-		if order, err := ParseOrder(row.Value); err == nil {
+		if order, err := parseOrderFields(row.Value); err == nil {
 			return order.GetInventoryCount(), order.Amount
 		}
 	}
@@ -166,8 +167,21 @@ func appendKeyAndNumber(buffer []byte, key string, number int64) []byte {
 	return strconv.AppendInt(append(append(buffer, key...), ' '), number, 10)
 }
 
-// ParseOrder decodes the value of an order row.
+// ParseOrder decodes the value of an order row or a cart, with the seats and fares that the store has assigned.
 func ParseOrder(value []byte) (Order, error) {
+	order, err := parseOrderFields(value)
+	if err != nil || order.IsAssigned() {
+		return order, err
+	}
+	var selections []kv.Selection
+	if err := json.Unmarshal(value[bytes.LastIndexByte(value, '\n')+1:], &selections); err != nil {
+		return Order{}, fmt.Errorf("parse the selections in the order's last line: %w", err)
+	}
+	return order.Assign(selections)
+}
+
+// parseOrderFields is the inverse of appendOrder.
+func parseOrderFields(value []byte) (Order, error) {
 	const headerFieldCount = 3
 	value, _, _ = bytes.Cut(value, []byte{CommentSeparator})
 	fields := strings.Fields(string(value))

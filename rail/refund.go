@@ -20,15 +20,12 @@ func formatStateKeys(orderID string) []string {
 	return []string{FormatOrderKey(orderID), FormatRefundKey(orderID), FormatCancellationKey(orderID)}
 }
 
-// parseOrderState decodes the rows of formatStateKeys, and assigns the order.
-func (s Service) parseOrderState(ctx context.Context, orderID string, rows []kv.Row) (OrderState, error) {
+// parseOrderState decodes the rows of formatStateKeys.
+func parseOrderState(orderID string, rows []kv.Row) (OrderState, error) {
 	if !rows[0].Exists() {
 		return OrderState{}, cmp.Or(kv.ValidateUnusedTransactionID(orderID), fmt.Errorf("%w: %q", ErrOrderNotFound, orderID))
 	}
 	order, err := ParseOrder(rows[0].Value)
-	if err == nil {
-		order, err = s.assignOrder(ctx, orderID, order)
-	}
 	if err != nil {
 		return OrderState{}, fmt.Errorf("order %q: %w", orderID, err)
 	}
@@ -44,7 +41,7 @@ func (s Service) GetOrder(ctx context.Context, orderID string) (OrderState, erro
 	if err != nil {
 		return OrderState{}, err
 	}
-	return s.parseOrderState(ctx, orderID, result.Rows)
+	return parseOrderState(orderID, result.Rows)
 }
 
 // Refund cancels an order: it returns the seats, and all the money not yet refunded. Another Refund
@@ -85,7 +82,7 @@ func (s Service) refundOrder(ctx context.Context, transactionID, orderID, finger
 		if err != nil {
 			return err
 		}
-		state, err := s.parseOrderState(ctx, orderID, rows)
+		state, err := parseOrderState(orderID, rows)
 		if err == nil {
 			txn.Write(build(&state)...)
 		}

@@ -37,6 +37,12 @@ func TestAssignedSeatsAreSoldHeldAndRefunded(t *testing.T) {
 	if state, err := s.GetOrder(ctx, orderID); err != nil || !slices.Equal(state.SeatLegs[0].Seats, []int{0, 1}) {
 		t.Fatalf("order is %+v with error %v, expected seats 0 and 1", state, err)
 	}
+	// The row must suffice, because outcome_retention deletes the outcome.
+	if result, err := c.Read(ctx, rail.FormatOrderKey(orderID)); err != nil {
+		t.Fatal(err)
+	} else if stored, err := rail.ParseOrder(result.Rows[0].Value); err != nil || !slices.Equal(stored.SeatLegs[0].Seats, []int{0, 1}) {
+		t.Fatalf("the order's row is %q with error %v, expected seats 0 and 1", result.Rows[0].Value, err)
+	}
 	requireCommits(t, "rush", 10, 3, func(id string) (kv.Outcome, error) { return s.Purchase(ctx, id, order) })
 	requireCommits(t, "refund", 2, 1, func(id string) (kv.Outcome, error) { return s.Refund(ctx, id, orderID) })
 	requireTotals()

@@ -102,21 +102,6 @@ func (o *Order) Assign(selections []kv.Selection) (Order, error) {
 	return assigned, nil
 }
 
-// assignOrder completes a stored order from the outcome of transactionID, unless it is assigned.
-func (s Service) assignOrder(ctx context.Context, transactionID string, order Order) (Order, error) {
-	if order.IsAssigned() {
-		return order, nil
-	}
-	outcome, err := s.Client.GetOutcome(ctx, transactionID)
-	if err == nil {
-		order, err = order.Assign(outcome.Selections)
-	}
-	if err != nil {
-		return Order{}, fmt.Errorf("look up the seats of %q: %w", transactionID, err)
-	}
-	return order, nil
-}
-
 // OpenCoach creates a coach whose seats are all free. It is rejected if the row exists.
 func (s Service) OpenCoach(ctx context.Context, transactionID, coachKey string, seatCount, segmentCount int) (kv.Outcome, error) {
 	err := cmp.Or(validateKey(coachKey, CoachPrefix), validateRange("segment count", segmentCount, 1, MaxSegmentCount))

@@ -20,7 +20,7 @@ func newSeatOrder() Order {
 
 func TestSeatLegsSurviveTheEncodingOfAnOrder(t *testing.T) {
 	order := newSeatOrder()
-	if parsed, err := ParseOrder(appendOrder(nil, &order, 200)); err != nil || !reflect.DeepEqual(parsed, order) {
+	if parsed, err := parseOrderFields(appendOrder(nil, &order, 200)); err != nil || !reflect.DeepEqual(parsed, order) {
 		t.Errorf("parsed order is %+v with error %v, expected %+v", parsed, err, order)
 	}
 	if seatCount, inventoryCount := order.GetSeatCount(), order.GetInventoryCount(); seatCount != 5 || inventoryCount != 1+2*5+2*64 {

@@ -30,8 +30,7 @@ type Service struct {
 // kv.FailureBelowMinimum and the row's key if a leg is sold out or the wallet cannot pay, and with kv.FailureNoCandidate
 // if a SeatLeg is. Order.Assign with the outcome's Selections gives the seats.
 //
-// The store makes that choice after the order was encoded. So a fare with a price needs Hold and Confirm, and
-// GetOrder and Refund read the choice from the outcome. Use Hold and Confirm too if they must work after outcome_retention.
+// The store adds that choice to the order's row, but not to the debit. So a fare with a price needs Hold and Confirm.
 func (s Service) Purchase(ctx context.Context, transactionID string, order Order) (kv.Outcome, error) {
 	if err := order.Validate(); err != nil {
 		return kv.Outcome{}, err

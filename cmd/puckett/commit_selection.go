@@ -17,6 +17,7 @@ is within them. 'held' may follow a put in a hold, whose release or expiry then 
 add_first adds to the first of KEYS whose bounds permit it. claim_bits treats a row as an array of
 units of 8, 16, 32 or 64 bits, and sets MASK in COUNT consecutive units that have none of its bits.
 They cross no multiple of GROUP_SIZE, unless that is 0. The outcome has each choice as a selection.
+'with_selections' may follow one put, whose row then ends with them as a line of JSON.
 KEYS and UNITS are separated by commas, as in CSV. MASK is decimal, or begins with 0x or 0b.`
 
 // parseModifiers applies the leading tokens that modify operation, and returns the others.
@@ -25,8 +26,10 @@ func parseModifiers(operation *kv.Operation, tokens []string) ([]string, error) 
 		switch name := tokens[0]; {
 		case name == "held" && operation.Kind == kv.OperationPut:
 			operation.IsHeld, tokens = true, tokens[1:]
-		case name == "held":
-			return nil, fmt.Errorf("held follows %v, expected a put", operation.Kind)
+		case name == "with_selections" && operation.Kind == kv.OperationPut:
+			operation.StoresSelections, tokens = true, tokens[1:]
+		case name == "held", name == "with_selections":
+			return nil, fmt.Errorf("%s follows %v, expected a put", name, operation.Kind)
 		case name != "result_min" && name != "result_max":
 			return tokens, nil
 		case operation.Kind != kv.OperationAdd:

@@ -1050,9 +1050,12 @@ type Put struct {
 	//	*Put_BinaryValue
 	Content isPut_Content `protobuf_oneof:"content"`
 	// Only in a hold: the row must be absent, and the hold's release or expiry deletes it.
-	Held          bool `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Held bool `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
+	// Appends a line feed and the transaction's selections to the value, as one line of JSON: [{"key":"coach/{t7}/1","units":[4,5]}].
+	// It needs a claim_bits or add_first, and a value of at most 8 KiB. One put of a transaction may have it.
+	WithSelections bool `protobuf:"varint,5,opt,name=with_selections,json=withSelections,proto3" json:"with_selections,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Put) Reset() {
@@ -1120,6 +1123,13 @@ func (x *Put) GetBinaryValue() []byte {
 func (x *Put) GetHeld() bool {
 	if x != nil {
 		return x.Held
+	}
+	return false
+}
+
+func (x *Put) GetWithSelections() bool {
+	if x != nil {
+		return x.WithSelections
 	}
 	return false
 }
@@ -5225,12 +5235,13 @@ const file_puckett_v1_store_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05delta\x18\x02 \x01(\x03R\x05delta\x121\n" +
 	"\x06reason\x18\x03 \x01(\x0e2\x19.puckett.v1.FailureReasonR\x06reason\x123\n" +
-	"\toperation\x18\x04 \x01(\v2\x15.puckett.v1.OperationR\toperation\"s\n" +
+	"\toperation\x18\x04 \x01(\v2\x15.puckett.v1.OperationR\toperation\"\x9c\x01\n" +
 	"\x03Put\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
 	"\x05value\x18\x02 \x01(\tH\x00R\x05value\x12#\n" +
 	"\fbinary_value\x18\x03 \x01(\fH\x00R\vbinaryValue\x12\x12\n" +
-	"\x04held\x18\x04 \x01(\bR\x04heldB\t\n" +
+	"\x04held\x18\x04 \x01(\bR\x04held\x12'\n" +
+	"\x0fwith_selections\x18\x05 \x01(\bR\x0ewithSelectionsB\t\n" +
 	"\acontent\"\x9b\x01\n" +
 	"\n" +
 	"PutCounter\x12\x10\n" +

@@ -46,14 +46,22 @@ export class Operation {
   }
 }
 
-/** Stores a bytes row. With `held`, which needs a `hold`, the row must be absent, and the hold's release or expiry deletes it. */
-export function put(key: string, value: string | Uint8Array, options: { held?: boolean } = {}): Operation {
-  const held = Boolean(checkOptions(options, ["held"]).held);
+/**
+ * Stores a bytes row. With `held`, which needs a `hold`, the row must be absent, and the hold's release or expiry deletes it.
+ * `withSelections` appends a line feed and the transaction's selections, as one line of JSON.
+ */
+export function put(
+  key: string,
+  value: string | Uint8Array,
+  options: { held?: boolean; withSelections?: boolean } = {},
+): Operation {
+  checkOptions(options, ["held", "withSelections"]);
+  const flags = { held: Boolean(options.held), withSelections: Boolean(options.withSelections) };
   const content =
     value instanceof Uint8Array
       ? { case: "binaryValue" as const, value: new Uint8Array(value) }
       : { case: "value" as const, value: checkString("value", value) };
-  return new Operation({ case: "put", value: { $typeName: "puckett.v1.Put", key, content, held } }, key, value.length);
+  return new Operation({ case: "put", value: { $typeName: "puckett.v1.Put", key, content, ...flags } }, key, value.length);
 }
 
 /** Stores a counter. With `keepMin` or `keepMax`, an existing counter keeps that bound. */

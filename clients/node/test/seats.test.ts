@@ -79,7 +79,7 @@ test("the store chooses seats and fares, and every answer repeats the choice", a
   const operations = [
     puckett.claimBits([full, coach], { ...bits, count: 3, groupSize: 4 }),
     puckett.addFirst([cheap, normal], -3),
-    puckett.put(cart, "held", { held: true }),
+    puckett.put(cart, "held", { held: true, withSelections: true }),
     puckett.hold({ timeoutMs: 600_000 }),
   ];
   const { selections, commitTime } = await commitAll(name, ...operations);
@@ -99,6 +99,7 @@ test("the store chooses seats and fares, and every answer repeats the choice", a
   await client.closeSnapshot(snapshot);
   assert.deepEqual(holds, [[[normal, 3n], release, { kind: "delete", key: cart }]]);
 
+  const storedValue = `held\n${JSON.stringify([{ key: coach, units: [4, 5, 6] }, { key: normal }])}`;
   const transactions = [];
   for await (const batch of client.subscribe(name, { stopAtPresent: true })) transactions.push(...batch.transactions);
   await client.deleteFeed(name);
@@ -109,7 +110,7 @@ test("the store chooses seats and fares, and every answer repeats the choice", a
       transaction.operations[0],
       transaction.operations[2],
     ]),
-    [[selections, commitTime, { ...release, kind: "claim_bits" }, { kind: "put", key: cart, value: "held", held: true }]],
+    [[selections, commitTime, { ...release, kind: "claim_bits" }, { kind: "put", key: cart, value: storedValue, held: true }]],
   );
 
   for (const [operation, reason] of [

@@ -92,7 +92,7 @@ def test_store_chooses_seats_and_every_answer_repeats_the_choice(client: Client,
     operations = [
         puckett.claim_bits([full, coach], count=3, group_size=4, **bits),
         puckett.add_first([cheap, normal], -3),
-        put(cart, "held", held=True),
+        put(cart, "held", held=True, with_selections=True),
         puckett.hold(600),
     ]
     outcome = commit_all(client, prefix, *operations)
@@ -106,7 +106,8 @@ def test_store_chooses_seats_and_every_answer_repeats_the_choice(client: Client,
     for answer in (client.commit(prefix, operations), client.get_outcome(prefix), transaction):
         assert (answer.selections, answer.commit_time) == (outcome.selections, outcome.commit_time)
     assert transaction.operations[0] == FeedOperation("claim_bits", coach, unit_bits=64, mask=1 << 63, units=(4, 5, 6))
-    assert transaction.operations[2] == FeedOperation("put", cart, "held", held=True)
+    stored_value = f'held\n[{{"key":"{coach}","units":[4,5,6]}},{{"key":"{normal}"}}]'
+    assert transaction.operations[2] == FeedOperation("put", cart, stored_value, held=True)
 
     snapshot = client.open_snapshot()
     (hold,) = [hold for hold in client.scan_holds(snapshot) if hold.transaction_id == prefix]

@@ -16,6 +16,6 @@ func ReadPlainAddition(r *codec.Reader) (key string, delta int64, isPlainAdditio
 
 // isPlainAddition reports whether operation is encoded without any flag, and with its delta alone.
 func isPlainAddition(operation *kv.Operation) bool {
-	hasFlag := operation.Create || operation.KeepsMin || operation.KeepsMax || operation.IsUpdate || operation.IsHeld
+	hasFlag := operation.Create || operation.KeepsMin || operation.KeepsMax || operation.IsUpdate || operation.IsHeld || operation.StoresSelections
 	return operation.Kind == kv.OperationAdd && !hasFlag && len(operation.Value) == 0 && operation.Version.Timestamp == 0
 }

@@ -21,8 +21,8 @@ const (
 	keepsMaxFlag = 0x20
 	// updateFlag is that of a put_counter, and reversalFlag that of an addition. They need Version3, and Version5 with other kinds.
 	updateFlag, reversalFlag = createFlag, keepsMinFlag
-	// heldFlag is that of a put. resultBoundsFlag says that the Value of an addition follows. They need Version5.
-	heldFlag, resultBoundsFlag = keepsMinFlag, keepsMaxFlag
+	// heldFlag and storesSelectionsFlag are those of a put. resultBoundsFlag says that the Value of an addition follows. They need Version5.
+	heldFlag, storesSelectionsFlag, resultBoundsFlag = keepsMinFlag, keepsMaxFlag, keepsMaxFlag
 
 	// creationFlag, in the kind of a counter, says that its creation timestamp follows. It needs Version3.
 	// A bytes row with it has a creation timestamp and a delta count, and needs Version5.
@@ -75,7 +75,7 @@ func AppendOperation(buffer []byte, operation *kv.Operation) []byte {
 	}
 	flags := encodeFlag(createFlag, operation.Create) | encodeFlag(keepsMinFlag, operation.KeepsMin) | encodeFlag(keepsMaxFlag, operation.KeepsMax)
 	flags |= encodeFlag(updateFlag, operation.IsUpdate) | encodeFlag(reversalFlag, operation.IsReversal())
-	flags |= encodeFlag(heldFlag, operation.IsHeld) | encodeFlag(resultBoundsFlag, operation.HasResultBounds())
+	flags |= encodeFlag(heldFlag, operation.IsHeld) | encodeFlag(storesSelectionsFlag, operation.StoresSelections) | encodeFlag(resultBoundsFlag, operation.HasResultBounds())
 	buffer = codec.AppendBytes(append(buffer, uint8(operation.Kind)|flags), operation.Key)
 	fields := operation.Kind.GetFields()
 	if fields&numberFields != 0 {
@@ -113,6 +113,7 @@ func ReadOperation(r *codec.Reader, operation *kv.Operation) {
 		operation.Create, operation.IsUpdate = false, tag&updateFlag != 0
 	case operation.Kind == kv.OperationPut:
 		operation.Create, operation.KeepsMin, operation.IsUpdate, operation.IsHeld = false, false, tag&updateFlag != 0, tag&heldFlag != 0
+		operation.KeepsMax, operation.StoresSelections = false, tag&storesSelectionsFlag != 0
 	case fields&kv.FieldReversal != 0 && tag&reversalFlag != 0:
 		operation.KeepsMin, operation.Version.Timestamp = false, r.ReadUint()
 	case operation.Kind == kv.OperationAdd && tag&resultBoundsFlag != 0:

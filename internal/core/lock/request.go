@@ -260,6 +260,10 @@ func (c *claim) addStep(stepIndex int32) {
 	} else if c.mode == ModeDelta {
 		c.mode = ModeExclusive
 	}
+	if step.StoresSelections && !mutation.IsActive("handoff-omits-selections") {
+		// Only the decision completes the value.
+		c.request.Policy.AllowsHandoff = false
+	}
 	c.linkStep(stepIndex)
 }
 

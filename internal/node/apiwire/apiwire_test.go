@@ -106,7 +106,7 @@ func TestEveryOperationKindHasItsGeneratedMessage(t *testing.T) {
 // A new field of these messages would be skipped as unknown until this package decodes it.
 func TestSchemaHasNoUndecodedField(t *testing.T) {
 	for message, expectedCount := range map[proto.Message]int{
-		&puckettv1.CommitRequest{}: 7, &puckettv1.Operation{}: 14, &puckettv1.Put{}: 4, &puckettv1.PutCounter{}: 6, &puckettv1.SetBounds{}: 3,
+		&puckettv1.CommitRequest{}: 7, &puckettv1.Operation{}: 14, &puckettv1.Put{}: 5, &puckettv1.PutCounter{}: 6, &puckettv1.SetBounds{}: 3,
 		&puckettv1.Add{}: 7, &puckettv1.Delete{}: 1, &puckettv1.Check{}: 4, &puckettv1.Version{}: 3, &puckettv1.GetBoundsRequest{}: 2,
 		&puckettv1.CommitBatchRequest{}: 2, &puckettv1.GetBoundsBatchRequest{}: 2, &puckettv1.Hold{}: 1, &puckettv1.HoldEnd{}: 1, &puckettv1.HoldExtension{}: 2,
 		&puckettv1.ClaimBits{}: 6, &puckettv1.ReleaseBits{}: 4, &puckettv1.AddFirst{}: 2,

@@ -35,9 +35,10 @@ const (
 	// tagKey is also that of the ID in a HoldEnd or HoldExtension.
 	tagKey = 1*numberUnit + typeBytes
 
-	tagPutText   = 2*numberUnit + typeBytes
-	tagPutBinary = 3*numberUnit + typeBytes
-	tagPutHeld   = 4*numberUnit + typeVarint
+	tagPutText           = 2*numberUnit + typeBytes
+	tagPutBinary         = 3*numberUnit + typeBytes
+	tagPutHeld           = 4*numberUnit + typeVarint
+	tagPutWithSelections = 5*numberUnit + typeVarint
 
 	tagCounterValue   = 2*numberUnit + typeVarint
 	tagCounterMin     = 3*numberUnit + typeVarint
@@ -212,10 +213,8 @@ func (f *operationFields) buildPut() (kv.Operation, error) {
 		return kv.Operation{}, errors.New("put requires value or binary_value")
 	case f.caseTag == tagPutText && !utf8.Valid(f.value):
 		return kv.Operation{}, errors.New("the value of put is not valid UTF-8; use binary_value")
-	case f.getFlag(tagPutHeld):
-		return kv.PutHeld(f.key, f.value), nil
 	default:
-		return kv.Put(f.key, f.value), nil
+		return kv.Operation{Kind: kv.OperationPut, IsHeld: f.getFlag(tagPutHeld), StoresSelections: f.getFlag(tagPutWithSelections), Key: f.key, Value: f.value}, nil
 	}
 }
 
@@ -271,7 +270,7 @@ func AppendOperation(output []byte, operation *kv.Operation) []byte {
 		} else {
 			output = appendContent(output, tagPutBinary, operation.Value)
 		}
-		output = appendFlag(output, tagPutHeld, operation.IsHeld)
+		output = appendFlag(appendFlag(output, tagPutHeld, operation.IsHeld), tagPutWithSelections, operation.StoresSelections)
 	case kv.OperationPutCounter:
 		output = appendMaximum(appendInteger(appendInteger(output, tagCounterValue, number), tagCounterMin, minimum), tagCounterMax, maximum)
 		output = appendFlag(appendFlag(output, tagCounterKeepMin, operation.KeepsMin), tagCounterKeepMax, operation.KeepsMax)

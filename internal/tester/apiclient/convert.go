@@ -40,7 +40,11 @@ func appendJSONOperation(text []byte, operation *kv.Operation) []byte {
 	case kind == kv.OperationAddFirst:
 		return fmt.Appendf(text, `{"add_first":{"keys":%s,"delta":%d}}`, quoteJSON(operation.GetKeys()), number)
 	case kind == kv.OperationPut && !operation.IsHeld:
-		return fmt.Appendf(text, `{"put":{"key":%s,"binary_value":"%s"}}`, key, base64.StdEncoding.EncodeToString(operation.Value))
+		option := ""
+		if operation.StoresSelections {
+			option = `,"with_selections":true`
+		}
+		return fmt.Appendf(text, `{"put":{"key":%s,"binary_value":"%s"%s}}`, key, base64.StdEncoding.EncodeToString(operation.Value), option)
 	case kind == kv.OperationSetBounds, kind.IsHoldKind(), operation.KeepsMin, operation.KeepsMax, operation.IsHeld, len(operation.Value) > 0:
 		// These are rare, so the slower encoder suffices. It fails only for a key that is not UTF-8.
 		var message puckettv1.Operation

@@ -3,6 +3,7 @@ package checker
 import (
 	"fmt"
 	"slices"
+	"strconv"
 
 	"github.com/puckett-rail/puckett/internal/tester/history"
 	"github.com/puckett-rail/puckett/kv"
@@ -62,6 +63,11 @@ func permitsUnits(operation *history.Operation, units history.Units) bool {
 
 // resolveCommit rewrites the operations of a committed request. It tolerates the errors that findSelectionError reports.
 func resolveCommit(request *history.Request, selections history.Selections) {
+	for index := range request.Operations {
+		if put := &request.Operations[index]; put.StoresSelections {
+			put.Value, put.StoresSelections = put.Value.Append(formatStoredSelections(selections)), false
+		}
+	}
 	index := 0
 	for selection := range selections.List() {
 		for index < len(request.Operations) && !request.Operations[index].Kind.HasSelection() {
@@ -84,6 +90,23 @@ func resolveCommit(request *history.Request, selections history.Selections) {
 		resolved.Key, resolved.Units, resolved.OtherKeys, resolved.Count, resolved.GroupSize = selection.Key, selection.Units, "", 0, 0
 		index++
 	}
+}
+
+// formatStoredSelections returns what a put with StoresSelections appends. It requires keys that Go and JSON quote alike.
+func formatStoredSelections(selections history.Selections) []byte {
+	line, separator := append(make([]byte, 0, 128), '\n'), byte('[')
+	for selection := range selections.List() {
+		line, separator = strconv.AppendQuote(append(append(line, separator), `{"key":`...), selection.Key), ','
+		unitSeparator := `,"units":[`
+		for unit := range selection.Units.List() {
+			line, unitSeparator = strconv.AppendInt(append(line, unitSeparator...), int64(unit), 10), ","
+		}
+		if selection.Units != "" {
+			line = append(line, ']')
+		}
+		line = append(line, '}')
+	}
+	return append(line, ']')
 }
 
 // resolveRejection rewrites the operations up to the failed one, and moves s.failure with it.

@@ -6,8 +6,6 @@ import (
 	"time"
 	"unsafe"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/kv"
@@ -24,6 +22,7 @@ const (
 	keepsMaxFlag
 	heldFlag
 	resultBoundsFlag
+	storesSelectionsFlag
 )
 
 // resizeUncleared returns length elements with unspecified contents, reusing those of elements.
@@ -161,6 +160,7 @@ func getOperationTag(operation *kv.Operation) uint64 {
 	setFlag(keepsMinFlag, setsBounds && operation.KeepsMin)
 	setFlag(keepsMaxFlag, setsBounds && operation.KeepsMax)
 	setFlag(heldFlag, operation.IsHeld)
+	setFlag(storesSelectionsFlag, operation.StoresSelections)
 	setFlag(resultBoundsFlag, operation.HasResultBounds())
 	return tag
 }
@@ -172,6 +172,9 @@ func (h *History) appendOperation(buffer []byte, transactionID string, operation
 		buffer = codec.AppendInt(codec.AppendInt(buffer, minimum), maximum)
 	}
 	switch {
+	case operation.StoresSelections && (h.keepsValue == nil || !h.keepsValue(operation.Key)):
+		// The row has more than maxVerbatimBytes with its selections.
+		return appendValueHash(buffer, operation.Value)
 	case operation.Kind == kv.OperationPut:
 		return h.appendValue(buffer, operation.Key, operation.Value)
 	case operation.Kind == kv.OperationClaimBits:
@@ -198,6 +201,7 @@ func (record *Record) readOperation(r *codec.Reader, operation *Operation) {
 	if operation.Kind, operation.Key = kv.OperationKind(tag%createFlag), record.readName(r); tag >= createFlag {
 		operation.Create, operation.KeepsMin, operation.KeepsMax = tag&createFlag != 0, tag&keepsMinFlag != 0, tag&keepsMaxFlag != 0
 		operation.IsReversal, operation.IsHeld, operation.HasResultBounds = tag&reversalFlag != 0, tag&heldFlag != 0, tag&resultBoundsFlag != 0
+		operation.StoresSelections = tag&storesSelectionsFlag != 0
 	}
 	if operation.HasResultBounds {
 		operation.ResultMin, operation.ResultMax = r.ReadInt(), r.ReadInt()
@@ -285,7 +289,11 @@ func (h *History) appendValue(buffer []byte, key string, content []byte) []byte 
 	if len(content) <= maxVerbatimBytes || h.keepsValue != nil && h.keepsValue(key) {
 		return append(codec.AppendCount(buffer, 2*len(content)), content...)
 	}
-	return codec.AppendFixed(codec.AppendCount(buffer, 2*len(content)+1), xxhash.Sum64(content))
+	return appendValueHash(buffer, content)
+}
+
+func appendValueHash(buffer, content []byte) []byte {
+	return codec.AppendFixed(codec.AppendCount(buffer, 2*len(content)+1), extendValueHash(emptyValueHash, content))
 }
 
 func readValue(r *codec.Reader) Value {

@@ -98,6 +98,7 @@ type Operation struct {
 	Create                  bool
 	KeepsMin, KeepsMax      bool
 	IsHeld, HasResultBounds bool
+	StoresSelections        bool
 	// IsReversal marks an operation that the preceding release_hold or expire_hold implies. The checker sets its
 	// Version to the timestamp of the hold.
 	IsReversal bool

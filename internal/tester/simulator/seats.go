@@ -10,9 +10,10 @@ import (
 
 // A train's coaches and fares have its hash tag. Coaches are rows of bits, and fares are counters.
 const (
-	coachPrefix = "coach/"
-	farePrefix  = "fare/"
-	cartPrefix  = "cart/"
+	coachPrefix  = "coach/"
+	farePrefix   = "fare/"
+	cartPrefix   = "cart/"
+	ticketPrefix = "ticket/"
 
 	candidatesPerTrain = 3
 	maxFare            = 8
@@ -150,7 +151,7 @@ func (s *seatWorkload) drawReversibleOperation() kv.Operation {
 	}
 }
 
-// drawPurchase sometimes adds a debit that may fail on another shard, so that its reservations return.
+// drawPurchase sometimes adds a debit that may fail on another shard, so that its reservations return. A ticket has the selections.
 func (s *seatWorkload) drawPurchase() (operations []kv.Operation) {
 	for range simcluster.DrawOne(s.random, 1, 1, 1, 2, 3) {
 		operations = append(operations, s.drawReversibleOperation())
@@ -160,6 +161,10 @@ func (s *seatWorkload) drawPurchase() (operations []kv.Operation) {
 		operations = append(operations, kv.Add(s.workload.drawKey(stockPrefix), s.workload.drawDelta()))
 	case 2:
 		operations = append(operations, kv.CheckExists("account/"+s.workload.getNextTransactionID()))
+	}
+	if slices.ContainsFunc(operations, func(operation kv.Operation) bool { return operation.Kind.HasSelection() }) && s.random.IntN(3) == 0 {
+		key := simcluster.DrawOne(s.random, s.workload.drawKey(ticketPrefix), ticketPrefix+"{"+s.workload.getNextTransactionID()+"}")
+		operations = append(operations, kv.PutWithSelections(key, simcluster.DrawOne(s.random, nil, s.workload.newValue())))
 	}
 	return operations
 }
@@ -237,7 +242,7 @@ func (s *seatWorkload) commitReplacement(w *workload, client *Client) *Call {
 }
 
 func (s *seatWorkload) transactPurchase(w *workload, client *Client) *Call {
-	keys := simcluster.DrawOne(s.random, s.drawCandidates(coachPrefix), s.drawCandidates(farePrefix), w.drawKeys(2, walletPrefix, stockPrefix))
+	keys := simcluster.DrawOne(s.random, s.drawCandidates(coachPrefix), s.drawCandidates(farePrefix), w.drawKeys(2, walletPrefix, stockPrefix, ticketPrefix))
 	operations := simcluster.DrawOne(s.random, s.drawPurchase, s.drawPurchase, s.drawRefund)()
 	return w.startTransact(client, keys, func([]kv.Row) []kv.Operation { return operations })
 }

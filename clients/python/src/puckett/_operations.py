@@ -20,10 +20,14 @@ class Operation:
         return f"Operation({' '.join(str(self._message).split())})"
 
 
-def put(key: str, value: str | bytes, *, held: bool = False) -> Operation:
-    """Stores a bytes row. With `held` the row must be absent, and the release or expiry of the hold deletes it."""
+def put(key: str, value: str | bytes, *, held: bool = False, with_selections: bool = False) -> Operation:
+    """Stores a bytes row. With `held` the row must be absent, and the release or expiry of the hold deletes it.
+
+    `with_selections` appends a line feed and the transaction's selections, as one line of JSON.
+    """
     message = api.Operation()
     message.put.held = bool(held)
+    message.put.with_selections = bool(with_selections)
     message.put.key = check_string("key", key)
     if isinstance(value, bytes):
         message.put.binary_value = value

@@ -23,6 +23,9 @@ func ValidateOperations(operations []kv.Operation) error {
 
 // validateReadAfterChoice refuses a read of keys that would have to show the result of operation, which only the commit can know.
 func validateReadAfterChoice(operation *kv.Operation, keys []string) error {
+	if operation.StoresSelections && slices.Contains(keys, operation.Key) {
+		return fmt.Errorf("%w: key %q is read after a put with_selections, which only the commit completes", kv.ErrInvalid, operation.Key)
+	}
 	if !operation.Kind.HasField(kv.FieldBits | kv.FieldCandidates) {
 		return nil
 	}

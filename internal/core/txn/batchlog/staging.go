@@ -55,7 +55,7 @@ func (s *Stager) getMinChunkBytes() int {
 
 // IsStageable reports whether an operation has a value that is worth a record of its own.
 func (s *Stager) IsStageable(operation *kv.Operation) bool {
-	return operation.Kind == kv.OperationPut && len(operation.Value) > s.getMinChunkBytes()/valuesPerChunk
+	return operation.Kind == kv.OperationPut && !operation.StoresSelections && len(operation.Value) > s.getMinChunkBytes()/valuesPerChunk
 }
 
 // MayStage reports whether a request of byteCount is large, and would delay small transactions.

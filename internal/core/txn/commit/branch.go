@@ -232,13 +232,16 @@ func (b *branch) hasCountedVote(decisionTimestamp uint64) bool {
 	return b.isPrepared() && (b.voteTimestamp <= decisionTimestamp || mutation.IsActive("apply-repeated-prepare"))
 }
 
-// prefersCommitRecord reports whether the branch has a prepare record with a value, and no outcome row, which a
-// replica could not derive.
+// prefersCommitRecord reports whether the branch has a prepare record with a value. A replica could derive neither an outcome
+// row from it nor a row with selections.
 func (b *branch) prefersCommitRecord() bool {
+	hasValue := false
 	for index := range b.locks.Steps {
-		if protocol.IsValueStep(&b.locks.Steps[index].Operation) {
-			return b.staged == nil && b.locks.OutcomeKey == ""
+		operation := &b.locks.Steps[index].Operation
+		if operation.StoresSelections && !mutation.IsActive("derived-row-omits-selections") {
+			return false
 		}
+		hasValue = hasValue || protocol.IsValueStep(operation)
 	}
-	return false
+	return hasValue && b.staged == nil && b.locks.OutcomeKey == ""
 }

@@ -127,7 +127,7 @@ func (t *transaction) decideOutcome() {
 	c.admission.ReturnTicketAfterBatch(&t.ticket)
 	result := t.recordResult(outcome, timestamp)
 	t.decideMembers(&result)
-	c.decisions.addDecision(t.id, t.voters, t.outcomeShard, &result)
+	c.decisions.addDecision(t.id, t.voters, t.findOutcomeReceiver(), &result)
 	t.finishDecision(&result)
 }
 

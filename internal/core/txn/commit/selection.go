@@ -6,6 +6,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
 	"github.com/puckett-rail/puckett/kv"
@@ -33,12 +34,13 @@ func readSelections(r *codec.Reader, v *protocol.Vote) []byte {
 	return r.ReadRest()
 }
 
-// selectionScratch is the memory of the results of resolveOperations and listSelections.
+// selectionScratch is the memory of the results of resolveOperations, listSelections and appendFeedOperations.
 type selectionScratch struct {
 	ownSelections []byte
 	operations    []kv.Operation
 	selections    []kv.Selection
 	units         []int
+	value         []byte
 }
 
 // resolveOperations returns the operations of an attempt that can commit, with each choice replaced by its result. They are valid
@@ -103,7 +105,20 @@ func (t *transaction) appendFeedOperations(buffer, encodedOutcome []byte) []byte
 	}
 	operations := t.resolveOperations()
 	for index := 0; index < len(operations) && t.hasSelections; index++ {
-		format.ResolveHold(&operations[index], encodedOutcome)
+		if format.ResolveHold(&operations[index], encodedOutcome); operations[index].StoresSelections {
+			scratch := &t.coordinator.selectionScratch
+			scratch.value = format.ResolvePut(scratch.value[:0], &operations[index], encodedOutcome)
+		}
 	}
 	return format.AppendOperations(buffer, operations)
+}
+
+// findOutcomeReceiver returns a participant that needs the outcome with its decision, or else the coordinator's shard.
+func (t *transaction) findOutcomeReceiver() keyspace.ShardID {
+	for index := 0; index < len(t.operations) && t.hasSelections && t.outcomeShard == t.coordinator.Shard; index++ {
+		if t.operations[index].StoresSelections {
+			return t.keyShards[index]
+		}
+	}
+	return t.outcomeShard
 }

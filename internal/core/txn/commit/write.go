@@ -2,6 +2,7 @@ package commit
 
 import (
 	"github.com/puckett-rail/puckett/internal/base/mutation"
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/txn/batchlog"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
@@ -16,6 +17,8 @@ type rowWriter struct {
 	features *Features
 	// observer may be nil.
 	observer writeObserver
+	// resolvedValue is the memory of the last put with selections.
+	resolvedValue []byte
 }
 
 // applyDecision applies a decision to the locks that an attempt holds on this shard, and releases them.
@@ -43,6 +46,9 @@ func (w *rowWriter) commitSteps(request *lock.Request, result *protocol.Decision
 	}
 	for index := range request.Steps {
 		step := &request.Steps[index]
+		if step.StoresSelections && !mutation.IsActive("put-omits-selections") {
+			w.resolvedValue = format.ResolvePut(w.resolvedValue[:0], &step.Operation, result.Outcome)
+		}
 		if w.log.AddPendingBytes(len(step.Value)); step.Kind.IsHoldKind() {
 			w.features.Holds.CommitStep(step, result)
 		}

@@ -203,16 +203,18 @@ class FailedReversal(_message.Message):
     def __init__(self, key: _Optional[str] = ..., delta: _Optional[int] = ..., reason: _Optional[_Union[FailureReason, str]] = ..., operation: _Optional[_Union[Operation, _Mapping]] = ...) -> None: ...
 
 class Put(_message.Message):
-    __slots__ = ("key", "value", "binary_value", "held")
+    __slots__ = ("key", "value", "binary_value", "held", "with_selections")
     KEY_FIELD_NUMBER: _ClassVar[int]
     VALUE_FIELD_NUMBER: _ClassVar[int]
     BINARY_VALUE_FIELD_NUMBER: _ClassVar[int]
     HELD_FIELD_NUMBER: _ClassVar[int]
+    WITH_SELECTIONS_FIELD_NUMBER: _ClassVar[int]
     key: str
     value: str
     binary_value: bytes
     held: bool
-    def __init__(self, key: _Optional[str] = ..., value: _Optional[str] = ..., binary_value: _Optional[bytes] = ..., held: bool = ...) -> None: ...
+    with_selections: bool
+    def __init__(self, key: _Optional[str] = ..., value: _Optional[str] = ..., binary_value: _Optional[bytes] = ..., held: bool = ..., with_selections: bool = ...) -> None: ...
 
 class PutCounter(_message.Message):
     __slots__ = ("key", "value", "min", "max", "keep_min", "keep_max")

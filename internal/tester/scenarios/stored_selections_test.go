@@ -1,0 +1,52 @@
+package scenarios
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/tester/simcluster"
+	"github.com/puckett-rail/puckett/internal/tester/simulator"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// Rule: every replica and the feed have the selections in the row, whichever shard it is on.
+func TestClaimRuleRowStoresItsSelections(t *testing.T) {
+	runScenario(t, newConfig(3), func(f *fixture) {
+		feed := f.CreateFeed(kv.Feed{Name: "all"}, true, nil)
+		f.waitUntil("the feed exists", func() bool { return len(feed.Consumers) > 0 })
+		coaches, fares := f.createCoaches(1, 1, 6), f.createFares(0, 9)
+		for shard := range keyspace.ShardID(3) {
+			ticket := f.NewKey("ticket/", shard)
+			f.commitOperations(2, kv.PutWithSelections(ticket, []byte("ann")), claimAdjacentSeats(coaches, 2), kv.AddFirst(fares, -2))
+			f.requireBytes(ticket, fmt.Appendf(nil, "ann\n"+`[{"key":%q,"units":[%d,%d]},{"key":%q}]`, coaches[0], 2*shard, 2*shard+1, fares[1])...)
+		}
+	})
+}
+
+// Rule: no transaction reads such a row before its decision.
+func TestClaimRuleRowWithSelectionsIsNotHandedOff(t *testing.T) {
+	c := newDefaultConfig(3)
+	runScenario(t, c, func(f *fixture) {
+		coaches, ticket := f.createCoaches(1, 1, 1), f.NewKey("ticket/", 0)
+		f.commitOperations(0, kv.Put(ticket, nil))
+		startUpdate := func(operations ...kv.Operation) *call {
+			return f.client.Transact(f.NewTransactionID(0), simulator.Transaction{Rounds: [][]string{{ticket}}, Decide: func(rows []kv.Row) []kv.Operation {
+				if len(operations) > 0 {
+					return operations
+				}
+				return []kv.Operation{kv.Put(ticket, rows[0].Value)}
+			}})
+		}
+		// Conflicts make the row hot.
+		f.AwaitCalls(startUpdate(), startUpdate(), startUpdate(), startUpdate(), startUpdate(), startUpdate())
+		votes := f.DeferMessages(simcluster.MatchName("vote"), matchFromShard(1))
+		purchase := startUpdate(claimAdjacentSeats(coaches, 1), kv.PutWithSelections(ticket, []byte("ann")))
+		f.waitForMessage(votes)
+		update := startUpdate()
+		f.requirePending(update)
+		votes.Release()
+		f.requireTrue(f.countStatus([]*call{purchase, update}, kv.StatusCommitted) == 2, "the outcomes are %+v and %+v", purchase.Outcome, update.Outcome)
+		f.requireBytes(ticket, fmt.Appendf(nil, "ann\n"+`[{"key":%q,"units":[0]}]`, coaches[0])...)
+	})
+}
