@@ -97,7 +97,7 @@ func printOverview(output io.Writer, overview *monitor.Overview) error {
 	}
 	fmt.Fprintln(table)
 
-	var shardRows, problemRows, shardProblemRows, feedRows, moveRows, keyRows, attemptRows []string
+	var shardRows, problemRows, shardProblemRows, feedRows, moveRows, keyRows, slotRows, attemptRows []string
 	for _, shard := range overview.Shards {
 		if shard.Reason != "" {
 			shardProblemRows = append(shardProblemRows, fmt.Sprintf("shard %d\t%s\t%s", shard.ID, shard.State, shard.Reason))
@@ -126,6 +126,9 @@ func printOverview(output io.Writer, overview *monitor.Overview) error {
 	for _, key := range overview.HotKeys {
 		keyRows = append(keyRows, fmt.Sprintf("%q\t%d\t%s\t%.0f\t%d\t%d", key.Key, key.Shard, key.Mode, key.WritesPerSecond, key.QueueDepth, key.HolderCount))
 	}
+	for _, slot := range overview.HotSlots {
+		slotRows = append(slotRows, fmt.Sprintf("%d\t%d\t%.0f", slot.Slot, slot.Shard, slot.AccessesPerSecond))
+	}
 	for _, attempt := range overview.InDoubt {
 		age := time.Duration(attempt.AgeMillis) * time.Millisecond
 		attemptRows = append(attemptRows, fmt.Sprintf("%s\t%d\t%d\t%v\t%q", attempt.Attempt, attempt.Shards, attempt.Coordinator, age, attempt.Keys))
@@ -138,6 +141,7 @@ func printOverview(output io.Writer, overview *monitor.Overview) error {
 	printSection(table, "FEED\tSTATE\tACKNOWLEDGED\tOLDEST UNACKNOWLEDGED\tSIZE LIMIT USED", feedRows)
 	printSection(table, "MOVING NODE\tSTEP\tFROM\tTO", moveRows)
 	printSection(table, "HOT KEY\tSHARD\tMODE\tWRITES/S\tQUEUE DEPTH\tHOLDERS", keyRows)
+	printSection(table, "BUSY SLOT\tSHARD\tACCESSES/S", slotRows)
 	printSection(table, "IN-DOUBT ATTEMPT\tSHARDS\tCOORDINATOR\tAGE\tBLOCKS", attemptRows)
 	return table.Flush()
 }

@@ -40,7 +40,7 @@ func (n *node) GetStatus(ctx context.Context) (admin.Status, error) {
 	status.ClusterID, status.Address, status.Process = n.Cluster.ClusterID.String(), n.Self, n.describeProcess()
 	status.Settings = n.Cluster.GetInstanceSettings(n.Self)
 	status.ClusterDirectory, status.IsManaged = datadir.FindRealPath(n.Cluster.GetDirectory()), n.Cluster.HasCatalogFile()
-	status.ShardCount, status.ProtocolVersions = n.Cluster.ShardCount, transport.GetSupportedVersions()
+	status.ShardCount, status.ProtocolVersions = n.Cluster.InitialShardCount, transport.GetSupportedVersions()
 	status.BuildVersion, status.ActiveFormat, status.SupportedFormat = n.BuildVersion, n.formatGate.getVersion(), format.CurrentVersion
 	if reason := n.migrationReason.Load(); reason != nil {
 		status.IsMigrating, status.Reason = true, *reason
@@ -70,6 +70,7 @@ func (l *eventLoop) getStatus() admin.Status {
 	now := l.getTime()
 	replicaStatus := l.Replica.GetStatus(now)
 	return admin.Status{
+		SlotLoads:      l.listBusiestSlots(now),
 		HasOpenedFiles: true,
 		HasData:        l.log.IsInitialized() || replicaStatus.LastIndex > 0,
 		Status:         replicaStatus,

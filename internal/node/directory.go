@@ -28,7 +28,7 @@ const (
 // newMachine describes cluster to package datadir.
 func newMachine(cluster *clusterfile.Config) *datadir.Machine {
 	machine := &datadir.Machine{
-		Reader: migrate.Reader{}, ClusterID: cluster.ClusterID.String(), ShardCount: cluster.ShardCount, ClusterFilePath: cluster.Path,
+		Reader: migrate.Reader{}, ClusterID: cluster.ClusterID.String(), ShardCount: cluster.InitialShardCount, ClusterFilePath: cluster.Path,
 		DataPath: cluster.GetDataPath(), ResolvePath: cluster.ResolvePath, IsLocalHost: IsLocalHost, CanRunReplica: move.CanRunReplica,
 	}
 	for _, instance := range cluster.Nodes {

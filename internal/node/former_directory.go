@@ -13,3 +13,8 @@ func CheckFormerDirectory(cluster *clusterfile.Config, address wire.Address, gen
 		Address: address, Generation: generation, Name: clusterfile.FormatInstanceName(address, generation), Directory: cluster.ResolvePath(dataPath), DataPath: dataPath,
 	})
 }
+
+// RemoveFormerMarker deletes the restart marker of the instance called name, unless its node is running.
+func RemoveFormerMarker(cluster *clusterfile.Config, name string) error {
+	return newMachine(cluster).LocateMarker(name).RemoveIfUnused()
+}

@@ -221,9 +221,12 @@ func newNode(config Config) (*node, error) {
 	return n, n.lockFiles()
 }
 
-// checkStart precedes every change of the data directory. isIncoming is true for the destination of a move.
+// checkStart precedes every change of an existing data directory. isIncoming is true for the destination of a move.
 func (n *node) checkStart(isIncoming bool) error {
 	if _, err := loadConfiguredFormat(n.Cluster); err != nil {
+		return err
+	}
+	if err := initializeNewGroupDirectory(n.Cluster, n.Self); err != nil {
 		return err
 	}
 	role := n.getRole()

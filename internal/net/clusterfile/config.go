@@ -40,9 +40,10 @@ func (id ID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
 
 // Config is a validated cluster file. Its paths are absolute. It must not be modified.
 type Config struct {
-	Path       string
-	ClusterID  ID
-	ShardCount int
+	Path      string
+	ClusterID ID
+	// ShardCount is the number of shards that have nodes. InitialShardCount never changes, and is part of the cluster's identity.
+	ShardCount, InitialShardCount int
 	// Nodes is indexed by wire.Address.
 	Nodes []Node
 	// Incoming has the destination of each planned move, in ascending order of address.
@@ -89,10 +90,10 @@ func FormatInstanceName(address wire.Address, generation replica.Generation) str
 	return fmt.Sprintf("%v-g%d", address, generation)
 }
 
-// ParseInstanceName is the inverse of FormatInstanceName, for a node of this cluster.
-func (c *Config) ParseInstanceName(name string) (wire.Address, replica.Generation, error) {
+// ParseInstanceName is the inverse of FormatInstanceName. The shard may have been removed.
+func ParseInstanceName(name string) (wire.Address, replica.Generation, error) {
 	nodeID, generationText, hasGeneration := strings.Cut(name, "-g")
-	address, err := c.ParseNodeID(nodeID)
+	address, err := parseNodeID(nodeID, keyspace.SlotCount)
 	if err != nil || !hasGeneration {
 		return address, 0, err
 	}
@@ -126,8 +127,13 @@ func (c *Config) GetDirectory() string { return filepath.Dir(c.Path) }
 // GetDataPath returns the parent of the default data directories, as an argument for ResolvePath.
 func (c *Config) GetDataPath() string { return c.document.DataDirectory }
 
-// GetKeyspace returns the map from keys to shards.
-func (c *Config) GetKeyspace() keyspace.Map { return keyspace.NewInitialMap(c.ShardCount) }
+// GetKeyspace returns the map from keys to shards. After a migration it is a hint.
+func (c *Config) GetKeyspace() keyspace.Map {
+	if sharding := c.GetSharding(); sharding != nil {
+		return sharding.SlotMap
+	}
+	return keyspace.NewInitialMap(c.InitialShardCount)
+}
 
 // GetLocations returns the location of every node, indexed by wire.Address.
 func (c *Config) GetLocations() []placement.Location {
@@ -186,12 +192,16 @@ func (c *Config) GetHostNodes(host string) ([]wire.Address, error) {
 
 // ParseNodeID converts SHARD.REPLICA to the address of a node of this cluster.
 func (c *Config) ParseNodeID(text string) (wire.Address, error) {
+	return parseNodeID(text, c.ShardCount)
+}
+
+func parseNodeID(text string, shardCount int) (wire.Address, error) {
 	shardText, replicaText, _ := strings.Cut(text, ".")
 	shard, shardErr := strconv.ParseUint(shardText, 10, 16)
 	replica, replicaErr := strconv.ParseUint(replicaText, 10, 8)
-	if shardErr != nil || replicaErr != nil || int(shard) >= c.ShardCount || replica >= keyspace.ReplicaCount {
+	if shardErr != nil || replicaErr != nil || int(shard) >= shardCount || replica >= keyspace.ReplicaCount {
 		return 0, fmt.Errorf("node ID %q: expected SHARD.REPLICA with SHARD from 0 to %d and REPLICA from 0 to %d",
-			text, c.ShardCount-1, keyspace.ReplicaCount-1)
+			text, shardCount-1, keyspace.ReplicaCount-1)
 	}
 	return wire.GetNodeAddress(keyspace.ShardID(shard), int(replica)), nil
 }

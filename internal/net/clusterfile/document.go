@@ -25,8 +25,9 @@ const FormatVersion = 2
 
 // Content is the YAML form of a cluster file. Relative paths start at the file's directory.
 type Content struct {
-	FormatVersion        int       `yaml:"format_version"`
-	ClusterID            string    `yaml:"cluster_id"`
+	FormatVersion int    `yaml:"format_version"`
+	ClusterID     string `yaml:"cluster_id"`
+	// ShardCount is that of the cluster's creation.
 	ShardCount           int       `yaml:"shard_count"`
 	RestorePoint         time.Time `yaml:"restore_point,omitempty"`
 	Sources              []Source  `yaml:"restored_from,omitempty"`
@@ -36,6 +37,7 @@ type Content struct {
 	CredentialsClusterID ID                                        `yaml:"credentials_cluster_id,omitempty"`
 	Tuning               map[string]string                         `yaml:"tuning,omitempty"`
 	Resize               Resize                                    `yaml:"resize,omitempty"`
+	Sharding             *Sharding                                 `yaml:"sharding,omitempty"`
 	RecoveryEpochs       map[keyspace.ShardID]format.RecoveryEpoch `yaml:"histories,omitempty"`
 	Hosts                []HostEntry                               `yaml:"hosts"`
 }
@@ -99,7 +101,7 @@ func (c *Config) Reload() *Config {
 		return c
 	}
 	config, err := parseContent(c.Path, content)
-	if err != nil || config.ClusterID != c.ClusterID || config.ShardCount != c.ShardCount {
+	if err != nil || config.ClusterID != c.ClusterID || config.InitialShardCount != c.InitialShardCount {
 		return c
 	}
 	return config

@@ -115,7 +115,7 @@ func (c *Config) FindIncoming(node wire.Address) *Node {
 	return nil
 }
 
-// CloneContent returns the content of the file. The caller may modify all of it but its maps and Sources.
+// CloneContent returns the content of the file. The caller may modify all of it but its maps, Sources and Sharding.
 func (c *Config) CloneContent() *Content {
 	source := c.document
 	source.Hosts = slices.Clone(source.Hosts)

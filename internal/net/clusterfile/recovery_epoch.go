@@ -57,8 +57,8 @@ func (c *Config) SaveRecoveryEpoch(shard keyspace.ShardID, recoveryEpoch format.
 
 func (d *Content) validateRecoveryEpochs() error {
 	for shard, recoveryEpoch := range d.RecoveryEpochs {
-		if int(shard) >= d.ShardCount || recoveryEpoch > format.MaxRecoveryEpoch {
-			return fmt.Errorf("histories has %d for shard %d, expected a shard below %d and a history up to %d", recoveryEpoch, shard, d.ShardCount, format.MaxRecoveryEpoch)
+		if int(shard) >= d.countGroups() || recoveryEpoch > format.MaxRecoveryEpoch {
+			return fmt.Errorf("histories has %d for shard %d, expected a shard below %d and a history up to %d", recoveryEpoch, shard, d.countGroups(), format.MaxRecoveryEpoch)
 		}
 	}
 	return nil

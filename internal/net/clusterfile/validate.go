@@ -29,14 +29,15 @@ func Build(path string, source *Content) (*Config, error) {
 		return nil, err
 	}
 	config := &Config{
-		Path:         path,
-		ClusterID:    clusterID,
-		ShardCount:   source.ShardCount,
-		Nodes:        make([]Node, source.ShardCount*keyspace.ReplicaCount),
-		Tuning:       source.Tuning,
-		RestorePoint: source.RestorePoint,
-		Sources:      source.Sources,
-		document:     *source,
+		Path:              path,
+		ClusterID:         clusterID,
+		ShardCount:        source.countGroups(),
+		InitialShardCount: source.ShardCount,
+		Nodes:             make([]Node, source.countGroups()*keyspace.ReplicaCount),
+		Tuning:            source.Tuning,
+		RestorePoint:      source.RestorePoint,
+		Sources:           source.Sources,
+		document:          *source,
 	}
 	config.Files = pki.Files{ClusterID: cmp.Or(source.CredentialsClusterID, clusterID).String(), Hosts: config.GetHosts()}
 	if source.CredentialsDirectory != "" {
@@ -78,7 +79,7 @@ func validateHeader(source *Content) (ID, error) {
 	if source.DataDirectory == "" {
 		return 0, errors.New("data_directory is empty")
 	}
-	return clusterID, cmp.Or(validateShardCount(source.ShardCount), source.validateRecoveryEpochs())
+	return clusterID, cmp.Or(validateShardCount(source.ShardCount), source.validateSharding(), source.validateRecoveryEpochs())
 }
 
 func validateShardCount(shardCount int) error {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/core/eventloop"
 	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
 	"github.com/puckett-rail/puckett/internal/core/txn"
@@ -46,7 +47,7 @@ type Status struct {
 	IsTakingOver  bool `json:"is_taking_over,omitempty"`
 	// SharingNodeCount is the number of nodes that divide the memory of the host, or 0 if memory_bytes is set.
 	SharingNodeCount int `json:"sharing_node_count"`
-	// ShardCount is that of the node's cluster file. If HasOpenedFiles is true, its data directory has the same.
+	// ShardCount is the initial one in the node's cluster file. If HasOpenedFiles is true, its data directory has the same.
 	ShardCount int `json:"shard_count"`
 	// ProtocolVersions is zero for the format 1 release.
 	ProtocolVersions transport.VersionRange `json:"protocol_versions"`
@@ -74,6 +75,8 @@ type Status struct {
 	FileScrub   FileScrub            `json:"file_scrub"`
 	Credentials pki.CredentialStatus `json:"credentials,omitzero"`
 
+	// SlotLoads has the busiest slots of a leader whose shard's format has migrations, highest first.
+	SlotLoads []lock.SlotLoad `json:"slot_loads,omitempty"`
 	// InDoubtIDs identifies all the attempts that Txn.InDoubtCount counts.
 	InDoubtIDs []string `json:"in_doubt_ids"`
 	// Calls sums the reports that clients have sent to this node, about transactions of any shard.

@@ -65,8 +65,11 @@ func (m *Monitor) newClient(httpAddress string) admin.Client {
 // GetStatus returns the status of node. It fails if another cluster, node or instance answers at its
 // address. With ErrIncompatible it returns the status too.
 func (m *Monitor) GetStatus(ctx context.Context, node wire.Address) (admin.Status, error) {
-	instance := &m.GetConfig().Nodes[node]
-	return m.queryStatus(ctx, m.newClient(instance.HTTPAddress), node, instance.Generation)
+	config := m.GetConfig()
+	if int(node) >= len(config.Nodes) {
+		return admin.Status{}, fmt.Errorf("the shard of node %v has been removed", node)
+	}
+	return m.queryStatus(ctx, m.newClient(config.Nodes[node].HTTPAddress), node, config.Nodes[node].Generation)
 }
 
 // GetInstanceStatus is GetStatus for any instance of a replica.
@@ -91,8 +94,8 @@ func (m *Monitor) queryStatus(ctx context.Context, client admin.Client, node wir
 	if err := transport.CheckPeerVersions(status.ProtocolVersions); err != nil {
 		return status, fmt.Errorf("%w %v: %w", ErrIncompatible, node, err)
 	}
-	if config := m.GetConfig(); status.ShardCount != config.ShardCount {
-		return status, fmt.Errorf("%w %v: it has shard_count %d, and %s has shard_count %d", ErrIncompatible, node, status.ShardCount, config.Path, config.ShardCount)
+	if config := m.GetConfig(); status.ShardCount != config.InitialShardCount {
+		return status, fmt.Errorf("%w %v: it has shard_count %d, and %s has shard_count %d", ErrIncompatible, node, status.ShardCount, config.Path, config.InitialShardCount)
 	}
 	return status, nil
 }

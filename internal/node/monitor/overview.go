@@ -18,7 +18,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/node/admin"
 )
 
-// listLimit bounds the lists of hot keys and in-doubt transactions.
+// listLimit bounds the lists of hot keys, hot slots and in-doubt transactions.
 const listLimit = 10
 
 // ReplicaState classifies a node.
@@ -49,6 +49,8 @@ type Overview struct {
 	Shards              []Shard `json:"shards"`
 	// HotKeys has the most contended keys, hottest first.
 	HotKeys []HotKey `json:"hot_keys"`
+	// HotSlots has the busiest slots, highest load first.
+	HotSlots []HotSlot `json:"hot_slots,omitempty"`
 	// FullShardCount shards do not serve, and have a replica with a full disk.
 	FullShardCount int `json:"full_shard_count"`
 	// InDoubtCount counts an attempt once, however many shards it blocks. InDoubt has the oldest.
@@ -104,6 +106,12 @@ type HotKey struct {
 	lock.KeyStatus
 }
 
+// HotSlot is a busy slot, which 'cluster migrate' can give to another shard.
+type HotSlot struct {
+	Shard keyspace.ShardID `json:"shard"`
+	lock.SlotLoad
+}
+
 // InDoubtAttempt is a prepared attempt on Shards whose coordinator does not answer.
 type InDoubtAttempt struct {
 	Shards []keyspace.ShardID `json:"shards"`
@@ -138,6 +146,8 @@ func buildOverview(config *clusterfile.Config, previous, current []nodeSample) *
 		return cmp.Or(cmp.Compare(b.ContentionScore, a.ContentionScore), cmp.Compare(b.WritesPerSecond, a.WritesPerSecond))
 	})
 	slices.SortStableFunc(overview.InDoubt, func(a, b InDoubtAttempt) int { return cmp.Compare(b.AgeMillis, a.AgeMillis) })
+	slices.SortStableFunc(overview.HotSlots, func(a, b HotSlot) int { return cmp.Compare(b.AccessesPerSecond, a.AccessesPerSecond) })
+	overview.HotSlots = overview.HotSlots[:min(listLimit, len(overview.HotSlots))]
 	overview.HotKeys = overview.HotKeys[:min(listLimit, len(overview.HotKeys))]
 	overview.InDoubt = overview.InDoubt[:min(listLimit, len(overview.InDoubt))]
 	return overview
@@ -182,6 +192,9 @@ func (o *Overview) addShard(config *clusterfile.Config, id keyspace.ShardID, cur
 	}
 	o.addLeader(shard, &leader.Txn)
 	o.addFeeds(leader)
+	for _, load := range leader.SlotLoads {
+		o.HotSlots = append(o.HotSlots, HotSlot{id, load})
+	}
 	for _, attemptID := range leader.InDoubtIDs {
 		o.inDoubtIDs[attemptID] = true
 	}

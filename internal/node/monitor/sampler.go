@@ -9,6 +9,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/net/placement"
 	"github.com/puckett-rail/puckett/internal/node/admin"
 )
@@ -48,7 +49,9 @@ func (s *nodeSample) getLastMove() admin.Move {
 type Sampler struct {
 	monitor *Monitor
 
-	mutex             sync.Mutex
+	mutex sync.Mutex
+	// previous and samples have an element for each node of config.
+	config            *clusterfile.Config
 	previous, samples []nodeSample
 	sampleTime        time.Time
 	overview          *Overview
@@ -72,7 +75,7 @@ func (s *Sampler) GetOverview() *Overview {
 		time.Sleep(minSampleInterval - time.Since(s.sampleTime))
 	}
 	s.takeSamples()
-	s.overview = buildOverview(s.monitor.GetConfig(), s.previous, s.samples)
+	s.overview = buildOverview(s.config, s.previous, s.samples)
 	return s.overview
 }
 
@@ -87,12 +90,19 @@ func (s *Sampler) takeSamples() {
 	default:
 		s.monitor.ReloadConfig()
 	}
-	s.previous, s.samples, s.sampleTime = s.samples, make([]nodeSample, len(s.monitor.GetConfig().Nodes)), time.Now()
+	s.config, s.sampleTime = s.monitor.GetConfig(), time.Now()
+	s.previous = make([]nodeSample, len(s.config.Nodes))
+	copy(s.previous, s.samples)
+	s.samples = make([]nodeSample, len(s.config.Nodes))
 	for index := range s.samples {
 		group.Go(func() { s.samples[index] = s.sampleNode(wire.Address(index)) })
 	}
 	if group.Wait(); hasMoves(s.previous) || hasMoves(s.samples) {
 		s.resampleUnreadyShards()
+	}
+	// The refresh may have found moves, which do not change the number of nodes.
+	if latest := s.monitor.GetConfig(); len(latest.Nodes) == len(s.samples) {
+		s.config = latest
 	}
 }
 
@@ -130,9 +140,7 @@ func (s *Sampler) sampleNode(node wire.Address) nodeSample {
 	status, err := s.monitor.GetStatus(ctx, node)
 	sample := nodeSample{status: status}
 	if err != nil {
-		if sample = (nodeSample{err: err}); s.previous != nil {
-			sample.lastMove = s.previous[node].getLastMove()
-		}
+		sample = nodeSample{err: err, lastMove: s.previous[node].getLastMove()}
 	}
 	move := sample.getLastMove()
 	if !move.Phase.IsSource() {

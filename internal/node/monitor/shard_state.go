@@ -39,7 +39,7 @@ func (o *Overview) classifyShards() {
 		}
 	}
 	isIsolated := func(id keyspace.ShardID) bool {
-		return o.Shards[id].State == ShardUnavailable || 2*reportCounts[id] >= o.ServingShardCount
+		return int(id) >= len(o.Shards) || o.Shards[id].State == ShardUnavailable || 2*reportCounts[id] >= o.ServingShardCount
 	}
 	for index := range o.Shards {
 		shard := &o.Shards[index]

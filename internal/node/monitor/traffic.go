@@ -40,8 +40,9 @@ func (o *Overview) addTraffic(node wire.Address, previous, current *admin.Status
 		previousCalls[calls.Shard] = calls.CallStatistics
 	}
 	for _, calls := range current.Calls {
-		for _, traffic := range []*Traffic{&o.Traffic, &o.Shards[calls.Shard].Traffic} {
-			traffic.addCalls(new(previousCalls[calls.Shard]), &calls.CallStatistics, seconds)
+		// The cluster file lacks a shard that has been removed, and may lack one that has been added.
+		if o.Traffic.addCalls(new(previousCalls[calls.Shard]), &calls.CallStatistics, seconds); int(calls.Shard) < len(o.Shards) {
+			o.Shards[calls.Shard].Traffic.addCalls(new(previousCalls[calls.Shard]), &calls.CallStatistics, seconds)
 		}
 	}
 }

@@ -3,23 +3,15 @@ package agent
 import (
 	"context"
 	"errors"
-	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
-	"syscall"
 
-	"github.com/puckett-rail/puckett/internal/base/fileutil"
 	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
-	"github.com/puckett-rail/puckett/internal/node"
 	"github.com/puckett-rail/puckett/internal/ops/catalog"
 	"github.com/puckett-rail/puckett/internal/ops/cluster"
 )
-
-// rowDirectoryNames are the subdirectories of a data directory that have rows.
-var rowDirectoryNames = []string{node.LogDirectoryName, node.StoreDirectoryName, node.CorruptDirectoryName}
 
 // deleteFormerInstances deletes the directories that the document lists for deletion on this host, and those of earlier catalogs.
 func (a *agent) deleteFormerInstances(ctx context.Context) {
@@ -40,49 +32,31 @@ func (a *agent) deleteFormerInstances(ctx context.Context) {
 			}
 		}
 	}
+	removed, removalErr := cluster.DeleteRemovedNodes(current.configs[catalog.DataGroup], func(host string) bool { return host == a.address })
+	for _, instance := range removed {
+		deleted = append(deleted, catalog.InstanceID{ReplicaID: catalog.ReplicaID{Group: catalog.DataGroup, Address: instance.Address}, Generation: instance.Generation})
+	}
 	a.deletedInstances.Store(&deleted)
-	a.problems.recordResult("delete a former data directory", err)
+	a.problems.recordResult("delete a former data directory", errors.Join(err, removalErr))
 }
 
 // deleteInstance deletes a directory only after its process has stopped, and three other directories of its shard have
 // then reported that they have all their data. It does not rely on the controller for that.
 func (a *agent) deleteInstance(ctx context.Context, current *view, id catalog.ReplicaID, former catalog.Instance) (isDeleted bool, _ error) {
-	config := current.configs[id.Group]
-	path := config.ResolvePath(current.GetDataPath(id, former))
 	if slices.Contains(current.listRunningInstances(), current.newLocalInstance(catalog.InstanceID{ReplicaID: id, Generation: former.Generation})) {
 		return false, nil
 	}
-	if instance := &config.Nodes[id.Address]; instance.Host == a.address && instance.DataDirectory == path {
-		return false, fmt.Errorf("%s is also the directory of the current node %v", path, id)
-	}
-	if err := node.CheckFormerDirectory(config, id.Address, former.Generation, current.GetDataPath(id, former)); err != nil {
-		return false, err
-	}
-	// A node that another program has started has no PID file, but holds this lock.
-	unlock, err := fileutil.LockFile(path, os.O_RDONLY, syscall.LOCK_EX|syscall.LOCK_NB)
-	if errors.Is(err, fs.ErrNotExist) {
-		return true, cluster.RemoveInstanceFiles(config, id.Address, former.Generation)
-	} else if err != nil {
-		return false, err
-	}
-	defer unlock()
-	for _, member := range id.ListShardReplicas() {
-		status, err := current.getNodeStatus(ctx, member)
-		if hasData := err == nil && status.HasRejoined; !hasData && !mutation.IsActive("agent-deletes-before-rejoin") {
-			return false, nil
+	instance := clusterfile.RemovedNode{Address: id.Address, Generation: former.Generation, Host: a.address, DataPath: current.GetDataPath(id, former)}
+	return cluster.DeleteInstance(current.configs[id.Group], &instance, func() bool {
+		for _, member := range id.ListShardReplicas() {
+			status, err := current.getNodeStatus(ctx, member)
+			if hasData := err == nil && status.HasRejoined; !hasData && !mutation.IsActive("agent-deletes-before-rejoin") {
+				return false
+			}
 		}
-	}
-	// The path can be a symbolic link or a mount point, and one that the operator has chosen can have other content.
-	for _, name := range rowDirectoryNames {
-		if err := os.RemoveAll(filepath.Join(path, name)); err != nil {
-			return false, err
-		}
-	}
-	if filepath.Dir(path) == config.ResolvePath(config.GetDataPath()) {
-		_ = os.RemoveAll(path) // What remains has no rows.
-	}
-	a.Logger.Info("deleted the data of a former node", "node", id.String(), "generation", former.Generation, "directory", path)
-	return true, cluster.RemoveInstanceFiles(config, id.Address, former.Generation)
+		a.Logger.Info("deleting the data of a former node", "node", id.String(), "generation", former.Generation, "directory", instance.DataPath)
+		return true
+	})
 }
 
 // deleteNodeKey takes the full access from a host that has been removed. Credentials outside the directory may serve other programs.

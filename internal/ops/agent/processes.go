@@ -103,7 +103,7 @@ func (v *view) listActiveInstances() (instances []localInstance) {
 func (v *view) listRunningInstances() (instances []localInstance) {
 	for group, config := range v.configs {
 		for _, name := range cluster.ListRunningInstances(config.GetDirectory()) {
-			if address, generation, err := config.ParseInstanceName(name); err == nil {
+			if address, generation, err := clusterfile.ParseInstanceName(name); err == nil && int(address) < len(config.Nodes) {
 				instances = append(instances, v.newLocalInstance(catalog.InstanceID{ReplicaID: catalog.ReplicaID{Group: group, Address: address}, Generation: generation}))
 			}
 		}

@@ -21,7 +21,7 @@ var catalogTuning = map[string]string{"memory_bytes": "8388608", "segment_bytes"
 func NewDocument(config *clusterfile.Config) *Document {
 	content := config.CloneContent()
 	d := &Document{RestorePoint: config.RestorePoint, Sources: slices.Clone(config.Sources), Settings: DefaultSettings}
-	d.Settings.Tuning = maps.Clone(config.Tuning)
+	d.Settings.Tuning, d.Sharding = maps.Clone(config.Tuning), config.GetSharding().Clone()
 	d.Data = Group{ClusterID: config.ClusterID, RecoveryEpochs: maps.Clone(content.RecoveryEpochs), Replicas: make([]Replica, len(config.Nodes))}
 	for _, entry := range content.Hosts {
 		host := Host{
@@ -64,6 +64,7 @@ func (d *Document) buildContent(groupID GroupID, self *Host) *clusterfile.Conten
 	}
 	if groupID == DataGroup {
 		content.RestorePoint, content.Sources, content.Tuning = d.RestorePoint, slices.Clone(d.Sources), maps.Clone(d.Settings.Tuning)
+		content.ShardCount, content.Sharding = d.GetSlotMap().GetInitialMap().GetShardCount(), d.Sharding.Clone()
 	} else {
 		content.Tuning = maps.Clone(catalogTuning)
 		// The catalog's replica of a dead host is excluded as early as the others.

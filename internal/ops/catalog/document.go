@@ -32,6 +32,8 @@ type Document struct {
 	Hosts        []Host               `json:"hosts"`
 	Settings     Settings             `json:"settings"`
 	Release      Release              `json:"release,omitzero"`
+	// Sharding is that of the data's cluster file.
+	Sharding *clusterfile.Sharding `json:"sharding,omitempty"`
 	// RestartRevision is the revision before which no node may have started. Raising it begins a rolling restart.
 	RestartRevision uint64           `json:"restart_revision,omitempty"`
 	Tokens          []tokens.Entry   `json:"tokens,omitempty"`
@@ -221,7 +223,7 @@ func (d *Document) Clone() *Document {
 	clone.Data, clone.Catalog = d.Data.clone(), d.Catalog.clone()
 	clone.Sources, clone.Hosts = slices.Clone(d.Sources), slices.Clone(d.Hosts)
 	clone.Tokens, clone.Invitations = slices.Clone(d.Tokens), slices.Clone(d.Invitations)
-	clone.Settings.Tuning = maps.Clone(d.Settings.Tuning)
+	clone.Settings.Tuning, clone.Sharding = maps.Clone(d.Settings.Tuning), d.Sharding.Clone()
 	return &clone
 }
 

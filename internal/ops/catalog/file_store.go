@@ -45,8 +45,8 @@ func (s *FileStore) reloadFile() error {
 	switch {
 	case err != nil || reflect.DeepEqual(config.CloneContent(), s.config.CloneContent()):
 		return err
-	case config.ClusterID != s.config.ClusterID || config.ShardCount != s.config.ShardCount:
-		return fmt.Errorf("%s now has cluster_id %v and shard_count %d, expected %v and %d", s.path, config.ClusterID, config.ShardCount, s.config.ClusterID, s.config.ShardCount)
+	case config.ClusterID != s.config.ClusterID || config.InitialShardCount != s.config.InitialShardCount:
+		return fmt.Errorf("%s now has cluster_id %v and shard_count %d, expected %v and %d", s.path, config.ClusterID, config.InitialShardCount, s.config.ClusterID, s.config.InitialShardCount)
 	}
 	s.current.Version.Revision++
 	s.adoptConfig(config, s.current)

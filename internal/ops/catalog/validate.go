@@ -17,6 +17,9 @@ func (d *Document) Validate() error {
 	if dataCount, catalogCount := len(d.Data.Replicas), len(d.Catalog.Replicas); dataCount == 0 || dataCount%keyspace.ReplicaCount != 0 || catalogCount != 0 && catalogCount != keyspace.ReplicaCount {
 		return fmt.Errorf("%d data replicas and %d of the catalog, expected a positive multiple of %d, and 0 or %[3]d", dataCount, catalogCount, keyspace.ReplicaCount)
 	}
+	if d.Sharding != nil && d.Sharding.GroupCount != d.CountGroups() {
+		return fmt.Errorf("group_count is %d, expected %d", d.Sharding.GroupCount, d.CountGroups())
+	}
 	if d.Data.ClusterID == d.Catalog.ClusterID {
 		return fmt.Errorf("the data and the catalog both have the cluster_id %v", d.Data.ClusterID)
 	}
@@ -97,10 +100,16 @@ func ValidateChange(previous, next *Document) error {
 	if err := next.Validate(); err != nil {
 		return err
 	}
-	if previous.Data.ClusterID != next.Data.ClusterID || previous.Catalog.ClusterID != next.Catalog.ClusterID || len(previous.ListReplicas()) != len(next.ListReplicas()) {
-		return errors.New("a change cannot alter a cluster_id or the shard count")
+	if previous.Data.ClusterID != next.Data.ClusterID || previous.Catalog.ClusterID != next.Catalog.ClusterID || previous.IsManaged() != next.IsManaged() {
+		return errors.New("a change cannot alter a cluster_id")
+	}
+	if err := validateShardingChange(previous, next); err != nil {
+		return err
 	}
 	for _, id := range next.ListReplicas() {
+		if !previous.HasReplica(id) {
+			continue
+		}
 		if err := validateReplicaChange(previous.GetReplica(id), next.GetReplica(id)); err != nil {
 			return fmt.Errorf("replica %v: %w", id, err)
 		}

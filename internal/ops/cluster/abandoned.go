@@ -62,5 +62,5 @@ func isAbandoned(directory string) bool {
 func (s *Supervisor) destroyCluster() error {
 	s.CloseConnections()
 	nodes := s.config.GetAllNodes()
-	return errors.Join(s.Kill(nodes...), s.RemoveMarkers(nodes...), os.RemoveAll(s.config.GetDirectory()))
+	return errors.Join(s.Kill(nodes...), s.RemoveMarkers(nodes...), KillAllInstances(s.config.GetDirectory()), os.RemoveAll(s.config.GetDirectory()))
 }

@@ -33,8 +33,8 @@ func (s *Supervisor) updateClusterFile(ctx context.Context, change func(*cluster
 	if err != nil {
 		return nil, err
 	}
-	if config.ClusterID != known.ClusterID || config.ShardCount != known.ShardCount {
-		return nil, fmt.Errorf("%s now has cluster_id %v and shard_count %d, expected %v and %d", known.Path, config.ClusterID, config.ShardCount, known.ClusterID, known.ShardCount)
+	if config.ClusterID != known.ClusterID || config.InitialShardCount != known.InitialShardCount {
+		return nil, fmt.Errorf("%s now has cluster_id %v and shard_count %d, expected %v and %d", known.Path, config.ClusterID, config.InitialShardCount, known.ClusterID, known.InitialShardCount)
 	}
 	if config, err = config.MergeEntries(known.NewPlacementTable().GetRevision().GetMovedEntries(nil)); err != nil {
 		return nil, err

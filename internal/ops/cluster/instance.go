@@ -5,7 +5,6 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -71,13 +70,11 @@ func StopAllInstances(clusterDirectory string) (stoppedCount int, _ error) {
 
 // RemoveInstanceFiles deletes the restart marker and the PID file of the stopped instance of address with generation. Its log stays.
 func RemoveInstanceFiles(config *clusterfile.Config, address wire.Address, generation replica.Generation) error {
-	earlier := *config
-	earlier.Nodes = slices.Clone(config.Nodes)
-	earlier.Nodes[address].Generation = generation
-	err := node.RemoveUnusedMarker(&earlier, address)
+	name := clusterfile.FormatInstanceName(address, generation)
+	err := node.RemoveFormerMarker(config, name)
 	entries, _ := os.ReadDir(filepath.Join(config.GetDirectory(), RunDirectoryName)) // It does not exist before the first start.
 	for _, entry := range entries {
-		if strings.TrimSuffix(entry.Name(), filepath.Ext(entry.Name())) == earlier.Nodes[address].GetName() {
+		if strings.TrimSuffix(entry.Name(), filepath.Ext(entry.Name())) == name {
 			err = errors.Join(err, os.Remove(getInstancePath(config.GetDirectory(), entry.Name(), "")))
 		}
 	}

@@ -68,11 +68,9 @@ func (s *Supervisor) GetLogPath(node wire.Address) string {
 	return getLogPath(s.config, &s.config.Nodes[node])
 }
 
-// ListLogPaths returns the result of GetLogPath for each node.
-func (s *Supervisor) ListLogPaths() (paths []string) {
-	for _, node := range s.config.GetAllNodes() {
-		paths = append(paths, s.GetLogPath(node))
-	}
+// ListLogPaths returns the log file of each instance that has run.
+func (s *Supervisor) ListLogPaths() []string {
+	paths, _ := filepath.Glob(filepath.Join(s.config.GetDirectory(), "logs", "*.log")) // A bad pattern matches nothing.
 	return paths
 }
 
@@ -181,10 +179,10 @@ func (c *child) getUsage() Usage {
 func (s *Supervisor) replaceChild(node wire.Address, process *child) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if previous := s.children[node]; previous != nil {
+	if previous := s.children[s.config.Nodes[node].GetName()]; previous != nil {
 		s.exitedCPUTime += previous.getUsage().CPUTime
 	}
-	s.children[node] = process
+	s.children[s.config.Nodes[node].GetName()] = process
 }
 
 // computeNiceValue returns the nice value at which nodeCount nodes leave most of a core to a thread of normal
@@ -219,7 +217,7 @@ func LowerProcessPriority(nodeCount int, pids []int) {
 func (s *Supervisor) getChild(node wire.Address) *child {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.children[node]
+	return s.children[s.config.Nodes[node].GetName()]
 }
 
 // DescribeExit returns an error with the exit status and the last output of a node that is not running.
@@ -268,11 +266,9 @@ func (s *Supervisor) GetUsage() Usage {
 	defer s.mutex.Unlock()
 	total := Usage{CPUTime: s.exitedCPUTime}
 	for _, process := range s.children {
-		if process != nil {
-			usage := process.getUsage()
-			total.CPUTime += usage.CPUTime
-			total.MemoryBytes += usage.MemoryBytes
-		}
+		usage := process.getUsage()
+		total.CPUTime += usage.CPUTime
+		total.MemoryBytes += usage.MemoryBytes
 	}
 	return total
 }

@@ -78,10 +78,22 @@ type Supervisor struct {
 	// checkStart is node.CheckStart, or node.CheckDestinationStart if the nodes are the destinations of moves.
 	checkStart func(*clusterfile.Config, []wire.Address) error
 
+	*childTable
+}
+
+// childTable has the processes that a supervisor and the results of its WithConfig have started.
+type childTable struct {
 	mutex sync.Mutex
-	// children has the last process started for each node, or nil.
-	children      []*child
+	// children has the last process of each instance, by its name.
+	children      map[string]*child
 	exitedCPUTime time.Duration
+}
+
+// WithConfig returns a supervisor of the nodes of config, a later content of the cluster file. It shares the monitor and the processes of s.
+func (s *Supervisor) WithConfig(config *clusterfile.Config) *Supervisor {
+	next := *s
+	next.config = config
+	return &next
 }
 
 // NewSupervisor returns a supervisor for config. It starts nothing.
@@ -101,7 +113,7 @@ func NewSupervisor(config *clusterfile.Config, options Options) (*Supervisor, er
 		options:     options,
 		credentials: credentials,
 		checkStart:  node.CheckStart,
-		children:    make([]*child, len(config.Nodes)),
+		childTable:  &childTable{children: map[string]*child{}},
 	}, nil
 }
 

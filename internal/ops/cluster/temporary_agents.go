@@ -110,7 +110,7 @@ func KillAllInstances(clusterDirectories ...string) (err error) {
 		}
 		paths, _ := filepath.Glob(getInstancePath(directory, "*", pidExtension)) // A bad pattern matches nothing.
 		for _, path := range paths {
-			address, generation, parseErr := config.ParseInstanceName(strings.TrimSuffix(filepath.Base(path), pidExtension))
+			address, generation, parseErr := clusterfile.ParseInstanceName(strings.TrimSuffix(filepath.Base(path), pidExtension))
 			err = errors.Join(err, parseErr, RemoveInstanceFiles(config, address, generation))
 		}
 	}

@@ -252,6 +252,12 @@ function renderOverview(overview) {
       key.in_doubt_count,
     ]),
   );
+  document.getElementById("hot-slot-section")?.toggleAttribute("hidden", !overview.hot_slots);
+  renderTable(
+    "hot-slots",
+    emptyText,
+    (overview.hot_slots ?? []).map((slot) => [slot.slot, slot.shard, formatCount(slot.accesses_per_second)]),
+  );
   renderTable(
     "in-doubt",
     emptyText,

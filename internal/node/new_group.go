@@ -1,0 +1,51 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/puckett-rail/puckett/internal/base/fileutil"
+	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/rowstore"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+)
+
+// initializeNewGroupDirectory atomically creates the absent data directory of a node that a growth has added. If the
+// instance has run before, its machine record makes the result a lost disk, as it does for a directory of 'cluster init'.
+func initializeNewGroupDirectory(cluster *clusterfile.Config, self wire.Address) error {
+	directory, groups := cluster.Nodes[self].DataDirectory, cluster.FindNewGroups(&cluster.Nodes[self])
+	if _, err := os.Lstat(directory); groups == nil || !errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	staging := *cluster
+	staging.Nodes = slices.Clone(cluster.Nodes)
+	staging.Nodes[self].DataDirectory += ".new"
+	err := os.RemoveAll(staging.Nodes[self].DataDirectory)
+	if err == nil {
+		err = writeFirstCheckpoint(&staging, self, rowstore.Checkpoint{Index: 1, Term: groups.Term, Metadata: []byte(groups.Metadata)})
+	}
+	if err == nil {
+		err = newMachine(&staging).InitializeDirectory(self, format.Version(format.FeatureMigrations))
+	}
+	if err == nil {
+		err = errors.Join(os.Rename(staging.Nodes[self].DataDirectory, directory), fileutil.SyncDirectory(filepath.Dir(directory)))
+	}
+	if err != nil {
+		return fmt.Errorf("create %s for a new shard: %w", directory, err)
+	}
+	return nil
+}
+
+func writeFirstCheckpoint(cluster *clusterfile.Config, self wire.Address, checkpoint rowstore.Checkpoint) error {
+	store, err := createStore(cluster, self)
+	if err != nil {
+		return err
+	}
+	return errors.Join(store.Finish(context.Background(), checkpoint), store.Close())
+}

@@ -1,0 +1,76 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+
+	"github.com/puckett-rail/puckett/internal/base/fileutil"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/node"
+)
+
+// rowDirectoryNames are the subdirectories of a data directory that have rows.
+var rowDirectoryNames = []string{node.LogDirectoryName, node.StoreDirectoryName, node.CorruptDirectoryName}
+
+// DeleteInstance deletes the files of a stopped instance that config no longer runs. It calls mayDeleteRows while no process can start on them.
+func DeleteInstance(config *clusterfile.Config, former *clusterfile.RemovedNode, mayDeleteRows func() bool) (isDeleted bool, _ error) {
+	path := config.ResolvePath(former.DataPath)
+	if index := slices.IndexFunc(config.Nodes, func(other clusterfile.Node) bool { return other.Host == former.Host && other.DataDirectory == path }); index >= 0 {
+		return false, fmt.Errorf("%s is also the directory of the current node %v", path, config.Nodes[index].Address)
+	}
+	if err := node.CheckFormerDirectory(config, former.Address, former.Generation, former.DataPath); err != nil {
+		return false, err
+	}
+	// A node that another program has started has no PID file, but holds this lock.
+	unlock, err := fileutil.LockFile(path, os.O_RDONLY, syscall.LOCK_EX|syscall.LOCK_NB)
+	if errors.Is(err, fs.ErrNotExist) {
+		return true, RemoveInstanceFiles(config, former.Address, former.Generation)
+	} else if err != nil {
+		return false, err
+	}
+	defer unlock()
+	if !mayDeleteRows() {
+		return false, nil
+	}
+	// The path can be a symbolic link or a mount point, and one that the operator has chosen can have other content.
+	for _, name := range rowDirectoryNames {
+		if err := os.RemoveAll(filepath.Join(path, name)); err != nil {
+			return false, err
+		}
+	}
+	if filepath.Dir(path) == config.ResolvePath(config.GetDataPath()) {
+		_ = os.RemoveAll(path) // What remains has no rows.
+	}
+	return true, RemoveInstanceFiles(config, former.Address, former.Generation)
+}
+
+// DeleteRemovedNodes stops and deletes the nodes of deleted groups on the hosts that isLocal accepts. It returns those that are gone.
+func DeleteRemovedNodes(config *clusterfile.Config, isLocal func(host string) bool) (deleted []clusterfile.RemovedNode, _ error) {
+	local := slices.DeleteFunc(slices.Clone(config.GetSharding().GetRemovedNodes()), func(removed clusterfile.RemovedNode) bool { return !isLocal(removed.Host) })
+	nodeErrors := make([]error, len(local))
+	var deletions sync.WaitGroup
+	for index := range local {
+		deletions.Go(func() {
+			err := StopInstance(config.GetDirectory(), local[index].GetName())
+			if err == nil {
+				_, err = DeleteInstance(config, &local[index], func() bool { return true })
+			}
+			if err != nil {
+				nodeErrors[index] = fmt.Errorf("delete node %s of a removed shard: %w", local[index].GetName(), err)
+			}
+		})
+	}
+	deletions.Wait()
+	for index, err := range nodeErrors {
+		if err == nil {
+			deleted = append(deleted, local[index])
+		}
+	}
+	return deleted, errors.Join(nodeErrors...)
+}
