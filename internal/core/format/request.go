@@ -1,10 +1,13 @@
 package format
 
 import (
+	"math"
+
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/base/mutation"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -48,14 +51,28 @@ func ReadOwner(r *codec.Reader) lock.Owner {
 	return lock.Owner{Priority: int64(r.ReadFixed()), Nonce: r.ReadUint()}
 }
 
+// slotVersionFlag marks the encoded term of a token that ends with a slot version above 0. It needs FeatureMigrations.
+const slotVersionFlag = 1 << 62
+
 // AppendReadSetToken appends token.
 func AppendReadSetToken(buffer []byte, token lock.ReadSetToken) []byte {
-	return codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, token.Term), token.Timestamp), token.Count)
+	if token.SlotVersion != 0 {
+		token.Term |= slotVersionFlag
+	}
+	buffer = codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, token.Term), token.Timestamp), token.Count)
+	if token.SlotVersion != 0 {
+		buffer = codec.AppendUint(buffer, uint64(token.SlotVersion))
+	}
+	return buffer
 }
 
 // ReadReadSetToken reads what AppendReadSetToken wrote.
 func ReadReadSetToken(r *codec.Reader) lock.ReadSetToken {
-	return lock.ReadSetToken{Term: r.ReadUint(), Timestamp: r.ReadUint(), Count: r.ReadUint()}
+	token := lock.ReadSetToken{Term: r.ReadUint(), Timestamp: r.ReadUint(), Count: r.ReadUint()}
+	if token.Term&slotVersionFlag != 0 {
+		token.Term, token.SlotVersion = token.Term&^slotVersionFlag, keyspace.MigrationID(r.ReadBounded(math.MaxUint32))
+	}
+	return token
 }
 
 // AppendReadStamp appends read.

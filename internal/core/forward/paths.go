@@ -68,6 +68,11 @@ func NewPaths(sender wire.Sender, shardCount int, getTime func() time.Duration) 
 	return &Paths{sender: sender, getTime: getTime, nodeCount: shardCount * keyspace.ReplicaCount, paths: map[wire.Address]*path{}}
 }
 
+// AddShards makes the paths include the nodes of shardCount shards, unless they already do.
+func (p *Paths) AddShards(shardCount int) {
+	p.nodeCount = max(p.nodeCount, shardCount*keyspace.ReplicaCount)
+}
+
 func (p *Paths) getPath(destination wire.Address) *path {
 	if p.paths[destination] == nil {
 		p.paths[destination] = &path{destination: destination, firstHop: destination, switchDelay: minSwitchDelay}

@@ -34,11 +34,18 @@ func NewVoteMeter(shardCount int) VoteMeter {
 	return VoteMeter{lateTimes: make([]time.Duration, shardCount)}
 }
 
+// SetShardCount keeps the late votes of the shards below shardCount.
+func (m *VoteMeter) SetShardCount(shardCount int) {
+	lateTimes := make([]time.Duration, shardCount)
+	copy(lateTimes, m.lateTimes)
+	m.lateTimes = lateTimes
+}
+
 // RecordVote records the time from a prepare to the vote of shard.
 func (m *VoteMeter) RecordVote(now time.Duration, shard int, delay time.Duration) {
 	limit := 2*m.usualDelay + lateVoteMargin
 	m.intervalSum, m.intervalCount = m.intervalSum+min(delay, limit), m.intervalCount+1
-	if delay > limit {
+	if delay > limit && shard < len(m.lateTimes) {
 		m.lateTimes[shard] = now
 		m.lateCount++
 	}

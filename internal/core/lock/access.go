@@ -3,6 +3,7 @@ package lock
 import (
 	"cmp"
 
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -19,8 +20,11 @@ func (o Owner) CompareAge(other Owner) int {
 	return cmp.Or(cmp.Compare(o.Priority, other.Priority), cmp.Compare(o.Nonce, other.Nonce))
 }
 
-// ReadSetToken is the opaque state of a row at a fetch. It is valid only under the same leader term.
-type ReadSetToken struct{ Term, Timestamp, Count uint64 }
+// ReadSetToken is the opaque state of a row at a fetch. It is valid only under the same leader term, and the same version of the row's slot.
+type ReadSetToken struct {
+	Term, Timestamp, Count uint64
+	SlotVersion            keyspace.MigrationID
+}
 
 // ReadStamp is a fetched key with its token.
 type ReadStamp struct {

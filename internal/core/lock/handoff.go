@@ -17,16 +17,16 @@ const maxChainLength = 128
 
 // A token with Timestamp 0 describes no committed row. Its Count is even for an absent row, and
 // odd for the result of a holder.
-func getHandoffToken(term, requestID uint64) ReadSetToken {
-	return ReadSetToken{Term: term, Count: requestID<<1 | 1}
+func (t *Table) getHandoffToken(entry *Entry, requestID uint64) ReadSetToken {
+	return t.newToken(entry, 0, requestID<<1|1)
 }
 
 // IsHandoff reports whether the token describes the result of an undecided holder.
 func (t ReadSetToken) IsHandoff() bool { return t.Timestamp == 0 && t.Count&1 == 1 }
 
 // isHandoffToken reports whether token describes the result of the entry's last exclusive holder.
-func (e *Entry) isHandoffToken(token ReadSetToken, term uint64) bool {
-	return e.getHolderMode() == ModeExclusive && token == getHandoffToken(term, e.getLastHolder().request.id)
+func (t *Table) isHandoffToken(entry *Entry, token ReadSetToken) bool {
+	return entry.getHolderMode() == ModeExclusive && token == t.getHandoffToken(entry, entry.getLastHolder().request.id)
 }
 
 // canJoinChain reports whether c may follow the entry's exclusive holders without waiting for them.

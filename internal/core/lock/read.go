@@ -87,7 +87,7 @@ func (t *Table) FetchRow(r *Request, key string) (FetchedRow, *Entry) {
 		fetched.ContentionScore += maxContentionScore
 	}
 	if fetched.IsLocked && entry.hasWriter() {
-		fetched.Row, fetched.Token = entry.getProjectedRow(), getHandoffToken(t.term, entry.getLastHolder().request.id)
+		fetched.Row, fetched.Token = entry.getProjectedRow(), t.getHandoffToken(entry, entry.getLastHolder().request.id)
 		fetched.Row.Version = kv.Version{}
 		// The reader can join the chain only if this shard coordinates its commit.
 		fetched.ContentionScore += maxContentionScore
@@ -101,9 +101,14 @@ func (t *Table) getToken(entry *Entry) ReadSetToken {
 		if mutation.IsActive("absent-version-omits-term") {
 			return ReadSetToken{Count: uint64(entry.deleteCount) << 1}
 		}
-		return ReadSetToken{Term: t.term, Count: uint64(entry.deleteCount) << 1}
+		return t.newToken(entry, 0, uint64(entry.deleteCount)<<1)
 	}
-	return ReadSetToken{Term: t.term, Timestamp: row.Version.Timestamp, Count: row.Version.DeltaCount}
+	return t.newToken(entry, row.Version.Timestamp, row.Version.DeltaCount)
+}
+
+// newToken includes the slot's version, because two owners of a slot can have the same term and the same counts.
+func (t *Table) newToken(entry *Entry, timestamp, count uint64) ReadSetToken {
+	return ReadSetToken{Term: t.term, Timestamp: timestamp, Count: count, SlotVersion: t.slotMap.GetKeyVersion(entry.Key)}
 }
 
 // isReadCurrent reports whether token describes the entry's row, and no writer is prepared.
@@ -111,7 +116,7 @@ func (t *Table) isReadCurrent(entry *Entry, token ReadSetToken) bool {
 	if entry.hasWriter() {
 		return false
 	}
-	return token == t.getToken(entry) || entry.lastWriterID != 0 && token == getHandoffToken(t.term, entry.lastWriterID)
+	return token == t.getToken(entry) || entry.lastWriterID != 0 && token == t.getHandoffToken(entry, entry.lastWriterID)
 }
 
 // ValidateReads reports whether all reads are current and have no prepared writer.
@@ -160,7 +165,7 @@ func (t *Table) AreReadsUsable(r *Request) bool {
 // isReadUsable reports whether the claim has no read, a current one, or one handed off by the
 // entry's last holder.
 func (t *Table) isReadUsable(c *claim) bool {
-	return c.read == nil || t.isReadCurrent(c.entry, *c.read) || c.entry.isHandoffToken(*c.read, t.term) || mutation.IsActive("skip-validation")
+	return c.read == nil || t.isReadCurrent(c.entry, *c.read) || t.isHandoffToken(c.entry, *c.read) || mutation.IsActive("skip-validation")
 }
 
 // ListWriters yields the requests with a prepared delta or exclusive lock on the entry.

@@ -18,6 +18,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/base/hashtable"
 	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/base/pool"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -26,7 +27,9 @@ const deleteBucketCount = 4096
 
 // Table holds the entries of all keys in use.
 type Table struct {
-	term      uint64
+	term uint64
+	// slotMap has the versions of the owned slots.
+	slotMap   *keyspace.Map
 	rows      RowSource
 	getTraits RowClassifier
 	entries   hashtable.Table[Entry]
@@ -82,9 +85,12 @@ func (f requestReference) isInState(state requestState) bool {
 // NewTable returns an empty table for a leader of term.
 func NewTable(term uint64, rows RowSource, getTraits RowClassifier) *Table {
 	return &Table{
-		term: term, rows: rows, getTraits: getTraits, loads: map[*Entry][]requestReference{}, groupingWaiterCount: defaultGroupingWaiterCount,
+		term: term, slotMap: &keyspace.Map{}, rows: rows, getTraits: getTraits, loads: map[*Entry][]requestReference{}, groupingWaiterCount: defaultGroupingWaiterCount,
 	}
 }
+
+// SetSlotMap makes tokens have the versions of the slots in slotMap, which the caller keeps current.
+func (t *Table) SetSlotMap(slotMap *keyspace.Map) { t.slotMap = slotMap }
 
 func hashKey(key string) uint64 {
 	// The low bits of the xxhash select the shard, so they hardly differ between its keys. Indexing by

@@ -102,6 +102,12 @@ func (s *Session) Read(options Options, keys []string, done transact.ReadCallbac
 	})
 }
 
+// GetKeyspace is exchange.Router.GetKeyspace.
+func (s *Session) GetKeyspace() keyspace.Map { return s.router.GetKeyspace() }
+
+// MergeKeyspace is exchange.Router.MergeKeyspace.
+func (s *Session) MergeKeyspace(other keyspace.Map) { s.router.MergeKeyspace(other) }
+
 // PrefetchMessage is exchange.Router.PrefetchExchange.
 func (s *Session) PrefetchMessage(payload []byte) { s.router.PrefetchExchange(payload) }
 

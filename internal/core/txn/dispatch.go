@@ -11,6 +11,10 @@ import (
 
 // handleRequest passes a valid request to the component that serves its method.
 func (l *leader) handleRequest(request *env.Request) {
+	if l.hasStaleEpoch(request) {
+		l.SendWrongShard(request.ReplyTo)
+		return
+	}
 	if version := l.log.GetFormatVersion(); version < format.CurrentVersion {
 		if err := request.CheckFormat(version); err != nil {
 			l.SendInvalid(request.ReplyTo, err)
@@ -74,7 +78,7 @@ func (l *leader) dispatchRequest(request *env.Request) {
 	case *wire.FeedListRequest:
 		l.feeds.HandleList(request.ReplyTo)
 	case *wire.FeedReadRequest:
-		l.feeds.HandleRead(request.ReplyTo, body, request.MinTimestamp)
+		l.feeds.HandleRead(request.ReplyTo, body, request.MinTimestamp, request.Epoch)
 	case *wire.FeedAcknowledgeRequest:
 		l.feeds.HandleAcknowledge(request.ReplyTo, body)
 	case *wire.FeedCreateRequest:

@@ -1,9 +1,9 @@
 package txn
 
 import (
+	"bytes"
 	"math"
 	"strconv"
-	"strings"
 	"testing"
 	"time"
 
@@ -130,11 +130,11 @@ func TestLeaseOfASilentClientExpires(t *testing.T) {
 	h.expectIdle()
 }
 
-func TestKeyOfAnotherShardIsInvalid(t *testing.T) {
+func TestKeyOfAnotherShardIsAnsweredWithTheMap(t *testing.T) {
 	h := newHarness(t)
 	response := h.waitForResponse(h.sendRequest(0, wire.Request{Body: &wire.BoundsRequest{Keys: []string{stockKey}}}))
-	if response.Code != wire.CodeInvalid || !strings.Contains(response.Message, "belongs to shard 1") {
-		t.Errorf("response %+v, expected an error that names the owner", response)
+	if response.Code != wire.CodeWrongShard || !bytes.Equal(response.ShardMap, testShards.AppendTo(nil)) {
+		t.Errorf("response %+v, expected CodeWrongShard with the map", response)
 	}
 }
 
@@ -204,11 +204,15 @@ func FuzzRestoreMetadata(f *testing.F) {
 func TestPrepareOfAnotherShardsKeyTakesNoLock(t *testing.T) {
 	h := newStockedHarness(t, 1)
 	// The coordinator sends the wallet's key to shard 1, which does not own it.
-	h.engines[0].env.Shards = keyspace.NewInitialMap(testShardCount - 1)
-	h.sendCommit(getKey("a", 0), kv.Put(walletKey, nil))
-	h.runFor(10 * time.Millisecond)
-	if status := h.engines[1].GetStatus(h.now); status.Counters.MalformedMessages != 1 || status.LockCount != 0 {
-		t.Errorf("status %+v, expected one malformed message and no lock", status)
+	hint, err := testShards.WithMigration(1, keyspace.NewSlotSet(keyspace.GetSlot(walletKey)), 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	h.engines[0].MergeShardMap(hint)
+	prepareCount := h.engines[1].GetStatus(h.now).Counters.Prepares
+	response := h.waitForResponse(h.sendCommit(getKey("a", 0), kv.Put(walletKey, nil)))
+	if status := h.engines[1].GetStatus(h.now); response.Code != wire.CodeWrongShard || status.LockCount != 0 || status.Counters.Prepares != prepareCount {
+		t.Errorf("response %+v and status %+v, expected CodeWrongShard and no lock", response, status)
 	}
 }
 

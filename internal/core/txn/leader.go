@@ -46,6 +46,7 @@ type leader struct {
 	feeds         *feed.Log
 	migrator      *migration.Migrator
 
+	mapSpreader                           mapSpreader
 	hints                                 hintLimiter
 	nextTick, nextWound, nextErasureBatch time.Duration
 }
@@ -57,6 +58,8 @@ func newLeader(engine *Engine) *leader {
 	l := &leader{Environment: e, peers: peers, loader: batchlog.NewRowLoader(e, rows)}
 	l.locks = lock.NewTable(e.Term, l.loader, hold.GetRowTraits)
 	l.locks.SetGroupingWaiterCount(e.Options.GroupingWaiterCount)
+	l.locks.SetSlotMap(&e.AppliedMap)
+	l.mapSpreader = mapSpreader{announcedSlots: e.OwnedSlots}
 	l.log = batchlog.NewLog(e, l.locks, &state.log)
 	ids, bulkPacer := retention.NewIDExpiry(l.log, &state.log), &flow.BulkPacer{}
 	l.stager = batchlog.NewStager(e, l.log, bulkPacer)
@@ -129,6 +132,7 @@ func (l *leader) advanceTime() time.Duration {
 	}
 	l.stager.AdvanceStaging()
 	l.migrator.AdvanceMigration()
+	l.spreadShardMap()
 	l.expirer.AdvanceExpiries()
 	l.locks.DispatchEvents()
 	l.holdLookups.AdvanceLookups()

@@ -105,7 +105,13 @@ func TestShardMessagesMatchTheirGoldenFiles(t *testing.T) {
 	addMessages("announcements", codec.AppendFlags(codec.AppendBytes(encodeMessage(protocol.KindAnnouncement, id), getKey("a", 1)), true),
 		encodeMessage(protocol.KindAnnouncementEnd, id), encodeMessage(protocol.KindAnnouncementRequest, id))
 	addMessages("feed-expiry", append([]byte{byte(protocol.KindFeedExpiry)}, feedIdentity...), append([]byte{byte(protocol.KindFeedExpiryAcknowledge)}, feedIdentity...))
-	suite.AddUnfinishedSamples(func() { addMigrationMessages(addMessages) })
+	suite.AddUnfinishedSamples(func() {
+		addMigrationMessages(addMessages)
+		grownShards, _ := testShards.WithShardCount(testShardCount + 1)
+		addMessages("shard-map", grownShards.AppendTo([]byte{byte(protocol.KindShardMap), 0}), testShards.AppendTo([]byte{byte(protocol.KindShardMap), 1}))
+		foreignAddition := kv.Add(walletKey, -2)
+		addMessages("foreign-prepare", protocol.AppendStep(protocol.BranchHeader{Owner: owner}.AppendTo(encodeMessage(protocol.KindPrepare, id, 1<<20, 600)), 2, &foreignAddition))
+	})
 
 	for kind := wire.FirstShardKind; kind < wire.KindRequest; kind++ {
 		if name := protocol.GetMessageName([]byte{byte(kind)}); name != "" && !sampledKinds[kind] {

@@ -223,9 +223,10 @@ func TestMigrationIgnoresTheRoutingMap(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	h.engines[1].env.Shards, h.engines[2].env.Shards = hint, hint
-	if response := h.waitForResponse(h.sendRequest(2, wire.Request{Body: &wire.FetchRequest{Keys: []string{getSourceKey(0)}}})); response.Code != wire.CodeInvalid {
-		t.Errorf("the target answers a fetch with %+v, expected CodeInvalid", response)
+	h.engines[1].MergeShardMap(hint)
+	h.engines[2].MergeShardMap(hint)
+	if response := h.waitForResponse(h.sendRequest(2, wire.Request{Body: &wire.FetchRequest{Keys: []string{getSourceKey(0)}}})); response.Code != wire.CodeWrongShard {
+		t.Errorf("the target answers a fetch with %+v, expected CodeWrongShard", response)
 	}
 	h.cancelMigration(testMigration)
 	h.waitForPurge()

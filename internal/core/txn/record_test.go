@@ -13,6 +13,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
 	"github.com/puckett-rail/puckett/internal/disk/storage"
+	"github.com/puckett-rail/puckett/internal/tester/wiretest"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -72,6 +73,7 @@ func getSampleRecords() map[protocol.RecordKind][]byte {
 		protocol.RecordFormat:             protocol.AppendFormatRecord(nil, format.Version2),
 		protocol.RecordCutRow:             build(protocol.RecordCutRow, 1<<14, "key", "stored value"),
 		protocol.RecordCutOpen:            cutOpen,
+		protocol.RecordCutMap:             slices.Concat(wiretest.NewSampleMap().AppendTo(build(protocol.RecordCutMap, 1<<14)), cutOpen),
 		protocol.RecordCutClose:           slices.Concat(cutOpen, build(protocol.RecordCutClose, 1<<14)),
 		protocol.RecordValue:              value,
 		protocol.RecordPutStagedRow:       slices.Concat(value, protocol.AppendStagedRow(nil, "key", 3, 0)),

@@ -12,9 +12,10 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-// validateRequest checks everything that later steps assume. The SDK checks the same limits, but
+// validateRequest checks everything that later steps assume, except ownership, which can change while a request waits.
+// The SDK checks the same limits, but
 // the server does not rely on that.
-func (e *Engine) validateRequest(request *wire.Request) error {
+func validateRequest(request *wire.Request) error {
 	switch body := request.Body.(type) {
 	case *wire.CommitRequest:
 		if err := kv.ValidateTransactionID(body.TransactionID); err != nil {
@@ -25,26 +26,26 @@ func (e *Engine) validateRequest(request *wire.Request) error {
 		}
 		return cmp.Or(hold.ValidateOperations(body.TransactionID, body.Operations), env.ValidateReads(body.Reads, kv.ValidateKey))
 	case *wire.ResolveRequest:
-		return e.validateOwnTransactionID(body.TransactionID)
+		return kv.ValidateTransactionID(body.TransactionID)
 	case *wire.GetOutcomeRequest:
-		return e.validateOwnTransactionID(body.TransactionID)
+		return kv.ValidateTransactionID(body.TransactionID)
 	case *wire.FetchRequest:
 		if holdID, isHoldRead := getReadHoldID(body); isHoldRead {
-			return e.validateOwnTransactionID(holdID)
+			return kv.ValidateTransactionID(holdID)
 		}
-		return e.validateOwnKeys(body.Keys)
+		return validateKeys(body.Keys)
 	case *wire.BoundsRequest:
-		return e.validateOwnKeys(body.Keys)
+		return validateKeys(body.Keys)
 	case *wire.BarrierReadArmRequest:
-		return e.validateOwnKeys(body.Keys)
+		return validateKeys(body.Keys)
 	case *wire.CutReadRequest:
-		return e.validateOwnKeys(body.Keys)
+		return validateKeys(body.Keys)
 	case *wire.ValidateRequest:
-		return env.ValidateReads(body.Reads, e.validateOwnKey)
+		return env.ValidateReads(body.Reads, kv.ValidateKey)
 	case *wire.ScanRequest:
 		return validatePage(body)
 	case *wire.WatchRequest:
-		return cmp.Or(wire.ValidateWatchPrefix(body.Prefix), e.env.ValidateOwnership(body.Prefix))
+		return wire.ValidateWatchPrefix(body.Prefix)
 	case *wire.CutScanRequest:
 		return validatePage(&body.Page)
 	}
@@ -66,25 +67,11 @@ func getReadHoldID(fetch *wire.FetchRequest) (holdID string, isHoldRead bool) {
 	return strings.CutPrefix(fetch.Keys[0], keyspace.ActiveHoldPrefix)
 }
 
-func (e *Engine) validateOwnKeys(keys []string) error {
+func validateKeys(keys []string) error {
 	for _, key := range keys {
-		if err := e.validateOwnKey(key); err != nil {
+		if err := kv.ValidateKey(key); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-func (e *Engine) validateOwnKey(key string) error {
-	if err := kv.ValidateKey(key); err != nil {
-		return err
-	}
-	return e.env.ValidateOwnership(key)
-}
-
-func (e *Engine) validateOwnTransactionID(transactionID string) error {
-	if err := kv.ValidateTransactionID(transactionID); err != nil {
-		return err
-	}
-	return e.env.ValidateOwnership(keyspace.OutcomePrefix + transactionID)
 }

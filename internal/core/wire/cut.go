@@ -1,6 +1,10 @@
 package wire
 
-import "time"
+import (
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+)
 
 // ReaderCutFlag is set in the timestamp of a cut that the read role may open, read and close, and clear in
 // that of a backup. The API calls a reader's cut a snapshot. See journal/snapshots.md.
@@ -32,6 +36,8 @@ type CutArmRequest struct {
 	// IsMovable, which only a reader's cut may set, makes a leader whose clock has passed CutTimestamp return a higher
 	// threshold. The cut then takes the timestamp of the BarrierAdvanceRequest.
 	IsMovable bool
+	// ShardMap says which shard's view has each slot. nil is the initial map. A shard that owns other slots answers CodeWrongShard.
+	ShardMap *keyspace.Map
 }
 
 // GetMethod implements Body.
@@ -43,7 +49,7 @@ func (q *CutArmRequest) GetCutTimestamp() uint64 { return q.CutTimestamp }
 func (q *CutArmRequest) codeFields(c *coder) {
 	c.codeUint(&q.CutTimestamp)
 	c.codeTimeout(&q.DeferralTimeout)
-	c.codeFlags(&q.IsMovable)
+	c.codeOptionalMap(&q.IsMovable, &q.ShardMap)
 }
 
 // CutCaptureRequest opens the cut on all replicas once every transaction that can commit at or below it has been applied.
@@ -68,7 +74,7 @@ func (q *CutCaptureRequest) getAuditAction() string {
 // RefusalConflict means that this replica has lost the cut, and RefusalInDoubt that the cut is either closed or not yet open there.
 type CutScanRequest struct {
 	CutTimestamp uint64
-	// Page.Prefix applies only to a reader's cut, and may also be keyspace.ActiveHoldPrefix.
+	// Page.Slots and Page.Prefix apply only to a reader's cut. The prefix may also be keyspace.ActiveHoldPrefix.
 	Page ScanRequest
 }
 

@@ -40,7 +40,7 @@ func TestClientProtocolMatchesItsGoldenFiles(t *testing.T) {
 		if err := request.Decode(encoded); err != nil {
 			return nil, nil, err
 		}
-		return []any{request.GetMethod(), request.ID, request.Timeout, request.MinTimestamp, request.Owner, request.Body}, request.Append(nil), nil
+		return []any{request.GetMethod(), request.ID, request.Timeout, request.MinTimestamp, request.Owner, request.Epoch, request.Body}, request.Append(nil), nil
 	})
 	for _, sample := range getSampleRequests() {
 		for index, request := range append([]wire.Request{sample}, getFlagVariants(sample.GetMethod())...) {

@@ -10,7 +10,7 @@ import (
 // describes the call. To add one, give it a number, a body type and a row in methods, and handle the body in package txn.
 type Method uint8
 
-// The methods. The numbers are part of the client protocol. Those from 0x80 are reserved for requests with a longer header.
+// The methods. The numbers are part of the client protocol. They are below epochFlag.
 const (
 	MethodProbe           Method = 1
 	MethodFetch           Method = 2
@@ -40,6 +40,8 @@ const (
 	MethodFeedStart       Method = 26
 	MethodFeedDelete      Method = 27
 	MethodWatch           Method = 28
+	MethodMap             Method = 29
+	MethodCutMap          Method = 30
 )
 
 // MethodDescriptor has the properties of a method that do not depend on its arguments.
@@ -62,6 +64,8 @@ type MethodDescriptor struct {
 
 	// omitsOwner is true if Request.Owner is not encoded.
 	omitsOwner bool
+	// needsEpoch is Request.NeedsEpoch.
+	needsEpoch bool
 	newBody    func() Body
 	// result is the layout of a response with CodeOK.
 	result responseLayout
@@ -75,30 +79,32 @@ var methods = [...]MethodDescriptor{
 	MethodBounds:        {Name: "bounds", Role: RoleRead, IsRelayable: true, omitsOwner: true, newBody: newBody[BoundsRequest], result: layoutBounds},
 	MethodScan:          {Name: "scan", Role: RoleRead, newBody: newBody[ScanRequest], result: layoutPage},
 	MethodWatch:         {Name: "watch", Role: RoleRead, IsServedByAnyReplica: true, newBody: newBody[WatchRequest], result: layoutWatch},
+	MethodMap:           {Name: "map", Role: RoleRead, IsServedByAnyReplica: true, omitsOwner: true, newBody: newBody[MapRequest], result: layoutMap},
 	MethodGetOutcome:    {Name: "get-outcome", Role: RoleRead, newBody: newBody[GetOutcomeRequest], result: layoutOutcome},
 	MethodCommit:        {Name: "commit", Role: RoleWrite, IsRelayable: true, MayDecide: true, newBody: newBody[CommitRequest], result: layoutOutcome},
 	MethodResolve:       {Name: "resolve", Role: RoleWrite, MayDecide: true, newBody: newBody[ResolveRequest], result: layoutOutcome},
-	MethodBeginDeletion: {Name: "begin-deletion", Role: RoleWrite, IsAudited: true, newBody: newBody[BeginDeletionRequest]},
+	MethodBeginDeletion: {Name: "begin-deletion", Role: RoleWrite, IsAudited: true, needsEpoch: true, newBody: newBody[BeginDeletionRequest]},
 
-	MethodCutArm:     {Name: "cut-arm", Role: RoleAdmin, Feature: format.FeatureCuts, newBody: newBody[CutArmRequest], result: layoutBarrier},
-	MethodCutCapture: {Name: "cut-capture", Role: RoleAdmin, Feature: format.FeatureCuts, IsAudited: true, newBody: newBody[CutCaptureRequest]},
+	MethodCutArm:     {Name: "cut-arm", Role: RoleAdmin, Feature: format.FeatureCuts, needsEpoch: true, newBody: newBody[CutArmRequest], result: layoutBarrier},
+	MethodCutCapture: {Name: "cut-capture", Role: RoleAdmin, Feature: format.FeatureCuts, IsAudited: true, needsEpoch: true, newBody: newBody[CutCaptureRequest]},
 	MethodCutScan:    {Name: "cut-scan", Role: RoleAdmin, IsServedByAnyReplica: true, newBody: newBody[CutScanRequest], result: layoutPage},
 	MethodCutRead:    {Name: "cut-read", Role: RoleAdmin, IsServedByAnyReplica: true, newBody: newBody[CutReadRequest], result: layoutRows},
-	MethodCutRenew:   {Name: "cut-renew", Role: RoleAdmin, newBody: newBody[CutRenewRequest]},
-	MethodCutClose:   {Name: "cut-close", Role: RoleAdmin, Feature: format.FeatureCuts, newBody: newBody[CutCloseRequest]},
+	MethodCutMap:     {Name: "cut-map", Role: RoleAdmin, IsServedByAnyReplica: true, newBody: newBody[CutMapRequest], result: layoutMap},
+	MethodCutRenew:   {Name: "cut-renew", Role: RoleAdmin, needsEpoch: true, newBody: newBody[CutRenewRequest]},
+	MethodCutClose:   {Name: "cut-close", Role: RoleAdmin, Feature: format.FeatureCuts, needsEpoch: true, newBody: newBody[CutCloseRequest]},
 
-	MethodBarrierArm:     {Name: "barrier-arm", Role: RoleAdmin, newBody: newBody[BarrierArmRequest], result: layoutBarrier},
-	MethodBarrierAdvance: {Name: "barrier-advance", Role: RoleRead, newBody: newBody[BarrierAdvanceRequest]},
-	MethodBarrierRelease: {Name: "barrier-release", Role: RoleRead, newBody: newBody[BarrierReleaseRequest]},
-	MethodBarrierReadArm: {Name: "barrier-read-arm", Role: RoleRead, newBody: newBody[BarrierReadArmRequest], result: layoutBarrier},
+	MethodBarrierArm:     {Name: "barrier-arm", Role: RoleAdmin, needsEpoch: true, newBody: newBody[BarrierArmRequest], result: layoutBarrier},
+	MethodBarrierAdvance: {Name: "barrier-advance", Role: RoleRead, needsEpoch: true, newBody: newBody[BarrierAdvanceRequest]},
+	MethodBarrierRelease: {Name: "barrier-release", Role: RoleRead, needsEpoch: true, newBody: newBody[BarrierReleaseRequest]},
+	MethodBarrierReadArm: {Name: "barrier-read-arm", Role: RoleRead, needsEpoch: true, newBody: newBody[BarrierReadArmRequest], result: layoutBarrier},
 	MethodBarrierRead:    {Name: "barrier-read", Role: RoleRead, newBody: newBody[BarrierReadRequest], result: layoutRows},
 
-	MethodFeedList:        {Name: "feed-list", Role: RoleRead, newBody: newBody[FeedListRequest], result: layoutFeed},
-	MethodFeedRead:        {Name: "feed-read", Role: RoleAdmin, newBody: newBody[FeedReadRequest], result: layoutFeed},
-	MethodFeedAcknowledge: {Name: "feed-acknowledge", Role: RoleAdmin, Feature: format.FeatureFeeds, newBody: newBody[FeedAcknowledgeRequest], result: layoutFeed},
-	MethodFeedCreate:      {Name: "feed-create", Role: RoleAdmin, Feature: format.FeatureFeeds, IsAudited: true, newBody: newBody[FeedCreateRequest], result: layoutFeed},
-	MethodFeedStart:       {Name: "feed-start", Role: RoleAdmin, Feature: format.FeatureFeeds, newBody: newBody[FeedStartRequest], result: layoutFeed},
-	MethodFeedDelete:      {Name: "feed-delete", Role: RoleAdmin, Feature: format.FeatureFeeds, IsAudited: true, newBody: newBody[FeedDeleteRequest], result: layoutFeed},
+	MethodFeedList:        {Name: "feed-list", Role: RoleRead, needsEpoch: true, newBody: newBody[FeedListRequest], result: layoutFeed},
+	MethodFeedRead:        {Name: "feed-read", Role: RoleAdmin, needsEpoch: true, newBody: newBody[FeedReadRequest], result: layoutFeed},
+	MethodFeedAcknowledge: {Name: "feed-acknowledge", Role: RoleAdmin, Feature: format.FeatureFeeds, needsEpoch: true, newBody: newBody[FeedAcknowledgeRequest], result: layoutFeed},
+	MethodFeedCreate:      {Name: "feed-create", Role: RoleAdmin, Feature: format.FeatureFeeds, IsAudited: true, needsEpoch: true, newBody: newBody[FeedCreateRequest], result: layoutFeed},
+	MethodFeedStart:       {Name: "feed-start", Role: RoleAdmin, Feature: format.FeatureFeeds, needsEpoch: true, newBody: newBody[FeedStartRequest], result: layoutFeed},
+	MethodFeedDelete:      {Name: "feed-delete", Role: RoleAdmin, Feature: format.FeatureFeeds, IsAudited: true, needsEpoch: true, newBody: newBody[FeedDeleteRequest], result: layoutFeed},
 }
 
 func newBody[T any, P interface {
@@ -147,5 +153,5 @@ func PeekMethod(payload []byte) Method {
 	if len(payload) < 2 || Kind(payload[0]) != KindRequest && Kind(payload[0]) != KindResponse {
 		return 0
 	}
-	return Method(payload[1])
+	return Method(payload[1]) &^ epochFlag
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/base/pool"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -119,6 +120,8 @@ type ScanRequest struct {
 	EndKey    string
 	Limit     int
 	IsReverse bool
+	// Slots selects the rows. nil stands for the shard's slots in the initial map. A shard that lacks one answers CodeWrongShard.
+	Slots *keyspace.SlotSet
 }
 
 // GetMethod implements Body.
@@ -128,6 +131,6 @@ func (q *ScanRequest) codeFields(c *coder) {
 	c.codeString(&q.Prefix)
 	c.codeString(&q.StartKey)
 	c.codeString(&q.EndKey)
-	c.codeFlags(&q.IsReverse)
+	c.codeOptionalSlots(&q.IsReverse, &q.Slots)
 	codeBounded(c, &q.Limit, math.MaxInt32)
 }

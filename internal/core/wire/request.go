@@ -6,6 +6,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 )
 
@@ -36,6 +37,8 @@ type Request struct {
 	MinTimestamp uint64
 	// Owner identifies the call to which locks, a barrier or a cut belong. A probe and a bounds request have none.
 	Owner lock.Owner
+	// Epoch is that of the map from which the caller has listed the shards of its call. See NeedsEpoch.
+	Epoch keyspace.MembershipEpoch
 	// ClusterID is not encoded. It is XORed into the Version.ClusterID of each version check, so a
 	// node decodes 0 there exactly if the version was read from the cluster with this ID.
 	ClusterID uint64
@@ -96,6 +99,9 @@ func (q *Request) Append(buffer []byte) []byte {
 }
 
 func (q *Request) appendHeader(c *coder, method Method) {
+	if q.Epoch != 0 {
+		method |= epochFlag
+	}
 	c.buffer = append(c.buffer, byte(KindRequest), byte(method))
 	q.codeHeader(c, method)
 }
@@ -111,8 +117,8 @@ func appendZeroHeader(buffer []byte, method Method) []byte {
 func (q *Request) Decode(payload []byte) error {
 	*q = Request{decodedCommit: q.decodedCommit, decodedBounds: q.decodedBounds}
 	c := coder{isDecoding: true, reader: codec.NewReader(payload)}
-	kind, method := Kind(c.reader.ReadUint8()), Method(c.reader.ReadUint8())
-	switch {
+	kind, flaggedMethod := Kind(c.reader.ReadUint8()), Method(c.reader.ReadUint8())
+	switch method := flaggedMethod &^ epochFlag; {
 	case kind != KindRequest:
 		return codec.ErrMalformed
 	case method == MethodCommit:
@@ -125,7 +131,7 @@ func (q *Request) Decode(payload []byte) error {
 			return fmt.Errorf("this node does not support method %d", uint8(method))
 		}
 	}
-	q.codeHeader(&c, method)
+	q.codeHeader(&c, flaggedMethod)
 	q.codeBody(&c)
 	if commit, isCommit := q.Body.(*CommitRequest); isCommit && c.reader.HasFailed() {
 		return commit.describeFailure()
@@ -140,12 +146,15 @@ func reuseBody[T any](body **T) *T {
 	return *body
 }
 
-func (q *Request) codeHeader(c *coder, method Method) {
+func (q *Request) codeHeader(c *coder, flaggedMethod Method) {
 	c.codeUint(&q.ID)
 	c.codeTimeout(&q.Timeout)
 	c.codeUint(&q.MinTimestamp)
-	if !method.GetDescriptor().omitsOwner {
+	if !(flaggedMethod &^ epochFlag).GetDescriptor().omitsOwner {
 		c.codeOwner(&q.Owner)
+	}
+	if flaggedMethod&epochFlag != 0 {
+		codePositive(c, &q.Epoch)
 	}
 }
 

@@ -49,6 +49,8 @@ const (
 	CodeCutClosed Code = 11
 	// CodeIDExpired means that the transaction ID has no outcome on record, and can no longer get one. It may set HoldID.
 	CodeIDExpired Code = 12
+	// CodeWrongShard sets ShardMap. A slot of the request is elsewhere or is migrating, or Request.Epoch is out of date.
+	CodeWrongShard Code = 13
 )
 
 // StoredRow is a key and value in the stored format. format.DecodeRow decodes the value of a client key,
@@ -101,6 +103,9 @@ type Response struct {
 	// AdditionHash is the HashAddition of the addition that has to wait for units on Shard, or 0.
 	AdditionHash uint64
 
+	// ShardMap belongs to layoutMap. It is the argument of DecodeShardMap.
+	ShardMap []byte
+
 	// BlockingKeyHash belongs to layoutWait. It is the xxhash of the key that a bulk commit waits for, or 0 if that is unknown.
 	BlockingKeyHash uint64
 }
@@ -119,6 +124,7 @@ const (
 	layoutFeed
 	layoutStatus
 	layoutWait
+	layoutMap
 )
 
 func (p *Response) getLayout() responseLayout {
@@ -129,6 +135,8 @@ func (p *Response) getLayout() responseLayout {
 		return layoutOutcome
 	case CodeLoading:
 		return layoutWait
+	case CodeWrongShard:
+		return layoutMap
 	default:
 		return layoutStatus
 	}
@@ -190,6 +198,8 @@ func (p *Response) codeFields(c *coder) {
 		p.codeStatus(c)
 	case layoutWait:
 		c.codeUint(&p.BlockingKeyHash)
+	case layoutMap:
+		c.codeBytes(&p.ShardMap)
 	}
 }
 

@@ -10,17 +10,23 @@ import (
 
 // WatchPosition identifies an applied state of a shard. It is the same on all replicas.
 type WatchPosition struct {
-	// RecoveryEpoch orders the states first, because LogIndex can decrease when an operator accepts a loss.
+	// SlotVersion, that of the watched slot, orders the states first, because the other fields describe only its current shard.
+	SlotVersion keyspace.MigrationID
+	// RecoveryEpoch orders them next, because LogIndex can decrease when an operator accepts a loss.
 	RecoveryEpoch, LogIndex uint64
 }
 
 // Compare orders positions as cmp.Compare does.
 func (p WatchPosition) Compare(other WatchPosition) int {
-	return cmp.Or(cmp.Compare(p.RecoveryEpoch, other.RecoveryEpoch), cmp.Compare(p.LogIndex, other.LogIndex))
+	return cmp.Or(cmp.Compare(p.SlotVersion, other.SlotVersion), cmp.Compare(p.RecoveryEpoch, other.RecoveryEpoch), cmp.Compare(p.LogIndex, other.LogIndex))
 }
 
 func (p *WatchPosition) codeFields(c *coder) {
-	c.codeUint(&p.RecoveryEpoch)
+	const epochBitCount = 32
+	packed := uint64(p.SlotVersion)<<epochBitCount | p.RecoveryEpoch
+	if c.codeUint(&packed); c.isDecoding {
+		p.SlotVersion, p.RecoveryEpoch = keyspace.MigrationID(packed>>epochBitCount), packed&(1<<epochBitCount-1)
+	}
 	c.codeUint(&p.LogIndex)
 }
 

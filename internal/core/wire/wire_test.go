@@ -24,7 +24,7 @@ func getSampleResponses() (responses []wire.Response) {
 	for _, method := range wire.ListMethods() {
 		responses = append(responses, wiretest.NewSampleResponse(method, wire.CodeOK))
 	}
-	for _, code := range []wire.Code{wire.CodeRefused, wire.CodeMismatch, wire.CodeNotLeader, wire.CodeLoading} {
+	for _, code := range []wire.Code{wire.CodeRefused, wire.CodeMismatch, wire.CodeNotLeader, wire.CodeLoading, wire.CodeWrongShard} {
 		responses = append(responses, wiretest.NewSampleResponse(wire.MethodCommit, code))
 	}
 	return append(responses, wire.Response{Method: wire.MethodFetch, Code: wire.CodeNotLeader, Leader: wire.NoLeader})
@@ -69,7 +69,7 @@ func TestCallReportsRoundTrip(t *testing.T) {
 func TestEveryFieldOfEveryRequestRoundTrips(t *testing.T) {
 	for _, expected := range getSampleRequests() {
 		decoded := decodeEncoded(t, expected)
-		actual := wire.Request{ID: decoded.ID, Timeout: decoded.Timeout, MinTimestamp: decoded.MinTimestamp, Owner: decoded.Owner, Body: decoded.Body}
+		actual := wire.Request{ID: decoded.ID, Timeout: decoded.Timeout, MinTimestamp: decoded.MinTimestamp, Owner: decoded.Owner, Epoch: decoded.Epoch, Body: decoded.Body}
 		if !reflect.DeepEqual(actual, expected) {
 			t.Errorf("%v: decoded %+v with body %+v, expected %+v with %+v", expected.GetMethod(), actual, actual.Body, expected, expected.Body)
 		}

@@ -46,8 +46,10 @@ type Harness struct {
 
 	probes []SentRequest
 	// Requests are those that no call of TakeRequests has returned.
-	Requests   []SentRequest
-	ProbeCount int
+	Requests []SentRequest
+	// MapRequests are those of exchange.Router.RequestKeyspace, which Requests omits.
+	MapRequests []SentRequest
+	ProbeCount  int
 	// Reports has the call reports that each node has received.
 	Reports map[wire.Address][]wire.CallReport
 }
@@ -82,6 +84,8 @@ func (h *Harness) Send(to wire.Address, payload []byte) {
 	case h.IsUnresponsive[to]:
 	case sent.GetMethod() == wire.MethodProbe:
 		h.probes = append(h.probes, sent)
+	case sent.GetMethod() == wire.MethodMap && sent.ID == 0:
+		h.MapRequests = append(h.MapRequests, sent)
 	default:
 		h.Requests = append(h.Requests, sent)
 	}

@@ -2,12 +2,14 @@
 package wiretest
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"reflect"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/kv"
@@ -70,7 +72,17 @@ var fixedSamples = []any{
 		Feed:        kv.Feed{Name: "f", Prefixes: []string{"p", "q"}, PartitionCount: 2, MaxBytes: 3},
 		HasOutcomes: true, IsExpired: true, RecordingStart: 4, Start: 5, Acknowledged: format.FeedCheckpoint{Timestamp: 6, TransactionID: "id"}, AcknowledgeTime: 7,
 	},
-	lock.Owner{Priority: -1, Nonce: 2},
+	lock.Owner{Priority: -1, Nonce: 2}, keyspace.NewSlotSet(5, 6, 4095), new(NewSampleMap()),
+}
+
+// NewSampleMap returns a map of 3 shards after a change of the shard count and a migration.
+func NewSampleMap() keyspace.Map {
+	grown, growthErr := keyspace.NewInitialMap(2).WithShardCount(3)
+	migrated, err := grown.WithMigration(7, keyspace.NewSlotSet(5, 6, 4095), 2)
+	if err = cmp.Or(growthErr, err); err != nil {
+		panic(err)
+	}
+	return migrated
 }
 
 // FillSample gives each exported field of *pointer, at any depth, a value that is not zero. Strings and 64-bit integers are distinct.
@@ -121,10 +133,12 @@ func (f *sampleFiller) fillValue(value reflect.Value) {
 // NewSampleRequest returns a request of method in which every encoded field is set.
 func NewSampleRequest(method wire.Method) wire.Request {
 	request := wire.Request{ID: 7, Timeout: time.Second, MinTimestamp: 9, Body: method.NewBody()}
-	if method != wire.MethodProbe && method != wire.MethodBounds {
+	if method != wire.MethodProbe && method != wire.MethodBounds && method != wire.MethodMap {
 		FillSample(&request.Owner)
 	}
-	FillSample(request.Body)
+	if FillSample(request.Body); request.NeedsEpoch() {
+		request.Epoch = 300
+	}
 	return request
 }
 

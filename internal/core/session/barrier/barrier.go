@@ -24,6 +24,8 @@ const (
 type barrierCall struct {
 	router *exchange.Router
 	scope  exchange.Scope
+	// shardMap has the shards and the epoch of all rounds.
+	shardMap keyspace.Map
 	// armRequest has the Owner. shardKeys has the keys of a wire.BarrierReadArmRequest for each shard.
 	armRequest wire.Request
 	shardKeys  [][]string
@@ -70,8 +72,8 @@ func (c *barrierCall) advanceShards(timestamp uint64) {
 
 // runRound sends request to every shard, and calls next if all accept it.
 func (c *barrierCall) runRound(request wire.Request, next func(highestThreshold uint64, roundDuration time.Duration)) {
-	remainingCount, highestThreshold, startTime := c.router.GetShardCount(), uint64(0), c.router.GetTime()
-	for shard := 0; shard < c.router.GetShardCount() && !c.hasFailed; shard++ {
+	remainingCount, highestThreshold, startTime := c.shardMap.GetShardCount(), uint64(0), c.router.GetTime()
+	for shard := 0; shard < c.shardMap.GetShardCount() && !c.hasFailed; shard++ {
 		if read, isRead := request.Body.(*wire.BarrierReadArmRequest); isRead {
 			read.Keys = c.shardKeys[shard]
 		}
@@ -90,14 +92,14 @@ func (c *barrierCall) runRound(request wire.Request, next func(highestThreshold 
 
 // sendOnce never repeats request, because only the known leader of shard has the barrier.
 func (c *barrierCall) sendOnce(shard keyspace.ShardID, request *wire.Request, done func(*wire.Response)) {
-	request.Owner = c.armRequest.Owner
+	request.Owner, request.Epoch = c.armRequest.Owner, c.shardMap.GetEpoch()
 	c.router.CallLeaderOnce(c.scope, shard, request, done)
 }
 
 // failBarrier lets the shards resume the decisions that they defer.
 func (c *barrierCall) failBarrier(err error) {
 	c.hasFailed = true
-	for shard := range keyspace.ShardID(c.router.GetShardCount()) {
+	for shard := range keyspace.ShardID(c.shardMap.GetShardCount()) {
 		c.router.SendRelease(shard, c.armRequest.Owner)
 	}
 	c.done(c.timestamp, err)
@@ -116,7 +118,7 @@ func RunOnAllKeys(router *exchange.Router, scope exchange.Scope, failedAttemptCo
 		now := router.GetTime()
 		deferralTimeout := max(deferralRoundCount*(now-startTime), minDeferralTimeout) * time.Duration(1+failedAttemptCount)
 		scope.Deadline = min(scope.Deadline, now+barrierTimeoutFactor*deferralTimeout)
-		call := &barrierCall{router: router, scope: scope, armRequest: newArmRequest(highestClock, deferralTimeout), done: done}
+		call := &barrierCall{router: router, scope: scope, shardMap: router.GetKeyspace(), armRequest: newArmRequest(highestClock, deferralTimeout), done: done}
 		call.armShards()
 	})
 }

@@ -162,7 +162,7 @@ func newReadGroup(scheduler *ReadScheduler) *readGroup {
 	router := scheduler.router
 	c := &readGroup{scheduler: scheduler, shards: make([]readShard, router.GetShardCount())}
 	c.barrier = barrierCall{
-		router: router, scope: router.NewScope(exchange.Options{Timeout: max(usualBarrierTimeout, scheduler.getSlowTimeout())}),
+		router: router, shardMap: router.GetKeyspace(), scope: router.NewScope(exchange.Options{Timeout: max(usualBarrierTimeout, scheduler.getSlowTimeout())}),
 		armRequest: wire.Request{Owner: router.NewOwner(), Body: &c.armBody}, shardKeys: make([][]string, router.GetShardCount()),
 		failsIfSlow: scheduler.failureCount > 0, releaseDeadline: exchange.Never, onAdvanced: c.requestRows, done: c.handleBarrierEnd,
 	}
@@ -176,6 +176,9 @@ func (c *readGroup) addRead(read *Read) {
 	// The other half of the time is for the next attempt, in case a leader has failed.
 	c.barrier.releaseDeadline = min(c.barrier.releaseDeadline, (now+read.Scope.Deadline)/2)
 	c.reads = append(c.reads, read)
+	if !c.barrier.shardMap.IsInitial() {
+		read.Groups = c.scheduler.router.GroupKeys(nil, len(read.Keys), func(index int) string { return read.Keys[index] })
+	}
 	for _, group := range read.Groups {
 		c.barrier.shardKeys[group.Shard] = exchange.AppendSelected(c.barrier.shardKeys[group.Shard], read.Keys, group.Indexes)
 	}
@@ -219,7 +222,9 @@ func (c *readGroup) handleBarrierEnd(timestamp uint64, err error) {
 		c.finishReads()
 		return
 	}
-	c.scheduler.recordFailure()
+	if !exchange.IsWrongShard(err) {
+		c.scheduler.recordFailure()
+	}
 	for _, read := range c.reads {
 		c.scheduler.QueueRead(read)
 	}

@@ -101,13 +101,19 @@ func (r *Reader) broadcastRequest(request wire.CutBody, readShard keyspace.Shard
 			finishShard(shard, false)
 			continue
 		}
-		handler := exchange.HandlerFunc(func(_ int, response *wire.Response, _ bool) { finishShard(shard, response.Code != wire.CodeRefused) })
-		r.router.StartExchange(exchange.Spec{Scope: scope, Shard: shard, Handler: handler}, &wire.Request{Body: request})
+		handler := exchange.HandlerFunc(func(_ int, response *wire.Response, _ bool) {
+			finishShard(shard, response.Code != wire.CodeRefused && response.Code != wire.CodeWrongShard)
+		})
+		r.router.StartExchange(exchange.Spec{Scope: scope, Shard: shard, Handler: handler}, r.newRequest(request))
 	}
 }
 
-// sendInBackground retries request for up to renewInterval, and ignores the response.
+// sendInBackground retries request for up to renewInterval, and ignores its result.
 func (r *Reader) sendInBackground(shard keyspace.ShardID, request wire.CutBody) {
-	handler := exchange.HandlerFunc(func(int, *wire.Response, bool) {})
-	r.router.StartExchange(exchange.Spec{Scope: r.router.NewScope(exchange.Options{Timeout: renewInterval}), Shard: shard, Handler: handler}, &wire.Request{Body: request})
+	handler := exchange.HandlerFunc(func(_ int, response *wire.Response, _ bool) {
+		if response.Code == wire.CodeWrongShard && r.router.GetKeyspace().HasShard(shard) {
+			r.sendInBackground(shard, request)
+		}
+	})
+	r.router.StartExchange(exchange.Spec{Scope: r.router.NewScope(exchange.Options{Timeout: renewInterval}), Shard: shard, Handler: handler}, r.newRequest(request))
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/session/barrier"
 	"github.com/puckett-rail/puckett/internal/core/session/exchange"
 	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/kv"
 )
 
 const (
@@ -41,8 +42,10 @@ func NewOpener(reader *Reader) *Opener { return &Opener{router: reader.router, r
 // It includes every commit acknowledged before OpenCut. Its methods are calls on the session that opened it.
 type Cut struct {
 	Timestamp uint64
-	reader    *Reader
-	shards    []cutShard
+	// ShardMap says which shard has each slot of the cut.
+	ShardMap keyspace.Map
+	reader   *Reader
+	shards   []cutShard
 	// owner is set for a reader's cut until its barrier is complete, because another reader may choose the same timestamp.
 	owner lock.Owner
 }
@@ -59,7 +62,7 @@ func (o *Opener) OpenCut(options exchange.Options, failedAttemptCount int, done 
 }
 
 func (o *Opener) attemptCut(scope exchange.Scope, isReaderCut bool, failedAttemptCount int, done func(*Cut, error)) {
-	cut := &Cut{reader: o.reader, shards: make([]cutShard, o.router.GetShardCount())}
+	cut := &Cut{reader: o.reader}
 	newArmRequest := func(highestClock uint64, deferralTimeout time.Duration) wire.Request {
 		const lowBits = wire.ReaderCutFlag | (wire.BarrierAlignment - 1)
 		owner := o.router.NewOwner()
@@ -68,9 +71,17 @@ func (o *Opener) attemptCut(scope exchange.Scope, isReaderCut bool, failedAttemp
 		} else {
 			cut.Timestamp = (highestClock + cutDistance + o.router.GetRandom().Uint64N(cutJitter)) &^ lowBits
 		}
-		return wire.Request{Owner: owner, Body: &wire.CutArmRequest{CutTimestamp: cut.Timestamp, DeferralTimeout: deferralTimeout, IsMovable: failedAttemptCount > 0}}
+		arm := &wire.CutArmRequest{CutTimestamp: cut.Timestamp, DeferralTimeout: deferralTimeout, IsMovable: failedAttemptCount > 0}
+		if cut.ShardMap, cut.shards = o.router.GetKeyspace(), make([]cutShard, o.router.GetShardCount()); !cut.ShardMap.IsInitial() {
+			arm.ShardMap = &cut.ShardMap
+		}
+		return wire.Request{Owner: owner, Body: arm}
 	}
 	finishAttempt := func(_ uint64, err error) {
+		if err == nil && o.router.GetKeyspace().GetEpoch() != cut.ShardMap.GetEpoch() {
+			// The capture may have omitted a shard of the cut's map.
+			err = &exchange.RefusedError{Reason: kv.RefusalUnavailable}
+		}
 		switch {
 		case err == nil:
 			done(cut, nil)
@@ -92,9 +103,9 @@ func (o *Opener) attemptCut(scope exchange.Scope, isReaderCut bool, failedAttemp
 	})
 }
 
-// AttachCut returns the cut at timestamp, which another session may have opened. The first ReadPage of shard starts at startKey.
+// AttachCut returns the cut at timestamp, without its ShardMap. Another session may have opened it. The first ReadPage of shard starts at startKey.
 func (o *Opener) AttachCut(timestamp uint64, shard keyspace.ShardID, startKey string) *Cut {
-	cut := &Cut{Timestamp: timestamp, reader: o.reader, shards: make([]cutShard, o.router.GetShardCount())}
+	cut := &Cut{Timestamp: timestamp, reader: o.reader, shards: make([]cutShard, shard+1)}
 	cut.shards[shard].nextKey = startKey
 	return cut
 }

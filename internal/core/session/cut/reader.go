@@ -25,15 +25,17 @@ type Reader struct {
 	partialBudget exchange.PartialBudget
 	router        *exchange.Router
 	// silentReplicas has, for each shard, a bit for each replica whose last read timed out.
-	silentReplicas []uint8
-	broadcasts     []*broadcast
+	silentReplicas map[keyspace.ShardID]uint8
+	// snapshotMaps has the maps of the latest snapshots, oldest first.
+	snapshotMaps []snapshotMap
+	broadcasts   []*broadcast
 	// waitingBytes is the size of the responses that wait for broadcasts.
 	waitingBytes int
 }
 
 // NewReader returns a Reader that sends its requests through router.
 func NewReader(router *exchange.Router) *Reader {
-	return &Reader{router: router, silentReplicas: make([]uint8, router.GetShardCount())}
+	return &Reader{router: router, silentReplicas: map[keyspace.ShardID]uint8{}}
 }
 
 // replicaCall asks the replicas of a shard in turn for rows of a cut.
@@ -93,6 +95,8 @@ func (c *replicaCall) HandleResponse(replica int, response *wire.Response, _ boo
 	default:
 	}
 	switch isMissing := c.missingCount == keyspace.ReplicaCount; {
+	case response.Code == wire.CodeWrongShard:
+		c.done(response)
 	case response.Code == wire.CodeCutClosed:
 		// The replica may be a deposed leader whose successor has committed the open record.
 		c.askLeader()
@@ -107,8 +111,8 @@ func (c *replicaCall) HandleResponse(replica int, response *wire.Response, _ boo
 
 // askLeader distinguishes a closed cut from one whose open record the replicas have yet to apply.
 func (c *replicaCall) askLeader() {
-	c.reader.checkCutIsClosed(c.scope, c.replicaTimeout, c.shard, c.request.GetCutTimestamp(), func(isClosed bool) {
-		if isClosed {
+	c.reader.renewCut(c.scope, c.replicaTimeout, c.shard, c.request.GetCutTimestamp(), func(code wire.Code) {
+		if code == wire.CodeCutClosed {
 			c.done(&wire.Response{Code: wire.CodeRefused, Outcome: kv.Outcome{Refusal: kv.RefusalConflict}})
 		} else {
 			c.continueCall(&wire.Response{Code: wire.CodeRefused, Outcome: kv.Outcome{Refusal: kv.RefusalUnavailable}})
@@ -116,11 +120,16 @@ func (c *replicaCall) askLeader() {
 	})
 }
 
-// checkCutIsClosed asks the leader of shard. It passes done false if no leader answers within timeout.
-func (r *Reader) checkCutIsClosed(scope exchange.Scope, timeout time.Duration, shard keyspace.ShardID, timestamp uint64, done func(isClosed bool)) {
+// renewCut asks the leader of shard. It passes done wire.CodeCutClosed for a closed cut, and wire.CodeRefused if no leader answers within timeout.
+func (r *Reader) renewCut(scope exchange.Scope, timeout time.Duration, shard keyspace.ShardID, timestamp uint64, done func(wire.Code)) {
+	if !r.router.GetKeyspace().HasShard(shard) {
+		// A shard is removed only once it has no open cut.
+		done(wire.CodeCutClosed)
+		return
+	}
 	scope.Deadline = min(scope.Deadline, r.router.GetTime()+timeout)
-	handler := exchange.HandlerFunc(func(_ int, response *wire.Response, _ bool) { done(response.Code == wire.CodeCutClosed) })
-	r.router.StartExchange(exchange.Spec{Scope: scope, Shard: shard, Handler: handler}, &wire.Request{Body: &wire.CutRenewRequest{CutTimestamp: timestamp}})
+	handler := exchange.HandlerFunc(func(_ int, response *wire.Response, _ bool) { done(response.Code) })
+	r.router.StartExchange(exchange.Spec{Scope: scope, Shard: shard, Handler: handler}, r.newRequest(&wire.CutRenewRequest{CutTimestamp: timestamp}))
 }
 
 // continueCall asks the next replica after a refusal that is not final.
@@ -167,9 +176,9 @@ func (r *Reader) CallSnapshot(scope exchange.Scope, shard keyspace.ShardID, requ
 // readIfOpen asks the leader first, because a follower may have missed the close. A shard without a leader still
 // serves the snapshot, in the remaining time.
 func (r *Reader) readIfOpen(scope exchange.Scope, shard keyspace.ShardID, request wire.CutBody, done func(*wire.Response)) {
-	r.checkCutIsClosed(scope, r.computeLeaderTimeout(scope), shard, request.GetCutTimestamp(), func(isClosed bool) {
-		if isClosed {
-			done(&wire.Response{Code: wire.CodeCutClosed})
+	r.renewCut(scope, r.computeLeaderTimeout(scope), shard, request.GetCutTimestamp(), func(code wire.Code) {
+		if code == wire.CodeCutClosed || code == wire.CodeWrongShard {
+			done(&wire.Response{Code: code})
 		} else {
 			r.callReplicas(scope, shard, request, done)
 		}
@@ -182,7 +191,16 @@ func (r *Reader) ReadSnapshot(scope exchange.Scope, timestamp uint64, keys []str
 		done(nil, fmt.Errorf("%w: min_timestamp %d is above the snapshot's timestamp %d", kv.ErrInvalid, scope.MinTimestamp, timestamp))
 		return
 	}
-	groups := r.router.GroupKeys(nil, len(keys), func(index int) string { return keys[index] })
+	r.FindSnapshotMap(scope, timestamp, func(shardMap keyspace.Map, err error) {
+		if err != nil {
+			done(nil, err)
+		} else {
+			r.readGroups(scope, timestamp, keys, exchange.GroupKeys(shardMap, nil, len(keys), func(index int) string { return keys[index] }), done)
+		}
+	})
+}
+
+func (r *Reader) readGroups(scope exchange.Scope, timestamp uint64, keys []string, groups []exchange.KeyGroup, done func([]kv.Row, error)) {
 	counter := exchange.ResponseCounter{RemainingCount: len(groups)}
 	rows := make([]kv.Row, len(keys))
 	for _, group := range groups {
@@ -200,6 +218,8 @@ func (r *Reader) ReadSnapshot(scope exchange.Scope, timestamp uint64, keys []str
 			}
 			switch {
 			case counter.RemainingCount > 0:
+			case exchange.IsWrongShard(counter.Err):
+				r.ReadSnapshot(scope, timestamp, keys, done)
 			case counter.Err != nil:
 				done(nil, counter.Err)
 			default:

@@ -29,6 +29,7 @@ func (o *Opener) OpenSnapshot(options exchange.Options, done func(timestamp uint
 func (o *Opener) attemptSnapshot(scope exchange.Scope, failedAttemptCount int, done func(timestamp uint64, err error)) {
 	o.attemptCut(scope, true, failedAttemptCount, func(cut *Cut, err error) {
 		if err == nil {
+			o.reader.addSnapshotMap(cut.Timestamp, cut.ShardMap)
 			done(cut.Timestamp, nil)
 			return
 		}
@@ -49,7 +50,7 @@ func (o *Opener) attemptSnapshot(scope exchange.Scope, failedAttemptCount int, d
 				}
 				o.attemptSnapshot(scope, failedAttemptCount+1, done)
 			})
-			o.router.StartExchange(exchange.Spec{Scope: scope, Handler: handler, StartTime: retryTime}, &wire.Request{Body: &wire.ValidateRequest{}})
+			o.router.StartExchange(exchange.Spec{Scope: scope, Handler: handler, StartTime: retryTime}, &wire.Request{Body: &wire.MapRequest{}})
 		case refused.Reason == kv.RefusalOverloaded:
 			done(0, fmt.Errorf("too many snapshots are open, or were opened recently: %w", err))
 		default:

@@ -69,7 +69,7 @@ func (r *Router) SendCallReport() {
 	switch {
 	case !r.HasCallReport():
 	case reporter.responder == noResponder:
-		reporter.probedShard = (reporter.probedShard + 1) % keyspace.ShardID(len(reporter.shards))
+		reporter.probedShard = (reporter.probedShard + 1) % keyspace.ShardID(r.GetShardCount())
 		for replica := range keyspace.ReplicaCount {
 			// Routes ignore the response to a probe without an ID.
 			r.sendRequest(wire.GetNodeAddress(reporter.probedShard, replica), &wire.Request{Timeout: time.Second, Body: &wire.ProbeRequest{}})

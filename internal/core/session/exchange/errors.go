@@ -40,6 +40,12 @@ var ErrSnapshotExpired = errors.New("snapshot expired: it was closed, was not re
 
 var errResultCount = errors.New("response does not have one result for each requested key")
 
+// errWrongShard ends a request that its caller must build again from Router.GetKeyspace. To any other caller it is a refusal.
+var errWrongShard = &RefusedError{Reason: kv.RefusalUnavailable}
+
+// IsWrongShard reports whether err wraps the error of wire.CodeWrongShard.
+func IsWrongShard(err error) bool { return errors.Is(err, errWrongShard) }
+
 // ErrOverloaded is the refusal of a call that does not fit in a full queue.
 var ErrOverloaded = &RefusedError{Reason: kv.RefusalOverloaded, RetryAfter: flow.MinRetryDelay}
 
@@ -77,6 +83,8 @@ func GetError(response *wire.Response) error {
 		return nil
 	case wire.CodeRefused, wire.CodeUnknown:
 		return new(NewRefusedError(&response.Outcome))
+	case wire.CodeWrongShard:
+		return errWrongShard
 	case wire.CodeMismatch:
 		return &MismatchError{Outcome: response.Outcome}
 	case wire.CodeIDExpired:

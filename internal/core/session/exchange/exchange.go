@@ -102,7 +102,10 @@ type exchange struct {
 	state                   exchangeState
 	method                  wire.Method
 	lastRefusal             kv.RefusalReason
-	isRedirected            bool
+	// isRedirected pins a commit. With isRerouted, it replaces the IsPinned of payload.
+	isRedirected, isRerouted bool
+	// wrongShardCount counts the answers with wire.CodeWrongShard, up to quickRetryCount.
+	wrongShardCount uint8
 	// holdsWindow is true while the exchange counts against its route's window.
 	holdsWindow bool
 	// needsClockCheck is true while the exchange waits to repeat the check of its MinTimestamp.
@@ -125,7 +128,7 @@ func (e *exchange) isLateCommit() bool {
 
 // StartExchange copies request, after setting its ID, Timeout and ClusterID. It trusts request.MinTimestamp, and checks spec.MinTimestamp.
 func (r *Router) StartExchange(spec Spec, request *wire.Request) {
-	now, route := r.config.Clock(), &r.routes[spec.Shard]
+	now, route := r.config.Clock(), r.routes[spec.Shard]
 	e := r.exchanges.allocateExchange()
 	e.Spec, e.method, e.state, e.timeout = spec, request.GetMethod(), stateBackoff, spec.Deadline-now
 	r.retryBudget = min(r.retryBudget+1, maxRetryBudget)
@@ -193,7 +196,7 @@ func (r *route) getServerTimeout(remaining time.Duration) time.Duration {
 
 // detachExchange removes e from its list.
 func (r *Router) detachExchange(e *exchange) {
-	switch route := &r.routes[e.Shard]; e.state {
+	switch route := r.routes[e.Shard]; e.state {
 	case stateQueued:
 		route.dequeueExchange(r.config.Clock(), e, false)
 	case stateInFlight:
@@ -214,7 +217,7 @@ func (r *Router) releaseWindow(e *exchange) {
 // requeueExchange sends e again as soon as its shard has a leader.
 func (r *Router) requeueExchange(e *exchange) {
 	r.detachExchange(e)
-	if route := &r.routes[e.Shard]; route.canSendNow(e) {
+	if route := r.routes[e.Shard]; route.canSendNow(e) {
 		r.resendExchange(route, e)
 	} else {
 		r.enqueueExchange(route, e)
@@ -238,8 +241,8 @@ func (r *Router) resendExchange(route *route, e *exchange) {
 		e.WasUnknown = true
 	}
 	r.request.ID, r.request.Timeout = e.getRequestID(e.sendNumber), route.getServerTimeout(remaining)
-	if commit, isCommit := r.request.Body.(*wire.CommitRequest); isCommit && e.isRedirected {
-		commit.IsPinned = true
+	if commit, isCommit := r.request.Body.(*wire.CommitRequest); isCommit && (e.isRedirected || e.isRerouted) {
+		commit.IsPinned = e.isRedirected
 	}
 	r.buffer = r.request.Append(r.buffer[:0])
 	r.sendPayload(route, e, r.buffer)
@@ -257,7 +260,7 @@ func (r *Router) sendPayload(route *route, e *exchange, payload []byte) {
 }
 
 func (r *Router) handleDueExchange(e *exchange) {
-	route := &r.routes[e.Shard]
+	route := r.routes[e.Shard]
 	switch {
 	case r.config.Clock() >= e.Deadline:
 		r.expireExchange(e)
@@ -308,7 +311,13 @@ func (r *Router) handleResponse(route *route, replica int, response *wire.Respon
 	case response.Code == wire.CodeNotLeader, response.Code == wire.CodeUnknown:
 		r.handleLeaderLoss(route, replica)
 		r.requeueExchange(e)
-	case (response.Code == wire.CodeRedirect || response.Code == wire.CodeEarlyRedirect) && int(response.Shard) < len(r.routes):
+	case response.Code == wire.CodeWrongShard:
+		r.handleWrongShard(e)
+	case (response.Code == wire.CodeRedirect || response.Code == wire.CodeEarlyRedirect) && !r.config.Keyspace.HasShard(response.Shard):
+		// The coordinator has a later map.
+		r.sendMapRequest(wire.GetNodeAddress(route.shard, replica))
+		r.handleWrongShard(e)
+	case response.Code == wire.CodeRedirect, response.Code == wire.CodeEarlyRedirect:
 		if response.AdditionHash != 0 {
 			r.redirects.addRedirect(response.AdditionHash, r.config.Clock())
 		}
@@ -341,7 +350,7 @@ func (r *Router) redirectExchange(e *exchange, shard keyspace.ShardID) {
 func (r *Router) delayExchange(e *exchange) {
 	r.detachExchange(e)
 	// Under overload, every free position in the window would admit another commit that must be retried.
-	if route := &r.routes[e.Shard]; route.backlog.IsRefusing(r.config.Clock()) {
+	if route := r.routes[e.Shard]; route.backlog.IsRefusing(r.config.Clock()) {
 		route.takeWindow(e)
 	}
 	if r.retryBudget < retryCost {

@@ -16,9 +16,14 @@ type KeyGroup struct {
 
 // GroupKeys overwrites groups with the groups of keyCount keys, in order of first appearance.
 func (r *Router) GroupKeys(groups []KeyGroup, keyCount int, getKey func(index int) string) []KeyGroup {
+	return GroupKeys(r.config.Keyspace, groups, keyCount, getKey)
+}
+
+// GroupKeys is Router.GroupKeys for any map.
+func GroupKeys(shardMap keyspace.Map, groups []KeyGroup, keyCount int, getKey func(index int) string) []KeyGroup {
 	groups = groups[:0]
 	for index := range keyCount {
-		shard := r.config.Keyspace.GetShard(getKey(index))
+		shard := shardMap.GetShard(getKey(index))
 		position := slices.IndexFunc(groups, func(group KeyGroup) bool { return group.Shard == shard })
 		if position < 0 {
 			position = len(groups)

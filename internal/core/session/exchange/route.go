@@ -68,10 +68,12 @@ type route struct {
 	lastProbeIDs, lastResponseIDs [keyspace.ReplicaCount]uint64
 	// disconnectCounts has the broken connections and failed dials since each replica's last answer to a probe.
 	disconnectCounts [keyspace.ReplicaCount]int
+	// mapHash is the xxhash of the last map that the shard has sent.
+	mapHash uint64
 }
 
-func newRoute(shard keyspace.ShardID) route {
-	return route{shard: shard, leader: keyspace.GetPreferredLeader(shard), dueTime: Never, waitingBytes: map[uint64]int{}}
+func newRoute(shard keyspace.ShardID) *route {
+	return &route{shard: shard, leader: keyspace.GetPreferredLeader(shard), dueTime: Never, waitingBytes: map[uint64]int{}}
 }
 
 func (r *Router) scheduleRound(route *route, dueTime time.Duration) {
@@ -123,8 +125,7 @@ func (r *Router) startDiscovery(route *route) {
 // DiscoverAllLeaders reports whether every shard has a known leader, and starts to probe those without.
 func (r *Router) DiscoverAllLeaders() (areKnown bool) {
 	areKnown = true
-	for index := range r.routes {
-		route := &r.routes[index]
+	for _, route := range r.routes[:r.GetShardCount()] {
 		if route.lastUseTime = r.config.Clock(); !route.isServing {
 			areKnown = false
 			r.startDiscovery(route)
@@ -139,7 +140,7 @@ func (r *Router) GetLeader(shard keyspace.ShardID) int { return r.routes[shard].
 // WrapShardError adds shard to err. For kv.RefusalUnavailable without a known leader it also adds the state of the
 // probes, which distinguishes a leader that does not serve, a silent connection and failing dials.
 func (r *Router) WrapShardError(shard keyspace.ShardID, err error) error {
-	route := &r.routes[shard]
+	route := r.routes[shard]
 	if route.isServing || GetRefusal(err) != kv.RefusalUnavailable {
 		return fmt.Errorf("shard %d: %w", shard, err)
 	}
@@ -165,7 +166,7 @@ func (r *Router) HandleDisconnect(peer wire.Address) {
 	if peer.IsClient() || int(peer.GetShard()) >= len(r.routes) {
 		return
 	}
-	route := &r.routes[peer.GetShard()]
+	route := r.routes[peer.GetShard()]
 	for _, node := range r.paths.HandleDisconnect(peer) {
 		route.fullReplicas &^= 1 << node.GetReplica()
 		route.disconnectCounts[node.GetReplica()]++
@@ -179,7 +180,7 @@ func (r *Router) HandleDisconnect(peer wire.Address) {
 // HandleDenial fails the calls that wait for a leader of shard with ErrDenied, because all its
 // replicas have refused the connection for the given reason.
 func (r *Router) HandleDenial(shard keyspace.ShardID, reason string) {
-	route := &r.routes[shard]
+	route := r.routes[shard]
 	// A refusal is an answer. Later calls must not end as unreachable, which invites a retry.
 	route.shardMissedRoundCount, route.leaderMissedRoundCount, route.isUnreachable = 0, 0, false
 	route.visitQueued(func(e *exchange) {
@@ -218,7 +219,7 @@ func (r *Router) handleProbeResponse(route *route, replica int, response *wire.R
 	case response.Code != wire.CodeOK:
 		r.handleLeaderLoss(route, replica)
 		r.checkNamedLeader(route, replica, response)
-	case response.Term >= route.term:
+	case response.Term >= route.term && r.config.Keyspace.HasShard(route.shard):
 		if hasLostMessages || response.Term != route.term || replica != route.leader {
 			route.isServing = false
 			r.requeueInFlight(route)
@@ -246,8 +247,7 @@ func (r *Router) AdvanceRoutes(now time.Duration) {
 		return
 	}
 	r.routesDueTime = Never
-	for index := range r.routes {
-		route := &r.routes[index]
+	for _, route := range r.routes {
 		if now >= route.dueTime {
 			r.runProbeRound(route, now)
 		}
@@ -256,7 +256,7 @@ func (r *Router) AdvanceRoutes(now time.Duration) {
 }
 
 func (r *Router) runProbeRound(route *route, now time.Duration) {
-	if route.isIdle(now) {
+	if route.isIdle(now) || !r.config.Keyspace.HasShard(route.shard) {
 		route.dueTime, route.isUnreachable, route.shardMissedRoundCount, route.fullReplicas = Never, false, 0, 0
 		route.leaderMissedRoundCount = 0
 		return
@@ -269,6 +269,9 @@ func (r *Router) runProbeRound(route *route, now time.Duration) {
 	route.probeInterval = min(2*route.probeInterval, maxProbeInterval)
 	route.leaderMissedRoundCount++
 	route.shardMissedRoundCount++
+	if route.leaderMissedRoundCount >= silentProbeCount {
+		r.RequestKeyspace()
+	}
 	if route.leaderMissedRoundCount > suspectRoundCount {
 		route.isServing = false
 	}

@@ -4,6 +4,7 @@
 //   - route.go finds each shard's leader with probes.
 //   - exchange.go sends one request, and resends, retries and redirects it until its deadline.
 //   - send_queue.go limits the commits in flight to each leader, and refuses those that would wait too long.
+//   - rerouting.go follows the slots that migrate, and the changes of the shard count.
 //
 // A Handler runs exactly once, possibly before StartExchange returns, and may start further exchanges.
 // A commit is reported as refused only if every copy that was sent is known to have had no effect.
@@ -44,7 +45,9 @@ type SourceCluster struct{ ClusterID, Timestamp uint64 }
 type Config struct {
 	// ClusterID is added to the version of each row that is read, and required in a version check.
 	ClusterID uint64
-	Keyspace  keyspace.Map
+	// Keyspace is the first map. ObserveKeyspace, which may be nil, receives each later one.
+	Keyspace        keyspace.Map
+	ObserveKeyspace func(keyspace.Map)
 	// RestorePoint is zero unless the cluster was restored from a backup. See kv.Outcome.RestorePoint.
 	RestorePoint time.Time
 	// Sources are the clusters whose feed cursors a restored cluster accepts.
@@ -77,13 +80,15 @@ type Router struct {
 	nonce    uint64
 	isClosed bool
 
-	routes []route
+	// routes includes the removed shards.
+	routes []*route
 	// routesDueTime is at most the earliest dueTime of routes.
 	routesDueTime time.Duration
 	exchanges     exchangeTable
 	reporter      callReporter
 	timestamps    timestampChecker
 	redirects     redirectCache
+	mapRequests   mapRequester
 	// queuedBytes is the sum of the sizes of all exchanges, and bulkBytes that of the bulk commits.
 	queuedBytes, bulkBytes int
 	retryBudget            int
@@ -103,16 +108,13 @@ func NewRouter(config Config) *Router {
 		config:        config,
 		paths:         paths,
 		random:        rand.New(rand.NewPCG(config.Seed, 0)),
-		routes:        make([]route, config.Keyspace.GetShardCount()),
 		routesDueTime: Never,
 		exchanges:     exchangeTable{sweepTime: Never},
 	}
 	r.retryBudget = maxRetryBudget
-	r.reporter = callReporter{shards: make([]wire.CallStatistics, len(r.routes)), responder: noResponder}
+	r.reporter = callReporter{responder: noResponder}
 	r.nonce = r.random.Uint64()
-	for index := range r.routes {
-		r.routes[index] = newRoute(keyspace.ShardID(index))
-	}
+	r.addRoutes()
 	return r
 }
 
@@ -135,7 +137,10 @@ func (r *Router) HandleMessage(from wire.Address, payload []byte) {
 	}
 	r.tagVersions(&r.response)
 	r.reporter.responder = min(r.reporter.responder, from)
-	route := &r.routes[from.GetShard()]
+	route := r.routes[from.GetShard()]
+	if len(r.response.ShardMap) > 0 {
+		r.mergeResponseMap(route, r.response.ShardMap)
+	}
 	if r.response.Method != wire.MethodProbe {
 		r.probeAfterSilence(route, from.GetReplica())
 	}
@@ -183,11 +188,11 @@ func (r *Router) GetClusterID() uint64 { return r.config.ClusterID }
 // GetSources returns Config.Sources.
 func (r *Router) GetSources() []SourceCluster { return r.config.Sources }
 
-// GetKeyspace returns Config.Keyspace.
+// GetKeyspace returns the latest known map.
 func (r *Router) GetKeyspace() keyspace.Map { return r.config.Keyspace }
 
-// GetShardCount returns the number of shards in the cluster.
-func (r *Router) GetShardCount() int { return len(r.routes) }
+// GetShardCount returns that of GetKeyspace.
+func (r *Router) GetShardCount() int { return r.config.Keyspace.GetShardCount() }
 
 // GetTime returns the time of Config.Clock.
 func (r *Router) GetTime() time.Duration { return r.config.Clock() }

@@ -103,7 +103,7 @@ type Overload struct {
 // GetOverload returns the zero value unless refusals have begun at shard. hasRefused reports that the
 // caller has itself refused a commit since its last call.
 func (r *Router) GetOverload(shard keyspace.ShardID, hasRefused bool) Overload {
-	now, route := r.config.Clock(), &r.routes[shard]
+	now, route := r.config.Clock(), r.routes[shard]
 	if hasRefused {
 		route.backlog.RecordRefusal(now)
 	}
@@ -119,6 +119,9 @@ func (r *Router) GetOverload(shard keyspace.ShardID, hasRefused bool) Overload {
 
 func (r *Router) enqueueExchange(route *route, e *exchange) {
 	if !route.isServing {
+		if !r.config.Keyspace.IsInitial() && r.rerouteExchange(e, false) {
+			return
+		}
 		r.startDiscovery(route)
 	}
 	if route.cannotElectLeader() && !e.isUnknown() {

@@ -18,6 +18,8 @@ type Catalog struct {
 	Feeds []Summary
 	// Retention has the highest MinIDTime and OutcomeRetention, and the lowest ErasureTime that is set.
 	Retention wire.Retention
+	// ShardCount is the number of shards that were asked.
+	ShardCount int
 	// Format is the highest version of a shard.
 	Format format.Version
 	// RecoveryEpochs has the recovery epoch of each shard that has accepted a loss of commits.
@@ -46,7 +48,7 @@ func (c *Client) DescribeFeeds(options exchange.Options, done func(Catalog, erro
 }
 
 func (c *Client) describeFeeds(scope exchange.Scope, requiredShards []keyspace.ShardID, done func(Catalog, error)) {
-	catalog := Catalog{RecoveryEpochs: map[keyspace.ShardID]format.RecoveryEpoch{}}
+	catalog := Catalog{ShardCount: c.router.GetShardCount(), RecoveryEpochs: map[keyspace.ShardID]format.RecoveryEpoch{}}
 	round := c.newFeedRound("", &wire.FeedListRequest{})
 	round.requiredShards = requiredShards
 	round.visit = func(shard keyspace.ShardID, response *wire.FeedResponse) {
@@ -62,10 +64,14 @@ func (c *Client) describeFeeds(scope exchange.Scope, requiredShards []keyspace.S
 					Acknowledged: make([]format.FeedCheckpoint, max(feed.PartitionCount, 1)), start: feed.Start,
 				})
 			}
-			catalog.findFeed(feed.Name).addShard(shard, &feed, c.router.GetShardCount())
+			catalog.findFeed(feed.Name).addShard(shard, &feed, len(round.shards))
 		}
 	}
 	c.runFeedRound(scope, round, func(err error) {
+		if exchange.IsWrongShard(err) {
+			c.describeFeeds(scope, requiredShards, done)
+			return
+		}
 		slices.SortFunc(catalog.Feeds, func(a, b Summary) int { return strings.Compare(a.Name, b.Name) })
 		done(catalog, err)
 	})

@@ -8,6 +8,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -58,6 +59,12 @@ func (c *Client) parseOwnCursor(text string) (feedCursor, error) {
 		return cursor, nil
 	}
 	return parseFeedCursor(text, c.router.GetClusterID(), c.router.GetShardCount())
+}
+
+// getPartitionCount returns that of a cursor of this cluster, which may have more shards than this client knows, or else 0.
+func (c *Client) getPartitionCount(text string) int {
+	cursor, _ := parseFeedCursor(text, c.router.GetClusterID(), keyspace.SlotCount)
+	return cursor.partitionCount
 }
 
 func (c *feedCursor) getFeedID(hasOutcomes bool) wire.FeedID {

@@ -33,18 +33,20 @@ type feedRound struct {
 	// feedName is for error messages.
 	feedName     string
 	minTimestamp uint64
-	shards       []keyspace.ShardID
-	getRequest   func(keyspace.ShardID) wire.Body
+	// shards are from a map with epoch.
+	shards     []keyspace.ShardID
+	epoch      keyspace.MembershipEpoch
+	getRequest func(keyspace.ShardID) wire.Body
 	// visit, which may be nil, receives each successful response, and may keep it.
 	visit func(keyspace.ShardID, *wire.FeedResponse)
 	// If requiredShards is not empty, all other shards get at most optionalShardTimeout.
 	requiredShards []keyspace.ShardID
 }
 
-// runFeedRound calls done once every exchange has ended. An error that a retry cannot resolve takes precedence,
-// and then the refusal of a required shard.
+// runFeedRound calls done once every exchange has ended. An error of exchange.IsWrongShard takes precedence, after
+// which the call must list its shards again. Then come an error that a retry cannot resolve, and the refusal of a required shard.
 func (c *Client) runFeedRound(scope exchange.Scope, round feedRound, done func(error)) {
-	var finalErr, refusal, optionalRefusal error
+	var epochErr, finalErr, refusal, optionalRefusal error
 	remainingCount := len(round.shards)
 	for _, shard := range round.shards {
 		body, shardScope := round.getRequest(shard), scope
@@ -54,6 +56,8 @@ func (c *Client) runFeedRound(scope exchange.Scope, round feedRound, done func(e
 		}
 		handler := exchange.HandlerFunc(func(_ int, response *wire.Response, _ bool) {
 			switch err := exchange.GetError(response); {
+			case exchange.IsWrongShard(err):
+				epochErr = err
 			case exchange.GetRefusal(err) != kv.RefusalNone && isOptional:
 				optionalRefusal = cmp.Or(optionalRefusal, c.router.WrapShardError(shard, err))
 			case exchange.GetRefusal(err) != kv.RefusalNone:
@@ -64,10 +68,10 @@ func (c *Client) runFeedRound(scope exchange.Scope, round feedRound, done func(e
 				round.visit(shard, response.Feed)
 			}
 			if remainingCount--; remainingCount == 0 {
-				done(cmp.Or(finalErr, refusal, optionalRefusal))
+				done(cmp.Or(epochErr, finalErr, refusal, optionalRefusal))
 			}
 		})
-		c.router.StartExchange(exchange.Spec{Scope: shardScope, Shard: shard, Handler: handler}, &wire.Request{MinTimestamp: round.minTimestamp, Body: body})
+		c.router.StartExchange(exchange.Spec{Scope: shardScope, Shard: shard, Handler: handler}, &wire.Request{MinTimestamp: round.minTimestamp, Epoch: round.epoch, Body: body})
 	}
 }
 
@@ -105,19 +109,33 @@ func (c *Client) listPartitionShards(partition, partitionCount int) (shards []ke
 
 // newFeedRound returns a round that sends the same request to all shards.
 func (c *Client) newFeedRound(feedName string, request wire.Body) feedRound {
-	return feedRound{feedName: feedName, shards: c.listPartitionShards(1, 1), getRequest: func(keyspace.ShardID) wire.Body { return request }}
+	return feedRound{
+		feedName: feedName, shards: c.listPartitionShards(1, 1), epoch: c.router.GetKeyspace().GetEpoch(), getRequest: func(keyspace.ShardID) wire.Body { return request },
+	}
+}
+
+// awaitShardCount calls done at once if this client knows of shardCount shards, and otherwise after it has asked for the count.
+func (c *Client) awaitShardCount(scope exchange.Scope, shardCount int, done func(error)) {
+	if shardCount <= c.router.GetShardCount() || shardCount > keyspace.SlotCount {
+		done(nil)
+	} else {
+		c.router.RefreshShardCount(scope, done)
+	}
 }
 
 // CreateFeed creates a feed that has every transaction invoked after the call has succeeded. Repeating
 // the call completes an interrupted creation, and leaves a complete feed unchanged. hasOutcomes is format.Feed.HasOutcomes.
 func (c *Client) CreateFeed(options exchange.Options, definition kv.Feed, hasOutcomes bool, done func(error)) {
-	if err := definition.Validate(c.router.GetShardCount()); err != nil {
-		done(err)
-		return
-	}
-	definition.Prefixes = slices.Compact(slices.Sorted(slices.Values(definition.Prefixes)))
-	definition.PartitionCount, definition.MaxBytes = max(definition.PartitionCount, 1), cmp.Or(definition.MaxBytes, kv.DefaultFeedMaxBytes)
-	c.runFeedCreation(c.router.NewScope(options), format.Feed{Feed: definition, HasOutcomes: hasOutcomes}, done)
+	scope := c.router.NewScope(options)
+	c.awaitShardCount(scope, definition.PartitionCount, func(err error) {
+		if err = cmp.Or(err, definition.Validate(c.router.GetShardCount())); err != nil {
+			done(err)
+			return
+		}
+		definition.Prefixes = slices.Compact(slices.Sorted(slices.Values(definition.Prefixes)))
+		definition.PartitionCount, definition.MaxBytes = max(definition.PartitionCount, 1), cmp.Or(definition.MaxBytes, kv.DefaultFeedMaxBytes)
+		c.runFeedCreation(scope, format.Feed{Feed: definition, HasOutcomes: hasOutcomes}, done)
+	})
 }
 
 // runFeedCreation takes three rounds. Each request names the state that its shard reported in the previous
@@ -136,7 +154,7 @@ func (c *Client) runFeedCreation(scope exchange.Scope, feed format.Feed, done fu
 		return &wire.FeedStartRequest{Feed: wire.FeedID{Name: feed.Name, Start: start.minTimestamp, HasOutcomes: feed.HasOutcomes}, RecordingStart: recordingStarts[shard]}
 	}
 	c.runFeedRounds(scope, []*feedRound{&list, &creation, &start}, func(err error) {
-		if errors.Is(err, errCreationSuperseded) {
+		if errors.Is(err, errCreationSuperseded) || exchange.IsWrongShard(err) {
 			c.runFeedCreation(scope, feed, done)
 		} else {
 			done(err)
@@ -162,15 +180,25 @@ func (c *Client) DeleteFeed(options exchange.Options, name string, feedID uint64
 		done(err)
 		return
 	}
-	scope := c.router.NewScope(options)
+	c.runFeedDeletion(c.router.NewScope(options), name, feedID, done)
+}
+
+func (c *Client) runFeedDeletion(scope exchange.Scope, name string, feedID uint64, done func(error)) {
+	finishDeletion := func(err error) {
+		if exchange.IsWrongShard(err) {
+			c.runFeedDeletion(scope, name, feedID, done)
+		} else {
+			done(err)
+		}
+	}
 	// A request with MaxRecordingStart 0 deletes nothing, but changes the shard's epoch. A delayed request of an earlier
 	// creation then cannot add the feed to a shard after describeFeeds has read that shard.
 	fence := c.newFeedRound(name, &wire.FeedDeleteRequest{Name: name})
 	c.runFeedRound(scope, fence, func(err error) {
 		if err != nil {
-			done(err)
+			finishDeletion(err)
 		} else {
-			c.deleteListedFeed(scope, name, feedID, done)
+			c.deleteListedFeed(scope, name, feedID, finishDeletion)
 		}
 	})
 }
@@ -198,6 +226,17 @@ func (c *Client) deleteListedFeed(scope exchange.Scope, name string, feedID uint
 // AcknowledgeFeed lets the shards discard the transactions of the cursor's partition up to the cursor.
 // hasOutcomes is that of CreateFeed.
 func (c *Client) AcknowledgeFeed(options exchange.Options, cursorText string, hasOutcomes bool, done func(error)) {
+	scope := c.router.NewScope(options)
+	c.awaitShardCount(scope, c.getPartitionCount(cursorText), func(err error) {
+		if err != nil {
+			done(err)
+		} else {
+			c.runAcknowledgement(scope, cursorText, hasOutcomes, done)
+		}
+	})
+}
+
+func (c *Client) runAcknowledgement(scope exchange.Scope, cursorText string, hasOutcomes bool, done func(error)) {
 	cursor, err := c.parseOwnCursor(cursorText)
 	if err != nil {
 		done(err)
@@ -205,5 +244,11 @@ func (c *Client) AcknowledgeFeed(options exchange.Options, cursorText string, ha
 	}
 	round := c.newFeedRound(cursor.name, &wire.FeedAcknowledgeRequest{Feed: cursor.getFeedID(hasOutcomes), Checkpoint: cursor.checkpoint})
 	round.shards = c.listPartitionShards(cursor.partition, cursor.partitionCount)
-	c.runFeedRound(c.router.NewScope(options), round, done)
+	c.runFeedRound(scope, round, func(err error) {
+		if exchange.IsWrongShard(err) {
+			c.runAcknowledgement(scope, cursorText, hasOutcomes, done)
+		} else {
+			done(err)
+		}
+	})
 }

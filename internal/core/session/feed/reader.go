@@ -42,6 +42,8 @@ type Reader struct {
 	// shards has an element for each shard of the cluster, and shardIDs names those of the partition.
 	shards   []feedShard
 	shardIDs []keyspace.ShardID
+	// epoch is that of the map that those are from.
+	epoch keyspace.MembershipEpoch
 	// ready has the entries from cursor up to readyCheckpoint, in order.
 	ready           []format.FeedEntry
 	readyCheckpoint format.FeedCheckpoint
@@ -122,11 +124,21 @@ func (c *Client) OpenFeedBacklog(timestamp uint64) *Reader {
 }
 
 func (c *Client) newFeedReader(cursor feedCursor, hasOutcomes bool, present uint64) *Reader {
-	return &Reader{
+	f := &Reader{
 		client: c, cursor: cursor, hasOutcomes: hasOutcomes,
-		shards: make([]feedShard, c.router.GetShardCount()), shardIDs: c.listPartitionShards(cursor.partition, cursor.partitionCount),
 		readyCheckpoint: cursor.checkpoint, highestTimestamp: max(present, cursor.checkpoint.Timestamp), present: present,
 	}
+	f.resetShards()
+	return f
+}
+
+// resetShards makes the reader continue at readyCheckpoint with the current shards. A shard that was added decides only above
+// every checkpoint of the earlier epoch, and one that was removed has no entry above an acknowledged checkpoint.
+// Another shard may have had its ID, so no sequence is kept.
+func (f *Reader) resetShards() {
+	router := f.client.router
+	f.shards, f.epoch = make([]feedShard, router.GetShardCount()), router.GetKeyspace().GetEpoch()
+	f.shardIDs = f.client.listPartitionShards(f.cursor.partition, f.cursor.partitionCount)
 }
 
 func (c *Client) findCursor(position Position, summary *Summary) (cursor feedCursor, err error) {
@@ -187,8 +199,19 @@ func (f *Reader) SkipTo(timestamp uint64) error {
 
 // Fetch reads one page from each shard. After a *RefusedError it may be called again.
 func (f *Reader) Fetch(options exchange.Options, done func(error)) {
+	f.fetchPages(f.client.router.NewScope(options), done)
+}
+
+func (f *Reader) fetchPages(scope exchange.Scope, done func(error)) {
+	if shardMap := f.client.router.GetKeyspace(); shardMap.GetShardCount() < f.cursor.partitionCount {
+		// No shard is removed while a feed needs it for a partition.
+		done(getFeedError(f.cursor.name, &wire.FeedResponse{Failure: wire.FeedFailureNotFound}))
+		return
+	} else if shardMap.GetEpoch() != f.epoch {
+		f.resetShards()
+	}
 	var decodeErr error
-	round := feedRound{feedName: f.cursor.name, minTimestamp: f.highestTimestamp}
+	round := feedRound{feedName: f.cursor.name, minTimestamp: f.highestTimestamp, epoch: f.epoch}
 	lowestResolved := f.getLowestResolved()
 	for _, id := range f.shardIDs {
 		if shard := &f.shards[id]; shard.byteCount < maxShardBufferBytes || shard.resolved == lowestResolved {
@@ -201,7 +224,13 @@ func (f *Reader) Fetch(options exchange.Options, done func(error)) {
 	round.visit = func(id keyspace.ShardID, response *wire.FeedResponse) {
 		decodeErr = cmp.Or(decodeErr, f.addPage(id, &response.Page))
 	}
-	f.client.runFeedRound(f.client.router.NewScope(options), round, func(err error) { done(cmp.Or(decodeErr, err)) })
+	f.client.runFeedRound(scope, round, func(err error) {
+		if err = cmp.Or(decodeErr, err); exchange.IsWrongShard(err) {
+			f.fetchPages(scope, done)
+		} else {
+			done(err)
+		}
+	})
 }
 
 func (f *Reader) addPage(id keyspace.ShardID, page *wire.FeedPage) error {

@@ -90,6 +90,7 @@ type scanCall struct {
 	scanner *Scanner
 	scope   exchange.Scope
 	page    wire.ScanRequest
+	parts   []scanPart
 	// snapshotTimestamp is 0 for a scan of current rows.
 	snapshotTimestamp uint64
 	limit             int
@@ -107,62 +108,81 @@ type scanCall struct {
 
 // Scan returns a page of committed rows, merged from every shard that can own the prefix.
 func (s *Scanner) Scan(options exchange.Options, request Request, done Callback) {
-	if _, hasTag := keyspace.GetTag(request.Prefix); hasTag {
-		s.ScanShard(options, s.router.GetKeyspace().GetShard(request.Prefix), request, done)
+	s.scanSlots(s.router.NewScope(options), exchange.GetSnapshotTimestamp(options), allShards, request, done)
+}
+
+// ScanShard returns a page of the committed rows whose slots belong to shard in the initial map, wherever they are now.
+// So consecutive pages miss no row, whatever migrates between them.
+func (s *Scanner) ScanShard(options exchange.Options, shard keyspace.ShardID, request Request, done Callback) {
+	s.scanSlots(s.router.NewScope(options), exchange.GetSnapshotTimestamp(options), int(shard), request, done)
+}
+
+// scanSlots starts again if a slot is no longer on the shard that it has asked. initialShard is that of ScanShard, or allShards.
+func (s *Scanner) scanSlots(scope exchange.Scope, snapshotTimestamp uint64, initialShard int, request Request, done Callback) {
+	call := &scanCall{scanner: s, scope: scope, snapshotTimestamp: snapshotTimestamp, limit: cmp.Or(request.Limit, DefaultLimit)}
+	call.page = wire.ScanRequest{Prefix: request.Prefix, StartKey: request.StartAfter + "\x00", EndKey: request.EndBefore, IsReverse: request.IsReverse}
+	call.done = func(page Page, err error) {
+		if exchange.IsWrongShard(err) {
+			s.scanSlots(scope, snapshotTimestamp, initialShard, request, done)
+		} else {
+			done(page, err)
+		}
+	}
+	if snapshotTimestamp == 0 {
+		call.requestParts(divideScan(s.router.GetKeyspace(), initialShard, request.Prefix))
 		return
 	}
-	s.scanShards(options, 0, s.router.GetShardCount(), request, done)
+	s.snapshots.FindSnapshotMap(scope, snapshotTimestamp, func(shardMap keyspace.Map, err error) {
+		if err != nil {
+			done(Page{}, err)
+		} else {
+			call.requestParts(divideScan(shardMap, initialShard, request.Prefix))
+		}
+	})
 }
 
-// ScanShard returns a page of the committed rows of one shard.
-func (s *Scanner) ScanShard(options exchange.Options, shard keyspace.ShardID, request Request, done Callback) {
-	s.scanShards(options, shard, 1, request, done)
-}
-
-func (s *Scanner) scanShards(options exchange.Options, firstShard keyspace.ShardID, shardCount int, request Request, done Callback) {
-	call := &scanCall{ResponseCounter: exchange.ResponseCounter{RemainingCount: shardCount}, limit: cmp.Or(request.Limit, DefaultLimit), done: done}
+func (c *scanCall) requestParts(parts []scanPart) {
 	// Keys hash evenly, so twice the mean row count per shard, plus 8, nearly always fills the page.
-	shardLimit := min(call.limit, 2*call.limit/shardCount+8)
-	call.scanner, call.scope = s, s.router.NewScope(options)
-	call.page = wire.ScanRequest{Prefix: request.Prefix, StartKey: request.StartAfter + "\x00", EndKey: request.EndBefore, Limit: shardLimit, IsReverse: request.IsReverse}
-	call.snapshotTimestamp = exchange.GetSnapshotTimestamp(options)
-	for offset := range keyspace.ShardID(shardCount) {
-		call.requestPage(firstShard+offset, call.page, call)
+	c.parts, c.RemainingCount, c.page.Limit = parts, len(parts), min(c.limit, 2*c.limit/len(parts)+8)
+	for partIndex := range parts {
+		c.requestPage(partIndex, c.page, c)
 	}
 }
 
-func (c *scanCall) requestPage(shard keyspace.ShardID, page wire.ScanRequest, handler exchange.Handler) {
+func (c *scanCall) requestPage(partIndex int, page wire.ScanRequest, handler exchange.Handler) {
+	shard := c.parts[partIndex].shard
+	page.Slots = c.parts[partIndex].slots
 	if c.snapshotTimestamp != 0 && !mutation.IsActive("snapshot-scan-reads-current-rows") {
 		request := &wire.CutScanRequest{CutTimestamp: c.snapshotTimestamp, Page: page}
-		c.scanner.snapshots.CallSnapshot(c.scope, shard, request, func(response *wire.Response) { handler.HandleResponse(int(shard), response, false) })
+		c.scanner.snapshots.CallSnapshot(c.scope, shard, request, func(response *wire.Response) { handler.HandleResponse(partIndex, response, false) })
 		return
 	}
-	c.scanner.router.StartExchange(exchange.Spec{Scope: c.scope, Shard: shard, GroupIndex: int32(shard), Handler: handler}, &wire.Request{Body: &page})
+	c.scanner.router.StartExchange(exchange.Spec{Scope: c.scope, Shard: shard, GroupIndex: int32(partIndex), Handler: handler}, &wire.Request{Body: &page})
 }
 
-// continueShard follows an empty page. shard has no rows before nextKey, so its refusal does not affect those of other shards.
-func (c *scanCall) continueShard(shard keyspace.ShardID, nextKey string) {
+// continueShard follows an empty page. The part has no rows before nextKey, so its refusal does not affect those of other shards.
+func (c *scanCall) continueShard(partIndex int, nextKey string) {
 	page := c.page
 	if page.IsReverse {
 		page.EndKey = nextKey
 	} else {
 		page.StartKey = nextKey
 	}
-	c.requestPage(shard, page, exchange.HandlerFunc(func(_ int, response *wire.Response, _ bool) {
+	c.requestPage(partIndex, page, exchange.HandlerFunc(func(_ int, response *wire.Response, _ bool) {
 		if response.Code == wire.CodeRefused {
 			if c.refusal == nil || c.compareKeys(nextKey, c.refusedKey) < 0 {
 				c.refusedKey, c.refusal = nextKey, exchange.GetError(response)
 			}
 			response = &wire.Response{}
 		}
-		c.HandleResponse(int(shard), response, false)
+		c.HandleResponse(partIndex, response, false)
 	}))
 }
 
-func (c *scanCall) HandleResponse(shard int, response *wire.Response, _ bool) {
+func (c *scanCall) HandleResponse(partIndex int, response *wire.Response, _ bool) {
 	if response.NextKey != "" && len(response.StoredRows) == 0 {
 		// The shard has passed only deleted rows so far, or has reached a row that is in doubt.
-		c.continueShard(keyspace.ShardID(shard), response.NextKey)
+		c.continueShard(partIndex, response.NextKey)
 		return
 	}
 	c.AcceptResponse(response, 0, 0)

@@ -37,7 +37,9 @@ type fetchRound struct {
 	// once the others have answered. A round that failed instead would waste its turn in their lock queues.
 	discardedGroups []int
 	isRefetching    bool
-	done            func()
+	// isMisrouted is true if a key has left the shard of its group.
+	isMisrouted bool
+	done        func()
 }
 
 // Fetch reads keys for a read-write transaction and adds them to reads. The rows are provisional
@@ -68,7 +70,6 @@ func (r *Runner) fetchRows(scope exchange.Scope, reads *ReadSet, keys []string, 
 	}
 	distinctKeys, positions := exchange.DeduplicateKeys(keys)
 	round := &fetchRound{runner: r, scope: scope, reads: reads, keys: distinctKeys, policy: policy, fetched: make([]lock.FetchedRow, len(distinctKeys))}
-	round.groups = r.router.GroupKeys(nil, len(distinctKeys), func(index int) string { return distinctKeys[index] })
 	round.done = func() {
 		if round.Err == nil {
 			round.Err = reads.addStamps(distinctKeys, round.fetched)
@@ -90,6 +91,7 @@ func (r *Runner) fetchRows(scope exchange.Scope, reads *ReadSet, keys []string, 
 }
 
 func (f *fetchRound) sendRequests(startTime time.Duration, mayDefer bool) {
+	f.groups, f.isMisrouted = f.runner.router.GroupKeys(nil, len(f.keys), func(index int) string { return f.keys[index] }), false
 	f.ResponseCounter, f.groupInterval = exchange.ResponseCounter{RemainingCount: len(f.groups)}, 0
 	f.discardedGroups, f.isRefetching = nil, false
 	f.startExchanges(startTime, mayDefer)
@@ -164,6 +166,8 @@ func (f *fetchRound) HandleResponse(groupIndex int, response *wire.Response, _ b
 	switch {
 	case response.Code == wire.CodeDefer && response.GroupInterval > 0:
 		f.deferRound(response.GroupInterval)
+	case response.Code == wire.CodeWrongShard:
+		f.isMisrouted, f.RemainingCount = true, f.RemainingCount-1
 	case f.AcceptResponse(response, len(response.Fetched), len(group.Indexes)):
 		f.reads.highestClock = max(f.reads.highestClock, response.Timestamp)
 		for position, index := range group.Indexes {
@@ -189,6 +193,8 @@ func (f *fetchRound) HandleResponse(groupIndex int, response *wire.Response, _ b
 	}
 	switch {
 	case f.RemainingCount > 0:
+	case f.groupInterval == 0 && f.Err == nil && f.isMisrouted:
+		f.sendRequests(0, false)
 	case f.groupInterval == 0 && f.Err == nil && len(f.discardedGroups) > 0 && !f.isRefetching:
 		f.refetchDiscardedGroups()
 	case f.groupInterval == 0 || f.Err != nil && !exchange.IsConflict(f.Err):

@@ -60,7 +60,13 @@ func (a *Attempt) listReleasedHolds() (holdIDs []string) {
 func (a *Attempt) readReversal(holdID string, done func([]kv.Operation, error)) {
 	t, router := a.transaction, a.transaction.runner.router
 	spec := exchange.Spec{Scope: t.scope, Shard: router.GetKeyspace().GetTransactionShard(holdID), IsContinuation: true, RerunsConflicts: true}
-	spec.Handler = exchange.HandlerFunc(func(_ int, response *wire.Response, _ bool) { done(a.decodeReversal(holdID, response)) })
+	spec.Handler = exchange.HandlerFunc(func(_ int, response *wire.Response, _ bool) {
+		if response.Code == wire.CodeWrongShard {
+			a.readReversal(holdID, done)
+		} else {
+			done(a.decodeReversal(holdID, response))
+		}
+	})
 	router.StartExchange(spec, &wire.Request{Owner: t.reads.owner, Body: &wire.FetchRequest{
 		Lock: wire.LockShared, IsConfirmed: true, Keys: []string{keyspace.ActiveHoldPrefix + holdID},
 	}})

@@ -30,6 +30,7 @@ func appendShard(token []byte, shard *keyspace.ShardID) []byte {
 //
 // The reads of a token from another cluster are stale. Such a token is not an
 // error: its commit may be the retry of one that has an outcome, and must then be a duplicate.
+// Shards from shardCount on are omitted: they have been removed, or this client has yet to learn of them, and their locks expire.
 func DecodeReadSet(token []byte, clusterID uint64, shardCount int) (*ReadSet, error) {
 	reads := &ReadSet{}
 	if len(token) == 0 {
@@ -40,11 +41,10 @@ func DecodeReadSet(token []byte, clusterID uint64, shardCount int) (*ReadSet, er
 	r.ReadFlags(&reads.wasUnknown)
 	reads.highestClock, reads.contentionScore = r.ReadUint(), r.ReadUint()
 	reads.contendedShard = keyspace.ShardID(r.ReadBounded(keyspace.SlotCount - 1))
-	highestShard := reads.contendedShard
 	for range r.ReadBounded(keyspace.SlotCount) {
-		shard := keyspace.ShardID(r.ReadBounded(keyspace.SlotCount - 1))
-		reads.addLockedShard(shard)
-		highestShard = max(highestShard, shard)
+		if shard := r.ReadBounded(keyspace.SlotCount - 1); shard < shardCount {
+			reads.addLockedShard(keyspace.ShardID(shard))
+		}
 	}
 	for range r.ReadBounded(kv.MaxOperationCount) {
 		stamp := format.ReadReadStamp(&r)
@@ -61,8 +61,8 @@ func DecodeReadSet(token []byte, clusterID uint64, shardCount int) (*ReadSet, er
 	reads.fingerprint = r.ReadFixed()
 	if !isOwnToken {
 		reads.invalidateReads()
-	} else if int(highestShard) >= shardCount {
-		r.Fail()
+	} else if int(reads.contendedShard) >= shardCount {
+		reads.contendedShard, reads.contentionScore = 0, 0
 	}
 	reads.lastShard = reads.contendedShard
 	if r.Finish() != nil {

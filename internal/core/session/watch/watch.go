@@ -38,7 +38,9 @@ type Callback func(*State, error)
 // Poller runs the watches of one session.
 type Poller struct {
 	router *exchange.Router
-	shards []shardWatches
+	// shards has the watches by their owners in shardMap.
+	shards   []shardWatches
+	shardMap keyspace.Map
 	// dueTime is the earliest dueTime of the shards that have watches.
 	dueTime  time.Duration
 	interval time.Duration
@@ -68,7 +70,7 @@ type Watch struct {
 
 // NewPoller returns a Poller that sends its requests through router.
 func NewPoller(router *exchange.Router) *Poller {
-	return &Poller{router: router, shards: make([]shardWatches, router.GetShardCount()), dueTime: exchange.Never, interval: PollInterval}
+	return &Poller{router: router, shards: make([]shardWatches, router.GetShardCount()), shardMap: router.GetKeyspace(), dueTime: exchange.Never, interval: PollInterval}
 }
 
 // SetWatchReaderCount adapts the poll interval to the number of readers that the process passes States to.
@@ -79,14 +81,35 @@ func (p *Poller) SetWatchReaderCount(readerCount int) {
 // StartWatch passes callback a State whenever the rows with prefix have changed, and at least every HeartbeatInterval.
 // An unavailable shard delays the first State, and raises the Staleness of later ones. prefix must pass wire.ValidateWatchPrefix.
 func (p *Poller) StartWatch(prefix string, callback Callback) *Watch {
-	w := &Watch{poller: p, shard: p.router.GetKeyspace().GetShard(prefix), callback: callback, request: wire.WatchRequest{Prefix: prefix}}
+	w := &Watch{poller: p, callback: callback, request: wire.WatchRequest{Prefix: prefix}}
+	p.addWatch(w)
+	w.startPoll()
+	return w
+}
+
+func (p *Poller) addWatch(w *Watch) {
+	w.shard = p.shardMap.GetShard(w.request.Prefix)
 	shard := &p.shards[w.shard]
 	if len(shard.watches) == 0 {
 		shard.dueTime = p.computeNextPollTime(w.shard)
 	}
 	shard.watches, p.dueTime = append(shard.watches, w), min(p.dueTime, shard.dueTime)
-	w.startPoll()
-	return w
+}
+
+// followKeyspace moves the watches of migrated slots. They keep their rows, and the new owner sends all of its own.
+func (p *Poller) followKeyspace() {
+	if p.shardMap.IsEqualTo(p.router.GetKeyspace()) {
+		return
+	}
+	p.shardMap = p.router.GetKeyspace()
+	p.shards = append(p.shards, make([]shardWatches, max(p.shardMap.GetShardCount()-len(p.shards), 0))...)
+	var watches []*Watch
+	for index := range p.shards {
+		watches, p.shards[index].watches = append(watches, p.shards[index].watches...), nil
+	}
+	for _, w := range watches {
+		p.addWatch(w)
+	}
 }
 
 // computeNextPollTime spreads the shards over the interval, so that the readers of a server are not all woken at once.
@@ -100,7 +123,7 @@ func (p *Poller) GetWatchDueTime() time.Duration { return p.dueTime }
 
 // AdvanceWatches starts the polls and publishes the heartbeats that are due.
 func (p *Poller) AdvanceWatches(now time.Duration) {
-	if now < p.dueTime {
+	if p.followKeyspace(); now < p.dueTime {
 		return
 	}
 	p.dueTime = exchange.Never
@@ -121,6 +144,7 @@ func (p *Poller) AdvanceWatches(now time.Duration) {
 
 // FailWatches ends the watches of shard with err.
 func (p *Poller) FailWatches(shard keyspace.ShardID, err error) {
+	p.followKeyspace()
 	for _, w := range p.shards[shard].watches {
 		w.failWatch(err)
 	}
@@ -172,8 +196,12 @@ func (w *Watch) HandleResponse(replica int, response *wire.Response, _ bool) {
 	now := router.GetTime()
 	switch w.isPolling = false; {
 	case w.isStopped:
+	case response.Code == wire.CodeWrongShard:
+		// Either the next poll goes to another shard, or this replica has yet to apply the adoption.
+		shard.recordFailure(now, replica, false)
 	case response.Code == wire.CodeRefused:
 		w.lastRefusal = response.Outcome.Refusal
+		router.RequestKeyspace()
 		shard.recordFailure(now, replica, now-w.pollTime >= minPollTimeout)
 	case response.Code != wire.CodeOK:
 		w.failWatch(exchange.GetError(response))

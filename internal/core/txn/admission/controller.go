@@ -97,10 +97,9 @@ type decidedTicket struct {
 
 // NewController returns a controller without transactions.
 func NewController(e *env.Environment, peers *peer.Table, log *batchlog.Log, bulkPacer *flow.BulkPacer) *Controller {
-	return &Controller{
-		Environment: e, peers: peers, log: log, bulkPacer: bulkPacer, peerQueues: make([]transactionQueue, e.Shards.GetShardCount()),
-		lockWaits: lockWaitTracker{}, bulkWaits: lockWaitTracker{},
-	}
+	a := &Controller{Environment: e, peers: peers, log: log, bulkPacer: bulkPacer, lockWaits: lockWaitTracker{}, bulkWaits: lockWaitTracker{}}
+	env.BindShardTable(e, &a.peerQueues)
+	return a
 }
 
 // GetQueuedCount returns the number of transactions that have not started.

@@ -104,8 +104,9 @@ type Trailer interface {
 func NewLog(e *env.Environment, locks *lock.Table, state *State) *Log {
 	log := &Log{
 		Environment: e, locks: locks, state: state, clock: state.GetReservedClock(), formatVersion: state.GetFormatVersion(),
-		indexCount: protocol.RecordIndex(len(state.records)), voteListIndexes: make([]int, e.Shards.GetShardCount()),
+		indexCount: protocol.RecordIndex(len(state.records)),
 	}
+	env.BindShardTable(e, &log.voteListIndexes)
 	for index, content := range slices.Backward(state.records) {
 		if content.Kind == protocol.RecordForget {
 			log.freeIndexes = append(log.freeIndexes, protocol.RecordIndex(index))

@@ -21,10 +21,6 @@ const maxReplacedBytes = MaxBranchBytes / 2
 // nothing waits for the budget, so it cannot cause a deadlock.
 type branchBudget struct{ small, bulk branchBytes }
 
-func newBranchBudget(shardCount int) branchBudget {
-	return branchBudget{small: branchBytes{byCoordinator: make([]int, shardCount)}, bulk: branchBytes{byCoordinator: make([]int, shardCount)}}
-}
-
 // branchTotals sums branchPlan.budgetBytes. waiting is the part of total in branchWaiting, and inDoubt the part that is
 // prepared for a silent coordinator.
 type branchTotals struct{ total, waiting, inDoubt int }

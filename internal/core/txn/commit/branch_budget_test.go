@@ -11,7 +11,8 @@ import (
 
 func TestSuccessivePartitionsLeaveOneBranchForEachCoordinator(t *testing.T) {
 	e := &env.Environment{Shards: keyspace.NewInitialMap(48)}
-	p := &participant{services: services{Environment: e, peers: peer.NewTable(e)}, budget: newBranchBudget(e.Shards.GetShardCount())}
+	p := &participant{services: services{Environment: e, peers: peer.NewTable(e)}}
+	env.BindShardTable(e, &p.budget.bulk.byCoordinator)
 	var branches []*branch
 	// leaveInDoubt prepares branches of coordinator up to the first refusal.
 	leaveInDoubt := func(coordinator keyspace.ShardID, expectedCount int) {

@@ -19,11 +19,11 @@ import (
 func (t *transaction) getHoldShard(operation *kv.Operation) keyspace.ShardID {
 	switch t.hasHoldOperations = true; {
 	case t.expansion != nil:
-		return t.coordinator.Shards.GetShard(operation.Key)
+		return t.routing.GetShard(operation.Key)
 	case operation.Kind == kv.OperationHold:
 		return t.outcomeShard
 	default:
-		return t.coordinator.Shards.GetTransactionShard(operation.Key)
+		return t.routing.GetTransactionShard(operation.Key)
 	}
 }
 

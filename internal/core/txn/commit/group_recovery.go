@@ -31,6 +31,7 @@ func (p *participant) restoreGroup(recordIndex protocol.RecordIndex, content *ba
 	r, record := codec.NewReader(content.Body), protocol.GroupRecord{}
 	record.ReadFrom(&r)
 	protocol.MustFinishRecord(&r, "group", protocol.AttemptID{Origin: record.Origin})
+	p.ReserveShard(protocol.AttemptID{Origin: record.Origin}.GetShard())
 	g := p.beginGroup(record.Origin)
 	g.timestamp, g.recordIndex, g.budgetBytes, g.queryTime = record.Timestamp, recordIndex, int32(len(content.Body)), p.Now-peer.ResendInterval
 	for index, logged := range record.Members {

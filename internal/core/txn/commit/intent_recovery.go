@@ -68,7 +68,7 @@ func (table *recoveryTable) restoreIntent(index protocol.RecordIndex, body []byt
 	attempt := &recovery{id: logged.ID, intentIndex: index, outcome: logged.Outcome, highestVote: logged.Outcome.Timestamp, operations: logged.Operations}
 	for _, shard := range logged.Participants {
 		attempt.voters = append(attempt.voters, voter{shard: shard, state: voterAsked})
-		table.peers.BeginWork(shard)
+		table.peers.BeginWork(table.ReserveShard(shard))
 	}
 	attempt.charges = logged.Charges
 	table.restoreCharges(attempt.charges)

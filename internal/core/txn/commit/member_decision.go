@@ -77,7 +77,7 @@ func (table *decisionTable) restoreMemberCommits(index protocol.RecordIndex, bod
 	}
 	r, group := codec.NewReader(body), table.getRestoredGroup()
 	for baseTimestamp := r.ReadUint(); r.HasMore(); {
-		shard, list := keyspace.ShardID(r.ReadBounded(table.Shards.GetShardCount()-1)), codec.NewReader(r.ReadBytes())
+		shard, list := table.readLoggedShard(&r), codec.NewReader(r.ReadBytes())
 		if table.addMemberDelivery(group, shard, protocol.ReadMemberCommits(&list, nil, baseTimestamp), baseTimestamp); list.HasFailed() {
 			r.Fail()
 		}

@@ -33,9 +33,7 @@ func (m *Manager) splitMemberPrepares(from wire.Address, r *codec.Reader) {
 		in.prepares = append(in.prepares, memberPrepare{sequence: sequence, header: header, steps: steps, start: int32(start), end: int32(len(in.steps))})
 		for index := start; index < len(in.steps); index++ {
 			key := in.steps[index].Key
-			if m.locks.PrefetchKey(key); !m.IsOwnKey(key) {
-				r.Fail()
-			}
+			m.locks.PrefetchKey(key)
 			m.rows.PrefetchRow(key)
 		}
 	}

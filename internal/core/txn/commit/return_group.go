@@ -48,7 +48,9 @@ func (t *transaction) joinReturnGroup(interval time.Duration) {
 	wallClock := time.Duration(c.GetWallClock().UnixNano())
 	boundary := wallClock.Truncate(interval) + interval
 	t.owner.Priority = boundary.Microseconds()
-	t.buildAttempt(t.number+1, phasePostponed)
+	if !t.buildAttempt(t.number+1, phasePostponed) {
+		return
+	}
 	c.Counters.GroupedReturns++
 	postponed := postponedAttempt{id: t.id, startTime: c.Now + boundary - wallClock}
 	index, _ := slices.BinarySearchFunc(c.postponed, postponed.startTime+1, func(other postponedAttempt, startTime time.Duration) int {

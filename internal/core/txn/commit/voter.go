@@ -177,6 +177,9 @@ func (t *transaction) countVote(p *voter, v *protocol.Vote) {
 		t.refuseRequest(v.Refusal)
 	case protocol.VoteGrouped:
 		t.joinReturnGroup(v.GroupInterval)
+	case protocol.VoteWrongShard:
+		t.abortAttempt(endRetry)
+		t.answerWrongShard()
 	case protocol.VoteRedirect:
 		t.coordinator.Counters.Redirects++
 		t.abortAttempt(endRetry)

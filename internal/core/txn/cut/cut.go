@@ -10,6 +10,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/txn/barrier"
 	"github.com/puckett-rail/puckett/internal/core/txn/batchlog"
@@ -78,6 +79,9 @@ type armedCut struct {
 	timestamp uint64
 	barrier   *barrier.Barrier
 	deadline  time.Duration
+	// shardMap is that of the arm request, and ownedSlots is this shard's part of it.
+	shardMap   *keyspace.Map
+	ownedSlots *keyspace.SlotSet
 
 	// load, unless it is nil, reads the rows of the transactions that began before the cut was armed.
 	// The arm request waits for it.
@@ -152,6 +156,8 @@ func (t *Table) HandleArm(request *env.Request, arm *wire.CutArmRequest) {
 	switch timestamp := arm.CutTimestamp; {
 	case !barrier.IsValidTimestamp(timestamp):
 		t.SendInvalid(request.ReplyTo, fmt.Errorf("cut timestamp is %d, expected a multiple of %d up to %d", timestamp, wire.BarrierAlignment, barrier.MaxTimestamp))
+	case !t.matchesCutMap(arm.ShardMap):
+		t.SendWrongShard(request.ReplyTo)
 	case timestamp <= t.log.GetClock() || t.findArmedCut(timestamp) != nil:
 		t.SendRefusal(request.ReplyTo, kv.RefusalConflict, 0)
 	case t.countCuts(wire.IsReaderCut(timestamp)) >= MaxCutCount:
@@ -192,7 +198,7 @@ func (t *Table) armCut(request *env.Request, arm *wire.CutArmRequest) {
 	}
 	t.armedCuts = append(t.armedCuts, &armedCut{
 		timestamp: arm.CutTimestamp, barrier: b, deadline: t.Now + armedCutTimeout, preserved: map[string][]byte{}, load: load, replyTo: request.ReplyTo,
-		isMovable: isMovableCut(arm),
+		isMovable: isMovableCut(arm), shardMap: arm.ShardMap, ownedSlots: t.OwnedSlots,
 	})
 	t.updateHooks()
 }
@@ -309,7 +315,7 @@ func (t *Table) AdvanceCuts() {
 			t.abandonCut(cut, kv.RefusalTimeout)
 		case cut.preservedBytes > maxPreservedBytes:
 			t.abandonCut(cut, kv.RefusalOverloaded)
-		case cut.hasLostRow:
+		case cut.hasLostRow, t.hasMigratedSince(cut):
 			t.abandonCut(cut, kv.RefusalConflict)
 		case cut.load != nil && cut.load.isDone:
 			t.endLoad(cut)
@@ -337,6 +343,9 @@ func (t *Table) captureCut(cut *armedCut) {
 		t.Scratch = appendCutRow(t.Scratch[:0], cut.timestamp, key, cut.preserved[key])
 		t.log.AddStateRecord(t.Scratch)
 		t.log.SealIfFull()
+	}
+	if cut.shardMap != nil {
+		t.log.AddStateRecord(appendCutMap(t.Scratch[:0], cut.timestamp, cut.shardMap))
 	}
 	t.log.AddStateRecord(appendCutOpen(t.Scratch[:0], cut.timestamp, len(cut.preserved)))
 	t.addOpenCut(cut.timestamp, cut.barrier.GetOwner(), t.Now)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
 )
@@ -17,6 +18,8 @@ func (list *OpenList) ApplyRecord(kind protocol.RecordKind, r *codec.Reader, vie
 	switch timestamp := r.ReadUint(); kind {
 	case protocol.RecordCutRow:
 		views.addPreservedRow(timestamp, rowstore.Row{Key: r.ReadString(), Value: r.ReadBytes()})
+	case protocol.RecordCutMap:
+		views.pendingMap = new(keyspace.ReadMap(r))
 	case protocol.RecordCutOpen:
 		*list = append(*list, timestamp)
 		if rowCount := r.ReadBounded(math.MaxInt32); views != nil {
@@ -40,6 +43,10 @@ func (list *OpenList) AppendMetadata(buffer []byte) []byte {
 
 func appendCutRow(buffer []byte, timestamp uint64, key string, value []byte) []byte {
 	return codec.AppendBytes(codec.AppendBytes(codec.AppendUint(append(buffer, byte(protocol.RecordCutRow)), timestamp), key), value)
+}
+
+func appendCutMap(buffer []byte, timestamp uint64, shardMap *keyspace.Map) []byte {
+	return shardMap.AppendTo(codec.AppendUint(append(buffer, byte(protocol.RecordCutMap)), timestamp))
 }
 
 func appendCutOpen(buffer []byte, timestamp uint64, rowCount int) []byte {

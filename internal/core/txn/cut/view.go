@@ -34,6 +34,8 @@ type ViewTable struct {
 	// pendingRows are the preserved rows of pendingTimestamp, whose open record has yet to be applied.
 	pendingTimestamp uint64
 	pendingRows      []rowstore.Row
+	// pendingMap is nil, except between a map record and the open record that follows it in its batch.
+	pendingMap *keyspace.Map
 	// discardedTimestamp is that of the last reader's cut that a client has closed on this replica.
 	discardedTimestamp uint64
 	// These count the pages and the reads of keys in the store's queue.
@@ -51,8 +53,10 @@ func (t *ViewTable) CountViews() int { return len(t.views) }
 // cutView is the store at the cut's open record, corrected by the rows that had changed since the cut.
 type cutView struct {
 	rows rowstore.View
-	// slots is env.Environment.VisibleSlots as of the open record, since a view keeps rows through their purge.
-	slots *keyspace.SlotSet
+	// slots is this shard's part of the cut's map. hasForeignRows is true if rows may also have others, which a view keeps through their purge.
+	slots          *keyspace.SlotSet
+	hasForeignRows bool
+	encodedMap     []byte
 	// preserved is in key order. An empty value stands for an absent row.
 	preserved []rowstore.Row
 	// openTime is the monotonic time at which this replica applied the open record.
@@ -72,9 +76,9 @@ func (t *ViewTable) openView(timestamp uint64, preservedCount int) {
 		t.pendingRows = nil
 	}
 	if len(t.pendingRows) == preservedCount && timestamp != t.discardedTimestamp {
-		t.views[timestamp] = &cutView{rows: t.rows.OpenView(), slots: t.VisibleSlots, preserved: t.pendingRows, openTime: t.GetTime()}
+		t.views[timestamp] = t.newView()
 	}
-	t.pendingRows = nil
+	t.pendingRows, t.pendingMap = nil, nil
 }
 
 func (t *ViewTable) closeView(timestamp uint64) {
@@ -108,12 +112,17 @@ func (t *ViewTable) handleScan(replyTo env.ReplyAddress, request *wire.CutScanRe
 		return
 	}
 	*pageCount++
-	if selection.Slots = view.slots; mutation.IsActive("view-uses-current-visible-slots") {
+	if slots := t.getRequestedSlots(request, view); view.hasForeignRows || *slots != *view.slots {
+		selection.Slots = slots
+	}
+	if mutation.IsActive("view-uses-current-visible-slots") {
 		selection.Slots = t.VisibleSlots
 	}
 	view.rows.BeginScan(selection, func(page rowstore.Page) {
 		*pageCount--
-		page = view.rewindPage(selection, page)
+		if page = view.rewindPage(selection, page); selection.Slots != nil {
+			page.Rows = slices.DeleteFunc(page.Rows, func(row rowstore.Row) bool { return !selection.Slots.ContainsKey(row.Key) })
+		}
 		t.SendResponse(replyTo, &wire.Response{MinIDTime: t.state.GetMinIDTime(), StoredRows: page.Rows, NextKey: page.NextKey})
 	})
 }
@@ -202,6 +211,10 @@ func (t *ViewTable) HandleViewRequest(replyTo env.ReplyAddress, request wire.Cut
 		t.SendRefusal(replyTo, kv.RefusalConflict, 0)
 	case t.Sender.GetUnsentBytes(replyTo.Client) >= batchlog.MaxBacklogBytes:
 		t.SendRefusal(replyTo, kv.RefusalOverloaded, 0)
+	case request.GetMethod() == wire.MethodCutMap:
+		t.SendResponse(replyTo, &wire.Response{ShardMap: view.encodedMap})
+	case !t.coversRequest(view, request):
+		t.SendResponse(replyTo, &wire.Response{Code: wire.CodeWrongShard, ShardMap: view.encodedMap})
 	case request.GetMethod() == wire.MethodCutRead:
 		t.handleRead(replyTo, request.(*wire.CutReadRequest), view)
 	default:

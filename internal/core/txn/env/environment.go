@@ -26,9 +26,9 @@ type Environment struct {
 	// handled, so a timer that must never fire early starts from GetTime.
 	GetTime func() time.Duration
 
-	// Shards routes to other shards. It is a hint, and only OwnedSlots says what this shard may lock or read.
-	Shards     keyspace.Map
-	OwnedSlots *keyspace.SlotSet
+	// Shards routes to other shards. It is a hint, and only IsOwnKey says what this shard may lock or read. MergeShards changes it.
+	Shards keyspace.Map
+	ownership
 	// VisibleSlots is the rowstore.Range.Slots of every scan for the shard's own rows. It is OwnedSlots if the applied store
 	// may also have rows of other slots, and otherwise nil. Engine replaces these sets, and never modifies one.
 	VisibleSlots *keyspace.SlotSet

@@ -45,14 +45,3 @@ func ValidateReads(reads []lock.ReadStamp, validateKey func(string) error) error
 	}
 	return nil
 }
-
-// IsOwnKey reports whether key has one of OwnedSlots.
-func (e *Environment) IsOwnKey(key string) bool { return e.OwnedSlots.ContainsKey(key) }
-
-// ValidateOwnership checks that key belongs to this shard.
-func (e *Environment) ValidateOwnership(key string) error {
-	if !e.IsOwnKey(key) {
-		return fmt.Errorf("key %q belongs to shard %d of %d, not to shard %d", key, e.Shards.GetShard(key), e.Shards.GetShardCount(), e.Shard)
-	}
-	return nil
-}

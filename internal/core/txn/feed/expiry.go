@@ -77,6 +77,7 @@ func (f *Log) listPartitionPeers(feed *format.Feed) (shards []keyspace.ShardID) 
 
 // sendNotice addresses every replica, because without other work no probe finds the successor of a dead leader.
 func (f *Log) sendNotice(notice *expiryNotice) {
+	notice.pendingShards = slices.DeleteFunc(notice.pendingShards, func(shard keyspace.ShardID) bool { return !f.Shards.HasShard(shard) })
 	message := f.encodeExpiryMessage(protocol.KindFeedExpiry, notice.name, notice.start)
 	for _, shard := range notice.pendingShards {
 		for replica := range keyspace.ReplicaCount {

@@ -79,7 +79,7 @@ func (t *Table) AnnounceLeadership() {
 	if t.notices.searches = nil; !t.notices.hasFollowed && t.Self.GetReplica() == keyspace.GetPreferredLeader(t.Shard) {
 		return
 	}
-	for shard := range keyspace.ShardID(len(t.peers)) {
+	for shard := range keyspace.ShardID(t.Shards.GetShardCount()) {
 		for replica := 0; replica < keyspace.ReplicaCount && shard != t.Shard; replica++ {
 			t.sendPong(wire.GetNodeAddress(shard, replica), 0, 0, true)
 		}
@@ -95,14 +95,14 @@ func (t *Table) TakeNewLeader() (hasNewLeader bool) {
 
 // CompareWithOtherLeaders reports on this leader to the next shards in turn, and returns what the others have recently reported.
 func (t *Table) CompareWithOtherLeaders(ownJitter time.Duration) health.Comparison {
-	if len(t.peers) <= minReportCount {
+	if t.Shards.GetShardCount() <= minReportCount {
 		return health.Comparison{}
 	}
 	n := &t.notices
 	n.ownReport = health.LeaderReport{Jitter: ownJitter, LateVotePermille: n.votes.UpdateShare(t.Now)}
 	for range reportsPerExchange {
-		n.lastOffset = n.lastOffset%(len(t.peers)-1) + 1
-		t.sendPong(t.peers[(int(t.Shard)+n.lastOffset)%len(t.peers)].leader, 0, 0, false)
+		n.lastOffset = n.lastOffset%(t.Shards.GetShardCount()-1) + 1
+		t.sendPong(t.peers[(int(t.Shard)+n.lastOffset)%t.Shards.GetShardCount()].leader, 0, 0, false)
 	}
 	var jitters []time.Duration
 	var shares []int

@@ -58,13 +58,25 @@ type Table struct {
 
 // NewTable returns a table that assumes each shard's preferred leader.
 func NewTable(env *env.Environment) *Table {
-	t := &Table{Environment: env, peers: make([]peer, env.Shards.GetShardCount())}
-	for index := range t.peers {
-		shard := keyspace.ShardID(index)
-		t.peers[index].leader = wire.GetNodeAddress(shard, keyspace.GetPreferredLeader(shard))
-	}
+	t := &Table{Environment: env}
+	t.UpdateShards()
 	t.ResetWatches()
 	return t
+}
+
+// UpdateShards follows a change of the shard count. A removed shard is not probed, and work that needs it is refused for a retry.
+func (t *Table) UpdateShards() {
+	for shard := keyspace.ShardID(len(t.peers)); int(shard) < t.CountTableShards(); shard++ {
+		t.peers = append(t.peers, peer{leader: wire.GetNodeAddress(shard, keyspace.GetPreferredLeader(shard)), peerWatch: peerWatch{voteLimit: flow.NewPeerLimit()}})
+	}
+	for index := range t.peers {
+		if p, isRemoved := &t.peers[index], index >= t.Shards.GetShardCount(); isRemoved != p.isRemoved {
+			if p.isRemoved, p.isProbed, p.replyTime, p.refusal, t.hasChanged = isRemoved, false, t.Now, kv.RefusalNone, true; isRemoved {
+				p.refusal = kv.RefusalUnavailable
+			}
+		}
+	}
+	t.notices.votes.SetShardCount(t.Shards.GetShardCount())
 }
 
 // ResetWatches forgets the outstanding work, which ends with a leader's term.
@@ -73,6 +85,7 @@ func (t *Table) ResetWatches() {
 	for index := range t.peers {
 		t.peers[index].peerWatch = peerWatch{voteLimit: flow.NewPeerLimit()}
 	}
+	t.UpdateShards()
 }
 
 // HandleDisconnect reports that messages to and from address may have been lost.
@@ -110,6 +123,8 @@ type peerWatch struct {
 	hasPostponedResend bool
 	// hasFullDisk is true if a replica has reported a full disk during the probe.
 	hasFullDisk bool
+	// isRemoved is true if the shard is not below the shard count.
+	isRemoved bool
 	// refusal is the reason to refuse work that needs the shard, or RefusalNone.
 	refusal kv.RefusalReason
 }
@@ -182,7 +197,7 @@ func (t *Table) GetUnreachableShards() []keyspace.ShardID {
 		return nil
 	}
 	var shards []keyspace.ShardID
-	for index := range t.peers {
+	for index := range t.Shards.GetShardCount() {
 		if t.peers[index].refusal != kv.RefusalNone {
 			shards = append(shards, keyspace.ShardID(index))
 		}
@@ -246,7 +261,7 @@ func (t *Table) RecordLeader(leader wire.Address, term uint64) {
 // RecordReply records an answer from a serving leader.
 func (t *Table) RecordReply(from wire.Address) {
 	p := &t.peers[from.GetShard()]
-	if from != p.leader {
+	if from != p.leader || p.isRemoved {
 		return
 	}
 	if p.refusal != kv.RefusalNone {
@@ -316,7 +331,7 @@ func (t *Table) WatchPeers() {
 	if t.isProbing = false; t.Now >= t.voteDelayExpiry {
 		t.voteDelay = 0
 	}
-	for index := range t.peers {
+	for index := range t.Shards.GetShardCount() {
 		p := &t.peers[index]
 		if !p.isProbed && p.workCount > 0 && t.Now-p.replyTime >= overdueAge+t.getAllowance(p) {
 			p.isProbed, p.probeStart, p.nextPingTime = true, t.Now, t.Now
@@ -363,7 +378,7 @@ func (t *Table) PingAllLeaders() {
 // leader may be dead, and without unfinished work no probe finds its successor.
 func (t *Table) PingAllLeadersNow() {
 	t.nextPingAllTime = t.Now + slowProbeInterval
-	for index := range t.peers {
+	for index := range t.Shards.GetShardCount() {
 		if keyspace.ShardID(index) != t.Shard {
 			for replica := range keyspace.ReplicaCount {
 				t.SendPing(wire.GetNodeAddress(keyspace.ShardID(index), replica))

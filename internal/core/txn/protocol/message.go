@@ -65,6 +65,9 @@ const (
 	KindDeliveryEnd
 )
 
+// KindShardMap has a flag that asks for the receiver's map if that differs, and the sender's map. It needs format.FeatureMigrations.
+const KindShardMap = wire.KindPathProbe - 1
+
 // TimeoutShift makes the unit of the timeout in a prepare about 17 ms, so that it fits in two bytes.
 const TimeoutShift = 24
 
@@ -94,10 +97,12 @@ const (
 	VoteDeferred
 	// VoteGrouped is final. It asks the transaction to join a return group, and the participant keeps nothing.
 	VoteGrouped
+	// VoteWrongShard is final. A key of the prepare is elsewhere, or is migrating. It needs format.FeatureMigrations.
+	VoteWrongShard
 )
 
 // IsFinal reports whether no other vote follows for the same prepare.
-func (k VoteKind) IsFinal() bool { return k < VoteBlocked || k == VoteGrouped }
+func (k VoteKind) IsFinal() bool { return k < VoteBlocked || k >= VoteGrouped }
 
 // CanDecideOutcome reports whether a final answer can follow from a vote of this kind.
 func (k VoteKind) CanDecideOutcome() bool {
@@ -117,6 +122,8 @@ type Vote struct {
 	AdditionHash uint64
 	// BlockingKey is the result of lock.Request.FindBlockingKey for a VoteBlocked.
 	BlockingKey string
+	// ShardMap is the participant's encoded map in a VoteWrongShard.
+	ShardMap []byte
 	// GroupInterval is that of the return groups for a VoteGrouped: a positive multiple of flow.MinGroupInterval.
 	GroupInterval time.Duration
 }
@@ -139,6 +146,8 @@ func (v *Vote) AppendTo(buffer []byte) []byte {
 		return append(buffer, byte(v.GroupInterval/flow.MinGroupInterval-1))
 	case VoteBlocked:
 		return codec.AppendBytes(buffer, v.BlockingKey)
+	case VoteWrongShard:
+		return codec.AppendBytes(buffer, v.ShardMap)
 	default:
 		return append(buffer, byte(v.Refusal))
 	}
@@ -146,7 +155,7 @@ func (v *Vote) AppendTo(buffer []byte) []byte {
 
 // ReadFrom decodes the result of AppendTo.
 func (v *Vote) ReadFrom(r *codec.Reader) {
-	switch v.Kind = VoteKind(r.ReadBounded(int(VoteGrouped))); v.Kind {
+	switch v.Kind = VoteKind(r.ReadBounded(int(VoteWrongShard))); v.Kind {
 	case VotePrepared, VoteFailed:
 		v.Timestamp, v.Failure = r.ReadUint(), format.ReadFailure(r)
 		for v.Kind == VoteFailed && r.HasMore() {
@@ -161,6 +170,8 @@ func (v *Vote) ReadFrom(r *codec.Reader) {
 		v.GroupInterval = (time.Duration(r.ReadUint8()) + 1) * flow.MinGroupInterval
 	case VoteBlocked:
 		v.BlockingKey = r.ReadString()
+	case VoteWrongShard:
+		v.ShardMap = r.ReadBytes()
 	default:
 		v.Refusal = kv.RefusalReason(r.ReadUint8())
 	}
@@ -221,7 +232,7 @@ var messageNames = map[wire.Kind]string{
 	KindPing: "shard-ping", KindPong: "shard-pong", KindPrepare: "prepare", KindVote: "vote", KindDecision: "decision",
 	KindAbort: "abort", KindAcknowledge: "acknowledge", KindQuery: "query", KindWound: "wound", KindInquiry: "inquiry", KindAnnouncement: "announcement",
 	KindEarlyCommit: "early-commit", KindAnnouncementRequest: "announcement-request", KindAnnouncementEnd: "announcement-end",
-	KindFeedExpiry: "feed-expiry", KindFeedExpiryAcknowledge: "feed-expiry-acknowledge", KindSlotPull: "slot-pull", KindSlotData: "slot-data",
+	KindShardMap: "shard-map", KindFeedExpiry: "feed-expiry", KindFeedExpiryAcknowledge: "feed-expiry-acknowledge", KindSlotPull: "slot-pull", KindSlotData: "slot-data",
 	// The messages of members have the names of those that they replace, so that a test which selects one selects both.
 	KindMemberPrepares: "prepare", KindGroupVote: "vote", KindGroupQuery: "vote", KindGroupCommits: "decision", KindGroupAborts: "abort",
 }

@@ -66,6 +66,9 @@ const (
 	RecordMigration RecordKind = 35
 	// RecordOutboxSize occurs only in metadata. It has the bytes of a migration's outbox.
 	RecordOutboxSize RecordKind = 36
+
+	// RecordCutMap has the map of the cut whose RecordCutOpen follows, after its timestamp. A cut without one has the initial map.
+	RecordCutMap RecordKind = 44
 )
 
 // Component is the part of a shard's replicated state that applies a record.
@@ -102,6 +105,7 @@ var recordDescriptors = [0x80]RecordDescriptor{
 	RecordFormat:             {"format", ComponentLog, format.FeatureBase, true},
 	RecordCutRow:             {"cut-row", ComponentCuts, format.FeatureCuts, false},
 	RecordCutOpen:            {"cut-open", ComponentCuts, format.FeatureCuts, true},
+	RecordCutMap:             {"cut-map", ComponentCuts, format.FeatureMigrations, false},
 	RecordCutClose:           {"cut-close", ComponentCuts, format.FeatureCuts, false},
 	RecordValue:              {"value", ComponentLog, format.FeatureStagedValues, true},
 	RecordPutStagedRow:       {"put-staged-row", ComponentLog, format.FeatureStagedValues, false},

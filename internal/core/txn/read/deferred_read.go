@@ -61,6 +61,10 @@ func (r *Reader) listKeys(request *env.Request) []string {
 // HandleRead evaluates a fetch, validation, bounds request or outcome query, now or after its rows are loaded.
 func (r *Reader) HandleRead(request *env.Request) {
 	keys := r.listKeys(request)
+	if !r.AreOwnKeys(keys) {
+		r.SendWrongShard(request.ReplyTo)
+		return
+	}
 	switch valueBytes, residency := r.locks.CountValueBytes(keys); {
 	case residency == lock.ResidencyNone:
 		r.deferRead(request, keys)
@@ -126,7 +130,7 @@ func (d *deferredRead) HandleLoaded() {
 	d.valueBytes += stepBytes
 	remainingTimeout := d.request.Timeout - (r.Now - d.arrivalTime)
 	isOversized := d.request.ReplyTo.Method == wire.MethodFetch && d.valueBytes > kv.MaxReadBytes
-	if len(d.remainingKeys) > 0 && remainingTimeout > 0 && !isOversized {
+	if len(d.remainingKeys) > 0 && remainingTimeout > 0 && !isOversized && r.AreOwnKeys(d.remainingKeys[:min(len(d.remainingKeys), LoadStepKeyCount)]) {
 		d.beginStep()
 		return
 	}

@@ -75,6 +75,11 @@ func (s *Scanner) HandleScan(request *env.Request, scan *wire.ScanRequest) {
 		return
 	}
 	selection := SelectClientRows(scan)
+	// A page that arrives before the adoption of its slots would not wait for the writers at their former owner.
+	if selection.Slots = GetScanSlots(s.Environment, scan); !s.ownsPage(&selection) {
+		s.SendWrongShard(request.ReplyTo)
+		return
+	}
 	if strings.HasPrefix(scan.Prefix, keyspace.OutcomePrefix+keyspace.ImportIDPrefix) && !mutation.IsActive("scan-omits-import-ids") {
 		selection.EndKey = scan.Prefix + "\xff"
 	}
@@ -106,6 +111,9 @@ func (s *Scanner) AdvancePages() {
 		switch page := pool.TakeFirst(&s.confirmedPages); {
 		case s.Now >= page.deadline:
 			s.refusePage(page, kv.RefusalTimeout)
+		case !s.ownsPage(&page.selection):
+			s.pageCount--
+			s.SendWrongShard(page.replyTo)
 		case !s.log.AcceptsAnswer(page.replyTo.Client, env.MaxPageBytes):
 			s.refusePage(page, kv.RefusalUnavailable)
 		default:
@@ -122,7 +130,9 @@ func (s *Scanner) refusePage(page *pageRequest, reason kv.RefusalReason) {
 // readPage answers even if the leader steps down meanwhile, because the rows are committed.
 func (s *Scanner) readPage(page *pageRequest) {
 	s.readingCount++
-	page.selection.Slots = s.VisibleSlots
+	if *page.selection.Slots == *s.OwnedSlots {
+		page.selection.Slots = s.VisibleSlots
+	}
 	s.rows.BeginScan(page.selection, func(stored rowstore.Page) {
 		s.readingCount--
 		if page.doubt != kv.RefusalNone && stored.NextKey == "" && !mutation.IsActive("scan-ends-at-in-doubt-row") {

@@ -127,7 +127,7 @@ func (p *watchedPrefix) discardRows() {
 // appendChanges appends the rows for a client at known, which is at most current. They share the memory of p.
 func (p *watchedPrefix) appendChanges(rows []wire.StoredRow, known, current wire.WatchPosition) (_ []wire.StoredRow, hasAllRows bool) {
 	hasHistory := known.LogIndex >= p.historyIndex || known.LogIndex > 0 && mutation.IsActive("watch-delta-precedes-its-history")
-	hasAllRows = !hasHistory || known.RecoveryEpoch != current.RecoveryEpoch || len(p.rows) > kv.MaxWatchRowCount
+	hasAllRows = !hasHistory || known.SlotVersion != current.SlotVersion || known.RecoveryEpoch != current.RecoveryEpoch || len(p.rows) > kv.MaxWatchRowCount
 	if !hasAllRows && p.lastChangeIndex <= known.LogIndex {
 		return rows, false
 	}

@@ -58,6 +58,8 @@ type Table struct {
 	scanCount     int
 	nextSweepTime time.Duration
 	responseRows  []wire.StoredRow
+	// ownedSlots includes the slots of all prefixes.
+	ownedSlots *keyspace.SlotSet
 }
 
 // NewTable returns a table without prefixes. rows and state are the applied ones.
@@ -141,6 +143,14 @@ func (t *Table) RemoveAllPrefixes() {
 	}
 }
 
+// RemoveForeignPrefixes follows each batch. The purge of a released slot must not appear as deletions, nor its later import as changes.
+func (t *Table) RemoveForeignPrefixes() {
+	if t.ownedSlots != t.OwnedSlots {
+		t.ownedSlots = t.OwnedSlots
+		t.removePrefixes(func(p *watchedPrefix) bool { return !t.OwnedSlots.ContainsKey(p.prefix) })
+	}
+}
+
 func (t *Table) removePrefixes(isSelected func(*watchedPrefix) bool) {
 	t.prefixLengths = t.prefixLengths[:0]
 	t.prefixes = slices.DeleteFunc(t.prefixes, func(p *watchedPrefix) bool {
@@ -160,13 +170,19 @@ func (t *Table) addPrefixLength(length int) {
 	}
 }
 
-func (t *Table) getPosition() wire.WatchPosition {
-	return wire.WatchPosition{RecoveryEpoch: uint64(t.state.GetRecoveryEpochStart().RecoveryEpoch), LogIndex: t.Replica.GetAppliedIndex()}
+func (t *Table) getPosition(prefix string) wire.WatchPosition {
+	position := wire.WatchPosition{RecoveryEpoch: uint64(t.state.GetRecoveryEpochStart().RecoveryEpoch), LogIndex: t.Replica.GetAppliedIndex()}
+	position.SlotVersion = t.AppliedMap.GetKeyVersion(prefix)
+	return position
 }
 
 // HandlePoll answers a valid request, once its prefix is loaded.
 func (t *Table) HandlePoll(replyTo env.ReplyAddress, request *wire.WatchRequest) {
-	isBehindClient := t.getPosition().Compare(request.Position) < 0 && !mutation.IsActive("watch-goes-back-at-lagging-replica")
+	if !t.OwnedSlots.ContainsKey(request.Prefix) {
+		t.SendWrongShard(replyTo)
+		return
+	}
+	isBehindClient := t.getPosition(request.Prefix).Compare(request.Position) < 0 && !mutation.IsActive("watch-goes-back-at-lagging-replica")
 	if isBehindClient || !t.Replica.IsReady() && !mutation.IsActive("watch-stays-at-isolated-replica") {
 		t.refusePoll(replyTo, kv.RefusalUnavailable)
 		return
@@ -216,7 +232,7 @@ func (t *Table) answerPoll(p *watchedPrefix, replyTo env.ReplyAddress, known wir
 	case t.Sender.GetUnsentBytes(replyTo.Client) >= batchlog.MaxBacklogBytes:
 		t.refusePoll(replyTo, kv.RefusalOverloaded)
 	default:
-		response := wire.Response{WatchPosition: t.getPosition()}
+		response := wire.Response{WatchPosition: t.getPosition(p.prefix)}
 		response.StoredRows, response.HasAllRows = p.appendChanges(t.responseRows, known, response.WatchPosition)
 		t.SendResponse(replyTo, &response)
 		t.responseRows = pool.ResetSlice(response.StoredRows)
