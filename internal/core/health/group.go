@@ -10,8 +10,9 @@ import (
 const (
 	// leaderMargin is the least gain in latency for which a leader moves, and followerMargin that for which the followers swap.
 	leaderMargin, followerMargin = 4 * time.Millisecond, 2 * time.Millisecond
-	// lateVoteMarginPermille is the least excess of late votes for which a leader moves.
-	lateVoteMarginPermille = 15
+	// A leader moves at lateVoteFactor times the usual share of late votes, plus lateVoteMarginPermille. Beside a
+	// slow zone, the shares of healthy leaders differ by a factor of three.
+	lateVoteFactor, lateVoteMarginPermille = 4, 15
 	// A disk is slow if its syncs take slowSyncLatency, and slowSyncFactor times as long as the alternative's.
 	slowSyncLatency = 50 * time.Millisecond
 	slowSyncFactor  = 4
@@ -85,11 +86,16 @@ func (g *Group) getMargin(follower int) time.Duration {
 	return leaderMargin
 }
 
-// GetLeaderJitter returns the average of what the followers observe.
+// combineJitter averages two observations, unless they differ so much that the higher one describes its observer.
+func combineJitter(first, second time.Duration) time.Duration {
+	return min((first+second)/2, 2*first, 2*second)
+}
+
+// GetLeaderJitter returns what the followers observe.
 func (g *Group) GetLeaderJitter() (jitter time.Duration, isKnown bool) {
 	first, second := g.getLatency((g.Leader+1)%keyspace.ReplicaCount, g.Leader), g.getLatency((g.Leader+2)%keyspace.ReplicaCount, g.Leader)
 	if first.IsKnown && second.IsKnown {
-		return (first.Jitter + second.Jitter) / 2, true
+		return combineJitter(first.Jitter, second.Jitter), true
 	}
 	return first.Jitter + second.Jitter, first.IsKnown || second.IsKnown
 }
@@ -128,7 +134,7 @@ func (g *Group) hasSlowerProcess(target int) bool {
 	if second := g.getLatency(third, g.Leader); second.IsKnown && !mutation.IsActive("one-observer-moves-a-leader") {
 		// A replica that stalls together with the leader does not notice its stalls.
 		secondJitter := max(second.Jitter, g.getLatency(target, third).Jitter)
-		current.Jitter = min((current.Jitter+secondJitter)/2, 2*current.Jitter, 2*secondJitter)
+		current.Jitter = combineJitter(current.Jitter, secondJitter)
 	}
 	// The two observers may be at different distances.
 	current.Floor = alternative.Floor
@@ -146,7 +152,7 @@ func (g *Group) hasHigherLatency(target int) bool {
 // hasMoreLateVotes cannot be known of target, so only a replica that has not recently failed as leader is tried.
 // A leader stays in a leader zone, because elsewhere all its votes would be slow.
 func (g *Group) hasMoreLateVotes(target int) bool {
-	return g.HasOtherLeaders && g.Own.LateVotePermille >= 2*g.Usual.LateVotePermille+lateVoteMarginPermille && !g.Members[target].IsBackingOff &&
+	return g.HasOtherLeaders && g.Own.LateVotePermille >= lateVoteFactor*g.Usual.LateVotePermille+lateVoteMarginPermille && !g.Members[target].IsBackingOff &&
 		g.Load.UsedCores < busyLeaderCores && !g.HasLeaderZone
 }
 

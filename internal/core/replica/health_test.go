@@ -362,3 +362,15 @@ func TestHealthMovesLeaderOnceDuringRollingChangeOfLeaderZone(t *testing.T) {
 	restartNode(g.nodes[1])
 	g.waitForLeader(g.nodes[2], 5*time.Second)
 }
+
+func TestHealthReturnsNoLeaderToSlowDiskOfBusyProcess(t *testing.T) {
+	g := startGroupOnHosts(t, simcluster.Config{})
+	preferred := g.nodes[0]
+	preferred.Crash()
+	g.waitForAnyLeader()
+	preferred.Start()
+	preferred.SetSyncDelay(40 * time.Millisecond)
+	// Pauses this rare add hardly any jitter, but keep the peak of the scheduling delay near the normal one.
+	preferred.StartStalls(300*time.Millisecond, 20*time.Millisecond)
+	g.expectTransferCount(time.Minute, 0)
+}

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/puckett-rail/puckett/internal/base/mutation"
+	"github.com/puckett-rail/puckett/internal/core/health"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
@@ -93,9 +94,10 @@ func (w *logWriter) getPendingAge() time.Duration {
 	return w.now - w.pending[0].startTime
 }
 
-// getPendingDiskTime returns the part of getPendingAge that the scheduling delay cannot explain.
+// getPendingDiskTime returns the part of getPendingAge that the scheduling delay cannot explain. Every busy
+// process has a normal peak, which would conceal a slow disk.
 func (w *logWriter) getPendingDiskTime() time.Duration {
-	return max(w.getPendingAge()-iterationsPerSync*max(w.delay.peak, w.delay.lastSample), 0)
+	return max(w.getPendingAge()-iterationsPerSync*max(w.delay.peak-health.NormalSchedulingDelay, w.delay.lastSample), 0)
 }
 
 // getSyncLatency estimates the disk's part of the latency of the next sync.

@@ -17,6 +17,9 @@ import (
 // settlingTime lets the leaders of a recovered cluster find that the other shards answer again.
 const settlingTime = 500 * time.Millisecond
 
+// detectionTime is how long a fault that spares a majority may cause refusals.
+const detectionTime = 3 * time.Second
+
 // From firstLossSeed on, a shard accepts a loss before the workload, because the checker rejects every lost commit.
 const firstLossSeed = 10_000_000_000_000_000_000
 
@@ -75,7 +78,7 @@ type Result struct {
 }
 
 // run is the random experiment of one seed: bursts of calls under faults, recovery, and further
-// bursts that must all be answered.
+// bursts that must all be answered, also while a minority is slow or has failed.
 type run struct {
 	*Scenario
 	random   *rand.Rand
@@ -215,16 +218,28 @@ func (r *run) executePhases() error {
 	r.recoverFromFaults()
 
 	r.RunFor(settlingTime)
+	r.expectProgress(maxBurstSize)
+	awaitWatches()
+	finishMigrations()
+	if r.random.IntN(4) == 0 {
+		r.Logf("a minority fails")
+		r.InjectMinorityFault(r.random)
+		r.RunFor(detectionTime)
+		r.expectProgress(maxBurstSize)
+		r.recoverFromFaults()
+	}
+	return r.checkHistory()
+}
+
+// expectProgress requires an answer to each of callCount calls.
+func (r *run) expectProgress(callCount int) {
 	var calls []*Call
-	for range maxBurstSize {
+	for range callCount {
 		client := simcluster.DrawOne(r.random, r.activeClients...)
 		client.Timeout = recoveryTimeout
 		calls = append(calls, r.startCall(client))
 	}
 	r.expectAnswers(calls...)
-	awaitWatches()
-	finishMigrations()
-	return r.checkHistory()
 }
 
 func (r *run) drawDuration(limit time.Duration) time.Duration {
