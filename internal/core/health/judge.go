@@ -37,6 +37,8 @@ const (
 	roundTripsPerDelay = 8
 	// slowDiskDelay outlasts a checkpoint or a burst on a busy machine. It costs little, because the two followers commit meanwhile.
 	slowDiskDelay = 4 * time.Second
+	// stalledDiskDelay replaces it once one sync has taken that long, because reads then wait too.
+	stalledDiskDelay = time.Second
 	// The leaders of a slow host leave within slowSpread, so that not all transactions abort at once.
 	slowSpread = 200 * time.Millisecond
 	// A leader leaves a saturated host once it has used leaderCPUTime, plus up to saturatedSpread. So the hottest
@@ -134,6 +136,9 @@ func (j *Judge) getDelay(g *Group, reason Reason) time.Duration {
 	case ReasonLateVotes:
 		return lateVoteTime + scaleDuration(slowSpread, j.position)
 	case ReasonSlowDisk:
+		if g.Members[g.Leader].SyncLatency >= stalledDiskDelay {
+			return stalledDiskDelay
+		}
 		return slowDiskDelay
 	case ReasonSaturatedHost:
 		return scaleDuration(saturatedSpread, j.position) + scaleDuration(leaderCPUTime, 1/max(g.Load.UsedCores, minUsedCores))

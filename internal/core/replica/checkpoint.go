@@ -62,6 +62,8 @@ func (c *checkpointer) advanceCheckpoint(applied position, term, syncedIndex uin
 type logRetention struct {
 	retainIndex, appliedIndex, syncedIndex uint64
 	isFollowerCatchingUp                   bool
+	// isServing keeps the unapplied entries in memory. A leader has few, and its clients would wait for a read of them.
+	isServing bool
 	// stateTransferBytes is the size so far of a state transfer on which a follower depends.
 	stateTransferBytes int
 	// catchUpIndex is the index above which the entries are exempt from Options.MaxRetainedLogAge.
@@ -74,7 +76,11 @@ func (c *checkpointer) trimLog(retention logRetention) {
 	log, checkpointIndex := c.log, c.store.GetCheckpoint().Index
 	log.evictEntries(min(retention.retainIndex, retention.appliedIndex, retention.syncedIndex))
 	if log.countBytesAfter(log.evictedIndex) > c.options.CachedLogBytes {
-		log.evictEntries(min(log.findIndexWithin(c.options.CachedLogBytes), retention.syncedIndex))
+		index := min(log.findIndexWithin(c.options.CachedLogBytes), retention.syncedIndex)
+		if retention.isServing {
+			index = min(index, retention.appliedIndex)
+		}
+		log.evictEntries(index)
 	}
 	if checkpointIndex <= log.baseIndex {
 		return

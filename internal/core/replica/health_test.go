@@ -169,6 +169,20 @@ func TestHealthMovesNoLeaderForOneSlowLinkOrOnePause(t *testing.T) {
 	g.expectTransferCount(time.Minute, 0)
 }
 
+// A longer pause causes an election, but must not count as a lasting condition, which would begin a backoff.
+func TestHealthReturnsLeaderSoonAfterOneLongPause(t *testing.T) {
+	g := startGroupOnHosts(t, simcluster.Config{})
+	for index := range 20 {
+		g.nodes[0].Pause()
+		g.RunFor(time.Duration(200+10*index) * time.Millisecond)
+		g.nodes[0].Resume()
+		g.RunFor(4 * time.Second)
+		if status := g.nodes[0].GetStatus(); !status.IsServing || status.TransferCount > 0 {
+			t.Fatalf("status after pause %d is %+v, expected a leader without a transfer", index, status)
+		}
+	}
+}
+
 func TestHealthReturnsNoLeaderToSlowReplicaAfterARestart(t *testing.T) {
 	for name, c := range slownesses {
 		t.Run(name, func(t *testing.T) {
@@ -290,24 +304,41 @@ func TestHealthSpreadsHotLeadersOverHostsOnce(t *testing.T) {
 	}
 }
 
-func TestHealthKeepsSlowFollowerLazy(t *testing.T) {
-	// Its acknowledgements are never late enough to send an entry early to the other follower.
+// The distant follower is ahead after each pause of the other. As the eager one it would then delay several commits.
+func TestHealthKeepsDistantFollowerLazyDuringShortPausesOfTheOther(t *testing.T) {
 	g := startGroupOnHosts(t, simcluster.Config{})
-	g.nodes[1].StartStalls(2*time.Millisecond, 8*time.Millisecond)
+	g.nodes[1].SetLinkDelay(5 * time.Millisecond)
 	g.RunFor(2 * time.Second)
-	countAppends := func(node *simcluster.Node) int {
-		appends := g.ObserveMessages(matchTo(node), matchAppend)
-		defer appends.Remove()
-		g.RunFor(time.Second)
-		return len(appends.Messages)
+	g.nodes[2].StartStalls(300*time.Millisecond, 30*time.Millisecond)
+	swapCount := g.nodes[0].GetStatus().FollowerSwapCount
+	g.RunFor(3 * time.Second)
+	if actual := g.nodes[0].GetStatus().FollowerSwapCount; actual != swapCount {
+		t.Errorf("FollowerSwapCount has risen from %d to %d, expected no swap", swapCount, actual)
 	}
-	if slow, healthy := countAppends(g.nodes[1]), countAppends(g.nodes[2]); slow > healthy/4 {
-		t.Errorf("the slow follower got %d appends and the other %d, expected the slow one to be lazy", slow, healthy)
-	}
-	g.nodes[2].LosePower()
-	g.RunFor(time.Second)
-	if count := countAppends(g.nodes[1]); count < 90 {
-		t.Errorf("the only follower got %d appends in a second, expected it to be eager", count)
+}
+
+func TestHealthKeepsSlowFollowerLazy(t *testing.T) {
+	for _, slowReplica := range []int{1, 2} {
+		g := startGroupOnHosts(t, simcluster.Config{})
+		slow, healthy := g.nodes[slowReplica], g.nodes[3-slowReplica]
+		stopStalls := slow.StartStalls(70*time.Millisecond, 50*time.Millisecond)
+		g.RunFor(2 * time.Second)
+		countAppends := func(node *simcluster.Node, duration time.Duration) int {
+			appends := g.ObserveMessages(matchTo(node), matchAppend)
+			defer appends.Remove()
+			g.RunFor(duration)
+			return len(appends.Messages)
+		}
+		if slowCount, healthyCount := countAppends(slow, 5*time.Second), countAppends(healthy, 5*time.Second); slowCount > healthyCount/4 {
+			t.Errorf("the slow follower got %d appends and the other %d, expected the slow one to be lazy", slowCount, healthyCount)
+		}
+		// Its pauses would limit the rate of entries. The leader's judgement of it outlasts them.
+		stopStalls()
+		g.RunFor(50 * time.Millisecond)
+		healthy.LosePower()
+		if count := countAppends(slow, time.Second); count < 200 {
+			t.Errorf("the only follower got %d appends in a second, expected it to be eager", count)
+		}
 	}
 }
 

@@ -70,6 +70,18 @@ func TestCPUStarvationCausesNoLeaderChange(t *testing.T) {
 	}
 }
 
+// Where the followers' hosts are not saturated, such a leader does leave, but its disk is not the reason.
+func TestCPUStarvationOfALeaderDoesNotCountAsASlowDisk(t *testing.T) {
+	for seed := range uint64(10) {
+		g := startGroupOnHosts(t, simcluster.Config{Seed: seed, SyncLatency: 3 * time.Millisecond})
+		g.starveGroup(300*time.Millisecond, 8*time.Millisecond)
+		g.RunFor(30 * time.Second)
+		if status := g.nodes[0].GetStatus(); status.IsServing || status.TransferCount != status.TransferCounts[health.ReasonHighLatency] {
+			t.Fatalf("seed %d: status is %+v, expected a follower that has left only for high latency", seed, status)
+		}
+	}
+}
+
 func TestLatePongsCauseNoTransferDuringCPUStarvation(t *testing.T) {
 	g := startGroup(t, simcluster.Config{ShardCount: 2})
 	g.starveGroup(200*time.Millisecond, 50*time.Millisecond)

@@ -34,6 +34,8 @@ type leaderTransfer struct {
 
 func (t *leaderTransfer) canBegin() bool { return t.target == nil && t.now >= t.retryTime }
 
+func (t *leaderTransfer) isOverdue() bool { return t.target != nil && t.now >= t.deadline }
+
 // beginTransfer requires canBegin. roundTrip is that to target, which follows a new delay sooner than the commit latency.
 func (t *leaderTransfer) beginTransfer(target *follower, reason health.Reason, roundTrip time.Duration, logAttributes ...any) {
 	t.logger.Info("transferring leadership", append([]any{"target", target.replica, "reason", reason}, logAttributes...)...)
@@ -48,7 +50,7 @@ func (t *leaderTransfer) advanceTransfer() (next time.Duration) {
 	switch {
 	case t.target == nil:
 		return never
-	case t.now >= t.deadline:
+	case t.isOverdue():
 		t.logger.Warn("leadership transfer timed out", "target", t.target.replica)
 		// A transfer to the leader itself cancels the one in progress.
 		t.node.TransferLeader(getRaftID(t.self))

@@ -23,6 +23,6 @@ var healthMutations = []definition{
 	{name: "leader-returns-to-unwilling-replica", promise: 6, detectors: []*detector{healthDetector}},
 	{name: "leader-returns-without-backoff", promise: 6, detectors: []*detector{healthDetector}},
 	{name: "leader-returns-to-slow-replica", promise: 6, detectors: []*detector{healthDetector}},
-	{name: "slow-follower-stays-eager", promise: 6, detectors: []*detector{newTestDetector("health model tests", "./internal/core/health")}},
+	{name: "slow-follower-stays-eager", promise: 6, detectors: []*detector{newTestDetector("lazy follower tests", replicaPackage, "-test.run", "FollowerLazy")}},
 	{name: "leader-zone-has-no-margin", promise: 6, detectors: []*detector{healthDetector}},
 }

@@ -1,0 +1,36 @@
+package replica_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/replica"
+	"github.com/puckett-rail/puckett/internal/tester/simcluster"
+)
+
+// The leader has no sync in progress, so nothing would reveal the stall of a read of its log.
+func TestStalledDiskKeepsNoLeaderFromApplyingItsSyncedEntry(t *testing.T) {
+	g := startGroup(t, simcluster.Config{Options: replica.Options{CachedLogBytes: 1}})
+	leader := g.nodes[0]
+	responses := g.DeferMessages(matchTo(leader))
+	key := g.proposeKey(leader)
+	g.RunFor(50 * time.Millisecond)
+	leader.SetDiskStalled(true)
+	responses.Release()
+	g.waitUntil("the key commits", 10*time.Millisecond, func() bool { return g.acknowledged[key] })
+}
+
+// A commit needs the lagging follower, whose entries are only on the leader's disk. So the last entry is never applied.
+func TestStalledDiskEndsTheTermOfALeaderThatCannotTransfer(t *testing.T) {
+	for seed := range uint64(10) {
+		g := startGroup(t, simcluster.Config{Seed: seed, Options: replica.Options{CachedLogBytes: 1, MessageBytes: 256}})
+		g.startLoad(4 * time.Millisecond)
+		loss := g.DropMessages(matchTo(g.nodes[1+seed%2]), matchAppend)
+		g.RunFor(100 * time.Millisecond)
+		g.nodes[0].SetDiskStalled(true)
+		loss.Remove()
+		if stall := g.measureLongestStall(10 * time.Second); stall > 1600*time.Millisecond {
+			t.Errorf("seed %d: longest stall is %v, expected at most 1.6s", seed, stall)
+		}
+	}
+}
