@@ -35,7 +35,7 @@ func (c *Client) CommitAsync(options CallOptions, transactionID string, operatio
 		err = transact.ValidateOperations(operations)
 	}
 	if err == nil {
-		shard := c.shardMap.GetTransactionShard(transactionID)
+		shard := c.pool.GetKeyspace().GetTransactionShard(transactionID)
 		if retryDelay := c.checkShardOverload(options, shard, operations); retryDelay > 0 {
 			done(c.recordOutcome(transactionID, kv.Outcome{Status: kv.StatusRefused, Refusal: kv.RefusalOverloaded, RetryAfter: retryDelay, AttemptCount: 1}), nil)
 			return
@@ -58,7 +58,7 @@ func (c *Client) CommitAsync(options CallOptions, transactionID string, operatio
 // cluster's metrics count a result above 0 as a refused transaction. The end of a hold is exempt, so do not ask for one.
 func (c *Client) CheckOverload(options CallOptions, transactionID string) time.Duration {
 	options.WasUnknown = options.WasUnknown || c.wasUnknown(transactionID)
-	return c.checkShardOverload(options, c.shardMap.GetTransactionShard(transactionID), nil)
+	return c.checkShardOverload(options, c.pool.GetKeyspace().GetTransactionShard(transactionID), nil)
 }
 
 func (c *Client) checkShardOverload(options CallOptions, shard keyspace.ShardID, operations []kv.Operation) time.Duration {

@@ -74,8 +74,8 @@ func (c *Client) Scan(ctx context.Context, request ScanRequest) (ScanPage, error
 	})
 }
 
-// ScanShard is Scan for the rows of one shard, below GetShardCount. It lets a bulk reader scan the
-// shards in parallel.
+// ScanShard is Scan for the keys for which GetShard returns shard, which is below GetShardCount. It lets a bulk
+// reader scan the shards in parallel.
 func (c *Client) ScanShard(ctx context.Context, shard int, request ScanRequest) (ScanPage, error) {
 	if shard < 0 || shard >= c.GetShardCount() {
 		return ScanPage{}, fmt.Errorf("%w: shard is %d, expected 0 to %d", kv.ErrInvalid, shard, c.GetShardCount()-1)

@@ -79,7 +79,7 @@ type Config struct {
 type Client struct {
 	pool           *driver.Pool
 	clusterID      uint64
-	shardMap       keyspace.Map
+	initialMap     keyspace.Map
 	defaultTimeout time.Duration
 	options        CallOptions
 	// unknownIDs is nil with Config.IsGateway.
@@ -95,7 +95,7 @@ func Open(path string, config Config) (*Client, error) {
 		return nil, err
 	}
 	credentials := pki.ClientOptions{GetNodeCertificate: config.GetNodeCertificate, Token: config.Token, TokenPath: config.TokenFile}
-	c := &Client{clusterID: uint64(cluster.ClusterID), shardMap: cluster.GetKeyspace(), defaultTimeout: config.Timeout, watches: newWatchTable()}
+	c := &Client{clusterID: uint64(cluster.ClusterID), initialMap: cluster.GetKeyspace().GetInitialMap(), defaultTimeout: config.Timeout, watches: newWatchTable()}
 	poolConfig := driver.Config{Credentials: credentials, LoopCount: config.LoopCount, MaxQueuedBytes: config.MaxQueuedBytes, SlowCommits: newSlowCommitLog(&config)}
 	if !config.IsGateway {
 		c.unknownIDs = newUnknownIDSet(unknownIDGenerationSize)
@@ -117,15 +117,16 @@ func (c *Client) GetClusterID() uint64 { return c.clusterID }
 // ListMovedNodes returns the latest location that the client knows of each replica that has changed its host.
 func (c *Client) ListMovedNodes() []NodeLocation { return c.pool.ListMovedNodes() }
 
-// GetShardCount returns the number of shards of the cluster.
-func (c *Client) GetShardCount() int { return c.shardMap.GetShardCount() }
+// GetShardCount returns the number of shards with which the cluster was created. It, GetShard, GetTransactionShard and
+// ScanShard divide the keys in one way for the life of the cluster, wherever their slots migrate.
+func (c *Client) GetShardCount() int { return c.initialMap.GetShardCount() }
 
-// GetShard returns the shard that owns key.
-func (c *Client) GetShard(key string) int { return int(c.shardMap.GetShard(key)) }
+// GetShard returns the shard that owned key when the cluster was created.
+func (c *Client) GetShard(key string) int { return int(c.initialMap.GetShard(key)) }
 
-// GetTransactionShard returns the shard that records the outcome of transactionID.
+// GetTransactionShard is GetShard for the outcome of transactionID.
 func (c *Client) GetTransactionShard(transactionID string) int {
-	return int(c.shardMap.GetTransactionShard(transactionID))
+	return int(c.initialMap.GetTransactionShard(transactionID))
 }
 
 // WithOptions returns a view of the client whose blocking calls use options. It shares the
@@ -139,7 +140,7 @@ func (c *Client) WithOptions(options CallOptions) *Client {
 // ReportRefusals adds count transactions that the caller has refused by its own limits to the cluster's
 // dashboard and metrics, at a random shard. Each counts as taking options.Timeout.
 func (c *Client) ReportRefusals(options CallOptions, count int) {
-	shard, timeout := keyspace.ShardID(rand.IntN(c.shardMap.GetShardCount())), c.applyDefaults(options).Timeout
+	shard, timeout := keyspace.ShardID(rand.IntN(c.pool.GetKeyspace().GetShardCount())), c.applyDefaults(options).Timeout
 	// A closed client reports nothing.
 	_ = c.pool.GetLoop(shard).PostTask(func(s *session.Session) { s.RecordRefusals(shard, uint64(max(count, 0)), timeout) })
 }
@@ -160,8 +161,10 @@ func (c *Client) applyDefaults(options CallOptions) CallOptions {
 	return options
 }
 
-func (c *Client) getKeyLoop(key string) *driver.Loop { return c.pool.GetLoop(c.shardMap.GetShard(key)) }
+func (c *Client) getKeyLoop(key string) *driver.Loop {
+	return c.pool.GetLoop(c.pool.GetKeyspace().GetShard(key))
+}
 
 func (c *Client) getTransactionLoop(transactionID string) *driver.Loop {
-	return c.pool.GetLoop(c.shardMap.GetTransactionShard(transactionID))
+	return c.pool.GetLoop(c.pool.GetKeyspace().GetTransactionShard(transactionID))
 }

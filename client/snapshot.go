@@ -67,7 +67,7 @@ func (s *Snapshot) GetID() string { return fmt.Sprintf("%016x%016x", s.client.cl
 // GetTimestamp returns the snapshot's timestamp. It has exactly the commits with a lower one.
 func (s *Snapshot) GetTimestamp() uint64 { return s.timestamp }
 
-// GetShardCount returns the number of shards of the cluster.
+// GetShardCount is Client.GetShardCount.
 func (s *Snapshot) GetShardCount() int { return s.client.GetShardCount() }
 
 // Read is Client.Read in the snapshot.

@@ -27,7 +27,7 @@ type stepResult[T any] struct {
 }
 
 func (c *Client) decodeToken(token []byte) (*session.ReadSet, error) {
-	reads, err := session.DecodeReadSet(slices.Clone(token), c.clusterID, c.GetShardCount())
+	reads, err := session.DecodeReadSet(slices.Clone(token), c.clusterID, c.pool.GetKeyspace().GetShardCount())
 	if err == nil {
 		reads.MarkImported()
 	}

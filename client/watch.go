@@ -128,12 +128,21 @@ func (w *sharedWatch) publishState(clusterID uint64, state *watch.State, err err
 	previous := w.latest.Load()
 	next := &publication{sequence: previous.sequence + 1, err: err, superseded: make(chan struct{})}
 	if err == nil {
-		position := fmt.Sprintf("%016x%08x%016x", clusterID, state.Position.RecoveryEpoch, state.Position.LogIndex)
+		position := formatWatchPosition(clusterID, state.Position)
 		next.change = &WatchUpdate{Entries: state.Changes, Position: position, Staleness: state.Staleness}
 		next.reset = &WatchUpdate{IsReset: true, Entries: state.Entries, Position: position, Staleness: state.Staleness}
 	}
 	w.latest.Store(next)
 	close(previous.superseded)
+}
+
+// formatWatchPosition marks a slot's version with a letter that is above all hexadecimal digits.
+func formatWatchPosition(clusterID uint64, position wire.WatchPosition) string {
+	slotVersion := ""
+	if position.SlotVersion != 0 {
+		slotVersion = fmt.Sprintf("v%08x", position.SlotVersion)
+	}
+	return fmt.Sprintf("%016x%s%08x%016x", clusterID, slotVersion, position.RecoveryEpoch, position.LogIndex)
 }
 
 // watchTable has the watches of a Client by their prefixes.

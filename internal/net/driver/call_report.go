@@ -33,7 +33,8 @@ var (
 // CountRefusal adds a commit that never reached the loop to the next call report.
 func (l *Loop) CountRefusal(shard keyspace.ShardID, timeout time.Duration) {
 	stripeIndex, _ := stripeIndexes.Get().(*int)
-	counter := &l.refusals[*stripeIndex*len(l.gates)+int(shard)]
+	counters := l.counters.Load()
+	counter := &counters.refusals[*stripeIndex*len(counters.gates)+int(shard)%len(counters.gates)]
 	stripeIndexes.Put(stripeIndex)
 	if counter.count.Add(1) == 1 {
 		counter.timeout.Store(int64(timeout))
@@ -54,17 +55,17 @@ func (l *Loop) sendDueCallReport() time.Duration {
 
 func (l *Loop) sendCallReport() {
 	if l.hasRefusals.Swap(false) {
-		l.collectRefusals()
+		l.collectRefusals(l.counters.Load())
 	}
 	l.session.SendCallReport()
 	l.nextReportTime = l.getTime() + reportInterval
 }
 
-func (l *Loop) collectRefusals() {
-	for index := range l.refusals {
-		if counter := &l.refusals[index]; counter.count.Load() > 0 {
+func (l *Loop) collectRefusals(counters *shardCounters) {
+	for index := range counters.refusals {
+		if counter := &counters.refusals[index]; counter.count.Load() > 0 {
 			timeout := time.Duration(counter.timeout.Load())
-			l.session.RecordRefusals(keyspace.ShardID(index%len(l.gates)), counter.count.Swap(0), timeout)
+			l.session.RecordRefusals(keyspace.ShardID(index%len(counters.gates)), counter.count.Swap(0), timeout)
 		}
 	}
 }

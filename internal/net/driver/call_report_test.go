@@ -26,7 +26,8 @@ func (totals refusalTotals) Send(_ wire.Address, payload []byte) {
 func TestConcurrentRefusalsAreReportedOnceAtTheirShard(t *testing.T) {
 	const shardCount, goroutineCount, refusalCount = 3, 8, 10_000
 	totals := refusalTotals{}
-	loop := &Loop{gates: make([]overloadGate, shardCount), refusals: make([]refusalCounter, refusalStripeCount*shardCount)}
+	loop := &Loop{}
+	loop.setShardCount(shardCount)
 	loop.session = session.New(session.Config{Keyspace: keyspace.NewInitialMap(shardCount), Sender: totals, Clock: loop.getTime})
 	sendReport := func() {
 		// A session reports only to a node that has responded.

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/session"
@@ -34,8 +36,17 @@ type Config struct {
 
 // Pool is a set of loops for one cluster.
 type Pool struct {
-	loops []*Loop
-	// loopIndexes has an element for each shard.
+	loops     []*Loop
+	locations *placement.Table
+	// mutex serializes the changes of routing.
+	mutex   sync.Mutex
+	routing atomic.Pointer[poolRouting]
+}
+
+// poolRouting is immutable.
+type poolRouting struct {
+	shardMap keyspace.Map
+	// loopIndexes has an element for each shard whose location was known.
 	loopIndexes []int
 }
 
@@ -48,25 +59,49 @@ func Open(cluster *clusterfile.Config, config Config) (*Pool, error) {
 	if err != nil {
 		return nil, err
 	}
-	pool, locations := &Pool{}, cluster.NewPlacementTable()
+	locations := cluster.NewPlacementTable()
+	pool := &Pool{locations: locations}
 	loopCount := min(max(config.LoopCount, 1), cluster.ShardCount)
-	pool.loopIndexes = divideShards(locations.GetRevision().Locations, loopCount)
+	pool.storeRouting(cluster.GetKeyspace(), loopCount)
 	for range loopCount {
 		network, err := transport.New(transport.Config{
-			ClusterID: cluster.ClusterID.String(),
-			Placement: locations,
-			DialTLS:   credentials.DialTLS,
-			GetToken:  credentials.ReadToken,
+			ClusterID:         cluster.ClusterID.String(),
+			InitialShardCount: cluster.InitialShardCount,
+			Placement:         locations,
+			DialTLS:           credentials.DialTLS,
+			GetToken:          credentials.ReadToken,
 		})
 		if err != nil {
 			pool.Close()
 			return nil, fmt.Errorf("start client transport: %w", err)
 		}
 		maxQueuedBytes := max(cmp.Or(config.MaxQueuedBytes, session.DefaultMaxQueuedBytes)/loopCount, 1)
-		pool.loops = append(pool.loops, startLoop(cluster, locations, network, maxQueuedBytes, &config))
+		pool.loops = append(pool.loops, pool.startLoop(cluster, network, maxQueuedBytes, &config))
 	}
 	pool.loops[0].network.StayConnected() // The loops share locations.
 	return pool, nil
+}
+
+func (p *Pool) storeRouting(shardMap keyspace.Map, loopCount int) {
+	locations := p.locations.GetRevision().Locations
+	p.routing.Store(&poolRouting{shardMap, divideShards(locations[:min(len(locations), shardMap.GetShardCount()*keyspace.ReplicaCount)], loopCount)})
+}
+
+// GetKeyspace returns the latest map that a loop has learned. A call that is submitted afterwards runs in a session that has it.
+func (p *Pool) GetKeyspace() keyspace.Map { return p.routing.Load().shardMap }
+
+// MergeKeyspace passes what other knows to all loops. It ignores a conflicting map.
+func (p *Pool) MergeKeyspace(other keyspace.Map) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	merged, hasChanged, err := p.GetKeyspace().MergeWith(other)
+	if err != nil || !hasChanged {
+		return
+	}
+	for _, loop := range p.loops {
+		_ = loop.PostTask(func(s *session.Session) { s.MergeKeyspace(merged) }) // A closed loop needs no map.
+	}
+	p.storeRouting(merged, len(p.loops))
 }
 
 // divideShards returns the loop of each shard. The preferred leaders of one host share as few loops as
@@ -89,12 +124,13 @@ func divideShards(locations []placement.Location, loopCount int) (loopIndexes []
 
 // ListMovedNodes returns the latest known location of each replica that has moved.
 func (p *Pool) ListMovedNodes() []placement.Entry {
-	return p.loops[0].locations.GetRevision().GetMovedEntries(nil)
+	return p.locations.GetRevision().GetMovedEntries(nil)
 }
 
 // GetLoop returns the loop for calls that start at shard.
 func (p *Pool) GetLoop(shard keyspace.ShardID) *Loop {
-	return p.loops[p.loopIndexes[int(shard)%len(p.loopIndexes)]]
+	loopIndexes := p.routing.Load().loopIndexes
+	return p.loops[loopIndexes[int(shard)%len(loopIndexes)]]
 }
 
 // GetLoopByIndex returns different loops for the indexes below Config.LoopCount, if the cluster has that many shards.

@@ -11,7 +11,6 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/session"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
-	"github.com/puckett-rail/puckett/internal/net/placement"
 	"github.com/puckett-rail/puckett/internal/net/transport"
 )
 
@@ -29,9 +28,7 @@ type Loop struct {
 	maxQueuedBytes int
 	stopped        chan struct{}
 	startTime      time.Time
-	// gates has an element for each shard, and refusals has that many for each stripe.
-	gates    []overloadGate
-	refusals []refusalCounter
+	counters       atomic.Pointer[shardCounters]
 	// The padding separates the fields that callers only read from those that they write.
 	_           [64]byte
 	hasRefusals atomic.Bool
@@ -54,14 +51,30 @@ type Loop struct {
 	nextReportTime time.Duration
 
 	cluster        *clusterfile.Config
-	locations      *placement.Table
+	pool           *Pool
 	nextReloadTime time.Duration
 }
 
-func startLoop(cluster *clusterfile.Config, locations *placement.Table, network *transport.Transport, maxQueuedBytes int, config *Config) *Loop {
-	l := &Loop{cluster: cluster, locations: locations, network: network, maxQueuedBytes: maxQueuedBytes, stopped: make(chan struct{}), startTime: time.Now()}
-	l.gates, l.refusals = make([]overloadGate, cluster.ShardCount), make([]refusalCounter, refusalStripeCount*cluster.ShardCount)
-	l.pacer.shardCount = cluster.ShardCount
+// shardCounters is replaced when the cluster grows. A caller may know of a shard that it lacks.
+type shardCounters struct {
+	// gates has an element for each shard, and refusals has that many for each stripe.
+	gates    []overloadGate
+	refusals []refusalCounter
+}
+
+func (l *Loop) setShardCount(shardCount int) {
+	if previous := l.counters.Load(); previous == nil || shardCount > len(previous.gates) {
+		l.counters.Store(&shardCounters{make([]overloadGate, shardCount), make([]refusalCounter, refusalStripeCount*shardCount)})
+		if previous != nil {
+			l.collectRefusals(previous)
+		}
+	}
+	l.pacer.shardCount = shardCount
+}
+
+func (p *Pool) startLoop(cluster *clusterfile.Config, network *transport.Transport, maxQueuedBytes int, config *Config) *Loop {
+	l := &Loop{cluster: cluster, pool: p, network: network, maxQueuedBytes: maxQueuedBytes, stopped: make(chan struct{}), startTime: time.Now()}
+	l.setShardCount(cluster.GetKeyspace().GetShardCount())
 	l.session = session.New(session.Config{
 		Keyspace:         cluster.GetKeyspace(),
 		ClusterID:        uint64(cluster.ClusterID),
@@ -74,6 +87,10 @@ func startLoop(cluster *clusterfile.Config, locations *placement.Table, network 
 		MaxQueuedBytes:   maxQueuedBytes,
 		WrapFailedCommit: config.WrapFailedCommit,
 		SlowCommits:      config.SlowCommits,
+		ObserveKeyspace: func(shardMap keyspace.Map) {
+			l.setShardCount(shardMap.GetShardCount())
+			p.MergeKeyspace(shardMap)
+		},
 	})
 	go l.runIterations()
 	return l
@@ -143,7 +160,7 @@ func (h *eventHandler) HandleMessage(from wire.Address, payload []byte) {
 
 func (h *eventHandler) HandleDisconnect(peer wire.Address) {
 	h.session.HandleDisconnect(peer)
-	if err := h.getShardRefusal(peer.GetShard()); err != nil {
+	if err := h.getShardRefusal(peer.GetShard()); err != nil && h.session.GetKeyspace().HasShard(peer.GetShard()) {
 		h.session.HandleDenial(peer.GetShard(), err.Error())
 	}
 	(*Loop)(h).reloadAddresses()
@@ -170,7 +187,8 @@ func (l *Loop) reloadAddresses() {
 	}
 	l.nextReloadTime = l.now + reloadInterval
 	if cluster := l.cluster.Reload(); cluster != l.cluster {
-		l.locations.MergeConfigured(cluster.GetLocations())
+		l.pool.locations.MergeConfigured(cluster.GetLocations())
+		l.pool.MergeKeyspace(cluster.GetKeyspace())
 		l.cluster = cluster
 	}
 }

@@ -38,7 +38,11 @@ func (g *overloadGate) storeOverload(overload session.Overload) {
 // CheckOverload returns the retry delay if a commit with this timeout would now be refused as
 // overloaded at shard, and otherwise 0. A timeout of 0 is session.DefaultTimeout.
 func (l *Loop) CheckOverload(shard keyspace.ShardID, timeout time.Duration) time.Duration {
-	gate := &l.gates[shard]
+	gates := l.counters.Load().gates
+	if int(shard) >= len(gates) {
+		return 0
+	}
+	gate := &gates[shard]
 	retryDelay := gate.retryDelay.Load()
 	if retryDelay == 0 || timeout < 0 {
 		return 0
@@ -57,16 +61,17 @@ func (l *Loop) CheckOverload(shard keyspace.ShardID, timeout time.Duration) time
 
 // CountCommit tells CheckOverload of a commit that is being submitted for shard.
 func (l *Loop) CountCommit(shard keyspace.ShardID) {
-	if gate := &l.gates[shard]; gate.retryDelay.Load() != 0 {
-		gate.queuedCount.Add(1)
+	if gates := l.counters.Load().gates; int(shard) < len(gates) && gates[shard].retryDelay.Load() != 0 {
+		gates[shard].queuedCount.Add(1)
 	}
 }
 
 // publishOverload returns the time at which it must run again.
 func (l *Loop) publishOverload() (dueTime time.Duration) {
 	dueTime = session.Never
-	for index := range l.gates {
-		gate := &l.gates[index]
+	gates := l.counters.Load().gates
+	for index := range gates {
+		gate := &gates[index]
 		overload := l.session.GetOverload(keyspace.ShardID(index), gate.hasRefused.Load() && gate.hasRefused.Swap(false))
 		if gate.storeOverload(overload); overload.RetryDelay > 0 {
 			dueTime = l.now + flow.MinRetryDelay

@@ -27,7 +27,7 @@ func openOverloadedPool(t *testing.T, minTimeout time.Duration) *Pool {
 		isWaiting = loop.isWaiting
 		loop.mutex.Unlock()
 	}
-	loop.gates[0].storeOverload(session.Overload{ArrivalLimit: flow.ArrivalLimit{MinTimeout: minTimeout, MaxCount: 3}, FreeCount: 2, RetryDelay: time.Second})
+	loop.counters.Load().gates[0].storeOverload(session.Overload{ArrivalLimit: flow.ArrivalLimit{MinTimeout: minTimeout, MaxCount: 3}, FreeCount: 2, RetryDelay: time.Second})
 	return pool
 }
 

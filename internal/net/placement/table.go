@@ -8,12 +8,16 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
+// MaxNodeCount is above the address of every node.
+const MaxNodeCount = keyspace.SlotCount * keyspace.ReplicaCount
+
 // Revision is the content of a Table at one time. It must not be modified.
 type Revision struct {
-	// Locations is indexed by wire.Address.
+	// Locations is indexed by wire.Address. It grows with the cluster and never shrinks. An unknown node has the zero value.
 	Locations []Location
 	// Digest is a hash of the generations. Two processes with the same digest have no entry to exchange.
 	Digest uint64
@@ -29,16 +33,27 @@ func newRevision(locations []Location) *Revision {
 	return &Revision{Locations: locations, Digest: xxhash.Sum64(generations), Replaced: make(chan struct{})}
 }
 
+// GetLocation returns the zero value for an unknown node.
+func (s *Revision) GetLocation(node wire.Address) Location {
+	if uint64(node) >= uint64(len(s.Locations)) {
+		return Location{}
+	}
+	return s.Locations[node]
+}
+
+// HasNode reports whether the location of node is known.
+func (s *Revision) HasNode(node wire.Address) bool { return s.GetLocation(node).Host != "" }
+
 // GetEntry returns the entry of node.
 func (s *Revision) GetEntry(node wire.Address) Entry {
-	return Entry{Node: node, Location: s.Locations[node]}
+	return Entry{Node: node, Location: s.GetLocation(node)}
 }
 
 // GetMovedEntries returns the entries whose generation is above that in previous, or above 0 if previous is nil.
 func (s *Revision) GetMovedEntries(previous *Revision) []Entry {
 	entries := []Entry{}
 	for node, location := range s.Locations {
-		if location.Generation > 0 && (previous == nil || location.Generation > previous.Locations[node].Generation) {
+		if location.Generation > 0 && (previous == nil || location.Generation > previous.GetLocation(wire.Address(node)).Generation) {
 			entries = append(entries, s.GetEntry(wire.Address(node)))
 		}
 	}
@@ -62,7 +77,7 @@ func NewTable(locations []Location) *Table {
 // GetRevision returns the current content.
 func (t *Table) GetRevision() *Revision { return t.current.Load() }
 
-// MergeEntries adopts those of entries that have a higher generation. It ignores unknown nodes.
+// MergeEntries adopts those of entries that have a higher generation. The nodes of an added shard begin above generation 0.
 func (t *Table) MergeEntries(entries []Entry) {
 	t.updateLocations(entries, func(known, other Location) bool { return other.Generation > known.Generation })
 }
@@ -83,12 +98,14 @@ func (t *Table) updateLocations(entries []Entry, isAdopted func(known, other Loc
 	previous := t.current.Load()
 	locations, isChanged := previous.Locations, false
 	for _, entry := range entries {
-		if uint64(entry.Node) >= uint64(len(locations)) || !isAdopted(locations[entry.Node], entry.Location) {
+		if entry.Node >= MaxNodeCount || !isAdopted((&Revision{Locations: locations}).GetLocation(entry.Node), entry.Location) {
 			continue
 		}
 		if !isChanged {
 			locations, isChanged = slices.Clone(locations), true
 		}
+		missingCount := (int(entry.Node.GetShard())+1)*keyspace.ReplicaCount - len(locations)
+		locations = append(locations, make([]Location, max(missingCount, 0))...)
 		locations[entry.Node] = entry.Location
 	}
 	if isChanged {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/net/placement"
 )
 
 // A busy client on another machine would exchange a packet with each leader of a host in every
@@ -80,8 +81,11 @@ func (r *router) acceptRelay(now time.Duration, l *link, relay wire.Address, bod
 	if err != nil {
 		return err
 	}
-	if !isRelay(relay) || !r.endpoint.isNode(getNode(relay)) {
+	if !isRelay(relay) || getNode(relay) >= placement.MaxNodeCount {
 		return fmt.Errorf("%w: offer of the relay %v", errCorruptFrame, relay)
+	}
+	if !r.endpoint.isNode(getNode(relay)) {
+		return nil // The client keeps its path to l, since it has yet to hear of the relay's node.
 	}
 	r.repeatClientSegments(now, l)
 	l.clientPath, l.outbound.isUsable, r.linksByKey[key] = clientPath{key: key, connection: l.peer.current, offeredRelay: relay}, false, l

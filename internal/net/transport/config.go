@@ -17,7 +17,7 @@ import (
 // Errors that a node reports when it refuses a connection. GetRefusal wraps them.
 var (
 	// ErrWrongCluster means that the address belongs to another cluster or another node, or that
-	// the two cluster files differ in their shard count.
+	// the two cluster files differ in their initial shard count.
 	ErrWrongCluster = errors.New("wrong cluster")
 	// ErrUnauthenticated means that a token or a certificate was not accepted.
 	ErrUnauthenticated = errors.New("unauthenticated")
@@ -42,10 +42,11 @@ type Prefetcher interface {
 
 // Config describes one endpoint: a node if Listener is set, otherwise a client.
 type Config struct {
-	// ClusterID and the node count of Placement must be equal at both ends of a connection.
-	ClusterID string
+	// ClusterID and InitialShardCount must be equal at both ends of a connection. A count of 0 is that of Placement.
+	ClusterID         string
+	InitialShardCount int
 	// Placement has the location of every node. The transport follows its changes, and adds the moves
-	// that nodes report. Several transports may share it.
+	// and new nodes that nodes report. Several transports may share it.
 	Placement *placement.Table
 	// Self and Generation identify this node. A client ignores them. Once Placement has a higher
 	// generation for Self, the node neither makes nor accepts connections.
@@ -68,7 +69,7 @@ type Config struct {
 	// called from any goroutine. If it is nil, every client has wire.RoleAdmin, as has one that presents
 	// a node's certificate. A connection ends when its client's token is revoked.
 	Authenticate func(token string) *tokens.Identity
-	// WakeInterval is flow.GetWakeInterval for the machine of a node.
+	// WakeInterval is flow.GetWakeInterval for the machine of a node, with the shards that Placement has at the start.
 	WakeInterval time.Duration
 	// EnableFaultInjection permits SetFaults and ResetConnections on a node.
 	EnableFaultInjection bool
@@ -79,6 +80,8 @@ type Config struct {
 
 	// versions, unless it is zero, replaces GetBuildVersions in a test.
 	versions Versions
+	// initialNodeCount is set by New.
+	initialNodeCount int
 }
 
 // Options are tuning switches. The zero value selects the defaults.

@@ -40,7 +40,7 @@ func (t *Transport) SetFaults(faults Faults) error {
 	if !t.config.EnableFaultInjection {
 		return errFaultInjectionDisabled
 	}
-	injector, err := newFaultInjector(faults, t.nodeCount, &t.counters)
+	injector, err := newFaultInjector(faults, t.config.countNodes(), &t.counters)
 	if err != nil {
 		return fmt.Errorf("set network faults: %w", err)
 	}
@@ -121,7 +121,7 @@ func (f *addressFilter) matchesAddress(address wire.Address) bool {
 	if address.IsClient() {
 		return f.clients
 	}
-	return f.nodes != nil && f.nodes[getNode(address)]
+	return int(getNode(address)) < len(f.nodes) && f.nodes[getNode(address)]
 }
 
 func (f *faultInjector) dropsInbound(from wire.Address) bool {

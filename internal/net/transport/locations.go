@@ -72,12 +72,12 @@ func (e *endpoint) applyPlacement() {
 	moved := e.announced.GetMovedEntries(previous)
 	for address, p := range e.peers {
 		// A paused machine would keep the dial from reaching the new location for seconds.
-		if node := getNode(address); p.isDialing && previous.Locations[node] != e.announced.Locations[node] {
+		if node := getNode(address); p.isDialing && previous.GetLocation(node) != e.announced.GetLocation(node) {
 			p.cancelDial()
 		}
 		switch {
 		case p.current == nil:
-		case !address.IsClient() && p.current.location != e.announced.Locations[getNode(address)]:
+		case !address.IsClient() && p.current.location != e.config.Placement.GetRevision().GetLocation(getNode(address)):
 			e.disconnectPeer(p)
 		default:
 			e.announceEntries(p, moved)
@@ -144,7 +144,11 @@ func (e *endpoint) discoverPlacement(maxConnectionCount int) {
 }
 
 func (e *endpoint) dialRandomNode() {
-	if p := e.getPeer(wire.Address(rand.IntN(e.nodeCount))); !p.isDialing && p.current == nil {
+	node := wire.Address(rand.IntN(e.config.countNodes()))
+	if !e.isNode(node) {
+		return
+	}
+	if p := e.getPeer(node); !p.isDialing && p.current == nil {
 		e.startDial(p)
 		p.isDiscovery = true
 	}

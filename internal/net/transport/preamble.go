@@ -17,7 +17,7 @@ type preamble struct {
 	// versions.Client is 0 before node protocol 6.
 	versions  Versions
 	clusterID string
-	// nodeCount gives the shard count, which decides the placement of keys.
+	// nodeCount gives the initial shard count, which decides the placement of keys.
 	nodeCount         uint64
 	usesTLS, isClient bool
 }
@@ -60,7 +60,7 @@ func (p *preamble) checkPeer(peer *preamble) error {
 }
 
 func (h *handshake) getPreamble(usesTLS bool) *preamble {
-	return &preamble{cmp.Or(h.config.versions, GetBuildVersions()), h.config.ClusterID, uint64(h.config.countNodes()), usesTLS, h.config.isClient()}
+	return &preamble{cmp.Or(h.config.versions, GetBuildVersions()), h.config.ClusterID, uint64(cmp.Or(h.config.initialNodeCount, h.config.countNodes())), usesTLS, h.config.isClient()}
 }
 
 func (h *handshake) writePreamble(usesTLS bool) error {

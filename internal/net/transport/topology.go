@@ -49,14 +49,17 @@ type relayGroup struct {
 	relays []wire.Address
 }
 
-// newTopology derives the number of groups on each host if relaysPerHost is 0.
-func newTopology(locations []placement.Location, relaysPerHost int) topology {
-	if relaysPerHost == 0 && len(locations) < minRelayShardCount*keyspace.ReplicaCount {
+// newTopology derives the number of groups on each host if relaysPerHost is 0. The nodes of the shards from shardCount on
+// join the first group of their host, or else of the cluster, and change nothing else.
+func newTopology(locations []placement.Location, shardCount, relaysPerHost int) topology {
+	if relaysPerHost == 0 && shardCount < minRelayShardCount {
 		return topology{}
 	}
 	nodesByHost := map[string][]wire.Address{}
 	for node, location := range locations {
-		nodesByHost[location.Host] = append(nodesByHost[location.Host], wire.Address(node))
+		if node < shardCount*keyspace.ReplicaCount && location.Host != "" {
+			nodesByHost[location.Host] = append(nodesByHost[location.Host], wire.Address(node))
+		}
 	}
 	layout := topology{groupByNode: make([]int, len(locations))}
 	for _, host := range slices.Sorted(maps.Keys(nodesByHost)) {
@@ -71,6 +74,11 @@ func newTopology(locations []placement.Location, relaysPerHost int) topology {
 			if layout.groupByNode[node] = group; isPreferredLeader(node) {
 				layout.groups[group].leaderCount++
 			}
+		}
+	}
+	for node := shardCount * keyspace.ReplicaCount; node < len(locations); node++ {
+		if neighbors := nodesByHost[locations[node].Host]; len(neighbors) > 0 {
+			layout.groupByNode[node] = layout.groupByNode[neighbors[0]]
 		}
 	}
 	return layout

@@ -16,7 +16,9 @@ func TestArrivingNodeDoesNotChangeTheRelaysOfItsHost(t *testing.T) {
 	for node := range locations {
 		locations[node] = placement.Location{Host: fmt.Sprint("host-", node%hostCount), BinaryPort: 7401 + 2*(node/hostCount)}
 	}
-	getRelays := func() []wire.Address { return newTopology(locations, 0).groups[4].relays }
+	getRelays := func() []wire.Address {
+		return newTopology(locations, len(locations)/keyspace.ReplicaCount, 0).groups[4].relays
+	}
 	expected := getRelays()
 	locations[1] = placement.Location{Generation: 1, Host: "host-4", BinaryPort: 7501}
 	if actual := getRelays(); !slices.Equal(actual, expected) {
