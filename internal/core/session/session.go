@@ -108,6 +108,11 @@ func (s *Session) GetKeyspace() keyspace.Map { return s.router.GetKeyspace() }
 // MergeKeyspace is exchange.Router.MergeKeyspace.
 func (s *Session) MergeKeyspace(other keyspace.Map) { s.router.MergeKeyspace(other) }
 
+// RefreshShardCount is exchange.Router.RefreshShardCount.
+func (s *Session) RefreshShardCount(options Options, done func(error)) {
+	s.router.RefreshShardCount(s.router.NewScope(options), done)
+}
+
 // PrefetchMessage is exchange.Router.PrefetchExchange.
 func (s *Session) PrefetchMessage(payload []byte) { s.router.PrefetchExchange(payload) }
 

@@ -104,8 +104,9 @@ func (t *Table) updateLocations(entries []Entry, isAdopted func(known, other Loc
 		if !isChanged {
 			locations, isChanged = slices.Clone(locations), true
 		}
-		missingCount := (int(entry.Node.GetShard())+1)*keyspace.ReplicaCount - len(locations)
-		locations = append(locations, make([]Location, max(missingCount, 0))...)
+		if int(entry.Node) >= len(locations) {
+			locations = append(locations, make([]Location, (int(entry.Node.GetShard())+1)*keyspace.ReplicaCount-len(locations))...)
+		}
 		locations[entry.Node] = entry.Location
 	}
 	if isChanged {

@@ -88,7 +88,14 @@ func (o *Opener) attemptCut(scope exchange.Scope, isReaderCut bool, failedAttemp
 		case cut.Timestamp == 0:
 			done(nil, err)
 		default:
-			cut.Close(func() { done(nil, err) })
+			cut.Close(func() {
+				// During a resharding, any map would be out of date again after the caller's pause.
+				if exchange.IsWrongShard(err) && !o.router.GetKeyspace().IsEqualTo(cut.ShardMap) {
+					o.attemptCut(scope, isReaderCut, failedAttemptCount, done)
+				} else {
+					done(nil, err)
+				}
+			})
 		}
 	}
 	barrier.RunOnAllKeys(o.router, scope, failedAttemptCount, newArmRequest, func(timestamp uint64, err error) {

@@ -18,8 +18,8 @@ type Catalog struct {
 	Feeds []Summary
 	// Retention has the highest MinIDTime and OutcomeRetention, and the lowest ErasureTime that is set.
 	Retention wire.Retention
-	// ShardCount is the number of shards that were asked.
-	ShardCount int
+	// ShardMap has the shards that were asked.
+	ShardMap keyspace.Map
 	// Format is the highest version of a shard.
 	Format format.Version
 	// RecoveryEpochs has the recovery epoch of each shard that has accepted a loss of commits.
@@ -48,7 +48,7 @@ func (c *Client) DescribeFeeds(options exchange.Options, done func(Catalog, erro
 }
 
 func (c *Client) describeFeeds(scope exchange.Scope, requiredShards []keyspace.ShardID, done func(Catalog, error)) {
-	catalog := Catalog{ShardCount: c.router.GetShardCount(), RecoveryEpochs: map[keyspace.ShardID]format.RecoveryEpoch{}}
+	catalog := Catalog{ShardMap: c.router.GetKeyspace(), RecoveryEpochs: map[keyspace.ShardID]format.RecoveryEpoch{}}
 	round := c.newFeedRound("", &wire.FeedListRequest{})
 	round.requiredShards = requiredShards
 	round.visit = func(shard keyspace.ShardID, response *wire.FeedResponse) {
