@@ -70,9 +70,13 @@ func newTestDetector(name, packagePath string, flags ...string) *detector {
 		// This omits the scenarios that build their own, unmutated, node binary.
 		flags = append(flags, "-test.short")
 	}
-	getCommand := func(ctx context.Context, b *builder, _ *settings) ([]string, error) {
+	getCommand := func(ctx context.Context, b *builder, s *settings) ([]string, error) {
 		binaryPath, err := b.buildBinary(ctx, packagePath, "test", "-c", "-vet=off")
-		return append([]string{binaryPath}, flags...), err
+		command := append([]string{binaryPath}, flags...)
+		if s.test != "" {
+			command = append(command, "-test.run", "^Test"+s.test)
+		}
+		return command, err
 	}
 	return &detector{name, getCommand, summarizeTests}
 }

@@ -29,7 +29,7 @@ var exclusionMutations = []definition{
 	{name: "save-abandoned-commit-index", promise: 1, detectors: []*detector{rejoinDetector, simulatorDetector}},
 	{name: "discard-log-without-evidence", promise: 1, detectors: []*detector{simulatorDetector, rejoinDetector}},
 	{name: "marker-overrides-evidence", promise: 1, detectors: []*detector{simulatorDetector, rejoinDetector}},
-	{name: "ignore-relayed-progress", promise: 1, detectors: []*detector{rejoinDetector, simulatorDetector}},
-	{name: "accept-outdated-progress", promise: 1, detectors: []*detector{rejoinDetector, simulatorDetector}},
-	{name: "ignore-commit-beyond-log", promise: 1, detectors: []*detector{rejoinDetector, simulatorDetector}},
+	{name: "ignore-relayed-progress", promise: 1, test: "RolledBackReplicaDoesNotPairWithLaggingPeer", detectors: []*detector{rejoinDetector, simulatorDetector}},
+	{name: "accept-outdated-progress", promise: 1, test: "MessageWithOutdatedProgressGetsOnlyNotice", detectors: []*detector{rejoinDetector, simulatorDetector}},
+	{name: "ignore-commit-beyond-log", promise: 1, test: "RollbackDuringCatchUpRejoins", detectors: []*detector{rejoinDetector, simulatorDetector}},
 }

@@ -15,7 +15,7 @@ var feedMutations = []definition{
 	{name: "feed-expiry-reaches-other-partitions", promise: 1, detectors: []*detector{feedExpiryDetector}},
 	{name: "feed-page-resolves-later-pages", promise: 1, detectors: []*detector{simulatorDetector}},
 	{name: "feed-deletion-ignores-identity", promise: 1, detectors: []*detector{simulatorDetector}},
-	{name: "feed-deletion-keeps-clocks", promise: 1},
+	{name: "feed-deletion-keeps-clocks", promise: 1, test: "RuleFeedHasAnotherIDThanAnIncompleteOne"},
 	{name: "feed-start-ignores-identity", promise: 1, detectors: []*detector{simulatorDetector}},
 	{name: "feed-creation-ignores-deletion", promise: 1, detectors: []*detector{simulatorDetector}},
 	{name: "feed-cursor-omits-transaction-id", promise: 1, detectors: []*detector{simulatorDetector}},

@@ -23,7 +23,7 @@ var lossMutations = []definition{
 	{name: "any-reply-bounds-a-loss", promise: 1, detectors: []*detector{rejoinDetector}},
 	{name: "loss-bound-survives-rollback", promise: 1, detectors: []*detector{rejoinDetector}},
 	{name: "lost-store-ignores-its-log", promise: 1, detectors: []*detector{rejoinDetector}},
-	{name: "lost-disk-covers-a-loss", promise: 1, detectors: []*detector{rejoinDetector}},
+	{name: "lost-disk-covers-a-loss", promise: 1, test: "NewInstanceBesideTwoLostDisksServesNothing", detectors: []*detector{rejoinDetector}},
 	{name: "abandoned-disk-counts-as-loss", promise: 1, detectors: []*detector{rejoinDetector}},
 	{name: "diverged-leader-continues", promise: 1, detectors: []*detector{rejoinDetector}},
 	{name: "trust-any-store-beside-empty-log", promise: 1, detectors: []*detector{rejoinDetector}},

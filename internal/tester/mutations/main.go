@@ -30,6 +30,8 @@ type settings struct {
 	runCount, jobCount       int
 	usesProcesses, isVerbose bool
 	runsAllDetectors         bool
+	// test is that of a trial's mutation.
+	test string
 }
 
 func main() {
@@ -79,10 +81,7 @@ func newTrials(selected []*definition, s *settings) []*trial {
 	var controls, trials []*trial
 	hasControl := map[*detector]bool{}
 	for _, m := range selected {
-		t := &trial{mutation: m}
-		if t.detectors = m.detectors; t.detectors == nil {
-			t.detectors = defaultDetectors
-		}
+		t := &trial{mutation: m, detectors: m.getDetectors()}
 		if s.usesProcesses && !slices.Contains(t.detectors, processDetector) {
 			t.detectors = append(slices.Clip(t.detectors), processDetector)
 		}
@@ -138,10 +137,9 @@ func testMutations(ctx context.Context, s *settings, names []string) (err error)
 
 func (t *trial) run(ctx context.Context, b *builder, s *settings) error {
 	name := ""
-	if t.mutation != nil {
-		name = t.mutation.name
+	if s = new(*s); t.mutation != nil {
+		name, s.test = t.mutation.name, t.mutation.test
 	} else {
-		s = new(*s)
 		s.runCount = min(s.runCount, maxControlRunCount)
 	}
 	for _, d := range t.detectors {

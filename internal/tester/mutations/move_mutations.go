@@ -15,7 +15,7 @@ var moveMutations = []definition{
 	{name: "new-instance-ignores-peer-generations", promise: 1, detectors: []*detector{retirementDetector}},
 	{name: "incarnation-omits-generation", promise: 1, detectors: []*detector{simulatorDetector, rejoinDetector}},
 	{name: "new-holder-trusts-marker", promise: 1, detectors: []*detector{simulatorDetector, rejoinDetector}},
-	{name: "partial-catch-up-counts-as-data", promise: 1, detectors: []*detector{rejoinDetector, simulatorDetector}},
+	{name: "partial-catch-up-counts-as-data", promise: 1, test: "OldDiskWithoutEvidenceIsMissingDataBelowItsMinLogPosition", detectors: []*detector{rejoinDetector, simulatorDetector}},
 	{name: "holder-ignores-later-disk", promise: 1, detectors: []*detector{rejoinDetector, simulatorDetector}},
 	{name: "former-holder-proposes-again", promise: 1, detectors: []*detector{simulatorDetector, rejoinDetector}},
 	{name: "retired-holder-answers", promise: 1, detectors: []*detector{rejoinDetector, simulatorDetector}},

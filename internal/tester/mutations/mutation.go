@@ -7,8 +7,20 @@ type definition struct {
 	name string
 	// promise is the number of the promise that the mutation breaks.
 	promise int
-	// detectors run in order until one fails. The default is defaultDetectors.
+	// test restricts the detectors to the tests whose names begin with "Test" and it.
+	test string
+	// detectors run in order until one fails. The default is defaultDetectors, or scenarioDetector with test.
 	detectors []*detector
+}
+
+func (m *definition) getDetectors() []*detector {
+	switch {
+	case m.detectors != nil:
+		return m.detectors
+	case m.test != "":
+		return []*detector{scenarioDetector}
+	}
+	return defaultDetectors
 }
 
 var defaultDetectors = []*detector{shortSimulatorDetector, scenarioDetector, simulatorDetector}

@@ -8,9 +8,9 @@ var sessionMutations = []definition{
 	{name: "reused-id-is-a-rerun", promise: 4, detectors: []*detector{lookupDetector}},
 	{name: "own-attempt-is-a-mismatch", promise: 4, detectors: []*detector{transactDetector}},
 	{name: "mixed-delta-reserves-only-its-sum", promise: 2},
-	{name: "refusal-assumes-no-outcome", promise: 3, detectors: []*detector{scenarioDetector}},
-	{name: "resent-commit-overtakes-first-copy", promise: 3, detectors: []*detector{hotKeyBurstDetector}},
-	{name: "commit-is-sent-just-before-deadline", promise: 3, detectors: []*detector{hotKeyBurstDetector}},
+	{name: "refusal-assumes-no-outcome", promise: 3, test: "RefusalSaysWhetherItsIDWasChecked", detectors: []*detector{scenarioDetector}},
+	{name: "resent-commit-overtakes-first-copy", promise: 3, test: "BurstOnTenHotKeysEndsAsCommitOrTimeout", detectors: []*detector{hotKeyBurstDetector}},
+	{name: "commit-is-sent-just-before-deadline", promise: 3, test: "TransactThatIsReadyJustBeforeItsDeadlineIsNotUnknown", detectors: []*detector{hotKeyBurstDetector}},
 }
 
 var hotKeyBurstDetector = newTestDetector("hot-key bursts", scenarioPackage, "-test.run", "TestBurstOnTenHotKeys|JustBeforeItsDeadline")

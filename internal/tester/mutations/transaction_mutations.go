@@ -24,7 +24,7 @@ var transactionMutations = []definition{
 	{name: "backup-misses-late-delta", promise: 1},
 	{name: "cut-ignores-prepared-writer", promise: 2},
 	{name: "cut-opens-before-its-rows", promise: 2},
-	{name: "wound-is-ignored", promise: 3},
+	{name: "wound-is-ignored", promise: 3, test: "Case08"},
 	{name: "settled-attempt-stays-pending", promise: 3, detectors: []*detector{simulatorDetector}},
 	{name: "prepared-branch-counts-as-waiting", promise: 6, detectors: []*detector{simulatorDetector}},
 	{name: "lease-never-expires", promise: 3},
