@@ -73,3 +73,8 @@ Not built: a group could skip its boundary while a burst is being served. Return
 
 On 12 shards it refused 2% as overloaded. A count at each place that refuses found all 4,984 in the Go SDK, at `MaxQueuedBytes`. A purchase on two trains takes about 900 bytes there, because it lists their coaches,
 so 250,000 exceed 192 MiB unless the cluster answers while they are submitted. The default is now 384 MiB, and two runs refused nothing. These runs had a smaller data set than the file. Front coding of the keys would address the size itself, and is untried.
+
+## At the limits
+
+A postponed return counts toward its coordinator's limits of 8,192 waiters and 8 MiB, which stop all admission. So 9,000 refunds of one busy train stopped every other buyer of that shard until the boundary.
+Returns may now take half of each limit, and the others are refused as overloaded. Expiries have their own limit, and 2,500 at once all ended in successive groups.

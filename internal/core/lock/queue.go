@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/base/pool"
 )
 
@@ -87,6 +88,8 @@ func (q *waitQueue) mayResolveOutOfOrder(mode Mode) bool {
 func (t *Table) enqueueRequest(r *Request) {
 	r.state, r.evaluatedChangeNumber = stateWaiting, 0
 	t.waiterCount++
+	// A wait for another copy of the same transaction ID says nothing about the demand for its keys.
+	isCopy := r.OutcomeKey != "" && len(r.GetOutcomeEntry().holders) > 0 && !mutation.IsActive("copies-contend-for-their-keys")
 	for index := range r.claims {
 		c := &r.claims[index]
 		if c.mode == ModeNone {
@@ -96,7 +99,7 @@ func (t *Table) enqueueRequest(r *Request) {
 			c.entry.queue = &waitQueue{entry: c.entry, tableIndex: len(t.queues)}
 			t.queues = append(t.queues, c.entry.queue)
 		}
-		if c.mode != ModeDelta && c.entry.countHolders() > 0 && !r.isAdvisory() && c.entry.Key != r.OutcomeKey {
+		if c.mode != ModeDelta && c.entry.countHolders() > 0 && !r.isAdvisory() && !isCopy {
 			t.addContention(c.entry, waitWeight)
 		}
 		c.bypassesQueue = c.hasAdvisoryLock()

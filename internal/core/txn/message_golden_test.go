@@ -87,7 +87,7 @@ func TestShardMessagesMatchTheirGoldenFiles(t *testing.T) {
 	addMessages("decision", prepare, protocol.AppendListElement(encodeMessage(protocol.KindDecision, protocol.NewAttemptID(0, 1, 9)), id, decision.AppendTo(nil)))
 	addMessages("early-commit", prepare, encodeMessage(protocol.KindEarlyCommit, id, 1<<22))
 	addMessages("abort", prepare, encodeMessage(protocol.KindAbort, id))
-	addMessages("abort-with-owner", prepare, format.AppendOwner(encodeMessage(protocol.KindAbort, id), owner))
+	addMessages("abort-with-owner", prepare, format.AppendOwner(codec.AppendFlags(encodeMessage(protocol.KindAbort, id), false, true), owner))
 	addMessages("inquiry", append(encodeMessage(protocol.KindInquiry, id, 1<<23), byte(kv.RefusalInDoubt)), prepare)
 	addMessages("vote", protocol.AppendListElement([]byte{byte(protocol.KindVote)}, ownID, (&protocol.Vote{Timestamp: 12}).AppendTo(nil)))
 	for _, kind := range []wire.Kind{protocol.KindAcknowledge, protocol.KindQuery, protocol.KindWound} {

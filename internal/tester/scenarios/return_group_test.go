@@ -140,10 +140,9 @@ func TestClaimBurstBesideHoldsAndRefundsFormsNoConvoy(t *testing.T) {
 	}
 }
 
-// startGroupedRefund leaves a refund waiting for its return group at coordinator. Its fares are sold out, and on shard 0.
-func (f *fixture) startGroupedRefund(coordinator keyspace.ShardID) (refund *call, transactionID string, fares []string) {
+// queueBuyersOfLastUnit sells the last unit of fares on shard 0, beside a queue that makes them group their returns.
+func (f *fixture) queueBuyersOfLastUnit(fares []string) {
 	f.t.Helper()
-	fares = f.createFares(1, 0)
 	holder, slowVote := f.prepareOnShard0(false, kv.AddFirst(fares, -1))
 	buyers := make([]*call, 20)
 	for index := range buyers {
@@ -153,8 +152,14 @@ func (f *fixture) startGroupedRefund(coordinator keyspace.ShardID) (refund *call
 	slowVote.Release()
 	f.requireStatus(holder, kv.StatusCommitted)
 	f.requireTrue(f.countStatus(buyers, kv.StatusRejected) == len(buyers), "a buyer of a sold-out fare was not rejected")
-	// The next boundary is then almost a whole interval away.
-	const interval = 8 * flow.MinGroupInterval
+}
+
+// startGroupedRefund leaves a refund waiting for its return group at coordinator, just after a multiple of interval. Its fares are
+// sold out, and on shard 0.
+func (f *fixture) startGroupedRefund(coordinator keyspace.ShardID, interval time.Duration) (refund *call, transactionID string, fares []string) {
+	f.t.Helper()
+	fares = f.createFares(1, 0)
+	f.queueBuyersOfLastUnit(fares)
 	f.RunFor(interval - (f.GetTime()+simcluster.WallClockOrigin)%interval + time.Millisecond)
 	transactionID = f.NewTransactionID(coordinator)
 	refund = f.client.Commit(transactionID, kv.Add(fares[0], 1))
@@ -166,7 +171,7 @@ func (f *fixture) startGroupedRefund(coordinator keyspace.ShardID) (refund *call
 func TestFareRuleGroupedReturnDelaysNoBuyer(t *testing.T) {
 	for coordinator := range keyspace.ShardID(2) {
 		runScenario(t, newConfig(3), func(f *fixture) {
-			refund, transactionID, fares := f.startGroupedRefund(coordinator)
+			refund, transactionID, fares := f.startGroupedRefund(coordinator, 8*flow.MinGroupInterval)
 			lookup := f.client.GetOutcome(transactionID)
 			f.requireStatus(f.startCommit(0, kv.AddFirst(fares, -1)), kv.StatusRejected)
 			f.requireTrue(!refund.IsDone, "the refund ended before the buyer")
@@ -179,9 +184,59 @@ func TestFareRuleGroupedReturnDelaysNoBuyer(t *testing.T) {
 
 func TestFareRuleGroupedReturnCommitsOnceAfterItsCoordinatorCrashes(t *testing.T) {
 	runScenario(t, newDefaultConfig(3), func(f *fixture) {
-		refund, _, fares := f.startGroupedRefund(1)
+		refund, _, fares := f.startGroupedRefund(1, 8*flow.MinGroupInterval)
 		f.FindLeader(1).Crash()
 		f.requireStatus(refund, kv.StatusCommitted)
 		f.requireCounter(fares[0], 1)
+	})
+}
+
+// Rule: the returns that wait for their group leave their coordinator the capacity to admit other transactions.
+func TestFareRuleManyGroupedReturnsDelayNoBystander(t *testing.T) {
+	c := newDefaultConfig(3)
+	c.Cluster.InvariantInterval, c.Cluster.SyncLatency = 50*time.Millisecond, 30*time.Millisecond
+	for name, padding := range map[string]struct{ refundCount, byteCount int }{"count": {9000, 0}, "bytes": {900, 10_000}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runOnce(t, c, func(f *fixture) {
+				wallet := f.createCounter("money/", 1, 0)
+				// The interval follows the delay of these votes.
+				for range 100 {
+					f.commitOperations(0, kv.Add(wallet, 1))
+				}
+				f.client.Timeout = waitTimeout
+				first, _, fares := f.startGroupedRefund(1, 32*flow.MinGroupInterval)
+				refunds := []*call{first}
+				for range padding.refundCount {
+					refunds = append(refunds, f.startCommit(1, kv.Add(fares[0], 1), kv.Put(f.NewKey("note/", 1), make([]byte, padding.byteCount))))
+				}
+				f.RunFor(500 * time.Millisecond)
+				bystander := f.AddClient(0).Commit(f.NewTransactionID(1), kv.Add(wallet, -1))
+				f.RunFor(200 * time.Millisecond)
+				f.requireTrue(bystander.IsDone && !first.IsDone, "the bystander has ended: %v, and the first refund: %v; expected only the bystander", bystander.IsDone, first.IsDone)
+				committedCount := f.countStatus(refunds, kv.StatusCommitted)
+				f.requireTrue(committedCount > padding.refundCount/5, "%d of %d refunds committed", committedCount, len(refunds))
+				f.requireCounter(fares[0], int64(committedCount))
+			})
+		})
+	}
+}
+
+// Rule: more expiries than may run at once all join a group in turn.
+func TestFareRuleGroupedExpiriesAllEnd(t *testing.T) {
+	const holdCount, timeout = 2500, 2 * time.Second
+	c := newDefaultConfig(3)
+	c.Cluster.InvariantInterval = 50 * time.Millisecond
+	runOnce(t, c, func(f *fixture) {
+		fares, holds := f.createFares(holdCount+1, 0), make([]*call, holdCount)
+		for index := range holds {
+			holds[index] = f.startCommit(1, kv.AddFirst(fares, -1), kv.Hold(timeout))
+		}
+		f.requireTrue(f.countStatus(holds, kv.StatusCommitted) == holdCount, "a hold did not commit")
+		f.RunFor(timeout / 2)
+		f.queueBuyersOfLastUnit(fares)
+		f.waitUntil("all holds have expired", func() bool { return f.getStatus(1).Counters.ExpiredHolds == holdCount })
+		f.requireTrue(f.getStatus(1).Counters.GroupedReturns >= holdCount/2, "the counters are %+v, expected grouped returns", f.getStatus(1).Counters)
+		f.requireCounter(fares[0], holdCount)
 	})
 }

@@ -132,6 +132,7 @@ func (p *participant) finishGroup(g *memberGroup) {
 		p.setGroupDoubt(g, kv.RefusalNone)
 	}
 	p.log.ForgetRecord(g.recordIndex)
+	p.unlistGroup(g)
 	p.groups.Remove(hashGroup(g.timestamp), g)
 	p.budget.small.countBytes(g.getShard(), -int(g.budgetBytes))
 	if p.peers.EndWork(g.getShard()); cap(g.reservations) <= maxPooledReservationCount && cap(g.selections) <= maxPooledSelectionBytes {

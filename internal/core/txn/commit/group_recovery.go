@@ -48,7 +48,7 @@ func (p *participant) restoreGroup(recordIndex protocol.RecordIndex, content *ba
 		if mutation.IsActive("restored-vote-omits-selection") {
 			logged.Steps = nil
 		}
-		g.addMember(logged.Sequence, logged.Steps, p.reserved)
+		p.addMember(g, logged.Sequence, logged.Steps)
 	}
 	g.undecided &^= content.FinishedMembers
 	p.groups.Insert(hashGroup(g.timestamp), g)

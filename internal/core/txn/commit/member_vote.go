@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
 	"github.com/puckett-rail/puckett/internal/core/wire"
@@ -48,16 +49,16 @@ func (c *coordinator) handleMemberVote(from wire.Address, id protocol.AttemptID,
 func (t *transaction) countMember(p *voter, address protocol.MemberAddress) {
 	if p.state == voterBlocked {
 		// A repeated prepare has become a branch, which may wait for this member's units.
-		t.sendAbort(p)
+		t.sendAbort(p, false)
 	}
 	p.memberGroup, p.memberIndex = address.Group, address.Index
 	t.countVote(p, &protocol.Vote{Kind: protocol.VotePrepared, Timestamp: address.Group})
 }
 
-// sendAbort ends the attempt's branch on the shard of p, and none of its members.
-func (t *transaction) sendAbort(p *voter) {
+// sendAbort ends the attempt's branch on the shard of p. With endsMember it also ends a member with selections whose vote is not counted.
+func (t *transaction) sendAbort(p *voter, endsMember bool) {
 	c := t.coordinator
 	// The abort must not overtake the prepare, which may become a branch.
 	c.flushPrepares(p.shard)
-	c.SendMessage(c.peers.GetLeader(p.shard), c.BeginMessage(protocol.KindAbort, t.id))
+	c.SendMessage(c.peers.GetLeader(p.shard), codec.AppendFlags(c.BeginMessage(protocol.KindAbort, t.id), endsMember))
 }

@@ -5,12 +5,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/base/pool"
 	"github.com/puckett-rail/puckett/internal/core/flow"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/txn/admission"
 	"github.com/puckett-rail/puckett/internal/core/txn/env"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
+	"github.com/puckett-rail/puckett/kv"
 )
 
 // A transaction that returns units to a key with a long queue of choices (lock/return_group.go) ends its attempt. The next one begins at
@@ -20,10 +22,14 @@ import (
 // voteDelaysPerReturnGroup makes the pause of a group, which is about four commits, at most half of the interval.
 const voteDelaysPerReturnGroup = 16
 
+// The postponed attempts use their leader's admission limits for a whole interval. Beyond half of those, a client's return is refused.
+const maxPostponedCount, maxPostponedBytes = 4096, 4 << 20
+
 // postponedAttempt refers to an attempt in phasePostponed, which may have ended since.
 type postponedAttempt struct {
 	id        protocol.AttemptID
 	startTime time.Duration
+	byteCount int
 }
 
 // checkReturnGroup returns 0 if a built request with timeout left may run now, and otherwise the interval of the groups that it must
@@ -44,6 +50,10 @@ func (s *services) checkReturnGroup(locks *lock.Request, timeout time.Duration) 
 // joinReturnGroup replaces the attempt with one in phasePostponed.
 func (t *transaction) joinReturnGroup(interval time.Duration) {
 	c := t.coordinator
+	if isFull := len(c.postponed) >= maxPostponedCount || c.postponedBytes >= maxPostponedBytes; isFull && !t.isInternal() && !mutation.IsActive("returns-fill-admission") {
+		t.refuseRequest(kv.RefusalOverloaded)
+		return
+	}
 	t.abortAttempt(endRetry)
 	wallClock := time.Duration(c.GetWallClock().UnixNano())
 	boundary := wallClock.Truncate(interval) + interval
@@ -52,11 +62,11 @@ func (t *transaction) joinReturnGroup(interval time.Duration) {
 		return
 	}
 	c.Counters.GroupedReturns++
-	postponed := postponedAttempt{id: t.id, startTime: c.Now + boundary - wallClock}
+	postponed := postponedAttempt{id: t.id, startTime: c.Now + boundary - wallClock, byteCount: len(t.payload)}
 	index, _ := slices.BinarySearchFunc(c.postponed, postponed.startTime+1, func(other postponedAttempt, startTime time.Duration) int {
 		return cmp.Compare(other.startTime, startTime)
 	})
-	c.postponed = slices.Insert(c.postponed, index, postponed)
+	c.postponed, c.postponedBytes = slices.Insert(c.postponed, index, postponed), c.postponedBytes+postponed.byteCount
 	t.beginLongWait(admission.ClassUnitWait)
 	t.announceWait()
 }
@@ -64,7 +74,9 @@ func (t *transaction) joinReturnGroup(interval time.Duration) {
 // startReturnGroups continues the attempts whose group is due.
 func (c *coordinator) startReturnGroups() {
 	for len(c.postponed) > 0 && c.postponed[0].startTime <= c.Now {
-		if t := c.findTransaction(pool.TakeFirst(&c.postponed).id); t != nil {
+		postponed := pool.TakeFirst(&c.postponed)
+		c.postponedBytes -= postponed.byteCount
+		if t := c.findTransaction(postponed.id); t != nil {
 			t.setPhase(phaseLoading)
 			t.loadRows()
 			c.locks.DispatchEvents()

@@ -132,7 +132,10 @@ func (t *transaction) sendPrepares() bool {
 
 func (t *transaction) sendPrepare(p *voter) {
 	c := t.coordinator
-	p.sendTime = c.Now
+	if p.sendTime = c.Now; t.number > 1 && t.hasSelections {
+		// The abort of the earlier attempt's member must arrive first.
+		c.flushAborts(&c.lists[p.shard])
+	}
 	message := c.appendTimeout(codec.AppendUint(c.BeginMessage(protocol.KindPrepare, t.id), c.log.GetClock()), t.ticket.GetDeadline())
 	c.SendMessage(c.peers.GetLeader(p.shard), t.appendBranchRequest(message, p.shard, t.owner))
 }
@@ -215,12 +218,12 @@ func (t *transaction) abortVoter(p *voter, end attemptEnd) {
 	switch {
 	// An abort that names the owner ends its advisory locks. A participant that has declined has done so itself.
 	case end == endAbort && p.state != voterFinished && event.endsAdvisoryLocks(t.purpose) && t.hasReadsOn(p.shard):
-		c.SendMessage(c.peers.GetLeader(p.shard), format.AppendOwner(c.BeginMessage(protocol.KindAbort, t.id), t.owner))
+		c.SendMessage(c.peers.GetLeader(p.shard), format.AppendOwner(codec.AppendFlags(c.BeginMessage(protocol.KindAbort, t.id), false, true), t.owner))
 	case p.hasMember():
 		c.abortMember(c.peers.GetLeader(p.shard), p.getAddress())
 		p.memberGroup, p.memberIndex = 0, 0
 	case p.state != voterIdle && p.state != voterFinished && p.state != voterDeferred:
-		t.sendAbort(p)
+		t.sendAbort(p, t.allowsMembers && t.hasSelections)
 	}
 	t.setVoterState(p, voterIdle)
 }
