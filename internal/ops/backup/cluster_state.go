@@ -17,6 +17,8 @@ type ClusterState struct {
 	DataFormat format.Version `json:"data_format,omitzero"`
 	// MinIDTime, in Unix milliseconds, is 0 unless the backup may lack the outcomes of the UUIDv7 below it.
 	MinIDTime uint64 `json:"min_id_time_ms,omitzero"`
+	// ShardCount is 0 unless the cluster has changed it. No feed needs an entry of a shard that was removed.
+	ShardCount int `json:"shard_count,omitzero"`
 	// Tuning has the switches of retention and erasure that are set.
 	Tuning map[string]string `json:"tuning,omitempty"`
 	// Feeds omits those of backups, and those whose creation was incomplete.
@@ -41,6 +43,9 @@ func readClusterState(ctx context.Context, loop *driver.Loop, options session.Op
 		return ClusterState{}, err
 	}
 	state := ClusterState{DataFormat: catalog.Format, MinIDTime: catalog.Retention.MinIDTime, Tuning: map[string]string{}}
+	if catalog.ShardMap.GetEpoch() > 0 {
+		state.ShardCount = catalog.ShardMap.GetShardCount()
+	}
 	for name, value := range map[string]time.Duration{"outcome_retention": catalog.Retention.OutcomeRetention, "erasure_time": catalog.Retention.ErasureTime} {
 		if value != 0 {
 			state.Tuning[name] = value.String()

@@ -31,7 +31,9 @@ type copyProgress struct {
 	// RecoveryEpochs are from before the first cut. A later accepted loss may have removed commits that the parts have.
 	RecoveryEpochs map[keyspace.ShardID]format.RecoveryEpoch `json:"recovery_epochs,omitempty"`
 	Shards         []ShardSummary                            `json:"shards"`
-	Checksum       string                                    `json:"checksum"`
+	// SlotMap is that of Manifest.
+	SlotMap  *keyspace.Map `json:"slot_map,omitempty"`
+	Checksum string        `json:"checksum"`
 }
 
 func (p *copyProgress) getChecksumField() *string { return &p.Checksum }
@@ -66,7 +68,27 @@ func (m *Manifest) HasSeveralCuts() bool {
 }
 
 // getSlotMap returns the map by which the copy's rows are divided among Shards.
-func (m *Manifest) getSlotMap() keyspace.Map { return keyspace.NewInitialMap(len(m.Shards)) }
+func (m *Manifest) getSlotMap() keyspace.Map { return getSlotMap(m.SlotMap, m.Shards) }
+
+func getSlotMap(stored *keyspace.Map, shards []ShardSummary) keyspace.Map {
+	if stored == nil {
+		return keyspace.NewInitialMap(len(shards))
+	}
+	return *stored
+}
+
+// setSlotMap takes the map of the next cut. The parts of a shard are ranges of its keys, so they remain only if it has the same slots.
+func (m *Manifest) setSlotMap(next keyspace.Map) {
+	previous, shards := m.getSlotMap(), make([]ShardSummary, next.GetShardCount())
+	for shard := range keyspace.ShardID(min(len(shards), len(m.Shards))) {
+		if *previous.GetShardSlots(shard) == *next.GetShardSlots(shard) || mutation.IsActive("resumed-copy-ignores-migration") {
+			shards[shard] = m.Shards[shard]
+		}
+	}
+	if m.Shards, m.SlotMap, m.FormatVersion = shards, nil, formatVersion; !next.IsInitial() {
+		m.SlotMap, m.FormatVersion = &next, slotMapFormatVersion
+	}
+}
 
 // findCutTimestamp returns the cut at which the copy has key.
 func (m *Manifest) findCutTimestamp(key string) uint64 {
@@ -84,7 +106,7 @@ func (f *follower) loadProgress(ctx context.Context, g *backupSet) (*copyProgres
 		return nil, err
 	}
 	var progress copyProgress
-	if err != nil || decodeChecked(content, &progress) != nil || len(progress.Shards) != f.cluster.ShardCount {
+	if err != nil || decodeChecked(content, &progress) != nil || len(progress.Shards) != getSlotMap(progress.SlotMap, progress.Shards).GetShardCount() {
 		return nil, nil //nolint:nilerr // The copy can be taken again.
 	}
 	catalog, err := f.describeFeeds(ctx)
@@ -111,7 +133,7 @@ func (f *follower) loadProgress(ctx context.Context, g *backupSet) (*copyProgres
 // saveProgress does nothing if no part has been added since its last call.
 func (c *creation) saveProgress(ctx context.Context) error {
 	c.mutex.Lock()
-	content, err := encodeChecked(&copyProgress{RecoveryEpochs: c.recoveryEpochs, Shards: c.manifest.Shards})
+	content, err := encodeChecked(&copyProgress{RecoveryEpochs: c.recoveryEpochs, Shards: c.manifest.Shards, SlotMap: c.manifest.SlotMap})
 	c.mutex.Unlock()
 	if err != nil || bytes.Equal(content, c.savedProgress) {
 		return err

@@ -108,7 +108,7 @@ func runCleanup(ctx context.Context, deleteObjects func(context.Context) error) 
 
 func newCreation(loop *driver.Loop, cluster *clusterfile.Config, set *backupSet, options Options) *creation {
 	c := &creation{loop: loop, set: set, options: options}
-	c.manifest = Manifest{FormatVersion: formatVersion, ClusterID: cluster.ClusterID, Shards: make([]ShardSummary, cluster.ShardCount)}
+	c.manifest = Manifest{FormatVersion: formatVersion, ClusterID: cluster.ClusterID}
 	c.manifest.SourceRestorePoint, c.manifest.Sources, c.manifest.IsSecure = cluster.RestorePoint, cluster.Sources, cluster.IsSecure()
 	return c
 }
@@ -232,6 +232,7 @@ func (c *creation) openCut(ctx context.Context, failedAttemptCount int) (*sessio
 		c.recoveryEpochs = before.RecoveryEpochs
 	}
 	c.manifest.Timestamp = cut.Timestamp
+	c.manifest.setSlotMap(cut.ShardMap)
 	return cut, nil
 }
 

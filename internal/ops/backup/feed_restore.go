@@ -11,10 +11,13 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 )
 
+// getShardCount returns that of the source cluster at Point, which may differ from that of the full copy.
+func (b *Backup) getShardCount() int { return cmp.Or(b.State.ShardCount, len(b.Manifest.Shards)) }
+
 // findFeedShardCount returns a divisor that maps each source shard to a restored one in the same partition of every feed.
 func (b *Backup) findFeedShardCount(feeds []FeedState, shardCount int) (int, error) {
 	keepsPartitions := func(divisor int) bool {
-		return divisor >= len(b.Manifest.Shards) || !slices.ContainsFunc(feeds, func(feed FeedState) bool { return divisor%len(feed.Acknowledged) != 0 })
+		return divisor >= b.getShardCount() || !slices.ContainsFunc(feeds, func(feed FeedState) bool { return divisor%len(feed.Acknowledged) != 0 })
 	}
 	for divisor := shardCount; divisor > 0; divisor-- {
 		if keepsPartitions(divisor) {
@@ -73,7 +76,7 @@ func (f *feedRestoration) getRowWriter(shard keyspace.ShardID) func(key string, 
 
 func (f *feedRestoration) addFrame(ctx context.Context, next *frame, isSelected func(*format.FeedEntry) bool) error {
 	err := next.visitEntries(&f.entries, func(entry *format.FeedEntry) error {
-		if shard := entry.Shard % keyspace.ShardID(f.feedShardCount); isSelected(entry) {
+		if shard := entry.Shard % keyspace.ShardID(f.feedShardCount); isSelected(entry) && int(entry.Shard) < f.getShardCount() {
 			f.states[shard].AddFeedEntry(*entry, f.getRowWriter(shard))
 		}
 		return nil

@@ -136,7 +136,7 @@ func (f *follower) checkFeedIsDiscarded(ctx context.Context, followErr error) er
 		return nil
 	}
 	if errors.Is(followErr, kv.ErrFeedNotFound) {
-		if catalog, err := f.describeFeeds(ctx); err != nil || catalog.IsBackupFeedLost(f.head.FeedName, f.head.RecoveryEpochs, f.cluster.ShardCount) {
+		if catalog, err := f.describeFeeds(ctx); err != nil || catalog.IsBackupFeedLost(f.head.FeedName, f.head.RecoveryEpochs, catalog.ShardMap.GetShardCount()) {
 			return err
 		}
 	}

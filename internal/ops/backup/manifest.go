@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/ops/objectstore"
 )
@@ -23,7 +24,9 @@ const (
 	// format.Version3, and the feeds and settings of the cluster. Version 4 adds head.RecoveryEpochs.
 	// Version 5 divides the shards and the backlog into parts and the log into segments, and adds descriptors and encryption.
 	minFormatVersion, formatVersion = 1, 5
-	manifestName                    = "manifest.json"
+	// slotMapFormatVersion is that of a manifest with a SlotMap. Only a resharded cluster has one, so earlier builds read all others.
+	slotMapFormatVersion = 6
+	manifestName         = "manifest.json"
 	// A restored cluster holds balances, so only its owner can read it.
 	directoryMode = 0o700
 	fileMode      = 0o600
@@ -52,6 +55,8 @@ type Manifest struct {
 	CompletedAt  time.Time `json:"completed_at,omitzero"`
 	// Shards has one element for each shard of the source cluster.
 	Shards []ShardSummary `json:"shards"`
+	// SlotMap divides the rows among Shards. It is nil for the initial map of that many shards.
+	SlotMap *keyspace.Map `json:"slot_map,omitempty"`
 	// Checksum is the SHA-256 of the manifest's compact JSON with an empty Checksum.
 	Checksum string `json:"checksum"`
 }
@@ -105,11 +110,14 @@ func (g *backupSet) readManifest(ctx context.Context) (*Manifest, error) {
 	if err := json.Unmarshal(content, &manifest); err != nil {
 		return nil, fmt.Errorf("%w: %s: %w", ErrDamaged, path, err)
 	}
-	if manifest.FormatVersion < minFormatVersion || manifest.FormatVersion > formatVersion {
-		return nil, fmt.Errorf("%s has format_version %d, expected %d to %d", path, manifest.FormatVersion, minFormatVersion, formatVersion)
+	if manifest.FormatVersion < minFormatVersion || manifest.FormatVersion > slotMapFormatVersion {
+		return nil, fmt.Errorf("%s has format_version %d, expected %d to %d", path, manifest.FormatVersion, minFormatVersion, slotMapFormatVersion)
 	}
 	if checksum, err := computeChecksum(manifest); err != nil || checksum != manifest.Checksum {
 		return nil, fmt.Errorf("%w: %s does not match its checksum", ErrDamaged, path)
+	}
+	if shardCount := manifest.getSlotMap().GetShardCount(); shardCount != len(manifest.Shards) {
+		return nil, fmt.Errorf("%w: %s has %d shards, and a slot_map of %d", ErrDamaged, path, len(manifest.Shards), shardCount)
 	}
 	return &manifest, nil
 }

@@ -83,9 +83,8 @@ func copyPart(ctx context.Context, loop *driver.Loop, set *backupSet, task PartT
 
 // Uploader runs the tasks of a backup that another process writes. Its methods are safe for concurrent use.
 type Uploader struct {
-	pool       *driver.Pool
-	archive    *archive
-	shardCount int
+	pool    *driver.Pool
+	archive *archive
 }
 
 // NewUploader opens the existing backup of cluster at location, which must be in object storage. It takes no lock.
@@ -101,7 +100,7 @@ func NewUploader(ctx context.Context, cluster *clusterfile.Config, location Loca
 	if err != nil {
 		return nil, err
 	}
-	return &Uploader{pool: pool, archive: opened, shardCount: cluster.ShardCount}, nil
+	return &Uploader{pool: pool, archive: opened}, nil
 }
 
 // GetBackupID returns the PartTask.BackupID that CopyPart accepts.
@@ -109,8 +108,14 @@ func (u *Uploader) GetBackupID() string { return u.archive.descriptor.BackupID }
 
 // CopyPart stores one part. The task's writer deletes a part whose result it does not use.
 func (u *Uploader) CopyPart(ctx context.Context, task PartTask) (PartResult, error) {
-	if task.BackupID != u.GetBackupID() || int(task.Shard) >= u.shardCount || task.SetNumber < 0 || task.Index < 0 || task.PartBytes > maxPartBytes {
-		return PartResult{}, fmt.Errorf("the task %+v is not one of backup %s with %d shards in %s", task, u.GetBackupID(), u.shardCount, u.archive.Path)
+	if !u.pool.GetKeyspace().HasShard(task.Shard) {
+		if err := driver.Run(ctx, u.pool.GetLoop(0), session.Options{Timeout: requestTimeout}, (*session.Session).RefreshShardCount); err != nil {
+			return PartResult{}, err
+		}
+	}
+	shardMap := u.pool.GetKeyspace()
+	if task.BackupID != u.GetBackupID() || !shardMap.HasShard(task.Shard) || task.SetNumber < 0 || task.Index < 0 || task.PartBytes > maxPartBytes {
+		return PartResult{}, fmt.Errorf("the task %+v is not one of backup %s with %d shards in %s", task, u.GetBackupID(), shardMap.GetShardCount(), u.archive.Path)
 	}
 	return copyPart(ctx, u.pool.GetLoop(0), u.archive.newBackupSet(task.SetNumber), task, time.Now().Add(MaxPartDuration), nil)
 }

@@ -76,7 +76,7 @@ func (b *Backup) selectFeeds(options RestoreOptions) []FeedState {
 
 // countRows returns the rows of the full copy that the restoration reads, or -1 if the manifest does not tell.
 func (r *restoration) countRows() (rowCount int) {
-	if len(r.shardNodes) != len(r.Manifest.Shards) {
+	if len(r.shardNodes) != len(r.Manifest.Shards) || r.Manifest.SlotMap != nil {
 		return -1
 	}
 	for shard, summary := range r.Manifest.Shards {
@@ -116,7 +116,7 @@ func (b *Backup) completeLayout(layout clusterfile.Layout) clusterfile.Layout {
 	if maps.Copy(tuning, layout.Tuning); len(tuning) > 0 {
 		layout.Tuning = tuning
 	}
-	layout.ShardCount, layout.ForceTLS = cmp.Or(layout.ShardCount, len(b.Manifest.Shards)), layout.ForceTLS || b.Manifest.IsSecure
+	layout.ShardCount, layout.ForceTLS = cmp.Or(layout.ShardCount, b.getShardCount()), layout.ForceTLS || b.Manifest.IsSecure
 	layout.RestorePoint = b.GetRestorePoint()
 	layout.Sources = append(slices.Clone(b.Manifest.Sources), clusterfile.Source{ClusterID: b.Manifest.ClusterID, Timestamp: b.Point.Timestamp})
 	return layout

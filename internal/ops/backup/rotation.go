@@ -109,7 +109,7 @@ func (f *follower) takeFullCopy(ctx context.Context, g *backupSet) error {
 	if progress, err := f.loadProgress(ctx, g); err != nil {
 		return err
 	} else if progress != nil {
-		c.manifest.Shards, c.recoveryEpochs = progress.Shards, progress.RecoveryEpochs
+		c.manifest.Shards, c.manifest.SlotMap, c.recoveryEpochs = progress.Shards, progress.SlotMap, progress.RecoveryEpochs
 	}
 	if err := c.writeCopy(ctx); err != nil {
 		return err

@@ -41,6 +41,7 @@ var allMutations = slices.Concat(
 	lockMutations,
 	lossMutations,
 	migrationMutations,
+	routingMutations,
 	moveMutations,
 	networkMutations,
 	catalogMutations,
