@@ -49,6 +49,7 @@ linters:
             - cmp$
             - container/heap$
             - crypto/sha256$
+            - encoding/base64$
             - encoding/binary$
             - errors$
             - fmt$

@@ -82,10 +82,10 @@ func GetTag(key string) (tag string, found bool) { return kv.GetHashTag(key) }
 // the result for it is meaningless.
 func GetSlot(key string) Slot {
 	if transactionID, isOutcome := strings.CutPrefix(key, OutcomePrefix); isOutcome {
-		return getTransactionSlot(transactionID)
+		return GetTransactionSlot(transactionID)
 	}
 	if GetKeyClass(key) == HoldKey {
-		return getTransactionSlot(GetHoldID(key))
+		return GetTransactionSlot(GetHoldID(key))
 	}
 	if tag, found := GetTag(key); found {
 		key = tag
@@ -93,8 +93,8 @@ func GetSlot(key string) Slot {
 	return hashText(key)
 }
 
-// getTransactionSlot returns the slot of a key whose tag is transactionID.
-func getTransactionSlot(transactionID string) Slot {
+// GetTransactionSlot returns the slot of a key whose tag is transactionID.
+func GetTransactionSlot(transactionID string) Slot {
 	if end := strings.IndexByte(transactionID, '}'); end > 0 {
 		transactionID = transactionID[:end]
 	}

@@ -74,18 +74,12 @@ func (m Map) GetShard(key string) ShardID { return m.GetSlotShard(GetSlot(key)) 
 
 // GetTransactionShard returns the shard that owns the outcome row of transactionID.
 func (m Map) GetTransactionShard(transactionID string) ShardID {
-	return m.GetSlotShard(getTransactionSlot(transactionID))
+	return m.GetSlotShard(GetTransactionSlot(transactionID))
 }
 
 // GetShardSlots returns the slots that shard owns.
 func (m Map) GetShardSlots(shard ShardID) *SlotSet {
-	slots := &SlotSet{}
-	for slot := range Slot(SlotCount) {
-		if m.GetSlotShard(slot) == shard {
-			slots.AddSlot(slot)
-		}
-	}
-	return slots
+	return SelectSlots(func(slot Slot) bool { return m.GetSlotShard(slot) == shard })
 }
 
 // FindOverlappingShards returns the shards of other that share a slot with shard of m, in ascending order.

@@ -1,6 +1,8 @@
 package keyspace
 
 import (
+	"encoding/base64"
+	"fmt"
 	"math"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
@@ -46,6 +48,24 @@ func ReadMap(r *codec.Reader) Map {
 		return Map{}
 	}
 	return m
+}
+
+// MarshalText implements encoding.TextMarshaler. The text is the result of AppendTo in Base64.
+func (m Map) MarshalText() ([]byte, error) {
+	return base64.StdEncoding.AppendEncode(nil, m.AppendTo(nil)), nil
+}
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (m *Map) UnmarshalText(text []byte) error {
+	encoded, err := base64.StdEncoding.AppendDecode(nil, text)
+	if r := codec.NewReader(encoded); err == nil {
+		*m = ReadMap(&r)
+		err = r.Finish()
+	}
+	if err != nil {
+		return fmt.Errorf("slot map %.40q: %w", text, err)
+	}
+	return nil
 }
 
 // AppendTo appends the number of ranges and, for each, its distance from the end of the previous one and its length.

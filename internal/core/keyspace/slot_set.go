@@ -46,6 +46,26 @@ func (s *SlotSet) ContainsKey(key string) bool {
 	return GetKeyClass(key) != SystemKey && s.ContainsSlot(GetSlot(key))
 }
 
+// IncludeSlots returns the union of both sets.
+func (s *SlotSet) IncludeSlots(other *SlotSet) *SlotSet {
+	union := *s
+	for index, word := range &other.words {
+		union.words[index] |= word
+	}
+	return &union
+}
+
+// SelectSlots returns the set of all slots for which isSelected is true.
+func SelectSlots(isSelected func(Slot) bool) *SlotSet {
+	set := &SlotSet{}
+	for slot := range Slot(SlotCount) {
+		if isSelected(slot) {
+			set.AddSlot(slot)
+		}
+	}
+	return set
+}
+
 // CountSlots returns the size of the set.
 func (s *SlotSet) CountSlots() (slotCount int) {
 	for _, word := range &s.words {
@@ -88,6 +108,21 @@ func (s *SlotSet) String() string {
 		elements = append(elements, element)
 	}
 	return strings.Join(elements, ",")
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (s *SlotSet) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (s *SlotSet) UnmarshalText(text []byte) error {
+	if *s = (SlotSet{}); len(text) == 0 {
+		return nil
+	}
+	parsed, err := ParseSlotSet(string(text))
+	if err == nil {
+		*s = *parsed
+	}
+	return err
 }
 
 // ParseSlotSet parses the text form of a non-empty set. Its elements may be in any order, overlap, and have spaces around numbers.

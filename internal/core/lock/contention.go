@@ -60,8 +60,13 @@ func (t *Table) DecayContention(now time.Duration) {
 		if entry.reviewScarcity(); entry.contentionScore >= forgetThreshold {
 			return false
 		}
-		entry.contentionScore, entry.isScarce, entry.returnGrouping = 0, false, returnGrouping{}
-		t.UnpinEntry(entry)
+		t.removeContention(entry)
 		return true
 	})
+}
+
+// removeContention accompanies the removal of entry from contendedEntries.
+func (t *Table) removeContention(entry *Entry) {
+	entry.contentionScore, entry.isHot, entry.isScarce, entry.returnGrouping = 0, false, false, returnGrouping{}
+	t.UnpinEntry(entry)
 }

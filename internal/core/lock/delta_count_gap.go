@@ -20,6 +20,14 @@ type DeltaCountGap struct {
 // SetDeltaCountGap applies gap to all later writes.
 func (t *Table) SetDeltaCountGap(gap DeltaCountGap) { t.gap = gap }
 
+// GetDeltaCountGap returns the argument of the last SetDeltaCountGap.
+func (t *Table) GetDeltaCountGap() DeltaCountGap { return t.gap }
+
+// MergeWith returns a gap that skips at least the counts of both.
+func (g DeltaCountGap) MergeWith(other DeltaCountGap) DeltaCountGap {
+	return DeltaCountGap{EndTimestamp: max(g.EndTimestamp, other.EndTimestamp), EndCount: max(g.EndCount, other.EndCount)}
+}
+
 // skipCounts follows a write to row, whose version was previous.
 func (g *DeltaCountGap) skipCounts(row *kv.Row, previous kv.Version) {
 	if row.Version.Timestamp >= g.EndTimestamp || mutation.IsActive("history-repeats-delta-counts") {

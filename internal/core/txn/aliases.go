@@ -4,6 +4,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/txn/commit"
 	"github.com/puckett-rail/puckett/internal/core/txn/env"
 	"github.com/puckett-rail/puckett/internal/core/txn/feed"
+	"github.com/puckett-rail/puckett/internal/core/txn/migration"
 )
 
 // The types of the subpackages that other layers use.
@@ -22,6 +23,10 @@ type (
 	InDoubtAttempt = commit.InDoubtAttempt
 	// FeedStatus describes a feed on one shard.
 	FeedStatus = feed.Status
+	// ShardCommand is a step of a migration or of a change of the shard count.
+	ShardCommand = migration.Command
+	// ShardReport is the state from which package reshard derives those steps.
+	ShardReport = migration.Report
 )
 
 // The concurrency modes.

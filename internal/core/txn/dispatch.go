@@ -11,6 +11,9 @@ import (
 
 // handleRequest passes a valid request to the component that serves its method.
 func (l *leader) handleRequest(request *env.Request) {
+	if !l.migrator.AdmitRequest(request) {
+		return
+	}
 	if l.hasStaleEpoch(request) {
 		l.SendWrongShard(request.ReplyTo)
 		return

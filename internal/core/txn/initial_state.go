@@ -2,18 +2,31 @@ package txn
 
 import (
 	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/txn/batchlog"
 	"github.com/puckett-rail/puckett/internal/core/txn/feed"
+	"github.com/puckett-rail/puckett/internal/core/txn/migration"
 )
 
-// InitialState builds the replicated state of a restored shard, which has no transaction in progress.
+// InitialState builds the replicated state of a restored or new shard, which has no transaction in progress.
 type InitialState struct {
 	// MinIDTime is the time, in Unix milliseconds, below which the shard refuses a UUIDv7.
 	MinIDTime uint64
 	Feeds     []format.Feed
 
 	builder feed.StoreBuilder
+	// These are zero except for a shard that joins a running cluster.
+	migration migration.State
+	term      uint64
 }
+
+// NewJoiningState returns the state of a shard that will join the cluster with the map shards. Its leaders have terms above term.
+func NewJoiningState(shards keyspace.Map, term uint64) *InitialState {
+	return &InitialState{migration: migration.NewJoiningState(shards, term), term: term}
+}
+
+// GetTerm returns the term of the shard's first checkpoint, whose index is 1.
+func (s *InitialState) GetTerm() uint64 { return max(s.term, 1) }
 
 // AddFeedEntry keeps entry if one of Feeds needs it. Timestamps must not descend. The shard must store each row that writeRow receives.
 func (s *InitialState) AddFeedEntry(entry format.FeedEntry, writeRow func(key string, value []byte)) {
@@ -27,6 +40,10 @@ func (s *InitialState) FinishFeeds(writeRow func(key string, value []byte)) erro
 
 // EncodeMetadata returns the checkpoint metadata of the shard, whose clock starts at clock.
 func (s *InitialState) EncodeMetadata(clock uint64) []byte {
-	state := shardState{log: batchlog.NewRestoredState(clock, s.MinIDTime), feeds: s.builder.GetStore(s.Feeds)}
+	version := format.CurrentVersion
+	if s.migration.Ownership != nil {
+		version = format.Version(format.FeatureMigrations)
+	}
+	state := shardState{log: batchlog.NewRestoredState(version, clock, s.MinIDTime), feeds: s.builder.GetStore(s.Feeds), migration: s.migration}
 	return state.encodeMetadata()
 }

@@ -69,7 +69,7 @@ func newLeader(engine *Engine) *leader {
 		Peers: peers, Rows: rows, Loader: l.loader, Locks: l.locks, Log: l.log, Stager: l.stager, IDs: ids, Admission: l.admission,
 	})
 
-	l.expirer = hold.NewExpirer(e, peers, rows, l.log, l.admission, l.commits, &engine.holdCounters, &state.holdClock)
+	l.expirer = hold.NewExpirer(e, peers, rows, l.log, l.admission, l.commits, &engine.holdCounters, &state.holdClock, state.migration.Ownership)
 	l.holdLookups = hold.NewLookupTable(e, l.locks, l.log)
 	l.barriers = barrier.NewTable(e, l.log, l.commits)
 	l.barrierReader = barrier.NewReader(e, peers, l.locks, l.log, l.commits, l.barriers)
@@ -80,7 +80,11 @@ func newLeader(engine *Engine) *leader {
 	l.scanner = read.NewScanner(e, rows, l.log, l.commits)
 	l.cuts = cut.NewTable(e, peers, l.locks, l.log, l.commits, l.barriers, engine.views)
 	l.feeds = feed.NewLog(e, rows, l.log, l.commits, l.barriers, &state.log, &state.feeds)
-	l.migrator = migration.NewMigrator(e, rows, l.log, peers, bulkPacer, &state.migration)
+	l.migrator = migration.NewMigrator(e, migration.Dependencies{
+		Rows: rows, Peers: peers, Locks: l.locks, Log: l.log, Pacer: bulkPacer, IDs: ids, Sweeper: l.sweeper, Admission: l.admission, Commits: l.commits,
+		Expirer: l.expirer, Cuts: l.cuts, Feeds: l.feeds, RefuseFrozenRequests: l.RefuseFrozenRequests,
+		Applied: &state.migration, AppliedLog: &state.log, AppliedFeeds: &state.feeds,
+	})
 
 	l.commits.Start(commit.Features{
 		AdvisoryLocks: l.reader, Barriers: l.barriers, BarrierReads: l.barrierReader, Feeds: l.feeds, Holds: l.expirer,

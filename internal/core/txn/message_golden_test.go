@@ -7,6 +7,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
 	"github.com/puckett-rail/puckett/internal/core/wire"
@@ -19,6 +20,9 @@ import (
 func describeEffects(t *testing.T, encoded []byte) (effects []string, _ error) {
 	t.Helper()
 	h := newHarness(t)
+	if first := codec.NewReader(encoded); wire.Kind(first.ReadBytes()[0]) == protocol.KindSlotOffer {
+		h.engines[1].SetSupportedFormat(format.LatestVersion)
+	}
 	h.stores[1].Put(stockKey, format.AppendRow(nil, &kv.Row{Kind: kv.RowCounter, Counter: 5, Max: 9, Version: kv.Version{Timestamp: 1}}))
 	receiver, sentPayloads := h.engines[1], map[string]bool{}
 	h.isDropped = func(message envelope) bool {
@@ -44,6 +48,11 @@ func addMigrationMessages(addMessages func(label string, messages ...[]byte)) {
 	cursor := protocol.ImportCursor{NextKey: "key", HasAllRows: true, OutboxOffset: 7}
 	addMessages("slot-pull", (&protocol.SlotPull{ID: 3, Cursor: cursor, ByteLimit: 100}).AppendMessage(nil))
 	addMessages("slot-data", (&protocol.SlotData{ID: 3, NextCursor: cursor, Records: getSampleRecords()[protocol.RecordPutRow]}).AppendMessage(nil))
+	offered := protocol.Migration{ID: 3, Target: 1, Slots: keyspace.NewSlotSet(5), SourceEpoch: 4}
+	handover := &protocol.Handover{Watermarks: protocol.Watermarks{Clock: 1 << 30, MinIDTime: 6, HighestCutoff: 7}, HoldClocks: &protocol.SlotTimes{5: 8}}
+	offer := (&protocol.SlotOffer{Migration: offered}).AppendMessage(nil)
+	query := (&protocol.OwnershipMessage{RecoveryEpoch: 9, Map: testShards}).AppendMessage(nil)
+	addMessages("slot-offer", offer, (&protocol.SlotData{ID: 3, SourceEpoch: 4, NextCursor: cursor, Handover: handover}).AppendMessage(nil), offer, query)
 }
 
 // Most messages between shards have no type, and are decoded by their handlers. So a sample is a sequence

@@ -2,7 +2,6 @@ package txn
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"maps"
 	"strings"
@@ -21,13 +20,13 @@ import (
 // testMigration has all slots of shard 1.
 var testMigration = protocol.Migration{ID: 5, Source: 1, Target: 2, Slots: testShards.GetShardSlots(1)}
 
-// newMigrationHarness has ten rows on the source, which take several pages.
+// newMigrationHarness has ten rows on the source, which take several pages. It releases no slot.
 func newMigrationHarness(t *testing.T) *harness {
 	t.Helper()
 	h := newHarness(t)
 	for _, engine := range h.engines {
 		engine.SetSupportedFormat(format.LatestVersion)
-		engine.env.Options.StagedChunkBytes = 32
+		engine.env.Options.StagedChunkBytes, engine.env.Options.DisableReleases = 32, true
 	}
 	for number := range 10 {
 		h.expectStatus(h.sendCommit(getKey(fmt.Sprint("load", number, "-"), 0), kv.Put(getSourceKey(number), []byte("first"))), kv.StatusCommitted)
@@ -37,20 +36,21 @@ func newMigrationHarness(t *testing.T) *harness {
 
 func getSourceKey(number int) string { return getKey(fmt.Sprint("row", number, "-"), 1) }
 
-func (h *harness) beginMigration(m protocol.Migration, shards ...keyspace.ShardID) {
+func (h *harness) executeCommand(command ShardCommand) {
 	h.t.Helper()
-	for _, shard := range shards {
-		if err := h.engines[shard].BeginMigration(h.now, m); err != nil {
-			h.t.Fatal(err)
-		}
+	if err := h.engines[command.Shard].ExecuteShardCommand(h.now, &command); err != nil {
+		h.t.Fatal(err)
 	}
+}
+
+func (h *harness) beginMigration(m protocol.Migration) {
+	h.t.Helper()
+	h.executeCommand(ShardCommand{Shard: m.Source, Action: migration.ActionExport, Migration: m})
 }
 
 func (h *harness) cancelMigration(m protocol.Migration) {
 	h.t.Helper()
-	if err := h.engines[m.Source].CancelMigration(h.now, m); err != nil {
-		h.t.Fatal(err)
-	}
+	h.executeCommand(ShardCommand{Shard: m.Source, Action: migration.ActionCancel, Migration: m})
 }
 
 func (h *harness) waitUntil(description string, condition func() bool) {
@@ -87,6 +87,7 @@ func (h *harness) expectCopy(rowCount int) {
 
 func (h *harness) waitForPurge() {
 	h.t.Helper()
+	h.runFor(10 * time.Millisecond)
 	h.waitUntil("the purge", func() bool {
 		return h.engines[1].GetMigrationState().Phase == protocol.MigrationIdle && h.engines[2].GetMigrationState().Phase == protocol.MigrationIdle
 	})
@@ -105,7 +106,7 @@ func (h *harness) restartShard(shard keyspace.ShardID, term uint64) {
 
 func TestMigrationCopiesChangesBehindItsCursor(t *testing.T) {
 	h := newMigrationHarness(t)
-	h.beginMigration(testMigration, 1, 2)
+	h.beginMigration(testMigration)
 	h.waitUntil("two copied rows", func() bool { return h.engines[2].GetMigrationState().Cursor.NextKey > getSourceKey(1) })
 	h.isDropped = func(message envelope) bool { return wire.Kind(message.payload[0]) == protocol.KindSlotData }
 	h.expectStatus(h.sendCommit(getKey("change", 1), kv.Delete(getSourceKey(0)), kv.Put(getSourceKey(1), []byte("second"))), kv.StatusCommitted)
@@ -128,7 +129,7 @@ func TestMigrationIgnoresARepeatedAnswer(t *testing.T) {
 		}
 		return false
 	}
-	h.beginMigration(testMigration, 1, 2)
+	h.beginMigration(testMigration)
 	h.expectCopy(10)
 	h.expectStatus(h.sendCommit(getKey("change", 0), kv.Delete(getSourceKey(0))), kv.StatusCommitted)
 	h.expectCopy(9)
@@ -143,18 +144,23 @@ func TestMigrationIgnoresARepeatedAnswer(t *testing.T) {
 	h.expectCopy(9)
 }
 
-func TestMigrationWaitsForASourceThatHasNotBegun(t *testing.T) {
+func TestMigrationSurvivesAPullFromALaggingReplica(t *testing.T) {
 	h := newMigrationHarness(t)
-	h.beginMigration(testMigration, 2)
-	h.runFor(5 * time.Second)
-	h.beginMigration(testMigration, 1)
+	h.beginMigration(testMigration)
 	h.expectCopy(10)
+	// The source's leader answers as a replica that has not applied the export.
+	applied := h.engines[1].state.migration
+	h.engines[1].state.migration.MigrationRecord = protocol.MigrationRecord{}
+	h.runFor(time.Second)
+	if h.engines[1].state.migration = applied; h.engines[2].GetMigrationState().Phase != protocol.MigrationImporting {
+		t.Errorf("the target has %+v, expected its import", h.engines[2].GetMigrationState())
+	}
 }
 
 func TestMigrationHidesItsCopiesAndPurgesOnlyThem(t *testing.T) {
 	h, ownKey := newMigrationHarness(t), getKey("own", 2)
 	h.expectStatus(h.sendCommit(getKey("own", 0), kv.Put(ownKey, nil)), kv.StatusCommitted)
-	h.beginMigration(testMigration, 1, 2)
+	h.beginMigration(testMigration)
 	h.expectStatus(h.sendCommit(getKey("hold", 1), kv.Hold(time.Hour), kv.PutHeld(getKey("other", 1), nil)), kv.StatusCommitted)
 	h.expectCopy(10 + 3)
 	expectOwnRow := func(phase string, body wire.Body) {
@@ -192,7 +198,7 @@ func TestMigrationKeepsItsCopiesFromTheSweeper(t *testing.T) {
 	for _, transactionID := range []string{ownID, foreignID} {
 		h.expectStatus(h.sendCommit(transactionID, kv.Delete(getKey("absent", 0))), kv.StatusCommitted)
 	}
-	h.beginMigration(testMigration, 1, 2)
+	h.beginMigration(testMigration)
 	h.expectCopy(10 + 1)
 	h.engines[2].env.Options.OutcomeRetention = time.Second
 	h.waitUntil("the sweep of the target's own outcome", func() bool {
@@ -217,7 +223,7 @@ func findID(t *testing.T, prefix string, shard keyspace.ShardID) string {
 // A purge and an ownership check must not follow a map that another shard has supplied.
 func TestMigrationIgnoresTheRoutingMap(t *testing.T) {
 	h := newMigrationHarness(t)
-	h.beginMigration(testMigration, 1, 2)
+	h.beginMigration(testMigration)
 	h.expectCopy(10)
 	hint, err := testShards.WithMigration(testMigration.ID, testMigration.Slots, 2)
 	if err != nil {
@@ -238,48 +244,53 @@ func TestMigrationIgnoresTheRoutingMap(t *testing.T) {
 func TestMigrationThatIsCanceledFirstNeverBegins(t *testing.T) {
 	h := newMigrationHarness(t)
 	h.cancelMigration(testMigration)
-	h.beginMigration(testMigration, 2)
 	h.runFor(10 * time.Millisecond)
 	h.restartShard(1, 2)
-	if err := h.engines[1].BeginMigration(h.now, testMigration); !errors.Is(err, migration.ErrSuperseded) {
-		t.Errorf("error is %v, expected ErrSuperseded", err)
+	if err := h.engines[1].ExecuteShardCommand(h.now, &ShardCommand{Shard: 1, Action: migration.ActionExport, Migration: testMigration}); err == nil {
+		t.Error("the canceled migration begins, expected an error")
 	}
-	h.waitForPurge()
 	h.expectIdle()
 }
 
 func TestMigrationIsCanceledAtTheOutboxLimit(t *testing.T) {
 	h := newMigrationHarness(t)
-	h.beginMigration(testMigration, 1, 2)
+	h.beginMigration(testMigration)
 	h.expectCopy(10)
 	h.engines[1].state.migration.OutboxBytes = 1 << 30
 	h.waitForPurge()
 }
 
-func TestMigrationRefusesInvalidCalls(t *testing.T) {
-	if err := newHarness(t).engines[1].BeginMigration(0, testMigration); format.MinPeerVersion < format.Version6 && (err == nil || !strings.Contains(err.Error(), "finalize")) {
-		t.Errorf("error in format 5 is %v, expected a refusal", err)
-	}
-	h, slots := newMigrationHarness(t), testMigration.Slots
-	expectError := func(expected string, shard keyspace.ShardID, m protocol.Migration) {
+func TestMigrationRefusesInvalidCommands(t *testing.T) {
+	h, slots := newHarness(t), testMigration.Slots
+	expectError := func(expected string, command ShardCommand) {
 		t.Helper()
-		if err := h.engines[shard].BeginMigration(h.now, m); err == nil || !strings.Contains(err.Error(), expected) {
-			t.Errorf("error of shard %d for %+v is %v, expected one with %q", shard, m, err, expected)
+		if err := h.engines[1].ExecuteShardCommand(h.now, &command); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error for %+v is %v, expected one with %q", command, err, expected)
 		}
 	}
-	expectError("expected shard 0 and another", 0, testMigration)
-	expectError("expected shard 1 and another", 1, protocol.Migration{ID: 1, Source: 1, Target: 1, Slots: slots})
-	expectError("another one below 3", 2, protocol.Migration{ID: 1, Source: 3, Target: 2, Slots: slots})
-	expectError("a shard below 3", 1, protocol.Migration{ID: 1, Source: 1, Target: 3, Slots: slots})
-	expectError("has no slot", 1, protocol.Migration{ID: 1, Source: 1, Target: 2, Slots: keyspace.NewSlotSet()})
-	expectError("belongs to shard 1, expected the source 0", 0, protocol.Migration{ID: 1, Source: 0, Target: 2, Slots: slots})
-	expectError("belongs to shard 1, expected the source 0", 1, protocol.Migration{ID: 1, Source: 0, Target: 1, Slots: slots})
-	h.beginMigration(testMigration, 1, 1)
-	expectError("expected a new ID", 1, protocol.Migration{ID: testMigration.ID, Source: 1, Target: 0, Slots: slots})
-	expectError("another migration, with ID 5", 1, protocol.Migration{ID: 6, Source: 1, Target: 0, Slots: slots})
-	if err := h.engines[2].CancelMigration(h.now, testMigration); err == nil {
-		t.Error("the target cancels a migration, expected an error")
+	expectExportError := func(expected string, m protocol.Migration) {
+		t.Helper()
+		expectError(expected, ShardCommand{Shard: 1, Action: migration.ActionExport, Migration: m})
 	}
+	if format.MinPeerVersion < format.Version6 {
+		expectExportError("finalize", testMigration)
+	}
+	h = newMigrationHarness(t)
+	expectExportError("from shard 1 to another", protocol.Migration{ID: 1, Source: 0, Target: 2, Slots: slots})
+	expectExportError("from shard 1 to another", protocol.Migration{ID: 1, Source: 1, Target: 1, Slots: slots})
+	expectExportError("one with slots", protocol.Migration{ID: 1, Source: 1, Target: 2})
+	expectExportError("a shard below 3", protocol.Migration{ID: 1, Source: 1, Target: 3, Slots: slots})
+	expectExportError("has no slot", protocol.Migration{ID: 1, Source: 1, Target: 2, Slots: keyspace.NewSlotSet()})
+	expectExportError("does not own the slots 0-1", protocol.Migration{ID: 1, Source: 1, Target: 2, Slots: keyspace.NewSlotSet(0, 1, 2000)})
+	expectError("expected shard 1", ShardCommand{Shard: 2, Action: migration.ActionCancel})
+	expectError("has no map", ShardCommand{Shard: 1, Action: migration.ActionRetire})
+	expectError("is unknown", ShardCommand{Shard: 1, Action: "split", Map: &testShards})
+	expectError("expected none", ShardCommand{Shard: 1, Action: migration.ActionRetire, Map: &testShards, RemainingShardCount: 1})
+	expectError("expected 1 to 1", ShardCommand{Shard: 1, Action: migration.ActionRetire, Map: &testShards, RemainingShardCount: 2})
+	h.beginMigration(testMigration)
+	h.beginMigration(testMigration)
+	expectExportError("expected more than 5", protocol.Migration{ID: testMigration.ID, Source: 1, Target: 0, Slots: slots})
+	expectExportError("another migration, with ID 5", protocol.Migration{ID: 6, Source: 1, Target: 0, Slots: slots})
 }
 
 func TestMigrationRefusesRecordsOutsideItsSlots(t *testing.T) {
@@ -289,7 +300,8 @@ func TestMigrationRefusesRecordsOutsideItsSlots(t *testing.T) {
 		"other kind": codec.AppendBytes([]byte{byte(protocol.RecordValue)}, getSourceKey(0)), "no value": codec.AppendBytes([]byte{byte(protocol.RecordPutRow)}, getSourceKey(0)),
 	} {
 		h := newMigrationHarness(t)
-		h.beginMigration(testMigration, 2)
+		h.engines[2].HandleMessage(h.now, h.engines[1].env.Self, (&protocol.SlotOffer{Migration: testMigration}).AppendMessage(nil))
+		h.isDropped = func(envelope) bool { return true }
 		data := protocol.SlotData{ID: testMigration.ID, NextCursor: protocol.ImportCursor{HasAllRows: true}, Records: records}
 		h.engines[2].HandleMessage(h.now, h.engines[1].env.Self, data.AppendMessage(nil))
 		if h.runFor(10 * time.Millisecond); h.engines[2].GetCounters().MalformedMessages != 1 || h.engines[2].GetMigrationState().Cursor.HasAllRows {
@@ -303,7 +315,7 @@ func FuzzMigrationMessage(f *testing.F) {
 	f.Add((&protocol.SlotData{ID: testMigration.ID, Records: codec.AppendBytes([]byte{byte(protocol.RecordDeleteRow)}, getSourceKey(0))}).AppendMessage(nil)[1:])
 	f.Fuzz(func(t *testing.T, body []byte) {
 		h := newMigrationHarness(t)
-		h.beginMigration(testMigration, 1, 2)
+		h.beginMigration(testMigration)
 		h.runFor(time.Millisecond)
 		h.engines[1].HandleMessage(h.now, h.engines[2].env.Self, append([]byte{byte(protocol.KindSlotPull)}, body...))
 		h.engines[2].HandleMessage(h.now, h.engines[1].env.Self, append([]byte{byte(protocol.KindSlotData)}, body...))

@@ -10,6 +10,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
 	"github.com/puckett-rail/puckett/internal/disk/storage"
@@ -60,8 +61,13 @@ func getSampleRecords() map[protocol.RecordKind][]byte {
 	group := build(protocol.RecordGroup, 0, builder.FinishRecord(nil, 3))
 	commits := protocol.AppendMemberCommits(nil, []protocol.MemberCommit{{MemberAddress: protocol.MemberAddress{Group: 3, Index: 1}, Timestamp: 5}}, 7)
 	cutOpen, chunk := build(protocol.RecordCutOpen, 1<<14, 0), build(protocol.RecordFeedChunk, 1, 9, "chunk")
+	gap, times := lock.DeltaCountGap{EndTimestamp: 4, EndCount: 1 << 32}, &protocol.SlotTimes{5: 6, 6: 6, 4095: -7}
+	ownership := protocol.Ownership{
+		Map: testShards, Slots: keyspace.NewSlotSet(7), Role: protocol.RoleRetired, RemainingShardCount: 2, RemovedTerm: 3, VerifiedEpoch: 4, Gap: gap, HoldClockOffsets: times,
+	}
 	migration := protocol.MigrationRecord{
-		LastID: 9, Phase: protocol.MigrationImporting, Migration: protocol.Migration{ID: 8, Source: 1, Target: 3, Slots: keyspace.NewSlotSet(5, 6, 4095)},
+		LastID: 9, Phase: protocol.MigrationReleased, Migration: protocol.Migration{ID: 8, Source: 1, Target: 3, Slots: keyspace.NewSlotSet(5, 6, 4095), SourceEpoch: 2},
+		HasForeignRows: true, Handover: &protocol.Handover{Watermarks: protocol.Watermarks{Clock: 1, MinIDTime: 2, HighestCutoff: 3, Gap: gap}, HoldClocks: times},
 		Cursor: protocol.ImportCursor{NextKey: "key", HasAllRows: true, OutboxOffset: 7},
 	}
 	return map[protocol.RecordKind][]byte{
@@ -92,6 +98,7 @@ func getSampleRecords() map[protocol.RecordKind][]byte {
 		protocol.RecordGroupProgress:      protocol.AppendGroupProgress(slices.Clone(group), 0, 2),
 		protocol.RecordGroupCommits:       build(protocol.RecordGroupCommits, 0, codec.AppendBytes([]byte{7, 1}, commits)),
 		protocol.RecordMigration:          migration.AppendRecord(nil),
+		protocol.RecordOwnership:          ownership.AppendRecord(nil),
 		protocol.RecordOutboxSize:         build(protocol.RecordOutboxSize, 4000),
 	}
 }

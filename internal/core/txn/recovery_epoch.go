@@ -35,7 +35,8 @@ func (l *leader) continueRecoveryEpoch(start protocol.RecoveryEpochStart) {
 			l.feeds.ExpireAllFeeds()
 		}
 	}
-	l.locks.SetDeltaCountGap(lock.DeltaCountGap{EndTimestamp: start.Timestamp, EndCount: uint64(start.RecoveryEpoch) << deltaCountShift})
+	gap := lock.DeltaCountGap{EndTimestamp: start.Timestamp, EndCount: uint64(start.RecoveryEpoch) << deltaCountShift}
+	l.locks.SetDeltaCountGap(gap.MergeWith(l.migrator.Applied.Ownership.Gap))
 }
 
 // computeFirstTimestamp returns the first timestamp of recovery epoch, whose log ends at clock in logRecoveryEpoch. That is the wall clock,

@@ -30,7 +30,7 @@ func (n *Node) OverrideRejoin() error {
 	err := n.Replica.OverrideRejoin(n.GetClock())
 	n.cluster.Logf("%v is forced to rejoin, with error %v", n.Address, err)
 	if err == nil {
-		n.getMonitor().recordConsent(n.Replica.GetRecoveryEpoch())
+		n.monitor.recordConsent(n.Replica.GetRecoveryEpoch())
 		n.trackRecoveryEpoch()
 	}
 	n.Wake()
@@ -40,7 +40,7 @@ func (n *Node) OverrideRejoin() error {
 // ReplaceAcceptingLoss is replace-host with --accept-data-loss. It leaves a stopped machine with an empty disk.
 func (n *Node) ReplaceAcceptingLoss() {
 	n.ReinstallMachine()
-	monitor := n.getMonitor()
+	monitor := n.monitor
 	n.generation, n.record.recoveryEpoch = n.generation+2, monitor.recoveryEpoch.GetNext(time.Unix(0, 0).Add(WallClockOrigin+n.cluster.now))
 	n.record.acceptedEpoch = n.record.recoveryEpoch
 	monitor.recordConsent(n.record.recoveryEpoch)
@@ -56,7 +56,7 @@ func (m *recoveryEpochMonitor) recordService(term uint64) {
 }
 
 // mayDiscardDisk reports whether the node has yet to apply an entry of the latest recovery epoch, and so may have abandoned ones.
-func (n *Node) mayDiscardDisk() bool { return n.appliedEpoch < n.getMonitor().recoveryEpoch }
+func (n *Node) mayDiscardDisk() bool { return n.appliedEpoch < n.monitor.recoveryEpoch }
 
 // ReinstallMachine leaves a stopped machine with an empty disk, and a cluster file that records no recovery epoch.
 func (n *Node) ReinstallMachine() {
@@ -67,7 +67,7 @@ func (n *Node) ReinstallMachine() {
 
 // CopyClusterFile gives the machine a cluster file that records the shard's latest recovery epoch.
 func (n *Node) CopyClusterFile() {
-	n.record.recoveryEpoch = max(n.getMonitor().recoveryEpoch, n.getMonitor().acceptedEpoch)
+	n.record.recoveryEpoch = max(n.monitor.recoveryEpoch, n.monitor.acceptedEpoch)
 }
 
 // RepeatInstallation is ReinstallMachine with the cluster file and the flags of the instance's first start.
@@ -79,16 +79,16 @@ func (n *Node) RepeatInstallation() {
 
 // AllowForks lets the replicas of shard apply different entries within its first recovery epoch, and begin another without
 // consent. It is for a test of a loss that leaves no evidence.
-func (c *Cluster) AllowForks(shard keyspace.ShardID) { c.monitors[shard].allowsForks = true }
+func (c *Cluster) AllowForks(shard keyspace.ShardID) { c.GetGroup(shard)[0].monitor.allowsForks = true }
 
 // GetRecoveryEpoch returns the latest recovery epoch of shard.
 func (c *Cluster) GetRecoveryEpoch(shard keyspace.ShardID) format.RecoveryEpoch {
-	return c.monitors[shard].recoveryEpoch
+	return c.GetGroup(shard)[0].monitor.recoveryEpoch
 }
 
 // trackRecoveryEpoch reports the recovery epoch of a running node to the monitor.
 func (n *Node) trackRecoveryEpoch() {
-	recoveryEpoch, monitor := n.Replica.GetRecoveryEpoch(), n.getMonitor()
+	recoveryEpoch, monitor := n.Replica.GetRecoveryEpoch(), n.monitor
 	if n.appliedEpoch = n.Replica.GetAppliedRecoveryEpoch(); recoveryEpoch <= monitor.recoveryEpoch {
 		return
 	}
@@ -100,7 +100,7 @@ func (n *Node) trackRecoveryEpoch() {
 
 // checkEntryOfLatestRecoveryEpoch is shardMonitor.checkApply for the last applied entry, which has data.
 func (n *Node) checkEntryOfLatestRecoveryEpoch(data []byte) {
-	monitor, entry := n.getMonitor(), entryID{n.Replica.GetAppliedIndex(), xxhash.Sum64(data)}
+	monitor, entry := n.monitor, entryID{n.Replica.GetAppliedIndex(), xxhash.Sum64(data)}
 	if data == nil || monitor.recoveryEpoch == 0 || n.Replica.GetAppliedRecoveryEpoch() < monitor.recoveryEpoch {
 		return
 	}
@@ -112,7 +112,7 @@ func (n *Node) checkEntryOfLatestRecoveryEpoch(data []byte) {
 
 // discardAbandonedDisk restarts the node with an empty disk after replica.ErrLogDiverged.
 func (n *Node) discardAbandonedDisk(reason error) {
-	if n.cluster.Logf("%v stops: %v", n.Address, reason); n.getMonitor().recoveryEpoch == 0 {
+	if n.cluster.Logf("%v stops: %v", n.Address, reason); n.monitor.recoveryEpoch == 0 {
 		n.cluster.Fail(fmt.Errorf("node %v, although no commit can have been lost: %w", n.Address, reason))
 	}
 	startCount := n.startCount

@@ -98,8 +98,10 @@ type Cluster struct {
 	isFinalized        bool
 	lastDelayedArrival time.Duration
 	// wipeCount is the LogID of the latest log.
-	wipeCount   uint64
-	monitors    []shardMonitor
+	wipeCount uint64
+	// absentGroups stand for the shards that do not exist.
+	absentGroups map[keyspace.ShardID][]*Node
+	ownershipMonitor
 	traceDigest *xxhash.Digest
 	err         error
 }
@@ -116,13 +118,11 @@ func New(config Config) *Cluster {
 	config.CheckpointWriteCount = cmp.Or(config.CheckpointWriteCount, 10_000)
 	c := &Cluster{
 		config: config, random: rand.New(rand.NewPCG(config.Seed, 0)),
-		arrivalTimes: map[link]time.Duration{}, traceDigest: xxhash.New(),
+		arrivalTimes: map[link]time.Duration{}, traceDigest: xxhash.New(), absentGroups: map[keyspace.ShardID][]*Node{},
 	}
-	for shard := range config.ShardCount {
-		c.monitors = append(c.monitors, newShardMonitor())
-		for number := range keyspace.ReplicaCount {
-			c.nodes = append(c.nodes, newNode(c, wire.GetNodeAddress(keyspace.ShardID(shard), number)))
-		}
+	c.latestMap = config.SlotMap
+	for shard := range keyspace.ShardID(config.ShardCount) {
+		c.nodes = append(c.nodes, c.newGroup(shard)...)
 	}
 	for _, node := range c.nodes {
 		node.Start()
@@ -144,11 +144,6 @@ func (c *Cluster) GetTraceHash() uint64 { return c.traceDigest.Sum64() }
 
 // GetNodes returns all nodes, in order of address.
 func (c *Cluster) GetNodes() []*Node { return c.nodes }
-
-// GetGroup returns the replicas of shard.
-func (c *Cluster) GetGroup(shard keyspace.ShardID) []*Node {
-	return c.nodes[wire.GetNodeAddress(shard, 0):][:keyspace.ReplicaCount]
-}
 
 // FindLeader returns the running replica of shard that serves in the highest term, or nil.
 func (c *Cluster) FindLeader(shard keyspace.ShardID) *Node {

@@ -39,10 +39,10 @@ type simulatedController struct {
 // retireReplica silences a replica, and lets the controllers retire it. It may return before, between or after their calls.
 func (f *faultInjector) retireReplica() func() {
 	target := f.drawAnyNode()
-	if target.getMonitor().isRetiring {
+	if target.monitor.isRetiring {
 		return nil
 	}
-	target.getMonitor().isRetiring = true
+	target.monitor.isRetiring = true
 	exclusionDelay := f.config.Options.ExclusionTimeout + maxExclusionDelay
 	f.scheduleUndoAfter(exclusionDelay/2+f.drawDelay(4*exclusionDelay), f.silenceNode(target))
 	r := &retirement{
@@ -183,7 +183,7 @@ func (r *retirement) cancelRetirement() {
 
 // finishRetirement delivers the remaining calls late.
 func (r *retirement) finishRetirement() {
-	r.store, r.target.getMonitor().isRetiring = nil, false
+	r.store, r.target.monitor.isRetiring = nil, false
 	for index := range r.controllers {
 		for _, call := range r.controllers[index].pending.Calls {
 			r.scheduleUndoAfter(r.drawDelay(2*time.Second), func() { r.deliverCall(&r.controllers[index], call) })

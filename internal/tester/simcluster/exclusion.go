@@ -24,17 +24,17 @@ func (n *Node) describeState(data []byte) replica.StateInfo {
 // exclusion has every committed entry. An exclusion of an earlier recovery epoch completes no handshake.
 func (n *Node) checkExclusion() {
 	disk := &n.log.durable
-	if state := n.describeState(disk.state); !state.IsExclusionConfirmed() || state.GetRecoveryEpoch() != n.getMonitor().recoveryEpoch {
+	if state := n.describeState(disk.state); !state.IsExclusionConfirmed() || state.GetRecoveryEpoch() != n.monitor.recoveryEpoch {
 		return
 	}
-	if n.getMonitor().hasConfirmedExclusion = true; n.hasLostData {
+	if n.monitor.hasConfirmedExclusion = true; n.hasLostData {
 		return
 	}
 	// A rolled-back former instance can pass its outdated log and exclusion to a peer.
-	if n.getMonitor().allowsForks && slices.ContainsFunc(n.cluster.GetGroup(n.Address.GetShard()), (*Node).hasRunningFormer) {
+	if n.monitor.allowsForks && slices.ContainsFunc(n.cluster.GetGroup(n.Address.GetShard()), (*Node).hasRunningFormer) {
 		return
 	}
-	if lastIndex, committedIndex := n.getDurableIndex(), n.getMonitor().committedIndex; lastIndex < committedIndex {
+	if lastIndex, committedIndex := n.getDurableIndex(), n.monitor.committedIndex; lastIndex < committedIndex {
 		n.cluster.Fail(fmt.Errorf("node %v has a confirmed exclusion and last index %d, expected the committed index %d", n.Address, lastIndex, committedIndex))
 	}
 }

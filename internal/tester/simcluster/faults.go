@@ -31,7 +31,7 @@ type faultInjector struct {
 	random            *rand.Rand
 	duration, endTime time.Duration
 	kinds             []faultKind
-	diskCopies        map[wire.Address][]Disk
+	diskCopies        map[*Node][]Disk
 	faultCount        int
 	// pendingUndos has the actions of scheduleUndo. Those that have run are nil.
 	pendingUndos []func()
@@ -58,7 +58,7 @@ func (c *Cluster) RunWithRetirements(duration, meanInterval time.Duration) (faul
 func (c *Cluster) runWithFaults(duration, meanInterval time.Duration, firstKind faultKind, kinds ...faultKind) (faultCount int) {
 	injector := &faultInjector{
 		Cluster: c, random: rand.New(rand.NewPCG(c.random.Uint64(), 0)), duration: duration, endTime: c.now + duration,
-		diskCopies: map[wire.Address][]Disk{},
+		diskCopies: map[*Node][]Disk{},
 	}
 	for _, index := range injector.random.Perm(len(faultKinds))[:1+injector.random.IntN(len(faultKinds))] {
 		injector.kinds = append(injector.kinds, faultKinds[index])
@@ -119,7 +119,7 @@ func (f *faultInjector) runUndo(index int) {
 // drawAnyNode is biased towards one shard, so that the faults of a group overlap.
 func (f *faultInjector) drawAnyNode() *Node {
 	if f.random.IntN(2) == 0 {
-		return DrawOne(f.random, f.GetGroup(keyspace.ShardID(f.config.Seed%uint64(f.config.ShardCount)))...)
+		return DrawOne(f.random, f.GetGroup(keyspace.ShardID(f.config.Seed%uint64(f.GetGroupCount())))...)
 	}
 	return DrawOne(f.random, f.nodes...)
 }
@@ -146,7 +146,7 @@ func (f *faultInjector) selectAddresses(isSelected func(wire.Address) bool) []wi
 func (f *faultInjector) stopNodes(addresses ...wire.Address) (undo func()) {
 	mode := f.random.IntN(4)
 	for _, address := range addresses {
-		switch node := f.nodes[address]; mode {
+		switch node := f.getNode(address); mode {
 		case 0:
 			node.LosePower()
 		case 1:
@@ -154,7 +154,7 @@ func (f *faultInjector) stopNodes(addresses ...wire.Address) (undo func()) {
 		default:
 			node.Crash()
 		}
-		f.scheduleUndo(f.nodes[address].Start)
+		f.scheduleUndo(f.getNode(address).Start)
 	}
 	return nil
 }
@@ -321,7 +321,7 @@ func (f *faultInjector) deposeCoordinator() func() {
 			cut := f.DropMessages(MatchBetween([]wire.Address{coordinator}, peers))
 			f.scheduleUndoAfter(200*time.Millisecond, f.dropAnnouncements(coordinator).Remove)
 			for index, peer := range peers {
-				f.scheduleUndoAfter(time.Duration(10+20*index)*time.Millisecond, func() { f.nodes[peer].JumpClock(time.Minute) })
+				f.scheduleUndoAfter(time.Duration(10+20*index)*time.Millisecond, func() { f.getNode(peer).JumpClock(time.Minute) })
 			}
 			f.scheduleUndoAfter(f.drawDuration(300*time.Millisecond), func() {
 				delayed.Release()
@@ -367,7 +367,7 @@ func (f *faultInjector) loseData() func() {
 }
 
 func (f *faultInjector) copyDisk(node *Node) {
-	f.diskCopies[node.Address] = append(f.diskCopies[node.Address], node.CopyDisk())
+	f.diskCopies[node] = append(f.diskCopies[node], node.CopyDisk())
 }
 
 // drawDisk is biased towards the latest of copies.
@@ -377,7 +377,7 @@ func (f *faultInjector) drawDisk(copies []Disk) Disk {
 
 // replaceDisk gives node an empty or older disk, if the fault model allows it.
 func (f *faultInjector) replaceDisk(node *Node) {
-	copies := f.diskCopies[node.Address]
+	copies := f.diskCopies[node]
 	switch mode := f.random.IntN(6); {
 	case !node.CanLoseData():
 	case mode == 0 && f.random.IntN(2) == 0:

@@ -168,7 +168,7 @@ func (l *simulatedLog) persistOperations(count int) {
 	for _, operation := range l.unsynced[:count] {
 		l.durable.applyOperation(operation)
 		if operation.kind == operationAppend && !operation.isSuperseded {
-			l.node.getMonitor().recordSync(l.node.Address.GetReplica(), operation.index, operation.data)
+			l.node.monitor.recordSync(l.node.Address.GetReplica(), operation.index, operation.data)
 		}
 	}
 	l.unsynced = slices.Delete(l.unsynced, 0, count)

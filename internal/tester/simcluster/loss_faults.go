@@ -28,6 +28,7 @@ func (c *Cluster) RunAcceptedLoss(shard keyspace.ShardID, onResumed func()) {
 	f := &lossInjector{faultInjector: faultInjector{Cluster: c, random: rand.New(rand.NewPCG(c.random.Uint64(), 0))}, shard: shard}
 	group, order := c.GetGroup(shard), f.random.Perm(keyspace.ReplicaCount)
 	f.lagging, f.rejoining, f.absent = group[order[0]], group[order[1]], group[order[2]]
+	c.hasLoss = true
 	f.commitWithoutLaggingReplica()
 	previousRecoveryEpoch := c.GetRecoveryEpoch(shard)
 	hasResumed := func() bool {
@@ -43,6 +44,7 @@ func (c *Cluster) RunAcceptedLoss(shard keyspace.ShardID, onResumed func()) {
 	if !c.RunUntil(10*overrideInterval, hasResumed) {
 		c.Fail(fmt.Errorf("liveness: shard %d has no leader in a recovery epoch above %d after an accepted loss", shard, previousRecoveryEpoch))
 	}
+	c.hasLoss = !c.latestMap.IsEqualTo(c.config.SlotMap)
 	onResumed()
 	if c.RunFor(f.drawDelay(2 * time.Second)); endAbsence != nil {
 		f.loseFurtherDisk(endAbsence)

@@ -7,6 +7,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/txn"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
@@ -26,14 +28,21 @@ type shardMonitor struct {
 	hasConfirmedExclusion bool
 	// isRetiring is true while the fault retireReplica works on the shard, which then has no move.
 	isRetiring bool
+	// The group exists from creationTime until isDeleted.
+	creationTime time.Duration
+	isDeleted    bool
 	recoveryEpochMonitor
 }
 
-func newShardMonitor() shardMonitor {
-	return shardMonitor{syncedOn: map[entryID]uint8{}, leaders: map[uint64]wire.Address{}}
+func newShardMonitor() *shardMonitor {
+	return &shardMonitor{syncedOn: map[entryID]uint8{}, leaders: map[uint64]wire.Address{}}
 }
 
-func (n *Node) getMonitor() *shardMonitor { return &n.cluster.monitors[n.Address.GetShard()] }
+// recordInitialCheckpoint precedes the start of a group whose stores have a checkpoint at index 1.
+func (m *shardMonitor) recordInitialCheckpoint(term uint64) {
+	m.appliedHashes, m.committedIndex = []uint64{0}, 1
+	m.recoveryEpoch, m.recoveryEpochHashes = format.GetRecoveryEpoch(term), map[uint64]uint64{}
+}
 
 func (m *shardMonitor) recordSync(replica int, index uint64, data []byte) {
 	m.syncedOn[entryID{index, xxhash.Sum64(data)}] |= 1 << replica
@@ -70,7 +79,14 @@ func (e *monitoredEngine) Restore(metadata []byte) error {
 
 func (e *monitoredEngine) Apply(now time.Duration, data []byte) {
 	e.checkEntries(data)
-	e.Engine.Apply(now, data)
+	if engine, isReal := e.Engine.(*txn.Engine); isReal {
+		previous := engine.GetMigrationState().Ownership
+		if engine.Apply(now, data); engine.GetMigrationState().Ownership != previous {
+			e.node.checkOwnership(previous)
+		}
+	} else {
+		e.Engine.Apply(now, data)
+	}
 	if onApply := e.node.cluster.OnApply; onApply != nil {
 		onApply(e.node)
 	}
@@ -83,7 +99,7 @@ func (e *monitoredEngine) EncodeMetadata() []byte {
 
 // checkEntries checks the last applied entry, which has lastData, and the empty ones before it.
 func (e *monitoredEngine) checkEntries(lastData []byte) {
-	if e.node.trackRecoveryEpoch(); e.node.getMonitor().recoveryEpoch > 0 || e.node.getMonitor().allowsForks {
+	if e.node.trackRecoveryEpoch(); e.node.monitor.recoveryEpoch > 0 || e.node.monitor.allowsForks {
 		e.node.checkEntryOfLatestRecoveryEpoch(lastData)
 		e.checkedIndex = e.node.Replica.GetAppliedIndex()
 	}
@@ -93,7 +109,7 @@ func (e *monitoredEngine) checkEntries(lastData []byte) {
 		if e.checkedIndex == lastIndex {
 			data = lastData
 		}
-		if err := e.node.getMonitor().checkApply(e.checkedIndex, data); err != nil {
+		if err := e.node.monitor.checkApply(e.checkedIndex, data); err != nil {
 			e.node.cluster.Fail(fmt.Errorf("node %v: %w", e.node.Address, err))
 		}
 	}
@@ -103,14 +119,14 @@ func (e *monitoredEngine) checkEntries(lastData []byte) {
 }
 
 func (e *monitoredEngine) SetLeader(now time.Duration, term uint64, leader int, isServing bool) {
-	node, leaders := e.node, e.node.getMonitor().leaders
+	node, leaders := e.node, e.node.monitor.leaders
 	node.servingTerm = 0
 	if isServing {
 		e.checkEntries(nil)
 		node.servingTerm = term
-		node.getMonitor().recordService(term)
+		node.monitor.recordService(term)
 	} else if leader == node.Address.GetReplica() {
-		mayRepeatTerm := node.getMonitor().allowsForks && node.successor != nil
+		mayRepeatTerm := node.monitor.allowsForks && node.successor != nil
 		if previous, hasLeader := leaders[term]; hasLeader && !mayRepeatTerm {
 			node.cluster.Fail(fmt.Errorf("node %v won term %d, which node %v won before", node.Address, term, previous))
 		}

@@ -29,7 +29,7 @@ func (n *Node) CloneMachine(isForClone Filter) (clone *Node) {
 	if n.former != nil {
 		n.former.LosePower()
 	}
-	clone = newNode(n.cluster, n.Address)
+	clone = newNode(n.cluster, n.Address, n.monitor)
 	clone.RestoreDisk(n.CopyDisk())
 	clone.generation, clone.marker, clone.maxFormat = n.generation, bytes.Clone(n.marker), n.maxFormat
 	n.former, n.isForFormer, n.hasTakenOver = clone, isForClone, false
@@ -55,7 +55,7 @@ func (n *Node) hasRunningFormer() bool { return n.former != nil && n.former.IsRu
 // disk is an old copy, and with a confirmed exclusion one old copy suffices for a peer's handshake. A retired
 // instance does not count, because no commit has depended on it since.
 func (n *Node) isFormerInstanceLoss() bool {
-	return n.hasRunningFormer() && !n.former.isRetiredByPeers && n.getMonitor().hasConfirmedExclusion
+	return n.hasRunningFormer() && !n.former.isRetiredByPeers && n.monitor.hasConfirmedExclusion
 }
 
 // drawRoutes returns a filter that lets each sender alternate between the two instances of a replica.
@@ -67,7 +67,7 @@ func (f *faultInjector) drawRoutes() (isForFormer Filter) {
 // moveReplica gives a replica a new instance, and runs the former one beside it.
 func (f *faultInjector) moveReplica() func() {
 	node, isForFormer := f.drawNode(), f.drawRoutes()
-	if node.isRollbackUndetected || node.getMonitor().isRetiring {
+	if node.isRollbackUndetected || node.monitor.isRetiring {
 		return nil
 	}
 	former := node.MoveReplica(isForFormer)
@@ -78,12 +78,12 @@ func (f *faultInjector) moveReplica() func() {
 		return node.Start
 	}
 	// The new instance has the whole disk. The former one returns later, from a copy.
-	if copies := f.diskCopies[node.Address]; len(copies) > 0 && f.random.IntN(2) == 0 {
+	if copies := f.diskCopies[node]; len(copies) > 0 && f.random.IntN(2) == 0 {
 		former.RestoreDisk(f.drawDisk(copies))
 	}
 	f.scheduleUndoAfter(f.drawDelay(time.Second), node.Start)
 	f.runAfterCondition(3*time.Second, former.isSuperseded, func() {
-		if former.isSuperseded() && (node.CanLoseData() || !node.getMonitor().hasConfirmedExclusion) {
+		if former.isSuperseded() && (node.CanLoseData() || !node.monitor.hasConfirmedExclusion) {
 			f.startFormerInstance(node, former)
 		}
 	})

@@ -15,6 +15,7 @@ type Message struct {
 	From, To wire.Address
 	Payload  []byte
 	cluster  *Cluster
+	sendTime time.Duration
 }
 
 // GetName returns the name from replica.DescribeMessage or Config.NameMessage.
@@ -211,9 +212,12 @@ func (c *Cluster) AwaitDelayedMessages() { c.RunFor(max(c.lastDelayedArrival-c.n
 
 // DeliverMessage passes message to its receiver now, without applying rules.
 func (c *Cluster) DeliverMessage(message *Message) {
+	if c.isForDeletedGroup(message) {
+		return
+	}
 	receiver := c.getProcess(message.To)
 	if !message.To.IsClient() {
-		if node := c.nodes[message.To]; node.hasRunningFormer() && node.isForFormer(message) {
+		if node := c.getNode(message.To); node.hasRunningFormer() && node.isForFormer(message) {
 			receiver = &node.former.process
 		}
 	}
@@ -239,7 +243,7 @@ func (c *Cluster) getProcess(address wire.Address) *process {
 	if address.IsClient() {
 		return &c.clients[address-wire.FirstClientAddress].process
 	}
-	return &c.nodes[address].process
+	return &c.getNode(address).process
 }
 
 func (c *Cluster) traceMessage(verb string, m *Message) {

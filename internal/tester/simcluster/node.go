@@ -33,6 +33,8 @@ type Node struct {
 	// DiscardedStoreCount counts the restarts after replica.ErrRowsDiverged.
 	DiscardedStoreCount int
 
+	// monitor is that of the node's group.
+	monitor *shardMonitor
 	// loopHandler is nil while the process is stopped.
 	loopHandler   *nodeHandler
 	log           simulatedLog
@@ -89,16 +91,16 @@ type Disk struct {
 	activeFormat  format.Version
 }
 
-func newNode(cluster *Cluster, address wire.Address) *Node {
-	node := &Node{process: process{Address: address, cluster: cluster}, isInitialized: true, Options: cluster.config.Options, WarmupDuration: cluster.config.WarmupDuration}
+func newNode(cluster *Cluster, address wire.Address, monitor *shardMonitor) *Node {
+	node := &Node{monitor: monitor, process: process{Address: address, cluster: cluster}, isInitialized: true, Options: cluster.config.Options, WarmupDuration: cluster.config.WarmupDuration}
 	node.formatState = newFormatState(&cluster.config)
 	node.Store, node.log.node = storage.NewMemoryStore(cluster.config.CheckpointWriteCount), node
 	return node
 }
 
-// Start starts the process, unless it is running.
+// Start starts the process, unless it is running or its group is deleted.
 func (n *Node) Start() {
-	if n.IsRunning() {
+	if n.IsRunning() || n.monitor.isDeleted {
 		return
 	}
 	cluster := n.cluster
@@ -200,7 +202,7 @@ func (n *Node) RestoreDisk(disk Disk) {
 	n.log = simulatedLog{node: n, current: disk.log.clone()}
 	// The monitor may not have seen the copy's last entries become durable.
 	for offset, entry := range disk.log.entries {
-		n.getMonitor().recordSync(n.Address.GetReplica(), disk.log.firstIndex+uint64(offset), entry.data)
+		n.monitor.recordSync(n.Address.GetReplica(), disk.log.firstIndex+uint64(offset), entry.data)
 	}
 	n.log.durable, n.isInitialized, n.activeFormat = disk.log.clone(), disk.isInitialized, max(disk.activeFormat, format.MinPeerVersion)
 	if !n.cluster.config.KeepsWriteRecords {

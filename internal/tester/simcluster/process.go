@@ -88,7 +88,7 @@ func (p *process) newMessage(to wire.Address, payload []byte) *Message {
 	if len(payload) == 0 || len(payload) > wire.MaxMessageBytes {
 		p.cluster.Fail(fmt.Errorf("%v sent %v a message of %d bytes, expected 1 to %d", p.Address, to, len(payload), wire.MaxMessageBytes))
 	}
-	return &Message{From: p.Address, To: to, Payload: bytes.Clone(payload), cluster: p.cluster}
+	return &Message{From: p.Address, To: to, Payload: bytes.Clone(payload), cluster: p.cluster, sendTime: p.cluster.now}
 }
 
 // Pause stops a running process from handling input, which queues until Resume.

@@ -39,7 +39,7 @@ func (n *Node) setGeneration(generation replica.Generation) {
 // ReplaceRetiredInstance is the commit point of a retirement. It leaves n stopped on a new machine, with generation, and returns
 // the former instance as MoveReplica does. It fails the run unless each survivor that has its data makes that replacement safe.
 func (n *Node) ReplaceRetiredInstance(generation replica.Generation, isForFormer Filter) (former *Node) {
-	monitor := n.getMonitor()
+	monitor := n.monitor
 	for number, survivor := range n.cluster.GetGroup(n.Address.GetShard()) {
 		n.peerGenerations[number] = survivor.generation
 		if survivor == n || survivor.hasLostData {

@@ -45,10 +45,10 @@ func (n *Node) stopStalls() { n.stallSeries++ }
 func (c *Cluster) getExtraDelay(message *Message) (delay time.Duration) {
 	fromZone, toZone := c.config.ClientZone, c.config.ClientZone
 	if !message.From.IsClient() {
-		fromZone, delay = message.From.GetReplica(), c.nodes[message.From].drawLinkDelay()
+		fromZone, delay = message.From.GetReplica(), c.getNode(message.From).drawLinkDelay()
 	}
 	if !message.To.IsClient() {
-		toZone, delay = message.To.GetReplica(), delay+c.nodes[message.To].drawLinkDelay()
+		toZone, delay = message.To.GetReplica(), delay+c.getNode(message.To).drawLinkDelay()
 	}
 	if fromZone != toZone {
 		delay += c.config.ZoneDelays[fromZone+toZone-1]

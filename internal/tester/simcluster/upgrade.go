@@ -114,7 +114,7 @@ func (c *Cluster) FinishUpgrade(timeout time.Duration) {
 	expected := newFormatState(&c.config).activeFormat
 	if c.isFinalized {
 		expected = NextFormat
-		for shard := range keyspace.ShardID(c.config.ShardCount) {
+		for shard := range keyspace.ShardID(c.GetGroupCount()) {
 			DrawOne(c.random, c.GetGroup(shard)...).ActivateFormat(expected)
 		}
 	}

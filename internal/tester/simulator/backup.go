@@ -41,7 +41,7 @@ func (c *Client) Backup() *Call {
 }
 
 func (b *backupCall) readShards(shard keyspace.ShardID) {
-	if int(shard) == b.client.scenario.shards.GetShardCount() {
+	if int(shard) == b.cut.ShardMap.GetShardCount() {
 		b.cut.Close(func() { b.endBackup(nil) })
 		return
 	}

@@ -251,7 +251,7 @@ func (f *Feed) awaitWholePartitionsExpire() {
 		})
 	}
 	if !s.RunUntil(recoveryTimeout, func() bool {
-		for shard := partitionCount; shard < s.shards.GetShardCount(); shard++ {
+		for shard := partitionCount; shard < s.GetGroupCount(); shard++ {
 			if isExpiredOn(shard) != isExpiredOn(shard-partitionCount) {
 				return false
 			}

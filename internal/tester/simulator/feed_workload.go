@@ -22,7 +22,7 @@ func (r *run) scheduleFeeds(duration time.Duration) {
 	for index := range simcluster.DrawOne(r.random, 0, 0, 0, 1, 2) {
 		definition := kv.Feed{
 			Name: fmt.Sprint("feed", index), Prefixes: simcluster.DrawOne(r.random, nil, nil, []string{stockPrefix}, []string{walletPrefix, listPrefix}),
-			PartitionCount: 1 + r.random.IntN(r.shards.GetShardCount()), MaxBytes: simcluster.DrawOne[int64](r.random, 0, 0, 0, 500),
+			PartitionCount: 1 + r.random.IntN(r.getMinShardCount()), MaxBytes: simcluster.DrawOne[int64](r.random, 0, 0, 0, 500),
 		}
 		r.ScheduleAction(r.drawDuration(duration/2), func() {
 			if feed := r.addFeed(definition, false); r.random.IntN(2) == 0 {
@@ -48,11 +48,14 @@ func (r *run) startConsumers(feed *Feed) {
 	}
 }
 
-// continueConsumer takes random steps until the healing.
+// continueConsumer takes random steps until the healing, and then quick ones while the removal of a shard may wait for them.
 func (r *run) continueConsumer(c *Consumer, maxPause time.Duration) {
-	if r.isHealing || c.feed.IsExpired {
+	if r.isHealing && !r.isResharding || c.feed.IsExpired {
 		c.feed.runningCount--
 		return
+	}
+	if r.isHealing {
+		maxPause = reshardInterval
 	}
 	step := c.Poll
 	switch r.random.IntN(12) {

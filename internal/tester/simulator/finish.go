@@ -33,14 +33,15 @@ func (s *Scenario) checkHistory() error {
 	s.AwaitDelayedMessages()
 	// The last of them has arrived, but its receiver may not have processed it.
 	s.RunFor(pollInterval)
+	s.awaitPurges()
 	s.awaitIdleness()
 	s.recordFinalState()
 	audits := s.awaitIdleness()
 	if err := s.Err(); err != nil {
 		return err
 	}
-	s.history.Metadata.ShardCount = s.shards.GetShardCount()
-	for shard := range keyspace.ShardID(s.shards.GetShardCount()) {
+	s.history.Metadata.ShardCount = s.GetGroupCount()
+	for shard := range keyspace.ShardID(s.GetGroupCount()) {
 		s.history.Metadata.HasAcceptedLoss = s.history.Metadata.HasAcceptedLoss || s.GetRecoveryEpoch(shard) > 0
 	}
 	for _, audit := range audits {
@@ -89,7 +90,7 @@ func (s *Scenario) resolveTransactions() {
 // replicas have applied its whole log. It returns the audits of those instants. They may differ between shards,
 // because each leader logs the cutoff of outcome retention periodically, and its followers apply that at the next heartbeat.
 func (s *Scenario) awaitIdleness() []history.Audit {
-	shardAudits := make([][]history.Audit, s.shards.GetShardCount())
+	shardAudits := make([][]history.Audit, s.GetGroupCount())
 	s.pollCluster(func() (lagErr error) {
 		if err := checkNodes(s.GetNodes(), s.checkIdleness); err != nil {
 			clear(shardAudits)

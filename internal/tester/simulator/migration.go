@@ -1,134 +1,197 @@
 package simulator
 
 import (
+	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"strings"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/reshard"
+	"github.com/puckett-rail/puckett/internal/core/txn"
+	"github.com/puckett-rail/puckett/internal/core/txn/cut"
 	"github.com/puckett-rail/puckett/internal/core/txn/migration"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
 	"github.com/puckett-rail/puckett/internal/tester/simcluster"
+	"github.com/puckett-rail/puckett/kv"
 )
 
-// migrationInterval is the period at which a migrationWorkload repeats its calls.
-const migrationInterval = 10 * time.Millisecond
+const (
+	// reshardInterval is the period of a Resharder's steps.
+	reshardInterval = 10 * time.Millisecond
+	// goalTimeout outlasts the backups and snapshots of dead clients, which delay the removal of a shard.
+	goalTimeout = max(cut.OpenCutTimeout, kv.SnapshotIdleTimeout) + 2*recoveryTimeout
+	// maxDrawnShardCount bounds the goals of a random run.
+	maxDrawnShardCount = 5
+)
 
-// migrationWorkload acts as the controller of one migration after another, and cancels each.
-type migrationWorkload struct {
-	*run
-	// random is separate from that of the run, whose other draws it must not affect.
-	random  *rand.Rand
-	current protocol.Migration
-	// cancelTime is the time from which current is canceled.
-	cancelTime time.Duration
-	// isLast is true once current must reach its target. isFinished ends the calls.
-	isLast, isFinished bool
+// Resharder executes reshard.PlanStep periodically, as the controller of a cluster does.
+type Resharder struct {
+	// Goal may change at any time. LastStep and Err are the result of its last plan.
+	Goal     reshard.Goal
+	LastStep reshard.Step
+	Err      error
+
+	scenario *Scenario
+	// random, unless it is nil, loses reports and delays commands.
+	random    *rand.Rand
+	isStopped bool
 }
 
-// scheduleMigrations returns the function that follows the healing of all faults. That function requires the target of
-// the last migration to get exactly the source's rows, and then cancels it and requires that no copy remains.
-func (r *run) scheduleMigrations(duration time.Duration) (finishMigrations func()) {
-	if !r.config.Cluster.HasMigrations || r.shards.GetShardCount() == 1 {
-		return func() {}
+// StartResharder returns a Resharder that works towards goal until Stop.
+func (s *Scenario) StartResharder(goal reshard.Goal) *Resharder {
+	r := &Resharder{Goal: goal, scenario: s}
+	r.repeatSteps()
+	return r
+}
+
+// Stop ends the steps, like a crash of the controller.
+func (r *Resharder) Stop() { r.isStopped = true }
+
+// AwaitGoal runs until Goal is reached or refused, and stops r. It is a violation if that takes too long.
+func (r *Resharder) AwaitGoal() {
+	r.LastStep, r.Err = reshard.Step{}, nil
+	if s := r.scenario; !s.RunUntil(goalTimeout, func() bool { return r.LastStep.IsDone || r.Err != nil }) {
+		s.Fail(fmt.Errorf("liveness: the goal %+v is not reached: %s", r.Goal, r.LastStep.Status))
 	}
-	w := &migrationWorkload{run: r, random: rand.New(rand.NewPCG(r.config.Cluster.Seed, 3))}
-	w.drawMigration()
-	w.repeatCalls(r.GetTime() + time.Duration(w.random.Int64N(int64(duration))))
-	return w.finishMigrations
+	r.Stop()
 }
 
-func (w *migrationWorkload) drawMigration() {
-	shards := w.random.Perm(w.shards.GetShardCount())
-	w.current = protocol.Migration{ID: w.current.ID + 1, Source: keyspace.ShardID(shards[0]), Target: keyspace.ShardID(shards[1]), Slots: &keyspace.SlotSet{}}
-	percent := simcluster.DrawOne(w.random, 10, 50, 100, 100)
-	for slot := range w.shards.GetShardSlots(w.current.Source).IterateSlots() {
-		if w.random.IntN(100) < percent {
-			w.current.Slots.AddSlot(slot)
-		}
-	}
-	w.cancelTime = w.GetTime() + simcluster.DrawOne(w.random, 0, 30*time.Millisecond, 100*time.Millisecond, 500*time.Millisecond)
-}
-
-// repeatCalls makes the first migration that it draws from lastStartTime on the last one.
-func (w *migrationWorkload) repeatCalls(lastStartTime time.Duration) {
-	if w.isFinished {
+func (r *Resharder) repeatSteps() {
+	if r.isStopped {
 		return
 	}
-	source, target := w.FindLeader(w.current.Source), w.FindLeader(w.current.Target)
-	if source != nil && !w.isLast && w.GetTime() >= w.cancelTime {
-		source.CancelMigration(w.current)
-	}
-	// These also follow a cancellation, like delayed requests.
-	for _, leader := range []*simcluster.Node{source, target} {
-		if leader != nil && w.random.IntN(2) == 0 {
-			leader.BeginMigration(w.current)
+	s, reports := r.scenario, make([]*txn.ShardReport, r.scenario.GetGroupCount())
+	for shard := range reports {
+		// Of two leaders, either may answer.
+		for _, node := range s.GetGroup(keyspace.ShardID(shard)) {
+			if report := node.GetShardReport(); report != nil && (reports[shard] == nil || r.drawFault(2)) {
+				reports[shard] = report
+			}
+		}
+		if r.drawFault(50) {
+			reports[shard] = nil
 		}
 	}
-	if source != nil && source.GetMigrationState().LastID >= w.current.ID && source.GetMigrationState().Phase == protocol.MigrationIdle && !w.isLast {
-		w.drawMigration()
-		w.isLast = w.GetTime() >= lastStartTime
+	if r.LastStep, r.Err = reshard.PlanStep(r.Goal, reports); r.Err != nil && !errors.Is(r.Err, reshard.ErrInvalidGoal) {
+		s.Fail(fmt.Errorf("plan the goal %+v: %w", r.Goal, r.Err))
 	}
-	w.ScheduleAction(migrationInterval, func() { w.repeatCalls(lastStartTime) })
+	for _, command := range r.LastStep.Commands {
+		r.sendCommand(command)
+	}
+	s.AddGroups(r.LastStep.NewGroupCount, r.LastStep.NewGroupState)
+	s.DeleteGroups(r.LastStep.ObsoleteGroupCount)
+	s.ScheduleAction(reshardInterval, r.repeatSteps)
 }
 
-func (w *migrationWorkload) finishMigrations() {
-	if w.GetNodes()[0].GetShardFormat().Supports(format.FeatureMigrations) {
-		w.pollCluster(w.checkCopy)
+// drawFault is true once in period calls, if r has faults.
+func (r *Resharder) drawFault(period int) bool { return r.random != nil && r.random.IntN(period) == 0 }
+
+func (r *Resharder) sendCommand(command txn.ShardCommand) {
+	var delay time.Duration
+	if r.drawFault(4) {
+		delay = time.Duration(r.random.Int64N(int64(2*time.Second) >> r.random.IntN(8)))
 	}
-	w.isFinished = true
-	w.pollCluster(func() error {
-		if source := w.FindLeader(w.current.Source); source != nil {
-			source.CancelMigration(w.current)
+	r.scenario.ScheduleAction(delay, func() {
+		for _, node := range r.scenario.GetGroup(command.Shard) {
+			if !r.isStopped && node.IsRunning() {
+				node.ExecuteShardCommand(command)
+			}
 		}
-		return checkNodes(w.GetNodes(), w.checkIsPurged)
+	})
+}
+
+// scheduleMigrations draws one goal after another until the result is called, in a healed cluster. That requires the last goal to be reached.
+func (r *run) scheduleMigrations() (finishMigrations func()) {
+	if !r.config.Cluster.HasMigrations {
+		return func() {}
+	}
+	// The source is separate from that of the run, whose other draws it must not affect.
+	random := rand.New(rand.NewPCG(r.config.Cluster.Seed, 4))
+	resharder, changesShardCount := r.StartResharder(reshard.Goal{}), random.IntN(2) == 0 || r.GetGroupCount() == 1
+	resharder.random, r.isResharding = random, true
+	var changeGoal func()
+	changeGoal = func() {
+		if r.isHealing {
+			return
+		}
+		// Most goals last until they are reached.
+		if resharder.LastStep.IsDone || resharder.Err != nil || random.IntN(40) == 0 {
+			resharder.Goal, resharder.LastStep = r.drawGoal(random, changesShardCount), reshard.Step{}
+			r.Logf("the goal is %+v", resharder.Goal)
+		}
+		r.ScheduleAction(simcluster.DrawOne(random, reshardInterval, reshardInterval, 10*reshardInterval), changeGoal)
+	}
+	changeGoal()
+	return func() {
+		if resharder.random = nil; r.GetNodes()[0].GetShardFormat().Supports(format.FeatureMigrations) {
+			resharder.AwaitGoal()
+			// A refused goal can leave a change of the shard count unfinished.
+			r.StartResharder(reshard.Goal{}).AwaitGoal()
+			r.AwaitReadiness()
+		}
+		resharder.Stop()
+		r.isResharding = false
+	}
+}
+
+// getMinShardCount returns the lowest count that the run can have, which bounds the partitions of its feeds.
+func (r *run) getMinShardCount() int {
+	if !r.config.Cluster.HasMigrations {
+		return r.shards.GetShardCount()
+	}
+	return min(1+int(r.config.Cluster.Seed%11/4), r.shards.GetShardCount())
+}
+
+// drawGoal selects a large share of all slots, so that it has some of the few keys of a run.
+func (r *run) drawGoal(random *rand.Rand, changesShardCount bool) reshard.Goal {
+	switch kind := random.IntN(10); {
+	case kind == 0:
+		return reshard.Goal{}
+	case kind < 6 && changesShardCount:
+		return reshard.Goal{ShardCount: max(1+random.IntN(maxDrawnShardCount), r.getMinShardCount()), MaxMigrationCount: random.IntN(3)}
+	}
+	const blockSlotCount = 64
+	blockMask := random.Uint64() | simcluster.DrawOne(random, 0, random.Uint64(), ^uint64(0))
+	slots := keyspace.SelectSlots(func(slot keyspace.Slot) bool { return blockMask>>(slot/blockSlotCount)&1 != 0 })
+	if latest := r.GetLatestSlotMap(); random.IntN(2) == 0 {
+		slots = slots.ExcludeSlots(latest.GetShardSlots(keyspace.ShardID(random.IntN(latest.GetShardCount()))))
+	}
+	return reshard.Goal{Slots: slots, Target: keyspace.ShardID(random.IntN(r.GetGroupCount()))}
+}
+
+// awaitPurges requires that every slot has one owner, and that no node keeps a migration, an outbox, or a row of another shard.
+func (s *Scenario) awaitPurges() {
+	if !s.config.Cluster.HasMigrations {
+		return
+	}
+	s.pollNodes(func(node *simcluster.Node) error {
+		state := node.GetMigrationState()
+		if state.Phase != protocol.MigrationIdle || state.Ownership.Role != protocol.RoleActive {
+			return fmt.Errorf("has the role %d and the migration %+v, expected an active shard without one", state.Ownership.Role, state.MigrationRecord)
+		}
+		if expected := s.mergeAppliedMaps().GetShardSlots(node.Address.GetShard()); *state.Ownership.Slots != *expected {
+			return fmt.Errorf("owns the slots %v, expected %v", state.Ownership.Slots, expected)
+		}
+		rows := node.CollectRows(func(key string) bool {
+			return strings.HasPrefix(key, migration.OutboxPrefix) || keyspace.GetKeyClass(key) != keyspace.SystemKey && !state.Ownership.Slots.ContainsKey(key)
+		})
+		if len(rows) > 0 {
+			return fmt.Errorf("keeps the rows %q after all migrations", rows)
+		}
+		return nil
 	})
 }
 
-// checkCopy returns an error until the target has read the whole outbox. Rows that differ then fail the run.
-func (w *migrationWorkload) checkCopy() error {
-	source, target := w.FindLeader(w.current.Source), w.FindLeader(w.current.Target)
-	if source == nil || target == nil || !w.isLast {
-		return fmt.Errorf("liveness: migration %d lacks a leader, or has not been canceled", w.current.ID)
-	}
-	export, cursor := source.GetMigrationState(), protocol.ImportCursor{HasAllRows: true, OutboxOffset: source.GetMigrationState().OutboxBytes}
-	if state := target.GetMigrationState(); state.Migration.ID != w.current.ID || state.Cursor != cursor || export.Phase != protocol.MigrationExporting {
-		return fmt.Errorf("liveness: the target of migration %d has %+v, and its source %+v", w.current.ID, state, export)
-	}
-	expected, actual := collectRows(source, w.current.Slots.ContainsKey), collectRows(target, w.current.Slots.ContainsKey)
-	if !maps.Equal(actual, expected) {
-		w.Fail(fmt.Errorf("the target of migration %d has the rows %q, expected %q", w.current.ID, actual, expected))
-	}
-	w.totals.CopiedRowCount += uint64(len(actual))
-	return nil
-}
-
-// checkIsPurged passes if node has no migration, no outbox, and no row of another shard.
-func (w *migrationWorkload) checkIsPurged(node *simcluster.Node) error {
-	if state := node.GetMigrationState(); state.Phase != protocol.MigrationIdle {
-		return fmt.Errorf("has the migration state %+v, expected none", state)
-	}
-	rows := collectRows(node, func(key string) bool {
-		if keyspace.GetKeyClass(key) == keyspace.SystemKey {
-			return strings.HasPrefix(key, migration.OutboxPrefix)
+// mergeAppliedMaps requires that all nodes run. Unlike GetLatestSlotMap, it omits what an accepted loss has abandoned.
+func (s *Scenario) mergeAppliedMaps() keyspace.Map {
+	merged := s.shards
+	for _, node := range s.GetNodes() {
+		if next, _, err := merged.MergeWith(node.GetMigrationState().Ownership.Map); err == nil {
+			merged = next
 		}
-		return w.shards.GetShard(key) != node.Address.GetShard()
-	})
-	if len(rows) > 0 {
-		return fmt.Errorf("keeps the rows %q after all migrations", rows)
 	}
-	return nil
-}
-
-func collectRows(node *simcluster.Node, isSelected func(key string) bool) map[string]string {
-	rows := map[string]string{}
-	node.Store.PeekRows(func(key string, value []byte) {
-		if isSelected(key) {
-			rows[key] = string(value)
-		}
-	})
-	return rows
+	return merged
 }

@@ -7,21 +7,23 @@ import (
 )
 
 func TestSeedsPassWithMigrations(t *testing.T) {
-	var copiedRowCount atomic.Uint64
+	var migratedRowCount, epochCount atomic.Int64
 	t.Run("seeds", func(t *testing.T) {
 		for seed := range *customRunCount {
 			t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 				t.Parallel()
 				result := runSeed(seed, func(config *Config) {
-					config.Cluster.HasMigrations, config.Cluster.ShardCount = true, max(config.Cluster.ShardCount, 2)
+					config.Cluster.HasMigrations = true
 				})
-				if copiedRowCount.Add(result.CopiedRowCount); result.Err != nil {
+				epochCount.Add(int64(result.EpochCount))
+				if migratedRowCount.Add(int64(result.MigratedRowCount)); result.Err != nil {
 					t.Error(result.Err)
 				}
 			})
 		}
 	})
-	if copiedRowCount.Load() < 5**customRunCount {
-		t.Errorf("%d runs compared %d copied rows, expected at least 5 in a run", *customRunCount, copiedRowCount.Load())
+	t.Logf("%d runs migrated %d rows, and changed the shard count %d times", *customRunCount, migratedRowCount.Load(), epochCount.Load())
+	if runCount := int64(*customRunCount); migratedRowCount.Load() < 5*runCount || epochCount.Load() < runCount/4 {
+		t.Error("expected at least 5 rows in a run, and a change in 4 runs")
 	}
 }

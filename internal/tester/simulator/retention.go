@@ -113,10 +113,10 @@ func (a *outcomeArchive) recordCall(call *Call) {
 // verifyHoldIsInactive requires that the ID of a HoldIDExpiredError can expire, and has not committed a hold without an end.
 func (a *outcomeArchive) verifyHoldIsInactive(holdID string) {
 	_, isUUIDv7 := format.GetIDTime(holdID)
-	leader := a.scenario.FindLeader(a.scenario.shards.GetTransactionShard(holdID))
+	leader := a.scenario.FindLeader(a.scenario.GetLatestSlotMap().GetTransactionShard(holdID))
 	if !isUUIDv7 {
 		a.scenario.Fail(fmt.Errorf("hold %s was reported as expired, expected a UUIDv7", holdID))
-	} else if leader != nil {
+	} else if leader != nil && leader.GetMigrationState().Ownership.Slots.ContainsKey(keyspace.ActiveHoldPrefix+holdID) {
 		if _, isActive := leader.Store.PeekValue(keyspace.ActiveHoldPrefix + holdID); isActive {
 			a.scenario.Fail(fmt.Errorf("hold %s is active, but its ID was reported as expired", holdID))
 		}

@@ -44,9 +44,11 @@ type Totals struct {
 	DeferredPrepareCount uint64 `json:"deferred_prepare_count"`
 	// GroupedReturnCount is the number of times that a transaction has waited for a return group.
 	GroupedReturnCount uint64 `json:"grouped_return_count"`
-	// CopiedRowCount is the number of rows that were compared between the source and the target of a migration.
-	CopiedRowCount uint64     `json:"copied_row_count,omitempty"`
-	Holds          HoldTotals `json:"holds"`
+	// MigrationCount is the number of adoptions, and MigratedRowCount that of their rows. EpochCount counts the changes of the shard count.
+	MigrationCount   int        `json:"migration_count,omitempty"`
+	MigratedRowCount int        `json:"migrated_row_count,omitempty"`
+	EpochCount       int        `json:"epoch_count,omitempty"`
+	Holds            HoldTotals `json:"holds"`
 }
 
 func (t *Totals) addTotals(other Totals) {
@@ -63,7 +65,9 @@ func (t *Totals) addTotals(other Totals) {
 	t.PassedDryRunCount += other.PassedDryRunCount
 	t.DeferredPrepareCount += other.DeferredPrepareCount
 	t.GroupedReturnCount += other.GroupedReturnCount
-	t.CopiedRowCount += other.CopiedRowCount
+	t.MigrationCount += other.MigrationCount
+	t.MigratedRowCount += other.MigratedRowCount
+	t.EpochCount += other.EpochCount
 	t.Holds.addTotals(other.Holds)
 }
 
@@ -92,6 +96,8 @@ type run struct {
 	backupFeed *Feed
 	// isHealing is true once sequences may start no further call.
 	isHealing bool
+	// isResharding is true until the last goal of scheduleMigrations is reached.
+	isResharding bool
 }
 
 // Run executes one seed. A trace that is not nil receives every message, fault and call.
@@ -132,6 +138,8 @@ func runSeed(seed uint64, adjustConfig func(*Config)) (result Result) {
 	}
 	result.Err = r.executePhases()
 	r.totals.RunCount, r.totals.EventCount, r.totals.SimulatedTime = 1, r.GetEventCount(), r.GetTime()
+	r.totals.MigrationCount, r.totals.MigratedRowCount = r.AdoptionCount, r.AdoptedRowCount
+	r.totals.EpochCount = int(r.GetLatestSlotMap().GetEpoch() - r.shards.GetEpoch())
 	for _, engine := range r.StartedEngines {
 		c := engine.GetCounters()
 		r.totals.addTotals(Totals{CommitCount: c.Committed, OneRoundCount: c.OneRoundCommits, RecoveryCount: c.RecoveredCommits + c.RecoveredAborts, GroupedReturnCount: c.GroupedReturns})
@@ -206,7 +214,7 @@ func (r *run) executePhases() error {
 		r.seats.scheduleSales(duration)
 	}
 	r.scheduleFeeds(duration)
-	awaitWatches, finishMigrations := r.scheduleWatches(duration), r.scheduleMigrations(duration)
+	awaitWatches, finishMigrations := r.scheduleWatches(duration), r.scheduleMigrations()
 	runWithFaults := r.RunWithFaults
 	if r.workload.stockScale > 1 && r.shards.GetShardCount() > 2 && r.random.IntN(3) > 0 {
 		// A random fault would seldom leave two leaders of a coordinator, with messages of both in flight.
@@ -217,10 +225,10 @@ func (r *run) executePhases() error {
 	r.isHealing = true
 	r.recoverFromFaults()
 
+	finishMigrations()
 	r.RunFor(settlingTime)
 	r.expectProgress(maxBurstSize)
 	awaitWatches()
-	finishMigrations()
 	if r.random.IntN(4) == 0 {
 		r.Logf("a minority fails")
 		r.InjectMinorityFault(r.random)

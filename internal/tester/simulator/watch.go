@@ -12,23 +12,24 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/core/session/watch"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
+	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/tester/simcluster"
 	"github.com/puckett-rail/puckett/kv"
 )
 
-// WatchedRows records the states that the replicas' stores have for a fixed set of keys with one tag, by log index.
+// WatchedRows records the states that the replicas' stores have for a fixed set of keys with one tag, by position.
 type WatchedRows struct {
 	scenario *Scenario
 	keys     []string
-	// indexes is ascending. states[i] has the rows from indexes[i] until the next.
-	indexes      []uint64
-	states       [][]kv.Entry
-	highestIndex uint64
+	// positions is ascending. states[i] has the rows from positions[i] until the next.
+	positions       []wire.WatchPosition
+	states          [][]kv.Entry
+	highestPosition wire.WatchPosition
 }
 
 // RecordWatchedRows must precede the first write of keys, which must be all that are written with their tag.
 func (s *Scenario) RecordWatchedRows(keys ...string) *WatchedRows {
-	r := &WatchedRows{scenario: s, keys: slices.Sorted(slices.Values(keys)), indexes: []uint64{0}, states: [][]kv.Entry{nil}}
+	r := &WatchedRows{scenario: s, keys: slices.Sorted(slices.Values(keys)), positions: []wire.WatchPosition{{}}, states: [][]kv.Entry{nil}}
 	previousHook := s.OnApply
 	s.OnApply = func(node *simcluster.Node) {
 		previousHook(node)
@@ -38,8 +39,9 @@ func (s *Scenario) RecordWatchedRows(keys ...string) *WatchedRows {
 }
 
 func (r *WatchedRows) recordState(node *simcluster.Node) {
-	logIndex := node.Replica.GetAppliedIndex()
-	if node.Address.GetShard() != r.scenario.shards.GetShard(r.keys[0]) || logIndex <= r.highestIndex {
+	ownership := node.GetMigrationState().Ownership
+	position := wire.WatchPosition{SlotVersion: ownership.Map.GetKeyVersion(r.keys[0]), LogIndex: node.Replica.GetAppliedIndex()}
+	if !ownership.Slots.ContainsKey(r.keys[0]) || position.Compare(r.highestPosition) <= 0 {
 		return
 	}
 	var state []kv.Entry
@@ -50,18 +52,19 @@ func (r *WatchedRows) recordState(node *simcluster.Node) {
 			state = append(state, kv.Entry{Key: key, Row: row})
 		}
 	}
-	if r.highestIndex = logIndex; !reflect.DeepEqual(state, r.states[len(r.states)-1]) {
-		r.indexes, r.states = append(r.indexes, logIndex), append(r.states, state)
+	if r.highestPosition = position; !reflect.DeepEqual(state, r.states[len(r.states)-1]) {
+		r.positions, r.states = append(r.positions, position), append(r.states, state)
 	}
 }
 
-func (r *WatchedRows) getRows(prefix string, logIndex uint64) map[string]kv.Row {
-	position, found := slices.BinarySearch(r.indexes, logIndex)
+func (r *WatchedRows) getRows(prefix string, position wire.WatchPosition) map[string]kv.Row {
+	position.RecoveryEpoch = 0
+	index, found := slices.BinarySearchFunc(r.positions, position, wire.WatchPosition.Compare)
 	if !found {
-		position--
+		index--
 	}
 	rows := map[string]kv.Row{}
-	for _, entry := range r.states[position] {
+	for _, entry := range r.states[index] {
 		if strings.HasPrefix(entry.Key, prefix) {
 			rows[entry.Key] = entry.Row
 		}
@@ -69,7 +72,7 @@ func (r *WatchedRows) getRows(prefix string, logIndex uint64) map[string]kv.Row 
 	return rows
 }
 
-// Watcher is a client's watch. It fails the scenario unless each state has exactly the rows at its log index, that index never
+// Watcher is a client's watch. It fails the scenario unless each state has exactly the rows at its position, that position never
 // decreases, and the changes lead from one state to the next.
 type Watcher struct {
 	*watch.Watch
@@ -114,7 +117,7 @@ func (w *Watcher) checkState(state *watch.State) error {
 	for _, entry := range state.Entries {
 		actual[entry.Key] = entry.Row
 	}
-	if expected := w.recorded.getRows(w.prefix, state.Position.LogIndex); !areRowsEqual(actual, expected) || !areRowsEqual(w.rows, expected) {
+	if expected := w.recorded.getRows(w.prefix, state.Position); !areRowsEqual(actual, expected) || !areRowsEqual(w.rows, expected) {
 		return fmt.Errorf("at %v it has the rows %v, and its changes give %v, expected %v", state.Position, actual, w.rows, expected)
 	}
 	return nil
@@ -126,7 +129,7 @@ func areRowsEqual(a, b map[string]kv.Row) bool {
 
 // IsCurrent reports whether the watch has the last rows that any replica has applied.
 func (w *Watcher) IsCurrent() bool {
-	return w.State != nil && areRowsEqual(w.rows, w.recorded.getRows(w.prefix, w.recorded.highestIndex))
+	return w.State != nil && areRowsEqual(w.rows, w.recorded.getRows(w.prefix, w.recorded.highestPosition))
 }
 
 // watchPrefix starts the keys of a run's watches. Half of them are also below watchPrefix + "a".

@@ -105,6 +105,11 @@ func NewController(e *env.Environment, peers *peer.Table, log *batchlog.Log, bul
 // GetQueuedCount returns the number of transactions that have not started.
 func (a *Controller) GetQueuedCount() int { return a.queuedCount }
 
+// HasTransactions reports whether a transaction is queued or started.
+func (a *Controller) HasTransactions() bool {
+	return a.queuedCount > 0 || a.classCounts != [ticketClassCount]int{}
+}
+
 // GetLimit returns the number of transactions that may currently run at once.
 func (a *Controller) GetLimit() int { return a.limit.GetLimit() }
 

@@ -56,6 +56,8 @@ type Options struct {
 	// StagedChunkBytes replaces the size above which a transaction's values are logged in chunks, and the
 	// size of those chunks, so that tests stage small values.
 	StagedChunkBytes int `test:"staged_chunk_bytes"`
+	// DisableReleases keeps every migration in its copy, so that tests can inspect that.
+	DisableReleases bool `test:"disable_releases"`
 	// GroupingWaiterCount replaces the number of waiting choices from which their keys group returns, so that tests form many groups.
 	GroupingWaiterCount int `test:"grouping_waiter_count"`
 }

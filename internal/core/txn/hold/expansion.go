@@ -253,8 +253,8 @@ func (h *expansion) appendReversal(index int, hold *format.ActiveHold) {
 
 // ReviewAttempt restates any failure for the requested operations if it returns commit.ReviewDecide.
 func (h *expansion) ReviewAttempt(operations []kv.Operation, failure *kv.Failure, failureTimestamp *uint64) commit.Review {
-	if h.isExpiry() && h.expiry.isCanceled && !mutation.IsActive("started-expiry-ignores-extension") {
-		// An extension has replaced the timer. None can commit from here on, because the expiry has locked the active row.
+	if h.isExpiry() && !h.expirer.isTimerCurrent(h.expiry) && !mutation.IsActive("started-expiry-ignores-extension") {
+		// No extension can commit from here on, because the expiry has locked the active row.
 		return commit.ReviewAbandon
 	}
 	if failure.Reason == kv.FailureNone {

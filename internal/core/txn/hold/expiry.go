@@ -49,6 +49,7 @@ type Expirer struct {
 	manager         *commit.Manager
 	pendingCounters *PendingCounters
 	clock           leaderClock
+	slotState
 
 	// holdTimers has every active hold once scanKey is empty, and possibly some that ended during the scan.
 	holdTimers
@@ -66,7 +67,7 @@ type Expirer struct {
 	// lasting overload cannot make the backlog grow.
 	newHoldCount int
 
-	// scanKey is the start of the next page of the active rows of earlier terms.
+	// scanKey is the start of the next page of the active rows of earlier terms and owners.
 	scanKey    string
 	isScanning bool
 }
@@ -74,11 +75,12 @@ type Expirer struct {
 // NewExpirer returns an expirer that will restore the timers of earlier terms from rows.
 func NewExpirer(
 	e *env.Environment, peers *peer.Table, rows rowstore.Scanner, log *batchlog.Log, controller *admission.Controller, manager *commit.Manager,
-	counters *PendingCounters, clock *Clock,
+	counters *PendingCounters, clock *Clock, ownership *protocol.Ownership,
 ) *Expirer {
 	return &Expirer{
 		Environment: e, peers: peers, rows: rows, log: log, admission: controller, manager: manager, pendingCounters: counters,
 		clock: newLeaderClock(log, clock), holdTimers: newHoldTimers(), scanKey: keyspace.ActiveHoldPrefix,
+		slotState: slotState{ownedSlots: ownership.Slots, clockOffsets: ownership.HoldClockOffsets},
 	}
 }
 
@@ -119,7 +121,7 @@ func (e *Expirer) startTimeout(step *lock.Step, result *protocol.DecisionResult)
 	// The steps of a decision from before format.Version4 already have their deadline.
 	if result.TimeoutStart != 0 {
 		e.clock.logIfDue()
-		format.SetHoldDeadline(&step.Operation, result.TimeoutStart, e.clock.origin.Add(startTime))
+		format.SetHoldDeadline(&step.Operation, result.TimeoutStart, e.getSlotClockOrigin(step.Key).Add(startTime))
 	}
 	e.addTimer(keyspace.GetHoldID(step.Key), timeout, startTime+timeout)
 }
@@ -127,8 +129,12 @@ func (e *Expirer) startTimeout(step *lock.Step, result *protocol.DecisionResult)
 func (e *Expirer) scanActiveRows() {
 	e.isScanning = true
 	selection := rowstore.Range{StartKey: e.scanKey, EndKey: keyspace.EndedHoldPrefix, RowLimit: holdPageRowCount, ByteLimit: env.MaxPageBytes / 4, Slots: e.VisibleSlots}
+	ownedSlots := e.ownedSlots
 	e.rows.BeginScan(selection, func(page rowstore.Page) {
-		e.isScanning, e.scanKey = false, page.NextKey
+		if e.isScanning = false; ownedSlots != e.ownedSlots {
+			return
+		}
+		e.scanKey = page.NextKey
 		for _, stored := range page.Rows {
 			e.restoreTimer(stored.Key, protocol.MustDecodeStoredValue(stored.Key, stored.Value).Value)
 		}
@@ -145,7 +151,7 @@ func (e *Expirer) restoreTimer(key string, value []byte) {
 	now := e.GetTime()
 	delay := max(hold.Deadline.Sub(shardTime), 0)
 	if !hold.ClockDeadline.IsZero() && !mutation.IsActive("new-leader-trusts-the-wall-clocks") {
-		delay = max(delay, hold.ClockDeadline.Sub(e.clock.origin.Add(now)))
+		delay = max(delay, hold.ClockDeadline.Sub(e.getSlotClockOrigin(key).Add(now)))
 	}
 	if !mutation.IsActive("late-clock-keeps-holds") {
 		delay = min(delay, hold.Timeout)
@@ -157,6 +163,9 @@ func (e *Expirer) restoreTimer(key string, value []byte) {
 }
 
 func (e *Expirer) advanceRestoration() {
+	if e.releasedSlots != nil {
+		e.sweepReleasedTimers()
+	}
 	if e.scanKey != "" && !e.isScanning && e.peers.IsShardTimeSettled() && !mutation.IsActive("new-leader-forgets-holds") {
 		e.scanActiveRows()
 	}
@@ -197,6 +206,9 @@ func (e *Expirer) adjustGroupSize() {
 
 // GetNextDeadline returns the time at which AdvanceExpiries is due.
 func (e *Expirer) GetNextDeadline() time.Duration {
+	if e.releasedSlots != nil {
+		return e.Now + time.Millisecond
+	}
 	return min(e.getNextGroupTime(), e.getNextLogTime())
 }
 

@@ -25,31 +25,56 @@ type importState struct {
 	isPulling    bool
 }
 
+// handleOffer begins the import of migration, or tells its source that it has ended. The source repeats an offer that has no answer.
+func (m *Migrator) handleOffer(from wire.Address, migration *protocol.Migration) {
+	record := m.current
+	isNew := migration.ID > record.LastID || mutation.IsActive("ended-import-begins-again")
+	mayImport := isNew && m.ownership.Role == protocol.RoleActive && *migration.Slots.ExcludeSlots(m.ownership.Slots) == *migration.Slots
+	switch {
+	case migration.Target != m.Shard || migration.Source != from.GetShard() || m.checkReadiness() != nil || m.ownership.Role == protocol.RoleJoining:
+	case !m.Shards.HasShard(migration.Source):
+	case record.Phase == protocol.MigrationImporting && record.Migration.IsSameAs(migration):
+		// A source sends an offer as soon as it has released the slots.
+		if record.Cursor.HasAllRows && !m.isPulling {
+			m.nextStepTime = m.Now
+		}
+	case mayImport && (record.Phase == protocol.MigrationIdle || record.Phase == protocol.MigrationPurging && mutation.IsActive("import-over-old-rows")):
+		m.importState, m.purgeState = importState{}, purgeState{}
+		m.logStep(protocol.MigrationRecord{LastID: migration.ID, Phase: protocol.MigrationImporting, Migration: *migration})
+	case mayImport && record.Phase == protocol.MigrationPurging:
+	default:
+		// Two sources that offer each other their slots would otherwise wait forever.
+		if isNew {
+			record.LastID = migration.ID
+			m.logStep(record)
+		}
+		m.Log.SendAfterBatch(from, (&protocol.SlotOffer{Migration: *migration, IsEnded: true}).AppendMessage(nil), 0)
+	}
+}
+
 // sendPull asks a follower for rows, which spares the source's leader, and that leader for the outbox, whose end it has first.
 func (m *Migrator) sendPull() {
 	if m.isPulling {
 		m.failureCount++
 	}
 	migration, cursor := &m.current.Migration, m.current.Cursor
-	replica := m.peers.GetLeader(migration.Source).GetReplica() + m.failureCount
+	replica := m.Peers.GetLeader(m.ReserveShard(migration.Source)).GetReplica() + m.failureCount
 	if !cursor.HasAllRows {
 		replica++
 	}
-	pull := protocol.SlotPull{ID: migration.ID, Cursor: cursor, ByteLimit: m.getStepBytes()}
+	pull := protocol.SlotPull{ID: migration.ID, SourceEpoch: migration.SourceEpoch, Cursor: cursor, ByteLimit: m.getStepBytes()}
 	m.SendMessage(wire.GetNodeAddress(migration.Source, replica%keyspace.ReplicaCount), pull.AppendMessage(m.Scratch[:0]))
-	m.isPulling, m.nextStepTime = true, m.Now+pullTimeout+m.peers.GetVoteDelay()
+	m.isPulling, m.nextStepTime = true, m.Now+pullTimeout+m.Peers.GetVoteDelay()
+	if !m.Shards.HasShard(migration.Source) {
+		m.endImport()
+	}
 }
 
-// HandleData processes a protocol.KindSlotData. It ignores one that does not continue at the current cursor.
-func (m *Migrator) HandleData(from wire.Address, payload []byte) {
-	r, record := codec.NewReader(payload[1:]), m.current
-	data := protocol.ReadSlotData(&r)
-	if r.Finish() != nil {
-		m.Counters.MalformedMessages++
-		return
-	}
-	if record.Phase != protocol.MigrationImporting || data.ID != record.Migration.ID || from.GetShard() != record.Migration.Source ||
-		data.Cursor != record.Cursor && !mutation.IsActive("import-accepts-any-cursor") {
+// handleData ignores an answer that does not continue at the current cursor.
+func (m *Migrator) handleData(from wire.Address, data *protocol.SlotData) {
+	record := m.current
+	isCurrent := record.Migration.IsSameAs(&protocol.Migration{ID: data.ID, Source: from.GetShard(), SourceEpoch: data.SourceEpoch})
+	if record.Phase != protocol.MigrationImporting || !isCurrent || m.verification != nil || data.Cursor != record.Cursor && !mutation.IsActive("import-accepts-any-cursor") {
 		return
 	}
 	m.isPulling, m.nextStepTime = false, m.Now+pollInterval
@@ -65,12 +90,54 @@ func (m *Migrator) HandleData(from wire.Address, payload []byte) {
 		}
 		// One entry must have both the rows and the cursor.
 		m.current.Cursor, m.nextStepTime = data.NextCursor, m.Now
-		m.logRecords(append(m.current.AppendRecord(nil), data.Records...))
+		if m.logRecords(append(m.current.AppendRecord(nil), data.Records...)); data.Handover != nil {
+			m.adoptSlots(data.Handover)
+		}
 	case protocol.PullUnavailable:
 		m.failureCount++
 	case protocol.PullCanceled:
-		m.beginPurge()
+		m.endImport()
 	case protocol.PullCaughtUp:
+	}
+}
+
+// endImport follows the end of the source's export without a handover.
+func (m *Migrator) endImport() {
+	if migration := &m.current.Migration; isReleasedIn(m.ownership.Map, migration) {
+		// The source has purged the slots after an adoption that this shard has lost.
+		m.adoptSlots(&protocol.Handover{HoldClocks: m.Expirer.ReadSlotClocks(migration.Slots)})
+	} else {
+		m.beginPurge()
+	}
+}
+
+// isReleasedIn reports whether shards has the release of migration, or a later migration of its slots.
+func isReleasedIn(shards keyspace.Map, migration *protocol.Migration) bool {
+	for slot := range migration.Slots.IterateSlots() {
+		if shards.GetSlotVersion(slot) < migration.ID {
+			return false
+		}
+	}
+	return true
+}
+
+// adoptSlots ends an import whose last rows are logged. The shard serves the slots once the open batch is applied.
+func (m *Migrator) adoptSlots(handover *protocol.Handover) {
+	migration, o := m.current.Migration, &m.ownership
+	// Only after an accepted loss can the map already have this migration, or a later one.
+	newSlots := keyspace.SelectSlots(func(slot keyspace.Slot) bool {
+		return migration.Slots.ContainsSlot(slot) && o.Map.GetSlotVersion(slot) < migration.ID
+	})
+	if adopted, err := o.Map.WithMigration(migration.ID, newSlots, m.Shard); err == nil {
+		o.Map = adopted
+	}
+	adoptedSlots := migration.Slots.ExcludeSlots(migration.Slots.ExcludeSlots(o.Map.GetShardSlots(m.Shard)))
+	o.Slots, o.HoldClockOffsets = o.Slots.IncludeSlots(adoptedSlots), m.Expirer.ContinueSlotClocks(adoptedSlots, handover.HoldClocks)
+	m.raiseWatermarks(handover.Watermarks)
+	if m.logOwnership(); m.current.HasForeignRows || *adoptedSlots != *migration.Slots {
+		m.beginPurge()
+	} else {
+		m.logStep(protocol.MigrationRecord{LastID: m.current.LastID})
 	}
 }
 

@@ -2,168 +2,231 @@ package migration
 
 import (
 	"cmp"
-	"errors"
-	"fmt"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/flow"
-	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
+	"github.com/puckett-rail/puckett/internal/core/txn/admission"
 	"github.com/puckett-rail/puckett/internal/core/txn/batchlog"
+	"github.com/puckett-rail/puckett/internal/core/txn/commit"
+	"github.com/puckett-rail/puckett/internal/core/txn/cut"
 	"github.com/puckett-rail/puckett/internal/core/txn/env"
+	"github.com/puckett-rail/puckett/internal/core/txn/feed"
+	"github.com/puckett-rail/puckett/internal/core/txn/hold"
 	"github.com/puckett-rail/puckett/internal/core/txn/peer"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
+	"github.com/puckett-rail/puckett/internal/core/txn/retention"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/kv"
 )
 
-// maxOutboxBytes is the size at which a source cancels its migration, so that an unreachable target cannot fill its disk.
-const maxOutboxBytes = 1 << 30
+// Dependencies are the other components of a leader, and its applied state.
+type Dependencies struct {
+	Rows      rowstore.Scanner
+	Peers     *peer.Table
+	Locks     *lock.Table
+	Log       *batchlog.Log
+	Pacer     *flow.BulkPacer
+	IDs       *retention.IDExpiry
+	Sweeper   *retention.Sweeper
+	Admission *admission.Controller
+	Commits   *commit.Manager
+	Expirer   *hold.Expirer
+	Cuts      *cut.Table
+	Feeds     *feed.Log
+	// RefuseFrozenRequests ends what would delay the drain of frozen slots. It may be repeated.
+	RefuseFrozenRequests func()
 
-var (
-	// ErrBusy is wrapped by the error of a shard that has another migration. The call can succeed later.
-	ErrBusy = errors.New("the shard has another migration")
-	// ErrSuperseded is wrapped by the error of a shard that will never begin a migration, or has ended it.
-	ErrSuperseded = errors.New("the migration ID is used up")
-)
+	Applied      *State
+	AppliedLog   *batchlog.State
+	AppliedFeeds *feed.Store
+}
 
-// Migrator runs the migration of a shard during one term of its leader. It has at most one step in the log.
+// Migrator changes the slots and the role of a shard during one term of its leader.
 type Migrator struct {
 	*env.Environment
-	rows    rowstore.Scanner
-	log     *batchlog.Log
-	peers   *peer.Table
-	pacer   *flow.BulkPacer
-	applied *State
+	Dependencies
 
-	// current includes the open batch.
-	current protocol.MigrationRecord
-	// stepBatch, unless it is 0, has the last step, which was logged at stepTime.
+	// current and ownership include the open batch.
+	current   protocol.MigrationRecord
+	ownership protocol.Ownership
+	// stepBatch, unless it is 0, has the last step, which was logged at stepTime. The next one waits until that is applied.
 	stepBatch uint64
 	stepTime  time.Duration
-	// nextStepTime is that of the next pull or page. It is env.Never while the store reads a page.
+	// nextStepTime is that of the next offer, pull or page. It is env.Never while the store reads a page.
 	nextStepTime time.Duration
+	exportState
 	importState
 	purgeState
+	// verification is nil unless the shard may have lost a change of its slots.
+	verification *verification
 }
 
-// NewMigrator returns the migrator of a leader that begins its term with applied.
-func NewMigrator(e *env.Environment, rows rowstore.Scanner, log *batchlog.Log, peers *peer.Table, pacer *flow.BulkPacer, applied *State) *Migrator {
-	return &Migrator{Environment: e, rows: rows, log: log, peers: peers, pacer: pacer, applied: applied, current: applied.MigrationRecord}
+// NewMigrator returns the migrator of a leader that begins its term.
+func NewMigrator(e *env.Environment, d Dependencies) *Migrator {
+	return &Migrator{Environment: e, Dependencies: d, current: d.Applied.MigrationRecord, ownership: *d.Applied.Ownership}
 }
 
-// BeginMigration logs the export or the import of migration, unless the shard already has it. Only the applied State shows
-// that the call has had an effect, so the caller repeats it until then.
-func (m *Migrator) BeginMigration(migration protocol.Migration) error {
-	if err := m.checkFormat(); err != nil {
-		return err
+// AdmitRequest reports whether the shard's role allows a request, and otherwise answers it.
+func (m *Migrator) AdmitRequest(request *env.Request) bool {
+	return m.ownership.Role == protocol.RoleActive && m.verification == nil || m.admitRestrictedRequest(request)
+}
+
+func (m *Migrator) admitRestrictedRequest(request *env.Request) bool {
+	replyTo := request.ReplyTo
+	creation, isCreation := request.Body.(*wire.FeedCreateRequest)
+	switch method := replyTo.Method.GetDescriptor(); {
+	case replyTo.Method == wire.MethodProbe || method.HasNoResponse:
+		return true
+	case m.verification != nil:
+		m.SendRefusal(replyTo, kv.RefusalUnavailable, 0)
+	case m.ownership.Role == protocol.RoleRetired && isCreation && creation.Definition.PartitionCount > m.ownership.RemainingShardCount:
+		m.Log.RespondAfterBatch(replyTo, env.NewInvalidResponse(creation.Definition.Validate(m.ownership.RemainingShardCount)))
+	case m.ownership.Role == protocol.RoleRetired && (!method.MayDecide || mutation.IsActive("retired-shard-coordinates")),
+		m.ownership.Role == protocol.RoleJoining && mutation.IsActive("joining-shard-serves"):
+		return true
+	default:
+		m.SendWrongShard(replyTo)
 	}
-	switch current := m.current.Migration; {
-	case m.current.Phase != protocol.MigrationIdle && current.ID == migration.ID:
-		if current.Source != migration.Source || current.Target != migration.Target || *current.Slots != *migration.Slots {
-			return fmt.Errorf("migration %d gives the slots %v from shard %d to shard %d, expected a new ID for another migration", current.ID, current.Slots, current.Source, current.Target)
+	return false
+}
+
+// HandleMessage processes a message for which IsLeaderMessage is true.
+func (m *Migrator) HandleMessage(from wire.Address, payload []byte) {
+	r := codec.NewReader(payload[1:])
+	switch wire.Kind(payload[0]) {
+	case protocol.KindSlotData:
+		if data := protocol.ReadSlotData(&r); r.Finish() == nil {
+			m.handleData(from, &data)
 		}
-		return nil
-	case migration.ID <= m.current.LastID && !mutation.IsActive("canceled-migration-begins"):
-		return fmt.Errorf("%w: ID is %d, expected more than %d", ErrSuperseded, migration.ID, m.current.LastID)
-	case m.current.Phase != protocol.MigrationIdle:
-		return fmt.Errorf("%w, with ID %d", ErrBusy, current.ID)
-	}
-	phase, err := m.validateMigration(&migration)
-	if err == nil {
-		m.importState, m.purgeState = importState{}, purgeState{}
-		m.logStep(protocol.MigrationRecord{LastID: migration.ID, Phase: phase, Migration: migration})
-	}
-	return err
-}
-
-// validateMigration returns the first phase of this shard in migration.
-func (m *Migrator) validateMigration(migration *protocol.Migration) (protocol.MigrationPhase, error) {
-	isSource := migration.Source == m.Shard
-	if isSource == (migration.Target == m.Shard) || int(migration.Source) >= m.Shards.GetShardCount() {
-		return 0, fmt.Errorf("migration %d is from shard %d to shard %d, expected shard %d and another one below %d",
-			migration.ID, migration.Source, migration.Target, m.Shard, m.Shards.GetShardCount())
-	}
-	if _, err := m.Shards.WithMigration(migration.ID, migration.Slots, migration.Target); err != nil {
-		return 0, err
-	}
-	// A map is only a hint for the slots of other shards, so a target checks only that it owns none.
-	for slot := range migration.Slots.IterateSlots() {
-		if m.OwnedSlots.ContainsSlot(slot) != isSource {
-			return 0, fmt.Errorf("slot %d belongs to shard %d, expected the source %d", slot, m.Shards.GetSlotShard(slot), migration.Source)
+	case protocol.KindSlotOffer:
+		if offer := protocol.ReadSlotOffer(&r); r.Finish() == nil && offer.IsEnded {
+			m.handleOfferEnd(&offer.Migration)
+		} else if r.Finish() == nil {
+			m.handleOffer(from, &offer.Migration)
+		}
+	default:
+		if message := protocol.ReadOwnershipMessage(&r); r.Finish() == nil && message.IsAnswer {
+			m.handleOwnershipAnswer(from, &message)
+		} else if r.Finish() == nil {
+			m.handleOwnershipQuery(from, &message)
 		}
 	}
-	if isSource {
-		return protocol.MigrationExporting, nil
+	if r.Finish() != nil {
+		m.Counters.MalformedMessages++
 	}
-	return protocol.MigrationImporting, nil
 }
 
-// CancelMigration makes the source of migration end it, or never begin it. The target learns that from its next pull.
-func (m *Migrator) CancelMigration(migration protocol.Migration) error {
-	if migration.Source != m.Shard {
-		return fmt.Errorf("shard %d cannot cancel migration %d, whose source is shard %d", m.Shard, migration.ID, migration.Source)
-	}
-	if err := m.checkFormat(); err != nil {
-		return err
-	}
-	record := m.current
-	if record.LastID = max(record.LastID, migration.ID); record.Phase == protocol.MigrationExporting && record.Migration.ID == migration.ID {
-		record.Phase = protocol.MigrationPurging
-	}
-	if record != m.current {
-		m.logStep(record)
-	}
-	return nil
+// IsLeaderMessage reports whether Migrator.HandleMessage takes a message of kind.
+func IsLeaderMessage(kind wire.Kind) bool {
+	return kind == protocol.KindSlotData || kind == protocol.KindSlotOffer || kind == protocol.KindOwnership
 }
 
-func (m *Migrator) checkFormat() error {
-	if version := m.log.GetFormatVersion(); !version.Supports(format.FeatureMigrations) {
-		return fmt.Errorf("shard %d has format %d, and a migration needs format %d; finalize the upgrade first", m.Shard, version, format.FeatureMigrations)
+// sendToReplicas addresses every replica of shard, because without other work no probe finds the successor of a dead leader.
+func (m *Migrator) sendToReplicas(shard keyspace.ShardID, message []byte) {
+	for replica := range keyspace.ReplicaCount {
+		m.Sender.Send(wire.GetNodeAddress(shard, replica), message)
 	}
-	return nil
 }
 
-// logStep replaces the shard's record. The next step waits until that is applied.
+// logStep replaces the shard's record.
 func (m *Migrator) logStep(record protocol.MigrationRecord) {
+	if record.Phase != m.current.Phase {
+		m.nextStepTime = m.Now
+	}
 	m.current = record
 	m.logRecords(record.AppendRecord(nil))
 }
 
-// logRecords adds records, which are not empty, to the open batch as a step.
+// logOwnership adds m.ownership to the open batch, and leaves that open for the rest of the step.
+func (m *Migrator) logOwnership() {
+	m.Log.AddStateRecord(m.ownership.AppendRecord(nil))
+	m.awaitOpenBatch()
+}
+
+// logRecords adds records, which are not empty, to the open batch as the end of a step.
 func (m *Migrator) logRecords(records []byte) {
-	m.log.AddStateRecord(records)
-	m.log.ScheduleBatch(0)
-	m.stepBatch, m.stepTime = m.log.GetOpenSequence(), m.Now
-	m.log.SealIfFull()
+	m.Log.AddStateRecord(records)
+	m.awaitOpenBatch()
+	m.Log.SealIfFull()
+}
+
+func (m *Migrator) awaitOpenBatch() {
+	m.Log.ScheduleBatch(0)
+	m.stepBatch, m.stepTime = m.Log.GetOpenSequence(), m.Now
+}
+
+// getWatermarks includes the open batch, and the timestamps that reads have taken without one.
+func (m *Migrator) getWatermarks() protocol.Watermarks {
+	return protocol.Watermarks{Clock: m.Log.GetClock(), MinIDTime: m.IDs.GetMinIDTime(), HighestCutoff: m.Sweeper.GetHighestCutoff(), Gap: m.Locks.GetDeltaCountGap()}
+}
+
+// raiseWatermarks precedes logOwnership.
+func (m *Migrator) raiseWatermarks(other protocol.Watermarks) {
+	m.Log.AdvanceClock(other.Clock)
+	m.IDs.RaiseMinIDTime(other.MinIDTime)
+	m.Sweeper.RaiseHighestCutoff(other.HighestCutoff)
+	if !mutation.IsActive("handover-omits-delta-count-gap") {
+		m.ownership.Gap = m.ownership.Gap.MergeWith(other.Gap)
+		m.Locks.SetDeltaCountGap(m.Locks.GetDeltaCountGap().MergeWith(other.Gap))
+	}
 }
 
 func (m *Migrator) getStepBytes() int {
-	return cmp.Or(m.Options.StagedChunkBytes, m.pacer.GetChunkBytes())
+	return cmp.Or(m.Options.StagedChunkBytes, m.Pacer.GetChunkBytes())
 }
 
 // GetNextDeadline returns env.Never while a step is in the log, whose progress causes the next call of AdvanceMigration.
 func (m *Migrator) GetNextDeadline() time.Duration {
-	if m.stepBatch != 0 || m.current.Phase == protocol.MigrationIdle || m.current.Phase == protocol.MigrationExporting {
+	switch {
+	case m.stepBatch != 0:
 		return env.Never
+	case m.verification != nil:
+		return m.verification.nextStepTime
+	case m.current.Phase == protocol.MigrationIdle:
+		return env.Never
+	case m.isFrozen:
+		return min(m.nextStepTime, m.nextRefusalTime, m.drainDeadline)
+	default:
+		return m.nextStepTime
 	}
-	return m.nextStepTime
 }
 
 // AdvanceMigration begins the next step if it is due.
 func (m *Migrator) AdvanceMigration() {
-	if m.stepBatch != 0 && m.log.IsApplied(m.stepBatch) {
-		// A target that reads the outbox does not pause, because it must outpace the source's writes.
-		if m.stepBatch = 0; m.current.Phase != protocol.MigrationImporting || !m.current.Cursor.HasAllRows {
-			m.nextStepTime = max(m.nextStepTime, m.Now+m.pacer.GetChunkPause(m.Now, m.Now-m.stepTime))
+	if m.stepBatch != 0 {
+		if !m.Log.IsApplied(m.stepBatch) {
+			return
 		}
+		m.finishStep()
 	}
-	switch {
-	case m.current.Phase == protocol.MigrationExporting && m.applied.OutboxBytes >= maxOutboxBytes && m.applied.Migration.ID == m.current.Migration.ID:
-		m.beginPurge()
-	case m.Now < m.GetNextDeadline():
-	case m.current.Phase == protocol.MigrationImporting:
+	switch isDue := m.Now >= m.nextStepTime; {
+	case m.verification != nil:
+		m.advanceVerification()
+	case m.current.Phase == protocol.MigrationIdle:
+	case m.current.Phase == protocol.MigrationExporting || m.current.Phase == protocol.MigrationReleased:
+		m.advanceExport()
+	case isDue && m.current.Phase == protocol.MigrationImporting:
 		m.sendPull()
-	default:
+	case isDue:
 		m.purgePage()
+	}
+}
+
+// finishStep follows the application of stepBatch.
+func (m *Migrator) finishStep() {
+	// A target that reads the outbox does not pause, because it must outpace the source's writes.
+	if m.stepBatch = 0; m.current.Phase == protocol.MigrationPurging || m.current.Phase == protocol.MigrationImporting && !m.current.Cursor.HasAllRows {
+		m.nextStepTime = max(m.nextStepTime, m.Now+m.Pacer.GetChunkPause(m.Now, m.Now-m.stepTime))
+	}
+	if m.verification != nil && m.Applied.Ownership.VerifiedEpoch == m.verification.recoveryEpoch {
+		m.verification = nil
+	}
+	if m.verification == nil && m.current.Phase != protocol.MigrationExporting {
+		m.unfreezeSlots()
 	}
 }

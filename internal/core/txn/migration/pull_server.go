@@ -4,6 +4,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
+	"github.com/puckett-rail/puckett/internal/core/txn/batchlog"
 	"github.com/puckett-rail/puckett/internal/core/txn/env"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
 	"github.com/puckett-rail/puckett/internal/core/wire"
@@ -15,58 +16,85 @@ const pageRowCount = 4096
 // PullServer answers the pulls of a target from the applied state of a replica in any role.
 type PullServer struct {
 	*env.Environment
-	rows  rowstore.Scanner
-	state *State
+	rows   rowstore.Scanner
+	log    *batchlog.State
+	state  *State
+	outbox *OutboxWriter
 	// isReading limits the server to one page in the store's queue.
 	isReading bool
 }
 
-// NewPullServer returns the server of a replica. rows and state are the applied ones.
-func NewPullServer(e *env.Environment, rows rowstore.Scanner, state *State) *PullServer {
-	return &PullServer{Environment: e, rows: rows, state: state}
+// NewPullServer returns the server of a replica. rows, log and state are the applied ones.
+func NewPullServer(e *env.Environment, rows rowstore.Scanner, log *batchlog.State, state *State, outbox *OutboxWriter) *PullServer {
+	return &PullServer{Environment: e, rows: rows, log: log, state: state, outbox: outbox}
 }
 
-// HandlePull answers a protocol.KindSlotPull. isReady is false while the replica must not read its store, or is far behind.
-func (s *PullServer) HandlePull(from wire.Address, payload []byte, isReady bool) {
+// isSourceOf reports whether the shard has the rows and the outbox that pull asks for.
+func (s *State) isSourceOf(pull *protocol.SlotPull) bool {
+	isSource := s.Phase == protocol.MigrationExporting || s.Phase == protocol.MigrationReleased
+	return isSource && s.Migration.ID == pull.ID && s.Migration.SourceEpoch == pull.SourceEpoch
+}
+
+// hasEnded reports whether the shard, which is not the source of pull, never will be again. Otherwise the replica lags.
+func (s *PullServer) hasEnded(pull *protocol.SlotPull) bool {
+	recoveryEpoch := s.log.GetRecoveryEpochStart().RecoveryEpoch
+	return recoveryEpoch > pull.SourceEpoch || recoveryEpoch == pull.SourceEpoch && pull.ID <= s.state.LastID || mutation.IsActive("lagging-source-cancels-import")
+}
+
+// HandlePull answers a protocol.KindSlotPull, and returns it unless it is malformed. isReady is false while the replica must
+// not read its store, or is far behind.
+func (s *PullServer) HandlePull(from wire.Address, payload []byte, isReady bool) *protocol.SlotPull {
 	r := codec.NewReader(payload[1:])
 	pull := protocol.ReadSlotPull(&r)
 	if r.Finish() != nil || pull.Cursor.NextKey >= rowstore.KeyLimit {
 		s.Counters.MalformedMessages++
-		return
+		return nil
 	}
-	data := protocol.SlotData{ID: pull.ID, Cursor: pull.Cursor, Status: protocol.PullUnavailable}
-	switch isExporting := s.state.Phase == protocol.MigrationExporting && s.state.Migration.ID == pull.ID; {
-	case !isExporting && (pull.ID <= s.state.LastID || mutation.IsActive("lagging-source-cancels-import")):
+	data := protocol.SlotData{ID: pull.ID, SourceEpoch: pull.SourceEpoch, Cursor: pull.Cursor, NextCursor: pull.Cursor, Status: protocol.PullUnavailable}
+	byteLimit := min(pull.ByteLimit, env.MaxPageBytes)
+	switch offset := pull.Cursor.OutboxOffset; {
+	case !s.state.isSourceOf(&pull) && s.hasEnded(&pull):
 		data.Status = protocol.PullCanceled
-	case !isExporting || !isReady || s.isReading:
-	case pull.Cursor.OutboxOffset < s.state.OutboxBytes || !pull.Cursor.HasAllRows:
-		s.readPage(from, &pull)
-		return
+	case !s.state.isSourceOf(&pull) || !isReady || s.isReading:
+	case !pull.Cursor.HasAllRows:
+		s.readPage(from, data, rowstore.Range{StartKey: pull.Cursor.NextKey, EndKey: rowstore.KeyLimit, ByteLimit: byteLimit, Slots: s.state.Migration.Slots})
+		return &pull
+	case offset < s.state.OutboxBytes:
+		if data.Records = s.outbox.appendRecentChunks(nil, offset, byteLimit); data.Records == nil {
+			s.readPage(from, data, rowstore.Range{StartKey: getChunkKey(offset), EndKey: outboxEndKey, ByteLimit: byteLimit})
+			return &pull
+		}
+		data.Status, data.NextCursor.OutboxOffset = protocol.PullServed, offset+uint64(len(data.Records))
+	case s.state.Phase == protocol.MigrationReleased:
+		data.Status = protocol.PullServed
 	case s.IsServing:
 		data.Status = protocol.PullCaughtUp
 	}
-	s.SendMessage(from, data.AppendMessage(s.Scratch[:0]))
+	s.sendData(from, &data, s.state)
+	return &pull
 }
 
 // readPage answers with rows or with chunks, as the cursor requires.
-func (s *PullServer) readPage(target wire.Address, pull *protocol.SlotPull) {
-	data := protocol.SlotData{ID: pull.ID, Cursor: pull.Cursor, NextCursor: pull.Cursor, Status: protocol.PullServed}
-	selection := rowstore.Range{RowLimit: pageRowCount, ByteLimit: min(pull.ByteLimit, env.MaxPageBytes)}
-	addPage := addChunks
-	if pull.Cursor.HasAllRows {
-		selection.StartKey, selection.EndKey = getChunkKey(pull.Cursor.OutboxOffset), outboxEndKey
-	} else {
-		selection.StartKey, selection.EndKey, selection.Slots, addPage = pull.Cursor.NextKey, rowstore.KeyLimit, s.state.Migration.Slots, addRows
-	}
-	outboxBytes := s.state.OutboxBytes
-	s.isReading = true
+func (s *PullServer) readPage(target wire.Address, data protocol.SlotData, selection rowstore.Range) {
+	state := *s.state
+	s.isReading, data.Status, selection.RowLimit = true, protocol.PullServed, pageRowCount
 	s.rows.BeginScan(selection, func(page rowstore.Page) {
-		if addPage(&data, page); mutation.IsActive("import-skips-changes-during-its-copy") && !data.Cursor.HasAllRows && data.NextCursor.HasAllRows {
-			data.NextCursor.OutboxOffset = outboxBytes
+		if data.Cursor.HasAllRows {
+			addChunks(&data, page)
+		} else if addRows(&data, page); data.NextCursor.HasAllRows && mutation.IsActive("import-skips-changes-during-its-copy") {
+			data.NextCursor.OutboxOffset = state.OutboxBytes
 		}
 		s.isReading = false
-		s.SendMessage(target, data.AppendMessage(s.Scratch[:0]))
+		s.sendData(target, &data, &state)
 	})
+}
+
+// sendData adds the handover if data, which was read in state, has the last changes of released slots.
+func (s *PullServer) sendData(target wire.Address, data *protocol.SlotData, state *State) {
+	if data.Status == protocol.PullServed && data.NextCursor.HasAllRows && (data.NextCursor.OutboxOffset == state.OutboxBytes || mutation.IsActive("handover-precedes-last-changes")) {
+		data.Handover = state.Handover
+	}
+	s.SendMessage(target, data.AppendMessage(s.Scratch[:0]))
 }
 
 func addRows(data *protocol.SlotData, page rowstore.Page) {

@@ -16,20 +16,20 @@ type purgeState struct {
 
 func (m *Migrator) beginPurge() {
 	record := m.current
-	record.Phase = protocol.MigrationPurging
+	record.HasForeignRows = record.HasForeignRows || record.Phase == protocol.MigrationImporting
+	record.Phase, record.Handover = protocol.MigrationPurging, nil
 	m.logStep(record)
 }
 
-// listPurgeRanges returns the outbox, and the rows of the migration's slots that the shard does not own. So no state of
+// listPurgeRanges returns the outbox, and the rows of the slots that the shard does not own. So no state of
 // a migration can make a purge delete a row that the shard serves.
 func (m *Migrator) listPurgeRanges() []rowstore.Range {
-	ranges, foreignSlots := []rowstore.Range{{StartKey: OutboxPrefix, EndKey: outboxEndKey}}, &keyspace.SlotSet{}
-	for slot := range m.current.Migration.Slots.IterateSlots() {
-		if !m.OwnedSlots.ContainsSlot(slot) || mutation.IsActive("purge-deletes-owned-rows") {
-			foreignSlots.AddSlot(slot)
-		}
+	ranges := []rowstore.Range{{StartKey: OutboxPrefix, EndKey: outboxEndKey}}
+	if mutation.IsActive("purge-deletes-owned-rows") {
+		return append(ranges, rowstore.Range{EndKey: rowstore.KeyLimit, Slots: m.current.Migration.Slots})
 	}
-	if foreignSlots.CountSlots() > 0 {
+	if m.current.HasForeignRows {
+		foreignSlots := keyspace.SelectSlots(func(slot keyspace.Slot) bool { return !m.OwnedSlots.ContainsSlot(slot) })
 		ranges = append(ranges, rowstore.Range{EndKey: rowstore.KeyLimit, Slots: foreignSlots})
 	}
 	return ranges
@@ -43,7 +43,10 @@ func (m *Migrator) purgePage() {
 	}
 	selection := m.remainingRanges[0]
 	selection.RowLimit, selection.ByteLimit, m.nextStepTime = pageRowCount, m.getStepBytes(), env.Never
-	m.rows.BeginScan(selection, func(page rowstore.Page) {
+	m.Rows.BeginScan(selection, func(page rowstore.Page) {
+		if m.current.Phase != protocol.MigrationPurging {
+			return
+		}
 		var records []byte
 		for _, row := range page.Rows {
 			records = appendDeleteRecord(records, row.Key)
@@ -55,6 +58,7 @@ func (m *Migrator) purgePage() {
 			m.remainingRanges = m.remainingRanges[1:]
 		}
 		if len(m.remainingRanges) == 0 {
+			m.remainingRanges = nil
 			m.logStep(protocol.MigrationRecord{LastID: m.current.LastID})
 		}
 	})

@@ -58,9 +58,12 @@ const (
 	KindGroupCommits
 	// KindGroupAborts has a list of groups, each with the members that can never commit.
 	KindGroupAborts
-	// KindSlotPull has a SlotPull, and KindSlotData a SlotData. They need format.FeatureMigrations.
+	// KindSlotPull, KindSlotData and KindSlotOffer have the types of those names, and KindOwnership an OwnershipMessage. They
+	// need format.FeatureMigrations.
 	KindSlotPull
 	KindSlotData
+	KindSlotOffer
+	KindOwnership
 	// KindDeliveryEnd is never sent. In the inbox, it follows the decisions of one delivery.
 	KindDeliveryEnd
 )
@@ -233,6 +236,7 @@ var messageNames = map[wire.Kind]string{
 	KindAbort: "abort", KindAcknowledge: "acknowledge", KindQuery: "query", KindWound: "wound", KindInquiry: "inquiry", KindAnnouncement: "announcement",
 	KindEarlyCommit: "early-commit", KindAnnouncementRequest: "announcement-request", KindAnnouncementEnd: "announcement-end",
 	KindShardMap: "shard-map", KindFeedExpiry: "feed-expiry", KindFeedExpiryAcknowledge: "feed-expiry-acknowledge", KindSlotPull: "slot-pull", KindSlotData: "slot-data",
+	KindSlotOffer: "slot-offer", KindOwnership: "ownership",
 	// The messages of members have the names of those that they replace, so that a test which selects one selects both.
 	KindMemberPrepares: "prepare", KindGroupVote: "vote", KindGroupQuery: "vote", KindGroupCommits: "decision", KindGroupAborts: "abort",
 }

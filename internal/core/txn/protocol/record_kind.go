@@ -66,6 +66,8 @@ const (
 	RecordMigration RecordKind = 35
 	// RecordOutboxSize occurs only in metadata. It has the bytes of a migration's outbox.
 	RecordOutboxSize RecordKind = 36
+	// RecordOwnership has a length-prefixed Ownership.
+	RecordOwnership RecordKind = 37
 
 	// RecordCutMap has the map of the cut whose RecordCutOpen follows, after its timestamp. A cut without one has the initial map.
 	RecordCutMap RecordKind = 44
@@ -125,6 +127,7 @@ var recordDescriptors = [0x80]RecordDescriptor{
 	RecordGroupCommits:       {"group-commits", ComponentLog, format.FeatureGroups, true},
 	RecordMigration:          {"migration", ComponentMigration, format.FeatureMigrations, true},
 	RecordOutboxSize:         {"outbox-size", ComponentMigration, format.FeatureMigrations, true},
+	RecordOwnership:          {"ownership", ComponentMigration, format.FeatureMigrations, true},
 }
 
 // GetDescriptor returns the kind's row of the table, which is zero for an unknown kind. The caller must not change it.

@@ -19,5 +19,9 @@ func (s RecoveryEpochStart) AppendRecord(buffer []byte) []byte {
 
 // ReadRecoveryEpochStart reads what follows the kind of a RecordRecoveryEpochStart.
 func ReadRecoveryEpochStart(r *codec.Reader) RecoveryEpochStart {
-	return RecoveryEpochStart{RecoveryEpoch: format.RecoveryEpoch(r.ReadBounded(int(format.MaxRecoveryEpoch))), Timestamp: r.ReadUint()}
+	return RecoveryEpochStart{RecoveryEpoch: readRecoveryEpoch(r), Timestamp: r.ReadUint()}
+}
+
+func readRecoveryEpoch(r *codec.Reader) format.RecoveryEpoch {
+	return format.RecoveryEpoch(r.ReadBounded(int(format.MaxRecoveryEpoch)))
 }

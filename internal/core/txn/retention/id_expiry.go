@@ -51,6 +51,17 @@ func (x *IDExpiry) expireIDBefore(transactionID string, endTime uint64) (isExpir
 	return isExpired
 }
 
+// GetMinIDTime returns the time below which every ID has expired for good. It includes the open batch.
+func (x *IDExpiry) GetMinIDTime() uint64 { return x.minIDTime }
+
+// RaiseMinIDTime logs minIDTime, which is that of another shard, if it is higher.
+func (x *IDExpiry) RaiseMinIDTime(minIDTime uint64) {
+	if minIDTime > x.minIDTime {
+		x.minIDTime = minIDTime
+		x.log.AddStateRecord(protocol.AppendTimeRecord(nil, protocol.RecordMinIDTime, minIDTime))
+	}
+}
+
 // ExpireOutcomeKey is ExpireID for the key of an outcome row, which may be empty.
 func (x *IDExpiry) ExpireOutcomeKey(key string) (isExpired bool) {
 	return key != "" && x.ExpireID(key[len(keyspace.OutcomePrefix):])

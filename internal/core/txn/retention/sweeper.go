@@ -70,6 +70,17 @@ func (s *Sweeper) getInterval(maxInterval time.Duration) time.Duration {
 	return min(s.Options.OutcomeRetention/retentionStepCount, maxInterval)
 }
 
+// GetHighestCutoff returns the highest cutoff of this shard's leaders.
+func (s *Sweeper) GetHighestCutoff() uint64 { return s.highestCutoff }
+
+// RaiseHighestCutoff logs cutoff, which is that of another shard, if it is higher.
+func (s *Sweeper) RaiseHighestCutoff(cutoff uint64) {
+	if cutoff > s.highestCutoff {
+		s.highestCutoff = cutoff
+		s.log.AddStateRecord(protocol.AppendTimeRecord(nil, protocol.RecordHighestCutoff, cutoff))
+	}
+}
+
 // GetNextDeadline returns the time at which AdvanceRetention is due.
 func (s *Sweeper) GetNextDeadline() time.Duration {
 	if s.Options.OutcomeRetention == 0 {
@@ -133,12 +144,13 @@ func (s *Sweeper) beginPage() {
 	if mutation.IsActive("sweep-deletes-imported-rows") {
 		selection.Slots = nil
 	}
+	ownedSlots := s.OwnedSlots
 	s.nextPageTime = env.Never
 	s.rows.BeginScan(selection, func(page rowstore.Page) {
 		// In this order, one record raises the minimum ID time for the whole page.
 		for _, row := range slices.Backward(page.Rows) {
 			if transactionID := row.Key[len(prefix):]; mutation.IsActive("sweep-deletes-permanent-outcome") || s.ids.expireIDBefore(transactionID, s.ids.getEndTime()) {
-				s.deleteUnlessGuarded(row.Key, guardPrefix, transactionID)
+				s.deleteUnlessGuarded(row.Key, guardPrefix, transactionID, ownedSlots)
 			}
 		}
 		s.log.SealIfFull()
@@ -153,13 +165,15 @@ func (s *Sweeper) beginPage() {
 
 // deleteUnlessGuarded deletes the row of key unless transactionID has an applied row with guardPrefix, or a hold that expired after
 // the cutoff. The deletion bypasses the lock table: the row never changes, and a request may treat it as present for longer.
-func (s *Sweeper) deleteUnlessGuarded(key, guardPrefix, transactionID string) {
+// It is left to the next sweep if the row's slot is frozen, or if the shard's slots are no longer ownedSlots, those at the start of the page.
+func (s *Sweeper) deleteUnlessGuarded(key, guardPrefix, transactionID string, ownedSlots *keyspace.SlotSet) {
 	s.readRow(guardPrefix+transactionID, func(_ []byte, isGuarded bool) {
 		if !isGuarded || mutation.IsActive("sweep-deletes-outcome-of-active-hold") {
 			// One write replaces the active row with the end row, so this order of reads finds one of them.
 			endKey := keyspace.EndedHoldPrefix + transactionID
 			s.readRow(endKey, func(value []byte, found bool) {
-				if !found || !s.isRecentExpiry(endKey, value) {
+				isOwnRow := ownedSlots == s.OwnedSlots && s.IsOwnKey(key) || mutation.IsActive("sweep-deletes-imported-rows")
+				if isOwnRow && (!found || !s.isRecentExpiry(endKey, value)) {
 					s.log.AddStateRecord(codec.AppendBytes(append(s.Scratch[:0], byte(protocol.RecordDeleteRow)), key))
 				}
 			})

@@ -1,0 +1,148 @@
+package reshard
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/puckett-rail/puckett/internal/base/mutation"
+	"github.com/puckett-rail/puckett/internal/core/txn"
+	"github.com/puckett-rail/puckett/internal/core/txn/migration"
+	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
+)
+
+// A delayed command must not give an epoch two shard counts. So the count of the next epoch is fixed before any shard hears of
+// it, and that change then precedes every other: a growth by the existence of its groups, and a removal by the retirement of the
+// highest shard.
+//
+// Growth: the groups are created, every member logs the epoch, and only then the new shards are activated.
+// Removal: the shards give up their slots and retire. Once nothing needs them, the others log the epoch, and the groups are deleted.
+
+// removedTermMargin covers the elections of a removed group between its last report and its deletion.
+const removedTermMargin = 1 << 12
+
+// getRemainingShardCount returns the count that a retirement has fixed, or else that of the goal.
+func (p *planner) getRemainingShardCount() int {
+	shardCount := 0
+	for _, report := range p.reports {
+		if report != nil && report.Role == protocol.RoleRetired {
+			shardCount = min(cmp.Or(shardCount, report.RemainingShardCount), report.RemainingShardCount)
+		}
+	}
+	return cmp.Or(shardCount, p.goal.ShardCount)
+}
+
+// isMembershipChanging reports whether the groups differ from the members, or one of them lacks the latest epoch.
+func (p *planner) isMembershipChanging() bool {
+	return len(p.reports) > p.Map.GetShardCount() || slices.ContainsFunc(p.reports, func(report *txn.ShardReport) bool {
+		return report != nil && report.Map.GetEpoch() < p.Map.GetEpoch()
+	})
+}
+
+// planMembershipChange begins only while all shards serve, because feeds and cuts wait from its first command to its last.
+func (p *planner) planMembershipChange() error {
+	if p.Status = p.obstacle; p.obstacle != "" {
+		return nil
+	}
+	members, others := p.reports[:p.Map.GetShardCount()], p.reports[p.Map.GetShardCount():]
+	isJoining := func(report *txn.ShardReport) bool { return report.Role == protocol.RoleJoining }
+	switch {
+	case p.addEpochCommands(migration.ActionSetMembers, members, others):
+		p.Status = fmt.Sprintf("changing the shard count to %d", len(members))
+		if mutation.IsActive("activation-precedes-all-members") {
+			p.addEpochCommands(migration.ActionActivate, members, members)
+		}
+	case p.addEpochCommands(migration.ActionActivate, members, members):
+		p.Status = "activating the new shards"
+	case slices.ContainsFunc(others, isJoining):
+		return p.planNextEpoch(len(p.reports))
+	default:
+		if p.Status = p.describeRemovalObstacle(len(members)); p.Status == "" {
+			p.ObsoleteGroupCount, p.Status = len(others), fmt.Sprintf("deleting %d groups", len(others))
+		}
+	}
+	return nil
+}
+
+// addEpochCommands gives p.Map to those members that lack its epoch, with the clocks and feeds of predecessors. It reports whether it added any.
+func (p *planner) addEpochCommands(action migration.Action, members, predecessors []*txn.ShardReport) (hasAdded bool) {
+	command := txn.ShardCommand{Action: action, Map: new(p.Map)}
+	for _, report := range predecessors {
+		command.Watermarks.RaiseTo(report.Watermarks)
+		command.Feeds, command.RemovedTerm = append(command.Feeds, report.Feeds...), max(command.RemovedTerm, report.RemovedTerm)
+		if action == migration.ActionSetMembers && report.Role != protocol.RoleJoining {
+			command.RemovedTerm = max(command.RemovedTerm, report.Term+removedTermMargin)
+		}
+	}
+	for shard, report := range members {
+		if report.Map.GetEpoch() < p.Map.GetEpoch() && (report.Role == protocol.RoleJoining) == (action == migration.ActionActivate) {
+			p.addCommand(shard, command)
+			hasAdded = true
+		}
+	}
+	return hasAdded
+}
+
+// planNextEpoch requires all reports.
+func (p *planner) planNextEpoch(shardCount int) error {
+	current := p.Map
+	next, err := current.WithShardCount(shardCount)
+	if err != nil {
+		return err
+	}
+	p.Map = next
+	p.addEpochCommands(migration.ActionSetMembers, p.reports[:shardCount], p.reports[shardCount:])
+	p.Map, p.Status = current, fmt.Sprintf("changing the shard count to %d", shardCount)
+	return nil
+}
+
+// describeRemovalObstacle returns "" if nothing needs the shards from shardCount on.
+func (p *planner) describeRemovalObstacle(shardCount int) string {
+	for offset, report := range p.reports[shardCount:] {
+		if report.RemovalObstacle != "" {
+			return fmt.Sprintf("shard %d is still needed: %s", shardCount+offset, report.RemovalObstacle)
+		}
+	}
+	return ""
+}
+
+// planShardCount requires that the groups are the members.
+func (p *planner) planShardCount(shardCount int) error {
+	p.RemainingSlotCount = p.countMisplacedSlots(shardCount)
+	if shardCount > len(p.reports) {
+		p.planNewGroups(shardCount)
+		return nil
+	}
+	if p.planEvenShares(shardCount); p.Status != "" || shardCount == len(p.reports) {
+		return nil
+	}
+	for shard := len(p.reports) - 1; shard >= shardCount; shard-- {
+		if p.reports[shard].Role != protocol.RoleRetired {
+			p.addCommand(shard, txn.ShardCommand{Action: migration.ActionRetire, Map: new(p.Map), RemainingShardCount: shardCount})
+			if p.Status = fmt.Sprintf("retiring the shards from %d on", shardCount); shard == len(p.reports)-1 {
+				break
+			}
+		}
+	}
+	if p.Status = cmp.Or(p.Status, p.describeRemovalObstacle(shardCount)); p.Status != "" {
+		return nil
+	}
+	return p.planNextEpoch(shardCount)
+}
+
+// planNewGroups starts their terms above those of removed groups with the same shard IDs. Otherwise attempt IDs would repeat,
+// and other processes would take the new leaders for deposed ones.
+func (p *planner) planNewGroups(shardCount int) {
+	if p.Status = p.obstacle; p.obstacle != "" {
+		return
+	}
+	var removedTerm uint64
+	for _, report := range p.reports {
+		removedTerm = max(removedTerm, report.RemovedTerm)
+	}
+	if mutation.IsActive("new-group-repeats-terms") {
+		removedTerm = 0
+	}
+	p.NewGroupCount, p.NewGroupState = shardCount-len(p.reports), txn.NewJoiningState(p.Map, removedTerm+1)
+	p.Status = fmt.Sprintf("creating %d groups", p.NewGroupCount)
+}
