@@ -52,7 +52,8 @@ Each run has a new object name, because a late upload could otherwise replace a 
 
 I first meant the catalog to name the writer. But the bucket's lease already elects one, and is what fences it. So the catalog's three hosts simply compete for the lease, and the backup needs no catalog.
 A host that reaches the bucket but not the cluster would keep the lease for ever. It gives it up after 15 s without progress if it cannot reach the catalog either.
-A takeover still reads the whole last log, which lengthens the gap on a large store.
+A takeover first read the whole last log, and its pruning a whole copy with its log, which for a billion orders is a gap of minutes. It now reads the first segment and the last ones, and the pruning of a bucket runs beside the new points.
+A running writer does not read its objects again either, so no check is lost. But the same trust had applied after a *detected* change of an object, which was then accepted; that now reads everything.
 
 ## Errors
 

@@ -37,6 +37,8 @@ type archive struct {
 	lock objectstore.WriterLock
 	// onOutage, if set, receives each objectstore.ErrUnavailable, after which the request is repeated without limit.
 	onOutage func(cause error)
+	// readsOnlyLogEnds makes a loaded log lack its earlier restore points, and the damage within their segments.
+	readsOnlyLogEnds bool
 }
 
 func (a *archive) getPath(name string) string { return a.store.GetPath(name) }

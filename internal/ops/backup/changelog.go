@@ -66,10 +66,46 @@ func (g *backupSet) readChangeLog(ctx context.Context) (_ *changeLog, readErr er
 			return log, err
 		}
 	}
-	log.extent.ByteCount, readErr = g.visitLog(ctx, &log.extent, func(f *frame) error {
-		log.firstTimestamp, log.lastTimestamp, log.points = cmp.Or(log.firstTimestamp, f.previousTimestamp), f.timestamp, append(log.points, f.points...)
-		return nil
-	})
+	if headErr == nil && g.readsOnlyLogEnds {
+		// After an error, the whole log is read to find its intact part.
+		if ends := (&changeLog{extent: durable.head}); g.readLogEnds(ctx, ends) == nil {
+			return ends, nil
+		}
+	}
+	log.extent.ByteCount, readErr = g.visitLog(ctx, &log.extent, log.addFrame)
 	log.damage = cmp.Or(headErr, readErr)
 	return log, readErr
+}
+
+func (l *changeLog) addFrame(f *frame) error {
+	l.firstTimestamp, l.lastTimestamp, l.points = cmp.Or(l.firstTimestamp, f.previousTimestamp), f.timestamp, append(l.points, f.points...)
+	return nil
+}
+
+// readLogEnds adds the frames of the first segment to log, and those of the last segments, back to one with a restore point.
+// It checks only that the others exist. Every segment begins with a frame.
+func (g *backupSet) readLogEnds(ctx context.Context, log *changeLog) error {
+	entries, err := g.listDirectory(ctx, g.directory)
+	if err != nil {
+		return err
+	}
+	selected := selectSegments(parseSegments(entries), &log.extent, 0)
+	if len(selected) == 0 || selected[len(selected)-1].limit != log.extent.ByteCount {
+		return ErrDamaged
+	}
+	readRange := func(offset, limit int64) error {
+		reader := &logReader{set: g, ctx: ctx, durable: &head{ByteCount: limit, Writers: log.extent.Writers}, offset: offset}
+		defer reader.Close()
+		log.points = nil
+		_, err := visitFrames(reader, limit-offset, reader.getPathAt, log.addFrame)
+		return err
+	}
+	err = readRange(0, selected[0].limit)
+	for segmentCount := 1; err == nil; segmentCount *= 2 {
+		err = readRange(selected[max(len(selected)-segmentCount, 0)].offset, log.extent.ByteCount)
+		if len(log.points) > 0 || segmentCount >= len(selected) {
+			break
+		}
+	}
+	return err
 }

@@ -115,6 +115,8 @@ func (f *follower) reopenBackup(ctx context.Context, cause error) error {
 	if f.OnFileChange != nil {
 		f.OnFileChange(cause)
 	}
+	// A changed object still exists, so only its content shows the damage.
+	f.TrustsStoredObjects = false
 	if err := f.openLastBackupSet(ctx); err != nil {
 		return err
 	}

@@ -42,8 +42,8 @@ type FollowOptions struct {
 	CopyInterval time.Duration
 	// KeepTime is the age up to which restore points are kept. The default is DefaultKeepTime.
 	KeepTime time.Duration
-	// TrustsStoredParts makes a resumption check only that the parts of the last full copy exist, instead of reading them.
-	TrustsStoredParts bool
+	// TrustsStoredObjects makes a resumption read only both ends of the log, and check that the other segments and the parts of the last full copy exist.
+	TrustsStoredObjects bool
 	// OnNewCopy receives the reason for each full copy but the first.
 	OnNewCopy func(reason string)
 	// OnStart receives the name of the backup's feed.
@@ -77,6 +77,8 @@ type follower struct {
 	uncopied chan *backupSet
 	// obsolete has the backup sets whose deletion waits for a reader, oldest first.
 	obsolete []*backupSet
+	// isPruningDue is true while the pruning at the start is outstanding.
+	isPruningDue bool
 	// required has the immutable objects that the next restore point needs.
 	required objectVersions
 

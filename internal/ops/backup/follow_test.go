@@ -184,11 +184,7 @@ func findLastSegment(t *testing.T, directory string) string {
 }
 
 func damageLastFrame(t *testing.T, directory string) {
-	path := findLastSegment(t, directory)
-	content, err := os.ReadFile(path)
-	requireNoError(t, err)
-	content[len(content)-1] ^= 1
-	requireNoError(t, os.WriteFile(path, content, 0o600))
+	invertLastBit(t, findLastSegment(t, directory))
 }
 
 func TestContinuousBackupReplacesItsFullCopies(t *testing.T) {

@@ -46,6 +46,7 @@ func isLogName(name string) bool {
 
 // pruneBackupSets deletes the backup sets that no restore point of the last KeepTime needs. It needs no free space.
 func (f *follower) pruneBackupSets(ctx context.Context) error {
+	f.isPruningDue = false
 	err := f.inspectBackupSets(ctx, func(backupSets []*backupSet) error {
 		f.obsolete = findObsoleteBackupSets(backupSets, time.Now().Add(-cmp.Or(f.KeepTime, DefaultKeepTime)))
 		return nil

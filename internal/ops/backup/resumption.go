@@ -23,9 +23,12 @@ func (f *follower) openLastBackupSet(ctx context.Context) error {
 	case f.head.ClusterID != f.cluster.ClusterID.String():
 		return f.newForeignClusterError(f.head.ClusterID, f.cluster.ClusterID)
 	}
-	// Nothing may be written before this, because the volume may be full.
-	if err := f.pruneBackupSets(ctx); err != nil {
-		return err
+	// Nothing may be written to a volume before this, because it may be full. The pruning reads a whole backup set,
+	// so that of a bucket runs beside the new restore points.
+	if f.isPruningDue = objectstore.IsRemote(f.Path); !f.isPruningDue {
+		if err := f.pruneBackupSets(ctx); err != nil {
+			return err
+		}
 	}
 	switch {
 	case headDamage != nil:
@@ -60,7 +63,7 @@ func (f *follower) loadLastHead(ctx context.Context) (headDamage, err error) {
 func (f *follower) resumeLog(ctx context.Context) error {
 	var defect error
 	inspected := *f.archive
-	inspected.SkipsPartVerification = f.TrustsStoredParts
+	inspected.SkipsPartVerification, inspected.readsOnlyLogEnds = f.TrustsStoredObjects, f.TrustsStoredObjects
 	err := inspected.inspectBackupSets(ctx, func(backupSets []*backupSet) (err error) {
 		defect, err = f.verifyLastState(ctx, omitUnused(backupSets))
 		return err

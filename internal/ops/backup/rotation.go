@@ -82,6 +82,9 @@ func (f *follower) findRotationReason(logBytes int64) string {
 
 // takeFullCopies also deletes the obsolete backup sets once their readers have ended.
 func (f *follower) takeFullCopies(ctx context.Context) (err error) {
+	if f.isPruningDue {
+		err = f.pruneBackupSets(ctx)
+	}
 	for err == nil {
 		select {
 		case <-ctx.Done():
