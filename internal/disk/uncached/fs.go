@@ -1,5 +1,5 @@
-// Package uncached reads files from the device. The page cache would hide damage on the disk until a reboot, and a
-// read through it would evict the pages that transactions need.
+// Package uncached reads and writes files without the page cache. That would hide damage on the disk until a reboot, and
+// data that is not read again would evict the pages that transactions need.
 package uncached
 
 import (
@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// alignment is that of the offset, length and memory of a direct read.
+	// alignment is that of the offset, length and memory of a direct read or write.
 	alignment   = 4096
 	windowBytes = 256 << 10
 )
@@ -29,10 +29,15 @@ func (f FS) Open(name string, _ ...vfs.OpenOption) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	bypassPageCache(opened.Fd())
-	memory := make([]byte, windowBytes+alignment)
+	SetDirect(opened, true)
+	return &file{File: opened, afterRead: f.AfterRead, window: AllocateAligned(windowBytes)}, nil
+}
+
+// AllocateAligned returns an empty buffer for direct reads and writes. capacity must be a multiple of 4,096.
+func AllocateAligned(capacity int) []byte {
+	memory := make([]byte, capacity+alignment)
 	start := int(-uintptr(unsafe.Pointer(&memory[0])) % alignment)
-	return &file{File: opened, afterRead: f.AfterRead, window: memory[start : start : start+windowBytes]}, nil
+	return memory[start : start : start+capacity]
 }
 
 // file keeps the bytes from windowOffset on in window, because its callers read small blocks in order.

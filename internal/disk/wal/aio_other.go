@@ -5,8 +5,6 @@ package wal
 import (
 	"errors"
 	"os"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // aioContext exists only on Linux. Elsewhere openAIO returns nil, and the methods are never called.
@@ -21,5 +19,3 @@ func (*aioContext) readCompletion() (result int64, isDone bool) { return 0, fals
 func (*aioContext) close() {}
 
 func openForAIO(string) (*os.File, error) { return nil, errors.ErrUnsupported }
-
-func enableDirectIO(vfs.File) (isEnabled bool) { return false }

@@ -4,9 +4,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"unsafe"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/puckett-rail/puckett/internal/disk/uncached"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
 )
@@ -167,12 +168,7 @@ func decodeEntry(entries []byte) (entry logEntry, size int, err error) {
 func alignUp(size int) int { return (size + blockSize - 1) / blockSize * blockSize }
 
 // allocateAligned returns an empty slice of at least the given capacity, as O_DIRECT requires it.
-func allocateAligned(capacity int) []byte {
-	capacity = alignUp(capacity)
-	memory := make([]byte, capacity+blockSize)
-	start := int(-uintptr(unsafe.Pointer(&memory[0])) % blockSize)
-	return memory[start : start : start+capacity]
-}
+func allocateAligned(capacity int) []byte { return uncached.AllocateAligned(alignUp(capacity)) }
 
 // growAligned returns buffer with capacity for extraSize more bytes.
 func growAligned(buffer []byte, extraSize int) []byte {

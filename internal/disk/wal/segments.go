@@ -9,19 +9,21 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/puckett-rail/puckett/internal/disk/uncached"
 )
 
 const (
 	segmentNameFormat   = "%08d.log"
 	defaultSegmentBytes = 8 << 20
-	// The first segment has 1/segmentGrowthRange of the full size, and each new one doubles the
-	// total. A node that writes little therefore prepares little.
+	// A new segment has 1/segmentGrowthRange of the size of all others, and at least that share of the full size. So the
+	// partly used and the spare segments add little to the blocks that the log cycles through. See journal/long-peak.md.
 	segmentGrowthRange = 8
-	// maxSegmentGrowthFactor allows for two doublings: the current segment is between the completed one and the new one.
+	// With Options.MaxSegmentAge, a new segment has at most maxSegmentGrowthFactor times the frames of the last completed one.
 	maxSegmentGrowthFactor = 4
-	// maxSpareCount bounds the disk space kept for reuse. It covers one checkpoint interval under
-	// full load, after which that many segments become free at once.
-	maxSpareCount = 16
+	// The spare segments have at most maxSpareSizeFactor times the full size of one. That covers one checkpoint
+	// interval under full load, whose segments become free at once.
+	maxSpareSizeFactor = 16
 	// A new segment is filled with zeros, so that its syncs convert no extents. The chunks are written
 	// in proportion to the use of the current segment, and are complete when that is fillDeadlinePercent used.
 	fillChunkBytes      = 128 << 10
@@ -61,7 +63,7 @@ func (s *segmentSet) openSegment(target *segment) error {
 	}
 	target.file = file
 	info, err := file.Stat()
-	if err == nil && enableDirectIO(file) && s.isAIOEnabled {
+	if err == nil && uncached.SetDirect(file, true) && s.isAIOEnabled {
 		target.aioFile, err = openForAIO(target.path)
 		if err == nil && s.observeAIO != nil {
 			target.aioObserver, err = s.observeAIO(target.path, target.aioFile.Fd())
@@ -163,10 +165,13 @@ func (s *segmentSet) isTooOld(candidate *segment) bool {
 }
 
 // recycleSegments recycles the segments before firstLive. The frame that recorded firstLive must be durable.
+// They are reused before all but the next spare one, so that those of a past backlog stay out of the cycle.
 func (s *segmentSet) recycleSegments(firstLive uint64) {
-	for len(s.live) > 1 && s.live[1].firstFrame <= firstLive {
-		s.spare, s.live = append(s.spare, s.live[0]), s.live[1:]
+	count := 0
+	for count+1 < len(s.live) && s.live[count+1].firstFrame <= firstLive {
+		count++
 	}
+	s.spare, s.live = slices.Insert(s.spare, min(len(s.spare), 1), s.live[:count]...), s.live[count:]
 }
 
 // findSegment returns the segment of a live frame.
@@ -175,10 +180,14 @@ func (s *segmentSet) findSegment(frameNumber uint64) *segment {
 }
 
 func (s *segmentSet) getUsage() (segmentCount int, diskBytes int64) {
-	for _, segment := range slices.Concat(s.live, s.spare) {
-		segmentCount, diskBytes = segmentCount+1, diskBytes+segment.size
+	return len(s.live) + len(s.spare), sumSizes(s.live) + sumSizes(s.spare)
+}
+
+func sumSizes(segments []*segment) (byteCount int64) {
+	for _, segment := range segments {
+		byteCount += segment.size
 	}
-	return segmentCount, diskBytes
+	return byteCount
 }
 
 // startTask prepares or opens the next spare segment, or removes an old, undersized or surplus one. A failed
@@ -189,7 +198,7 @@ func (s *segmentSet) startTask() {
 	case s.maxAge > 0 && slices.ContainsFunc(s.spare, s.isTooOld):
 		s.removeOldSegments()
 	case len(s.spare) == 0:
-		_, targetBytes := s.getUsage()
+		targetBytes := sumSizes(s.live) / segmentGrowthRange
 		if s.maxAge > 0 {
 			// A segment that ends by its age can be almost empty, so the size of the files does not measure the writes.
 			targetBytes = min(targetBytes, maxSegmentGrowthFactor*s.previousUsedBytes)
@@ -207,7 +216,7 @@ func (s *segmentSet) startTask() {
 			_ = s.openSegment(next) // The next task repeats a failed attempt.
 			return next
 		})
-	case len(s.spare) > maxSpareCount:
+	case len(s.spare) > 1 && sumSizes(s.spare) > maxSpareSizeFactor*s.segmentBytes:
 		s.startRemoval(len(s.spare) - 1)
 	}
 }

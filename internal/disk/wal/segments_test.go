@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -11,7 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
-// The spare segment is twice as large as the current one, so its fill is faster than the log.
+// The spare segment is larger than the current one, so its fill is faster than the log.
 func TestFillFollowsTheRateOfTheLog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const frameBytes, chunkCount = 32 << 10, 2 * defaultSegmentBytes / fillChunkBytes
@@ -46,7 +47,7 @@ func TestSegmentSizeFollowsTheWritesWithMaxSegmentAge(t *testing.T) {
 				fs: vfs.NewMem(), segmentBytes: segmentBytes, maxAge: maxAge, live: []*segment{{boundaries: []int64{0}}},
 				taskResults: make(chan *segment, 1), closed: make(chan struct{}),
 			}
-			for frameNumber := range uint64(200) {
+			for frameNumber := range uint64(800) {
 				time.Sleep(frameInterval)
 				s.allocateFrame(frameNumber, make([]byte, blockSize))
 			}
@@ -83,6 +84,35 @@ func TestFailedRemovalOfAnOldSegmentIsRepeated(t *testing.T) {
 		}
 		if _, err := fs.Stat(*failedPath.Load()); err == nil {
 			t.Errorf("%s remains after one failed removal", *failedPath.Load())
+		}
+	})
+}
+
+// A checkpoint truncates the log every intervalFrameCount frames, to the frames of the last interval. One early checkpoint is late.
+func TestLogCyclesThroughLittleMoreThanItsLiveFrames(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const segmentBytes, intervalFrameCount, maxLiveBytes = 1 << 20, 256, 2 * 256 * blockSize
+		s := &segmentSet{
+			fs: vfs.NewMem(), segmentBytes: segmentBytes, live: []*segment{{boundaries: []int64{0}}},
+			taskResults: make(chan *segment, 1), closed: make(chan struct{}),
+		}
+		var written []*segment
+		for frameNumber := range uint64(20 * intervalFrameCount) {
+			time.Sleep(time.Millisecond)
+			target := s.allocateFrame(frameNumber, make([]byte, blockSize)).segment
+			interval := frameNumber / intervalFrameCount
+			if interval >= 15 && !slices.Contains(written, target) {
+				written = append(written, target)
+			}
+			if interval >= 5 && frameNumber%intervalFrameCount == 0 {
+				s.recycleSegments(frameNumber - intervalFrameCount)
+			}
+		}
+		if byteCount := sumSizes(written); byteCount > maxLiveBytes*7/4 {
+			t.Errorf("the last intervals wrote to segments of %d bytes, expected at most 1.75 times the %d live bytes", byteCount, maxLiveBytes)
+		}
+		if err := s.close(); err != nil {
+			t.Error(err)
 		}
 	})
 }
