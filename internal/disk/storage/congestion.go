@@ -19,23 +19,25 @@ const (
 type diskCongestion struct {
 	// fillPercent is that of the active buffer during a checkpoint, and 0 for compactions.
 	fillPercent atomic.Int64
+	// excusedPercent is the lag that pauses have caused in this checkpoint.
+	excusedPercent atomic.Int64
 
 	// The writing goroutine owns the remaining fields. minWriteTime is 0 before the first chunk.
 	minWriteTime time.Duration
 	// isYielding and wasYielding are true if the last result of getDelay, and the one before, were a pause.
 	isYielding, wasYielding bool
-	// excusedPercent is the lag that such pauses have caused in this checkpoint.
-	excusedPercent int
 }
 
 // excuseLag returns lagPercent without the part that pauses have caused. All replicas on a disk pause together,
 // and would take all CPUs of their host if they then caught up.
 func (c *diskCongestion) excuseLag(lagPercent int) int {
 	if c.wasYielding {
-		c.excusedPercent = max(c.excusedPercent, lagPercent)
+		c.excusedPercent.Store(max(c.excusedPercent.Load(), int64(lagPercent)))
 	}
-	return lagPercent - c.excusedPercent
+	return lagPercent - int(c.excusedPercent.Load())
 }
+
+func (c *diskCongestion) hasExcusedLag() bool { return c.excusedPercent.Load() > 0 }
 
 // getDelay returns the least pause after a chunk that the disk wrote in writeTime.
 func (c *diskCongestion) getDelay(writeTime time.Duration) time.Duration {

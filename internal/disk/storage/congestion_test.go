@@ -1,10 +1,15 @@
 package storage
 
 import (
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/puckett-rail/puckett/internal/core/rowstore"
 )
 
 func TestCongestionDelay(t *testing.T) {
@@ -96,5 +101,43 @@ func TestCompactionsYieldUnlessTheyAreUrgent(t *testing.T) {
 	store.rewriteStartTime.Store(new(time.Now().Add(-time.Minute)))
 	if delay := pacer.getMinDelay(time.Second); delay != 0 {
 		t.Errorf("the delay of an overdue rewrite is %v, expected 0", delay)
+	}
+}
+
+func TestBufferIsExtendedWhileACheckpointYields(t *testing.T) {
+	config, resume := getTestConfig(nil), make(chan struct{})
+	config.Options.MemoryBytes = 512 << 20
+	config.FS = errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpCreate && strings.Contains(operation.Path, "staging") {
+			<-resume
+		}
+		return nil
+	}))
+	store := openStore(t, config)
+	defer func() { requireNoError(t, store.Close()) }()
+	store.BeginCheckpoint(rowstore.Checkpoint{Index: 1, Term: 1})
+	store.congestion.excusedPercent.Store(1)
+	const rowCount = 1500
+	value := strings.Repeat("v", initialBufferBytes/1000)
+	for index := range rowCount {
+		store.Put(getTestKey(index), []byte(value))
+		store.Poll()
+	}
+	if percent := store.checkpointDuePercent.Load(); store.IsFull() || percent >= 100 {
+		t.Errorf("IsFull is %t and %d%% of the checkpoint is due, expected a buffer with spare capacity", store.IsFull(), percent)
+	}
+	close(resume)
+	waitForCheckpoint(t, store)
+	if !store.NeedsCheckpoint() {
+		t.Error("NeedsCheckpoint is false above the buffer's initial capacity, expected true")
+	}
+	for index := range rowCount {
+		if _, isBuffered := store.active.findRecord(xxhash.Sum64String(getTestKey(index)), getTestKey(index)); !isBuffered {
+			t.Fatalf("the extended buffer lacks row %d", index)
+		}
+	}
+	store.BeginCheckpoint(rowstore.Checkpoint{Index: 2, Term: 1})
+	if store.active.capacityBytes != store.immutable.capacityBytes {
+		t.Errorf("the next buffer's capacity is %d bytes, expected %d", store.active.capacityBytes, store.immutable.capacityBytes)
 	}
 }

@@ -26,7 +26,7 @@ type DiskStore struct {
 	active     *writeBuffer
 	// immutable has the writes of the checkpoint in progress, and is empty if there is none.
 	immutable *writeBuffer
-	// bufferCapacityBytes is the capacity that a buffer gets when it is next emptied.
+	// bufferCapacityBytes sets the size of a checkpoint. A buffer gets at least that capacity when it is next emptied.
 	bufferCapacityBytes int
 	cache               *rowCache
 	// discardingCount is the number of aborted state transfers whose staged tables are not yet discarded.
@@ -57,6 +57,8 @@ type DiskStore struct {
 	// checkpointPercent is the fill of the active buffer at which a checkpoint is needed.
 	checkpointPercent  int
 	lastCheckpointTime time.Time
+	// checkpointDiskGetCount is counts.DiskGetCount at lastCheckpointTime.
+	checkpointDiskGetCount uint64
 
 	// Background jobs use only the fields below.
 	config                Config

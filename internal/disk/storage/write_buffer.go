@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"slices"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/prefetch"
@@ -81,8 +82,8 @@ func (b *writeBuffer) releaseMemory() {
 	b.slotRegion.releaseMemory()
 }
 
-// removeAllRecords also sets the capacity, which must not decrease.
-func (b *writeBuffer) removeAllRecords(capacityBytes int) {
+// removeAllRecords also raises the capacity to minCapacityBytes.
+func (b *writeBuffer) removeAllRecords(minCapacityBytes int) {
 	if b.sharedBytes = 0; b.recordRegion.isShared() {
 		next := newSharedRegion(len(b.recordRegion.elements))
 		b.recordRegion.removeReference()
@@ -91,15 +92,32 @@ func (b *writeBuffer) removeAllRecords(capacityBytes int) {
 	if b.keyCount > 0 {
 		clear(b.slotRegion.elements[:b.capacityBytes/bufferBytesPerSlot])
 	}
-	b.capacityBytes = capacityBytes
-	b.records, b.slots, b.keyCount = b.recordRegion.elements[:0], b.slotRegion.elements[:capacityBytes/bufferBytesPerSlot], 0
+	b.capacityBytes = max(b.capacityBytes, minCapacityBytes)
+	b.records, b.slots, b.keyCount = b.recordRegion.elements[:0], b.slotRegion.elements[:b.capacityBytes/bufferBytesPerSlot], 0
 	b.order.removeAllOffsets()
 }
 
+// extendCapacity raises the capacity to minCapacityBytes, and keeps the records.
+func (b *writeBuffer) extendCapacity(minCapacityBytes int) {
+	slotCount := minCapacityBytes / bufferBytesPerSlot
+	if slotCount <= len(b.slots) {
+		return
+	}
+	var previous []uint64
+	if b.keyCount > 0 {
+		previous = slices.Clone(b.slots)
+		clear(b.slotRegion.elements[:b.capacityBytes/bufferBytesPerSlot])
+	}
+	b.capacityBytes = minCapacityBytes
+	b.replaceIndex(b.slotRegion.elements[:slotCount], previous)
+}
+
 // getFillPercent returns how close the records or the index are to their bound. It may exceed 100.
-func (b *writeBuffer) getFillPercent() int {
-	keyCapacity := b.capacityBytes / bufferBytesPerSlot * 3 / 4
-	return max(len(b.records)*100/b.capacityBytes, b.keyCount*100/keyCapacity)
+func (b *writeBuffer) getFillPercent() int { return b.getFillPercentOf(b.capacityBytes) }
+
+func (b *writeBuffer) getFillPercentOf(capacityBytes int) int {
+	keyCapacity := capacityBytes / bufferBytesPerSlot * 3 / 4
+	return max(len(b.records)*100/capacityBytes, b.keyCount*100/keyCapacity)
 }
 
 func getSlotOffset(slot uint64) uint32 { return uint32(slot) - 1 }
@@ -142,7 +160,7 @@ func (b *writeBuffer) findRecord(hash uint64, key string) (offset uint32, found 
 // putRecord records a row, or a tombstone with a nil value.
 func (b *writeBuffer) putRecord(hash uint64, key string, value []byte, isDeleted bool) {
 	if b.keyCount >= len(b.slots)*7/8 {
-		b.growIndex()
+		b.replaceIndex(make([]uint64, 2*len(b.slots)), b.slots)
 	}
 	slot := b.findSlot(hash, key)
 	if *slot == 0 {
@@ -160,13 +178,18 @@ func (b *writeBuffer) replaceValue(offset uint32, value []byte, isDeleted bool) 
 	return !isShared && b.records.replaceValue(offset, value, isDeleted)
 }
 
-func (b *writeBuffer) growIndex() {
-	previous := b.slots
-	b.slots = make([]uint64, 2*len(previous))
+// replaceIndex inserts the used slots of previous into empty, which becomes the index. It reads no record.
+func (b *writeBuffer) replaceIndex(empty, previous []uint64) {
+	b.slots = empty
 	for _, slot := range previous {
-		if slot != 0 {
-			*b.findSlot(slot, b.records.getKey(getSlotOffset(slot))) = slot
+		if slot == 0 {
+			continue
 		}
+		index := scaleHash(slot, len(empty))
+		for empty[index] != 0 {
+			index = (index + 1) % len(empty)
+		}
+		empty[index] = slot
 	}
 }
 
