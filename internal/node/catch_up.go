@@ -36,8 +36,12 @@ const (
 // applyDefaultCatchUpRate sets catch_up_bytes_per_second, unless the cluster file does.
 func (n *node) applyDefaultCatchUpRate() {
 	if options := &n.tuning.Replica; options.CatchUpBytesPerSecond == 0 {
-		options.CatchUpBytesPerSecond = max(catchUpBytesPerCore*runtime.NumCPU()/countRateShares(n.Cluster, n.Self, n.FollowsRetirement), minCatchUpBytesPerSecond)
+		options.CatchUpBytesPerSecond = n.computeDefaultCatchUpRate()
 	}
+}
+
+func (n *node) computeDefaultCatchUpRate() int {
+	return max(catchUpBytesPerCore*runtime.NumCPU()/countRateShares(n.Cluster, n.Self, n.FollowsRetirement), minCatchUpBytesPerSecond)
 }
 
 // countRateShares returns the divisor of the machine's catch-up rate for self. Only a few replacements copy at once, so
@@ -69,7 +73,7 @@ type recoveryPacer struct {
 
 func (n *node) newRecoveryPacer() *recoveryPacer {
 	return &recoveryPacer{
-		bytesPerSecond: recoveryRateFactor * n.tuning.Replica.CatchUpBytesPerSecond, shard: n.Self.GetShard(), checkPeers: n.checkPeersReady,
+		bytesPerSecond: recoveryRateFactor * n.startRate, shard: n.Self.GetShard(), checkPeers: n.checkPeersReady,
 	}
 }
 

@@ -95,6 +95,8 @@ type node struct {
 	*move.Mover
 	// discardReason is the error of the last quarantine, until the next loop has opened.
 	discardReason error
+	// startRate is the catch-up rate of the current start. See acquireStartRate.
+	startRate int
 	// closedLogFileNames is the result of ListClosedLogFiles.
 	closedLogFileNames []string
 

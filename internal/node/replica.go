@@ -63,6 +63,9 @@ func (n *node) runLoop(ctx context.Context, guard *datadir.GuardedFS) error {
 	} else if err != nil {
 		return err
 	}
+	var releaseSlot func()
+	n.startRate, releaseSlot = n.acquireStartRate()
+	defer releaseSlot()
 	if n.startedEmpty.Load() {
 		n.newRecoveryPacer().waitForStartSlot(ctx)
 	}
@@ -75,11 +78,13 @@ func (n *node) runLoop(ctx context.Context, guard *datadir.GuardedFS) error {
 		return err
 	}
 	n.discardReason = nil
+	loop.Replica.SetCatchUpRate(n.startRate)
 	loop.abandonments.Store(&n.storeAbandonments)
 	go n.serveGate(loop, recorder)
 	go loop.stopOnReplacement(guard)
 	if err = n.publishLoop(loop); err == nil {
 		n.Logger.Info("node started", "cluster", n.Cluster.ClusterID.String(), "started_empty", n.startedEmpty.Load(), "uptime", n.GetUptime())
+		go n.endFastStart(ctx, loop, n.startRate, releaseSlot)
 		err = loop.runIterations(ctx)
 		n.logRecorderError(recorder.Finish())
 	}

@@ -29,6 +29,11 @@ const (
 	entryCostFactor = 8
 )
 
+// SetCatchUpRate replaces Options.CatchUpBytesPerSecond. bytesPerSecond must be positive.
+func (r *Replica) SetCatchUpRate(bytesPerSecond int) {
+	r.options.CatchUpBytesPerSecond = bytesPerSecond
+}
+
 // writeRateMeter measures the bytes that a leader proposes in a second.
 type writeRateMeter struct {
 	rate       float64
