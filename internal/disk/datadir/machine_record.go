@@ -49,8 +49,12 @@ var writeRecordLength = 2 * (binary.Size(WriteRecord{}) + 8)
 
 // MarshalText returns the fields and their checksum, as 64-bit hexadecimal numbers.
 func (w WriteRecord) MarshalText() ([]byte, error) {
-	fields, err := binary.Append(nil, binary.BigEndian, w)
-	return hex.AppendEncode(nil, binary.BigEndian.AppendUint64(fields, xxhash.Sum64(fields))), err
+	// This follows each sync of the log, and binary.Append would use reflection.
+	last, fields := &w.LastWrite, make([]byte, 0, 64)
+	for _, field := range [...]uint64{last.Term, last.IncarnationNumber, last.Frame.LogID, last.Frame.Number, w.FinalFrame.LogID, w.FinalFrame.Number} {
+		fields = binary.BigEndian.AppendUint64(fields, field)
+	}
+	return hex.AppendEncode(nil, binary.BigEndian.AppendUint64(fields, xxhash.Sum64(fields))), nil
 }
 
 // UnmarshalText sets the zero value, which proves nothing, if text is torn. Another process may be overwriting it.
