@@ -90,6 +90,7 @@ The [manual](../docs/architecture.md) describes the present.
 | [scrub](scrub.md) | Verifying files, and comparing the rows of the replicas |
 | [erasure](erasure.md) | Removing deleted data from the files |
 | [slot-migration](slot-migration.md) | The slot map, the load of slots, and copying a slot's rows while they change |
+| [rerouting](rerouting.md) | Ownership checks, and clients, scans, cuts and feeds with a stale slot map |
 
 ## Network and overload
 
