@@ -29,9 +29,10 @@ func (r *Reservation) GetExactBits() []byte { return r.bits.value }
 // ReserveBits is ReserveAddition for a claim_bits or release_bits. It selects units that are free in every outcome, and needs
 // in memory only the candidates up to the chosen one.
 func (t *Table) ReserveBits(operation *kv.Operation) (reservation Reservation, isReserved bool) {
-	bits := operation.GetBits()
-	for key := range operation.ListKeys() {
-		entry := t.PinKey(key)
+	bits, keys := operation.GetBits(), operation.GetKeyList()
+	for suffix := range keys.ListSuffixes() {
+		t.keyScratch = t.keyScratch[:0]
+		entry := t.PinKey(appendKey(&t.keyScratch, keys.Prefix, suffix))
 		if entry.needsBits = true; !entry.hasFullRow() {
 			t.loadCachedRow(entry)
 		}

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"unsafe"
 
 	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/kv"
@@ -51,8 +52,8 @@ func (s *Step) newFailure(reason kv.FailureReason) kv.Failure {
 type selector struct {
 	choices    []choice
 	candidates []candidate
-	// values is the memory of the resolved steps' values.
-	values []byte
+	// keys is the memory of the candidates' keys, and values that of the resolved steps' values.
+	keys, values []byte
 	// isExact is true while a claim_bits may not pass over units that could be free.
 	isExact bool
 	// blockedClaimIndex is that of the first claim for which the last evaluation had to wait, or 0.
@@ -99,6 +100,19 @@ func (s *selector) resetSelector() {
 	clear(s.choices)
 	clear(s.candidates)
 	s.choices, s.candidates = s.choices[:0], s.candidates[:0]
+	if s.keys = s.keys[:0]; cap(s.keys) > maxPooledKeyBytes {
+		s.keys = nil
+	}
+}
+
+// maxPooledKeyBytes limits selector.keys in a pool. A short request can have long keys, because they share a prefix.
+const maxPooledKeyBytes = 2 << 10
+
+// appendKey returns a key that is valid until the appended part of buffer is overwritten.
+func appendKey(buffer *[]byte, prefix, suffix string) string {
+	start := len(*buffer)
+	*buffer = append(append(*buffer, prefix...), suffix...)
+	return unsafe.String(unsafe.SliceData((*buffer)[start:]), len(*buffer)-start)
 }
 
 func (s *selector) listCandidates(ch *choice) []candidate {
@@ -112,7 +126,9 @@ func (t *Table) addChoice(r *Request, stepIndex int) (stepCount int) {
 	}
 	s, step := r.selector, r.Steps[stepIndex]
 	ch := choice{operation: step.Operation, stepIndex: int32(stepIndex), stepCount: 1, firstCandidate: int32(len(s.candidates))}
-	for key := range ch.operation.ListKeys() {
+	keys := ch.operation.GetKeyList()
+	for suffix := range keys.ListSuffixes() {
+		key := appendKey(&s.keys, keys.Prefix, suffix)
 		c := t.getClaim(r, key)
 		s.candidates = append(s.candidates, candidate{key: key, claimIndex: c.entry.builderIndex})
 		if step.Kind == kv.OperationClaimBits {

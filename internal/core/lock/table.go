@@ -67,6 +67,7 @@ type Table struct {
 	// ownValue and mergedValue are the memory of a row's value after a request's own bit operations, and with the reserved bits.
 	ownValue, mergedValue []byte
 	unitScratch           []int
+	keyScratch            []byte
 	bitOperationPool      pool.Pool[reservedBitOperation]
 }
 

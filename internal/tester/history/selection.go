@@ -93,16 +93,12 @@ func appendSelections(buffer []byte, selections []kv.Selection) []byte {
 }
 
 func appendOtherKeys(buffer []byte, operation *kv.Operation) []byte {
-	start, previous, isFirst := len(buffer), "", true
-	for key := range operation.ListKeys() {
-		sharedLength := 0
-		for sharedLength < min(len(key), len(previous)) && key[sharedLength] == previous[sharedLength] {
-			sharedLength++
-		}
+	start, keys, isFirst := len(buffer), operation.GetKeyList(), true
+	for suffix := range keys.ListSuffixes() {
 		if !isFirst {
-			buffer = codec.AppendBytes(codec.AppendCount(buffer, sharedLength), key[sharedLength:])
+			buffer = codec.AppendBytes(codec.AppendCount(buffer, len(keys.Prefix)), suffix)
 		}
-		previous, isFirst = key, false
+		isFirst = false
 	}
 	return prefixLength(buffer, start)
 }
