@@ -108,7 +108,11 @@ func (t *Table) getToken(entry *Entry) ReadSetToken {
 
 // newToken includes the slot's version, because two owners of a slot can have the same term and the same counts.
 func (t *Table) newToken(entry *Entry, timestamp, count uint64) ReadSetToken {
-	return ReadSetToken{Term: t.term, Timestamp: timestamp, Count: count, SlotVersion: t.slotMap.GetKeyVersion(entry.Key)}
+	token := ReadSetToken{Term: t.term, Timestamp: timestamp, Count: count}
+	if !mutation.IsActive("token-omits-slot-version") {
+		token.SlotVersion = t.slotMap.GetKeyVersion(entry.Key)
+	}
+	return token
 }
 
 // isReadCurrent reports whether token describes the entry's row, and no writer is prepared.

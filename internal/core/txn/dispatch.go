@@ -81,7 +81,7 @@ func (l *leader) dispatchRequest(request *env.Request) {
 	case *wire.FeedListRequest:
 		l.feeds.HandleList(request.ReplyTo)
 	case *wire.FeedReadRequest:
-		l.feeds.HandleRead(request.ReplyTo, body, request.MinTimestamp, request.Epoch)
+		l.feeds.HandleRead(request.ReplyTo, body, request.MinTimestamp)
 	case *wire.FeedAcknowledgeRequest:
 		l.feeds.HandleAcknowledge(request.ReplyTo, body)
 	case *wire.FeedCreateRequest:

@@ -3,6 +3,7 @@ package cut
 import (
 	"slices"
 
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/session/exchange"
 	"github.com/puckett-rail/puckett/internal/core/wire"
@@ -20,7 +21,7 @@ type snapshotMap struct {
 // FindSnapshotMap passes done the map by which a snapshot is read. A client with the initial map presumes that one. If it is
 // wrong, a shard answers wire.CodeWrongShard with another, and the next call asks shard 0, which is part of every cut.
 func (r *Reader) FindSnapshotMap(scope exchange.Scope, timestamp uint64, done func(keyspace.Map, error)) {
-	if current := r.router.GetKeyspace(); current.IsInitial() {
+	if current := r.router.GetKeyspace(); current.IsInitial() || mutation.IsActive("snapshot-is-read-by-current-map") {
 		done(current, nil)
 		return
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/wire"
@@ -43,7 +44,7 @@ func (r *Router) addRoutes() {
 func (r *Router) mergeResponseMap(route *route, encoded []byte) {
 	if hash := xxhash.Sum64(encoded); hash != route.mapHash {
 		route.mapHash = hash
-		if other, err := wire.DecodeShardMap(encoded); err == nil {
+		if other, err := wire.DecodeShardMap(encoded); err == nil && !mutation.IsActive("client-ignores-map") {
 			r.MergeKeyspace(other)
 		}
 	}
@@ -74,7 +75,7 @@ func (r *Router) MergeKeyspace(other keyspace.Map) {
 // its slots or been removed. Shard 0 is never removed.
 func (r *Router) RequestKeyspace() {
 	requester, now := &r.mapRequests, r.config.Clock()
-	if now < requester.nextTime {
+	if now < requester.nextTime || mutation.IsActive("client-asks-for-no-map") {
 		return
 	}
 	requester.roundCount, requester.nextTime = requester.roundCount+1, now+mapRequestInterval

@@ -207,6 +207,8 @@ func (f *Reader) fetchPages(scope exchange.Scope, done func(error)) {
 		// No shard is removed while a feed needs it for a partition.
 		done(getFeedError(f.cursor.name, &wire.FeedResponse{Failure: wire.FeedFailureNotFound}))
 		return
+	} else if mutation.IsActive("feed-reader-keeps-its-shards") {
+		f.epoch = shardMap.GetEpoch()
 	} else if shardMap.GetEpoch() != f.epoch {
 		f.resetShards()
 	}

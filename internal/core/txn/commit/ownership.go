@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/txn/env"
@@ -31,14 +32,14 @@ func (table *decisionTable) readLoggedShard(r *codec.Reader) keyspace.ShardID {
 // isMisrouted reports whether the client has chosen this coordinator by another map. The transaction could run here, but
 // its client would never learn of the migration.
 func (t *transaction) isMisrouted() bool {
-	return t.outcomeShard != t.coordinator.Shard && !t.isPinned && !t.routing.IsInitial()
+	return t.outcomeShard != t.coordinator.Shard && !t.isPinned && !t.routing.IsInitial() && !mutation.IsActive("coordinator-accepts-misrouted-commit")
 }
 
 // ownsPlannedKeys reports whether the planned attempt may lock the keys that its routing gives to the coordinator.
 func (t *transaction) ownsPlannedKeys() bool {
 	c := t.coordinator
-	isUnchanged := t.routing == c.Routing
-	return t.routing.IsServed && isUnchanged || c.ownsKeys(&t.locks.Keys)
+	isUnchanged := (t.routing == c.Routing || mutation.IsActive("own-keys-are-checked-on-arrival"))
+	return t.routing.IsServed && isUnchanged || c.ownsKeys(&t.locks.Keys) || mutation.IsActive("coordinator-locks-foreign-key")
 }
 
 // ownsKeys needs no check of the further keys of a choice, which have the tag of the first.
@@ -110,7 +111,7 @@ func (m *Manager) RefuseFrozenRequests() {
 // that it voted for, and it has not voted for an attempt in recovery.
 func (m *Manager) endWorkOfRemovedShards() {
 	c, p := &m.coordinator, &m.participant
-	if m.CountTableShards() == m.Shards.GetShardCount() {
+	if m.CountTableShards() == m.Shards.GetShardCount() || mutation.IsActive("removed-shard-is-awaited") {
 		return
 	}
 	for _, b := range p.branches.Select(func(b *branch) bool { return !b.isInRecovery() && !m.Shards.HasShard(b.id.GetShard()) }) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/txn/env"
@@ -23,11 +24,11 @@ func (t *Table) matchesCutMap(shardMap *keyspace.Map) bool {
 	if shardMap != nil && !t.log.GetFormatVersion().Supports(format.FeatureMigrations) {
 		return false
 	}
-	return *getCutSlots(t.Environment, shardMap) == *t.OwnedSlots
+	return *getCutSlots(t.Environment, shardMap) == *t.OwnedSlots || mutation.IsActive("cut-ignores-its-map")
 }
 
 func (t *Table) hasMigratedSince(cut *armedCut) bool {
-	return cut.ownedSlots != t.OwnedSlots
+	return cut.ownedSlots != t.OwnedSlots && !mutation.IsActive("armed-cut-survives-migration")
 }
 
 func getCutSlots(e *env.Environment, shardMap *keyspace.Map) *keyspace.SlotSet {

@@ -120,7 +120,7 @@ func (t *ViewTable) handleScan(replyTo env.ReplyAddress, request *wire.CutScanRe
 	}
 	view.rows.BeginScan(selection, func(page rowstore.Page) {
 		*pageCount--
-		if page = view.rewindPage(selection, page); selection.Slots != nil {
+		if page = view.rewindPage(selection, page); selection.Slots != nil && !mutation.IsActive("snapshot-scan-returns-unrequested-preserved-rows") {
 			page.Rows = slices.DeleteFunc(page.Rows, func(row rowstore.Row) bool { return !selection.Slots.ContainsKey(row.Key) })
 		}
 		t.SendResponse(replyTo, &wire.Response{MinIDTime: t.state.GetMinIDTime(), StoredRows: page.Rows, NextKey: page.NextKey})
@@ -213,7 +213,7 @@ func (t *ViewTable) HandleViewRequest(replyTo env.ReplyAddress, request wire.Cut
 		t.SendRefusal(replyTo, kv.RefusalOverloaded, 0)
 	case request.GetMethod() == wire.MethodCutMap:
 		t.SendResponse(replyTo, &wire.Response{ShardMap: view.encodedMap})
-	case !t.coversRequest(view, request):
+	case !t.coversRequest(view, request) && !mutation.IsActive("view-ignores-ownership"):
 		t.SendResponse(replyTo, &wire.Response{Code: wire.CodeWrongShard, ShardMap: view.encodedMap})
 	case request.GetMethod() == wire.MethodCutRead:
 		t.handleRead(replyTo, request.(*wire.CutReadRequest), view)

@@ -7,7 +7,6 @@ import (
 	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/format"
-	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/txn/env"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
 	"github.com/puckett-rail/puckett/internal/core/wire"
@@ -161,19 +160,12 @@ func (f *Log) HandleDelete(replyTo env.ReplyAddress, request *wire.FeedDeleteReq
 
 // HandleRead answers from the applied chunks, which is correct even if this leader has been deposed. It
 // needs a batch only to resolve a timestamp, so the consumer of an idle cluster causes no log write.
-func (f *Log) HandleRead(replyTo env.ReplyAddress, request *wire.FeedReadRequest, minTimestamp uint64, epoch keyspace.MembershipEpoch) {
+func (f *Log) HandleRead(replyTo env.ReplyAddress, request *wire.FeedReadRequest, minTimestamp uint64) {
 	if minTimestamp <= f.appliedResolved {
 		f.readPage(replyTo, request, minTimestamp)
-		return
+	} else {
+		f.log.RunAfterBatch(replyTo, func() { f.readPage(replyTo, request, minTimestamp) })
 	}
-	f.log.RunAfterBatch(replyTo, func() {
-		// A shard that this batch adds may decide below its resolved timestamp.
-		if epoch < f.Shards.GetEpoch() {
-			f.SendWrongShard(replyTo)
-		} else {
-			f.readPage(replyTo, request, minTimestamp)
-		}
-	})
 }
 
 // selectReadFeeds returns copies of the feeds whose entries request reads, or answers it and returns none.

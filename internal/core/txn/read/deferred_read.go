@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/base/pool"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
@@ -61,7 +62,7 @@ func (r *Reader) listKeys(request *env.Request) []string {
 // HandleRead evaluates a fetch, validation, bounds request or outcome query, now or after its rows are loaded.
 func (r *Reader) HandleRead(request *env.Request) {
 	keys := r.listKeys(request)
-	if !r.AreOwnKeys(keys) {
+	if !r.AreOwnKeys(keys) && !mutation.IsActive("read-ignores-ownership") {
 		r.SendWrongShard(request.ReplyTo)
 		return
 	}

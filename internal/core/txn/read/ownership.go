@@ -3,6 +3,7 @@ package read
 import (
 	"cmp"
 
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
 	"github.com/puckett-rail/puckett/internal/core/txn/env"
@@ -29,5 +30,5 @@ func GetScanSlots(e *env.Environment, request *wire.ScanRequest) *keyspace.SlotS
 
 // ownsPage includes frozen slots, whose rows are current until their release.
 func (s *Scanner) ownsPage(selection *rowstore.Range) bool {
-	return s.OwnedSlots.ContainsSlots(selection.Slots)
+	return s.OwnedSlots.ContainsSlots(selection.Slots) || mutation.IsActive("scan-ignores-ownership")
 }

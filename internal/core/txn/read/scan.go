@@ -111,7 +111,7 @@ func (s *Scanner) AdvancePages() {
 		switch page := pool.TakeFirst(&s.confirmedPages); {
 		case s.Now >= page.deadline:
 			s.refusePage(page, kv.RefusalTimeout)
-		case !s.ownsPage(&page.selection):
+		case !s.ownsPage(&page.selection) && !mutation.IsActive("scan-checks-ownership-on-arrival"):
 			s.pageCount--
 			s.SendWrongShard(page.replyTo)
 		case !s.log.AcceptsAnswer(page.replyTo.Client, env.MaxPageBytes):
@@ -130,7 +130,7 @@ func (s *Scanner) refusePage(page *pageRequest, reason kv.RefusalReason) {
 // readPage answers even if the leader steps down meanwhile, because the rows are committed.
 func (s *Scanner) readPage(page *pageRequest) {
 	s.readingCount++
-	if *page.selection.Slots == *s.OwnedSlots {
+	if *page.selection.Slots == *s.OwnedSlots || mutation.IsActive("scan-returns-unrequested-slots") {
 		page.selection.Slots = s.VisibleSlots
 	}
 	s.rows.BeginScan(page.selection, func(stored rowstore.Page) {

@@ -172,13 +172,15 @@ func (t *Table) addPrefixLength(length int) {
 
 func (t *Table) getPosition(prefix string) wire.WatchPosition {
 	position := wire.WatchPosition{RecoveryEpoch: uint64(t.state.GetRecoveryEpochStart().RecoveryEpoch), LogIndex: t.Replica.GetAppliedIndex()}
-	position.SlotVersion = t.AppliedMap.GetKeyVersion(prefix)
+	if !mutation.IsActive("watch-position-omits-slot-version") {
+		position.SlotVersion = t.AppliedMap.GetKeyVersion(prefix)
+	}
 	return position
 }
 
 // HandlePoll answers a valid request, once its prefix is loaded.
 func (t *Table) HandlePoll(replyTo env.ReplyAddress, request *wire.WatchRequest) {
-	if !t.OwnedSlots.ContainsKey(request.Prefix) {
+	if !t.OwnedSlots.ContainsKey(request.Prefix) && !mutation.IsActive("watch-ignores-ownership") {
 		t.SendWrongShard(replyTo)
 		return
 	}
