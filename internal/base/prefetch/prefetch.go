@@ -17,6 +17,18 @@ func LoadSlice[T any](elements []T) {
 	}
 }
 
+// LoadSliceForWrite is LoadSlice for memory that another core has read, and this one is going to write.
+func LoadSliceForWrite[T any](elements []T) {
+	if len(elements) > 0 {
+		address := unsafe.Pointer(&elements[0])
+		loadLinesForWrite(address, countLines(address, uintptr(len(elements))*unsafe.Sizeof(elements[0])))
+	}
+}
+
 func prefetchRange(address unsafe.Pointer, byteCount uintptr) {
-	LoadLines(address, int(uintptr(address)%lineBytes+byteCount-1)/lineBytes+1)
+	LoadLines(address, countLines(address, byteCount))
+}
+
+func countLines(address unsafe.Pointer, byteCount uintptr) int {
+	return int((uintptr(address)%lineBytes+byteCount-1)/lineBytes) + 1
 }

@@ -11,3 +11,8 @@ func LoadLines(address unsafe.Pointer, lineCount int)
 //
 //go:noescape
 func loadAddresses(addresses *uintptr, count int)
+
+// loadLinesForWrite is LoadLines, and also takes the lines from the caches of other cores.
+//
+//go:noescape
+func loadLinesForWrite(address unsafe.Pointer, lineCount int)

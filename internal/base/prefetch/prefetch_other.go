@@ -8,3 +8,5 @@ import "unsafe"
 func LoadLines(unsafe.Pointer, int) {}
 
 func loadAddresses(*uintptr, int) {}
+
+func loadLinesForWrite(unsafe.Pointer, int) {}

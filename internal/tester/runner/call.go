@@ -52,7 +52,7 @@ type call struct {
 	rows     []kv.Row
 	attempts []history.Attempt
 
-	// The callbacks are method values that are allocated once.
+	// The callbacks are allocated once.
 	onOutcome func(kv.Outcome, error)
 	onBounds  func([]kv.Bounds, error)
 	// legs backs request.Legs for a request of usual length.
@@ -61,7 +61,7 @@ type call struct {
 
 func newCall(w *worker) *call {
 	c := &call{worker: w}
-	c.request.Legs, c.onOutcome = c.legs[:0], c.handleOutcome
+	c.request.Legs, c.onOutcome = c.legs[:0], func(outcome kv.Outcome, err error) { w.queueCompletion(c, &outcome, err) }
 	return c
 }
 
@@ -86,7 +86,7 @@ func (w *worker) submitCall(c *call) {
 		}
 		w.boundsReader.GetBoundsAsync(options, w.builder.BuildReadKeys(request), c.onBounds)
 	case request.Stream.Kind == workload.KindAudit:
-		go func() { c.handleOutcome(w.runAudit(c.interval.Invoked)) }()
+		go func() { c.onOutcome(w.runAudit(c.interval.Invoked)) }()
 	case request.Stream.Kind == workload.KindWatch:
 		w.watches.startWatcher(request.Number.GetStreamIndex(), w.plan.Layout.FormatWatchPrefix(request), options.Timeout, c.onOutcome)
 	case request.Stream.Kind == workload.KindStrictRead:
@@ -135,25 +135,32 @@ func planInteraction(request *workload.Request, operations []kv.Operation) (keys
 	return rail.AppendReadKeys(nil, operations, mode), func(rows []kv.Row) []kv.Operation { return rail.ApplyMode(operations, mode, rows) }
 }
 
-func (c *call) handleOutcome(outcome kv.Outcome, err error) {
-	if err != nil {
-		if mismatch, isMismatch := errors.AsType[*client.MismatchError](err); isMismatch {
-			outcome = mismatch.Outcome
-		} else if refused, isRefused := errors.AsType[*client.RefusedError](err); isRefused {
-			outcome, err = kv.Outcome{Status: kv.StatusRefused, Refusal: refused.Reason}, nil
-		}
+// completion is the answer to a call on its way to the worker. The SDK's goroutine thus writes consecutive memory, and
+// not the call, which is in the cache of another core.
+type completion struct {
+	call    *call
+	time    time.Duration
+	outcome kv.Outcome
+	err     error
+}
+
+func (c *call) setAnswer(answer *completion) {
+	if c.outcome, c.err, c.interval.Completed = answer.outcome, answer.err, answer.time; c.err == nil {
+		return
 	}
-	c.outcome, c.err = outcome, err
-	c.interval.Completed = c.worker.clock.getElapsed()
-	c.worker.queueCompletion(c)
+	if mismatch, isMismatch := errors.AsType[*client.MismatchError](c.err); isMismatch {
+		c.outcome = mismatch.Outcome
+	} else if refused, isRefused := errors.AsType[*client.RefusedError](c.err); isRefused {
+		c.outcome, c.err = kv.Outcome{Status: kv.StatusRefused, Refusal: refused.Reason}, nil
+	}
 }
 
 func (c *call) handleBounds(bounds []kv.Bounds, err error) {
 	c.bounds = append(c.bounds[:0], bounds...)
-	c.handleOutcome(kv.Outcome{Status: kv.StatusCommitted, AttemptCount: 1}, err)
+	c.onOutcome(kv.Outcome{Status: kv.StatusCommitted, AttemptCount: 1}, err)
 }
 
 func (c *call) handleRead(result client.ReadResult, err error) {
 	c.rows = result.Rows
-	c.handleOutcome(kv.Outcome{Status: kv.StatusCommitted, Timestamp: result.Timestamp, AttemptCount: result.AttemptCount}, err)
+	c.onOutcome(kv.Outcome{Status: kv.StatusCommitted, Timestamp: result.Timestamp, AttemptCount: result.AttemptCount}, err)
 }

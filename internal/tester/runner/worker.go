@@ -3,11 +3,13 @@ package runner
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/gammazero/deque"
 	"github.com/google/btree"
+	"golang.org/x/sys/cpu"
 
 	"github.com/puckett-rail/puckett/internal/base/prefetch"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
@@ -26,8 +28,8 @@ const (
 	maxArrivalsPerTurn = 256
 	// A worker that is more than 1/lagsPerTimeout of the timeout behind is being slowed down by the nodes.
 	lagsPerTimeout = 16
-	// prefetchDistance is the number of completed calls by which prefetching precedes their processing.
-	prefetchDistance = 2
+	// prefetchCount is the number of completed calls that are prefetched together.
+	prefetchCount = 16
 )
 
 // worker generates one partition of every stream in an open loop: it submits each request at its
@@ -64,10 +66,14 @@ type worker struct {
 	recordedRequest *workload.Request
 	holdBuilder     *workload.Builder
 
-	completionMutex sync.Mutex
-	completions     []*call
 	// spareCompletions is the slice that completions is exchanged with.
-	spareCompletions []*call
+	spareCompletions []completion
+
+	// The padding separates the fields that other goroutines write.
+	_               cpu.CacheLinePad
+	completionMutex sync.Mutex
+	completions     []completion
+	_               cpu.CacheLinePad
 }
 
 // delayedCall has its own sort key, so that a search loads no call. number orders equal due times.
@@ -238,10 +244,14 @@ func (w *worker) endResolution(c *call) {
 }
 
 // queueCompletion passes an answered call to the worker. It is called from any goroutine.
-func (w *worker) queueCompletion(c *call) {
+func (w *worker) queueCompletion(c *call, outcome *kv.Outcome, err error) {
+	now := w.clock.getElapsed()
 	w.completionMutex.Lock()
-	w.completions = append(w.completions, c)
+	w.completions = append(w.completions, completion{call: c, time: now, outcome: *outcome, err: err})
+	spare := w.completions[len(w.completions):cap(w.completions)]
 	w.completionMutex.Unlock()
+	// The unlock of the next call would wait for this memory.
+	prefetch.LoadSliceForWrite(spare[min(1, len(spare)):min(2, len(spare))])
 }
 
 func (w *worker) processCompletions() error {
@@ -249,11 +259,17 @@ func (w *worker) processCompletions() error {
 	completed := w.completions
 	w.completions, w.spareCompletions = w.spareCompletions[:0], completed
 	w.completionMutex.Unlock()
-	for index, c := range completed {
-		// Another core has written each call last.
-		prefetch.LoadObject(completed[min(index+prefetchDistance, len(completed)-1)])
-		if err := w.processAnswer(c); err != nil {
-			return err
+	for answers := range slices.Chunk(completed, prefetchCount) {
+		prefetch.LoadSlice(answers)
+		for index := range answers {
+			prefetch.LoadObject(answers[index].call)
+		}
+		for index := range answers {
+			c := answers[index].call
+			c.setAnswer(&answers[index])
+			if err := w.processAnswer(c); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

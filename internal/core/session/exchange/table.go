@@ -2,6 +2,7 @@ package exchange
 
 import (
 	"time"
+	"unsafe"
 
 	"github.com/puckett-rail/puckett/internal/base/prefetch"
 )
@@ -33,6 +34,9 @@ type exchangeTable struct {
 	sweepTime   time.Duration
 	// firstGeneration is the generation of a new slot. It exceeds that of every discarded slot.
 	firstGeneration uint64
+	// answeredIndexes are the slots of the responses that are about to be handled. They serve only prefetching.
+	answeredIndexes []int
+	prefetches      prefetch.Batch
 }
 
 func (t *exchangeTable) getCount() int { return len(t.slots) - len(t.freeIndexes) }
@@ -44,6 +48,7 @@ func (t *exchangeTable) allocateExchange() *exchange {
 	if last := len(t.freeIndexes) - 1; last >= 0 {
 		e := t.slots[t.freeIndexes[last]]
 		t.freeIndexes = t.freeIndexes[:last]
+		t.prefetchFreeSlots()
 		return e
 	}
 	e := &exchange{slotIndex: int32(len(t.slots)), generation: t.firstGeneration}
@@ -56,8 +61,6 @@ func (t *exchangeTable) freeExchange(e *exchange) {
 	if cap(payload) > maxRetainedPayloadBytes {
 		payload = nil
 	}
-	// The next exchange overwrites it.
-	prefetch.LoadSlice(e.payload[:min(len(e.payload), cap(payload))])
 	*e = exchange{slotIndex: e.slotIndex, generation: e.generation + 1, payload: payload}
 	t.dueTimes[e.slotIndex] = Never
 	t.freeIndexes = append(t.freeIndexes, e.slotIndex)
@@ -71,14 +74,45 @@ func getSlotIndex(requestID uint64) int {
 	return int(requestID >> sendNumberBits % (1 << slotIndexBits))
 }
 
+// prefetchFreeSlots loads the payload of the next exchange to be allocated, and the exchange after that.
+func (t *exchangeTable) prefetchFreeSlots() {
+	const typicalPayloadBytes = 256
+	if count := len(t.freeIndexes); count >= 2 {
+		next := t.slots[t.freeIndexes[count-1]]
+		prefetch.LoadSlice(next.payload[:min(cap(next.payload), typicalPayloadBytes)])
+		prefetch.LoadObject(t.slots[t.freeIndexes[count-2]])
+	}
+}
+
 func (t *exchangeTable) prefetchExchange(requestID uint64) {
-	if index := getSlotIndex(requestID); index < len(t.slots) {
+	const maxAnsweredCount = 256
+	if index := getSlotIndex(requestID); index < len(t.slots) && len(t.answeredIndexes) < maxAnsweredCount {
+		t.answeredIndexes = append(t.answeredIndexes, index)
+		t.prefetches.AddLine(unsafe.Pointer(&t.slots[index]))
+		t.prefetches.AddLine(unsafe.Pointer(&t.dueTimes[index]))
+	}
+}
+
+// prefetchAnswered follows the pointers from the slots of answeredIndexes one level at a time.
+func (t *exchangeTable) prefetchAnswered() {
+	t.prefetches.Flush()
+	for _, index := range t.answeredIndexes {
 		prefetch.LoadObject(t.slots[index])
 	}
+	for _, index := range t.answeredIndexes {
+		e := t.slots[index]
+		// The second word of an interface points to its value, which is a closure for a callback.
+		t.prefetches.AddLine((*[2]unsafe.Pointer)(unsafe.Pointer(&e.Handler))[1])
+	}
+	t.prefetches.Flush()
+	t.answeredIndexes = t.answeredIndexes[:0]
 }
 
 // findExchange returns nil if the exchange of requestID has finished.
 func (t *exchangeTable) findExchange(requestID uint64) (e *exchange, sendNumber uint8) {
+	if len(t.answeredIndexes) > 0 {
+		t.prefetchAnswered()
+	}
 	sendNumber = uint8(requestID % sendNumberCount)
 	index := getSlotIndex(requestID)
 	if index >= len(t.slots) || t.slots[index].state == stateFree || t.slots[index].getRequestID(sendNumber) != requestID {
@@ -117,7 +151,7 @@ func (t *exchangeTable) discardSlots() {
 	for _, e := range t.slots {
 		t.firstGeneration = max(t.firstGeneration, e.generation)
 	}
-	t.slots, t.dueTimes, t.freeIndexes = nil, nil, nil
+	t.slots, t.dueTimes, t.freeIndexes, t.answeredIndexes = nil, nil, nil, nil
 }
 
 // visitAll calls visit for each unfinished exchange.
