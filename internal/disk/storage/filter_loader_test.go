@@ -140,13 +140,15 @@ func TestFullFilterIsRefreshed(t *testing.T) {
 				// Only the replacement gets a key that is written after the checkpoint and read before the next.
 				w.writePurchase(fmt.Sprint("during refresh ", len(w.ids)))
 				w.store.drainWrites()
+				if w.store.refresh.filterIndex == outcomeFilter {
+					refreshCount++
+				}
 				w.waitForRefresh()
-				refreshCount++
 			}
 		})
 		w.checkLookups(expectsFilter)
-		if !expectsFilter && refreshCount > 2 {
-			t.Errorf("%d refreshes of filters without a UUIDv7, expected at most one for each", refreshCount)
+		if !expectsFilter && refreshCount > 1 {
+			t.Errorf("%d refreshes of an outcome filter without a UUIDv7, expected at most one", refreshCount)
 		}
 	}
 }
@@ -168,4 +170,41 @@ func TestStateTransferEndsARefresh(t *testing.T) {
 	waitForWarmup(t, w.store)
 	w.waitForRefresh()
 	checkValue(t, w.store, "transferred", testOrder)
+}
+
+func TestRandomIDsOutgrowTheOutcomeFilterIntoTheReserve(t *testing.T) {
+	// The filter's own bound leaves these purchases 6 bits each, and the orders are too many for the other filter.
+	const purchaseCount, walletCount = 220000, 1000
+	w := newPurchaseWriter(t, 4)
+	for number := range walletCount {
+		w.store.Put(fmt.Sprint("w/", number), []byte("balance"))
+	}
+	checkStore := func(phase string) {
+		if w.checkLookups(true); w.store.cache.rowCount < walletCount*9/10 {
+			t.Errorf("%s: %d of %d wallets are cached, expected nearly all", phase, w.store.cache.rowCount, walletCount)
+		}
+	}
+	w.writePurchases(purchaseCount, w.waitForRefresh)
+	checkStore("before the restart")
+	w.reopenStore()
+	checkStore("after the restart")
+	if keyCount := w.store.filters[clientFilter].segments[0].keyCount; keyCount > 3*minOmittedRowCount {
+		t.Errorf("the warm-up has read %d client keys, expected at most %d", keyCount, 3*minOmittedRowCount)
+	}
+
+	putRows(w.store, 100000, "counter")
+	w.store.drainWrites()
+	if cacheBytes := w.store.cache.getBucketCount() * cacheBucketBytes; cacheBytes > w.store.memory.cacheBytes/2 {
+		t.Errorf("the cache has %d bytes, expected at most half of %d", cacheBytes, w.store.memory.cacheBytes)
+	}
+}
+
+func TestFilterCannotClaimTheReserveOfALargeCache(t *testing.T) {
+	w := newPurchaseWriter(t, 4)
+	putRows(w.store, 100000, "counter")
+	w.store.drainWrites()
+	filter := w.store.filters[outcomeFilter]
+	if filter.permitReserve(w.store.cache.reserve); filter.claimReserve() {
+		t.Errorf("the filter has claimed %d bytes that the cache uses", filter.claimedBytes)
+	}
 }

@@ -30,9 +30,8 @@ func (s *DiskStore) beginRefresh() {
 		if s.refresh != nil || s.warmup != nil || !filter.isComplete || !filter.isFull() || filter.addCount < filter.minRefreshAddCount {
 			continue
 		}
-		loader, checkpoint := newFilterLoader(min(recentIDAge, time.Since(filter.creationTime)/recentAgeDivisor)), s.checkpointJob
+		loader, checkpoint := s.newFilterLoader(min(recentIDAge, time.Since(filter.creationTime)/recentAgeDivisor)), s.checkpointJob
 		loaded, keys := newKeyFilter(filter.maxBytes), filterRanges[index]
-		maxKeyCount := filter.getKeyCount(segmentBitsPerKey) / refreshedCapacityDivisor
 		filter.replacement, s.refresh = newKeyFilter(filter.maxBytes), &filterRefresh{filterIndex: index, loaded: loaded}
 		s.refresh.job = s.startLoaderJob("refresh key filter", loader, func(ctx context.Context) error {
 			select {
@@ -46,7 +45,7 @@ func (s *DiskStore) beginRefresh() {
 			if err != nil {
 				return err
 			}
-			return loader.loadFilter(ctx, stored, loaded, maxKeyCount, func(uint64, string, []byte) bool { return false })
+			return loader.loadFilter(ctx, stored, loaded, refreshedCapacityDivisor*segmentBitsPerKey, func(uint64, string, []byte) bool { return false })
 		})
 	}
 }
@@ -60,6 +59,9 @@ func (s *DiskStore) pollRefresh() {
 	switch {
 	case !refresh.loaded.isComplete:
 		filter.minRefreshAddCount = filter.addCount + refreshRetryFactor*filter.getKeyCount(segmentBitsPerKey)
+		if refresh.filterIndex == outcomeFilter {
+			filter.permitReserve(s.cache.reserve)
+		}
 	case filter.replacement.moveBlocks(refresh.loaded):
 		// endRefresh releases the full filter.
 		replacement := filter.replacement

@@ -78,6 +78,9 @@ type keyFilter struct {
 	next region[filterBlock]
 	// remainingBytes is the part of maxBytes that is not allocated.
 	maxBytes, remainingBytes int
+	// reserve, unless it is nil, is claimed once the filter is full. claimedBytes of it then raise the bound.
+	reserve      *memoryReserve
+	claimedBytes int
 	// expansionKeyCount is the key count of the last segment at which expandSegments has work.
 	expansionKeyCount int
 	// mergedBlockCount is the progress of moveBlocks in the last segment.
@@ -122,7 +125,7 @@ func newKeyFilter(maxBytes int) *keyFilter {
 
 // allocateSegment takes all remaining bytes if they are too few for a further segment of byteCount.
 func (f *keyFilter) allocateSegment(byteCount int) region[filterBlock] {
-	if f.remainingBytes < 2*byteCount {
+	if f.remainingBytes < 2*byteCount || f.claimedBytes > 0 {
 		byteCount = f.remainingBytes
 	}
 	f.remainingBytes -= byteCount
@@ -142,7 +145,9 @@ func (f *keyFilter) isFull() bool {
 }
 
 // getKeyCount returns the number of keys that the filter has at its bound with a density of bitsPerKey.
-func (f *keyFilter) getKeyCount(bitsPerKey int) int { return f.maxBytes * 8 / bitsPerKey }
+func (f *keyFilter) getKeyCount(bitsPerKey int) int {
+	return (f.maxBytes + f.claimedBytes) * 8 / bitsPerKey
+}
 
 func (f *keyFilter) getByteCount() int {
 	byteCount := len(f.next.mapping)
@@ -185,16 +190,32 @@ func (f *keyFilter) expandSegments() {
 	switch {
 	case last.keyCount <= capacity/2:
 		f.expansionKeyCount = capacity/2 + rand.IntN(capacity*3/8+1)
-	case f.next.mapping == nil && f.remainingBytes == 0:
+	case f.next.mapping == nil && f.remainingBytes == 0 && last.keyCount <= capacity:
+		f.expansionKeyCount = capacity
+	case f.next.mapping == nil && f.remainingBytes == 0 && !f.claimReserve():
 		f.expansionKeyCount = last.keyCount + capacity
 	case f.next.mapping == nil:
 		f.next = f.allocateSegment(len(last.mapping) * segmentGrowthFactor)
 		f.next.beginPopulate(0, len(f.next.elements), maxPopulateDelay)
-		f.expansionKeyCount = capacity
+		f.expansionKeyCount = max(capacity, last.keyCount+capacity/8)
 	default:
 		f.segments = append(f.segments, filterSegment{region: f.next})
 		f.next, f.expansionKeyCount = region[filterBlock]{}, 0
 	}
+}
+
+// permitReserve lets the filter exceed its own bound.
+func (f *keyFilter) permitReserve(reserve *memoryReserve) {
+	f.reserve, f.expansionKeyCount = reserve, 0
+}
+
+func (f *keyFilter) claimReserve() (isClaimed bool) {
+	if f.reserve == nil || f.claimedBytes > 0 || f.reserve.byteCount == 0 || !f.reserve.claimFor(reserveOwnerFilter) {
+		return false
+	}
+	f.claimedBytes = min(f.reserve.byteCount, maxReserveFactor*f.maxBytes)
+	f.remainingBytes = f.claimedBytes
+	return true
 }
 
 // mayContain returns false only if hash was never added.
@@ -219,7 +240,7 @@ func (f *keyFilter) moveBlocks(source *keyFilter) (isDone bool) {
 	if segmentCount := len(f.segments); len(source.segments) > segmentCount {
 		f.segments, source.segments = append(f.segments, source.segments[segmentCount:]...), source.segments[:segmentCount]
 		f.next, source.next = source.next, f.next
-		f.remainingBytes, f.expansionKeyCount = source.remainingBytes, 0
+		f.remainingBytes, f.claimedBytes, f.expansionKeyCount = source.remainingBytes, source.claimedBytes, 0
 	}
 	index := len(source.segments) - 1
 	from, to := &source.segments[index], &f.segments[index]

@@ -40,6 +40,8 @@ type rowCache struct {
 	// buckets has capacity for the largest size, initialBucketCount times a power of two.
 	buckets            region[cacheBucket]
 	initialBucketCount int
+	// reserve stands for the second half of buckets.
+	reserve *memoryReserve
 	// The cache has been doubled until it had initialBucketCount * groupCount buckets. The first
 	// splitCount of them have been split again.
 	groupCount, splitCount int
@@ -54,9 +56,13 @@ func newRowCache(maxBytes int) *rowCache {
 	maxBucketCount := maxBytes / cacheBucketBytes
 	doublingCount := max(bits.Len(uint(maxBucketCount))-initialBucketBits, 0)
 	initialBucketCount := maxBucketCount >> doublingCount
+	reserve := &memoryReserve{}
+	if doublingCount > 0 {
+		reserve.byteCount = initialBucketCount << (doublingCount - 1) * cacheBucketBytes
+	}
 	return &rowCache{
 		buckets:            allocateRegion[cacheBucket](initialBucketCount << doublingCount),
-		initialBucketCount: initialBucketCount, groupCount: 1,
+		initialBucketCount: initialBucketCount, groupCount: 1, reserve: reserve,
 	}
 }
 
@@ -81,10 +87,22 @@ func (c *rowCache) getUnsplitBucketCount() int { return c.initialBucketCount * c
 func (c *rowCache) getBucketCount() int { return c.getUnsplitBucketCount() + c.splitCount }
 
 // isAtMaxSize reports whether the cache can no longer grow.
-func (c *rowCache) isAtMaxSize() bool { return c.getUnsplitBucketCount() == len(c.buckets.elements) }
+func (c *rowCache) isAtMaxSize() bool { return c.getUnsplitBucketCount() == c.getMaxBucketCount() }
+
+func (c *rowCache) getMaxBucketCount() int {
+	if c.reserve.isOwnedBy(reserveOwnerFilter) {
+		return len(c.buckets.elements) - c.reserve.byteCount/cacheBucketBytes
+	}
+	return len(c.buckets.elements)
+}
+
+// claimGrowth reports whether the cache may split a bucket.
+func (c *rowCache) claimGrowth() bool {
+	return !c.isAtMaxSize() && (2*c.getUnsplitBucketCount() < len(c.buckets.elements) || c.reserve.claimFor(reserveOwnerCache))
+}
 
 // isOverflowing reports whether the cache is so full that it evicts many rows.
-func (c *rowCache) isOverflowing() bool { return c.load > 2*maxMeanBucketLoad*len(c.buckets.elements) }
+func (c *rowCache) isOverflowing() bool { return c.load > 2*maxMeanBucketLoad*c.getMaxBucketCount() }
 
 func (c *rowCache) getBucket(hash uint64) *cacheBucket {
 	groupBits := int(uint32(hash) >> splitHashShift)
@@ -172,7 +190,7 @@ func (c *rowCache) insertRow(hash uint64, key string, value []byte) {
 	c.load += getRowLoad(bucket.sizes[bucket.rowCount-1])
 	c.rowCount++
 	// Unsplit buckets have twice the load of the others, so a doubling proceeds with every insertion.
-	if c.load > maxMeanBucketLoad*c.getUnsplitBucketCount() && !c.isAtMaxSize() {
+	if c.load > maxMeanBucketLoad*c.getUnsplitBucketCount() && c.claimGrowth() {
 		c.splitBucket()
 	}
 }
@@ -196,7 +214,7 @@ func (c *rowCache) splitBucket() {
 func (c *rowCache) populateAhead() {
 	bucketCount := c.getBucketCount()
 	aheadCount := min(bucketCount/2, populateAheadBuckets)
-	if end := min(bucketCount+aheadCount, len(c.buckets.elements)); c.populatedBucketCount < min(bucketCount+aheadCount/2, end) {
+	if end := min(bucketCount+aheadCount, c.getMaxBucketCount()); c.populatedBucketCount < min(bucketCount+aheadCount/2, end) {
 		c.buckets.beginPopulate(c.populatedBucketCount, end, 0)
 		c.populatedBucketCount = end
 	}

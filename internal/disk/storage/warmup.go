@@ -39,11 +39,12 @@ type warmup struct {
 func (s *DiskStore) beginWarmup() {
 	started := &warmup{
 		pages:               make(chan rowBatch, warmupQueueLength),
-		filterLoader:        newFilterLoader(recentIDAge),
+		filterLoader:        s.newFilterLoader(recentIDAge),
 		wake:                s.config.Wake,
 		remainingCacheBytes: s.memory.cacheBytes,
 		filters:             newKeyFilters(s.memory),
 	}
+	started.filters[outcomeFilter].permitReserve(s.cache.reserve)
 	if rate := s.config.WarmupBytesPerSecond; rate > 0 {
 		started.minPause = chunkBytes * time.Second / time.Duration(rate)
 	}
@@ -62,7 +63,7 @@ func (s *DiskStore) beginWarmup() {
 
 func (w *warmup) readRows(ctx context.Context, stored *pebble.Iterator, filter *keyFilter) error {
 	defer w.sendPage(ctx)
-	return w.loadFilter(ctx, stored, filter, filter.getKeyCount(saturatedBitsPerKey), func(hash uint64, key string, value []byte) (isCached bool) {
+	return w.loadFilter(ctx, stored, filter, saturatedBitsPerKey, func(hash uint64, key string, value []byte) (isCached bool) {
 		if isCached = w.remainingCacheBytes > 0 && !isOutcomeKey(key) && isCachedOnWrite(key, value); isCached {
 			if w.page.addRow(hash, key, value, false); len(w.page.rows) == warmupPageRowCount {
 				w.sendPage(ctx)
