@@ -32,7 +32,7 @@ func newCommandGroup(name, summary string, subcommands ...*cobra.Command) *cobra
 }
 
 func newClusterCommand() *cobra.Command {
-	return newCommandGroup("cluster", "Create, start, stop and inspect a cluster",
+	group := newCommandGroup("cluster", "Create, start, stop and inspect a cluster",
 		newClusterInitCommand(),
 		addManagedAction(newClusterUpCommand(), refuseManagedStart),
 		newClusterDownCommand(),
@@ -53,6 +53,8 @@ func newClusterCommand() *cobra.Command {
 		newClusterSetCommand(),
 		newClusterRecoverCatalogCommand(),
 	)
+	group.AddCommand(listReshardingCommands()...)
+	return group
 }
 
 // requireArguments checks that there is one argument for each word of the command's usage line.
@@ -162,6 +164,9 @@ func newClusterUpCommand() *cobra.Command {
 	command := newHostCommand("up", "Start this host's nodes in the background, and wait until they serve", &options,
 		func(command *cobra.Command, supervisor *cluster.Supervisor, nodes cluster.LocalNodes) error {
 			if err := supervisor.CheckDirectoryIsCurrent(command.Context()); err != nil {
+				return err
+			}
+			if _, err := cluster.DeleteRemovedNodes(supervisor.GetConfig(), func(host string) bool { return slices.Contains(nodes.Hosts, host) }); err != nil {
 				return err
 			}
 			ctx, cancel := context.WithTimeout(command.Context(), timeout)

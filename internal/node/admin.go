@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -41,6 +42,7 @@ func (n *node) GetStatus(ctx context.Context) (admin.Status, error) {
 	status.Settings = n.Cluster.GetInstanceSettings(n.Self)
 	status.ClusterDirectory, status.IsManaged = datadir.FindRealPath(n.Cluster.GetDirectory()), n.Cluster.HasCatalogFile()
 	status.ShardCount, status.ProtocolVersions = n.Cluster.InitialShardCount, transport.GetSupportedVersions()
+	status.CurrentShardCount = cmp.Or(status.CurrentShardCount, n.Cluster.GetKeyspace().GetShardCount())
 	status.BuildVersion, status.ActiveFormat, status.SupportedFormat = n.BuildVersion, n.formatGate.getVersion(), format.CurrentVersion
 	if reason := n.migrationReason.Load(); reason != nil {
 		status.IsMigrating, status.Reason = true, *reason
@@ -69,8 +71,7 @@ func (n *node) GetStatus(ctx context.Context) (admin.Status, error) {
 func (l *eventLoop) getStatus() admin.Status {
 	now := l.getTime()
 	replicaStatus := l.Replica.GetStatus(now)
-	return admin.Status{
-		SlotLoads:      l.listBusiestSlots(now),
+	status := admin.Status{
 		HasOpenedFiles: true,
 		HasData:        l.log.IsInitialized() || replicaStatus.LastIndex > 0,
 		Status:         replicaStatus,
@@ -82,6 +83,8 @@ func (l *eventLoop) getStatus() admin.Status {
 		InDoubtIDs:     l.Engine.ListInDoubtIDs(),
 		Calls:          l.GetReportedCalls(),
 	}
+	l.describeSharding(now, &status)
+	return status
 }
 
 // GetDigest implements admin.Node.

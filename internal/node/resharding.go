@@ -1,19 +1,33 @@
 package node
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/format"
-	"github.com/puckett-rail/puckett/internal/core/lock"
+	"github.com/puckett-rail/puckett/internal/node/admin"
 )
 
 // maxReportedSlotCount limits admin.Status.SlotLoads.
 const maxReportedSlotCount = 10
 
-func (l *eventLoop) listBusiestSlots(now time.Duration) []lock.SlotLoad {
-	if !l.Engine.GetFormatVersion().Supports(format.FeatureMigrations) {
-		return nil
+func (l *eventLoop) describeSharding(now time.Duration, status *admin.Status) {
+	status.CurrentShardCount = l.Engine.GetMigrationState().Ownership.Map.GetShardCount()
+	if l.Engine.GetFormatVersion().Supports(format.FeatureMigrations) {
+		loads := l.Engine.ListSlotLoads(now)
+		status.Shard, status.SlotLoads = l.Engine.GetShardReport(), loads[:min(len(loads), maxReportedSlotCount)]
 	}
-	loads := l.Engine.ListSlotLoads(now)
-	return loads[:min(len(loads), maxReportedSlotCount)]
+}
+
+// ExecuteShardCommand implements admin.Node.
+func (n *node) ExecuteShardCommand(ctx context.Context, request admin.ShardCommand) error {
+	clusterID, generation := n.Cluster.ClusterID.String(), n.getInstance().Generation
+	if request.ClusterID != clusterID || request.Command.Shard != n.Self.GetShard() || request.Generation != generation {
+		return fmt.Errorf("the request is for generation %d of shard %d in cluster %q, but this is generation %d of node %v in cluster %q",
+			request.Generation, request.Command.Shard, request.ClusterID, generation, n.Self, clusterID)
+	}
+	commandErr, err := callOnLoop(ctx, n, func(loop *eventLoop) error { return loop.Engine.ExecuteShardCommand(loop.getTime(), &request.Command) })
+	return errors.Join(err, commandErr)
 }

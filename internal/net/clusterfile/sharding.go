@@ -19,6 +19,8 @@ type Sharding struct {
 	SlotMap keyspace.Map `json:"slot_map" yaml:"slot_map"`
 	// Goal is nil unless a command is unfinished.
 	Goal *ShardingGoal `json:"goal,omitempty" yaml:"goal,omitempty"`
+	// WasCancelled is true if the last finished goal was a cancellation.
+	WasCancelled bool `json:"was_cancelled,omitempty" yaml:"was_cancelled,omitempty"`
 	// NewGroups is nil once each node of the added groups has joined its peers.
 	NewGroups *NewGroups `json:"new_groups,omitempty" yaml:"new_groups,omitempty"`
 	// RemovedNodes have processes and directories that await deletion.
@@ -33,6 +35,8 @@ type ShardingGoal struct {
 	Slots       *keyspace.SlotSet `json:"slots,omitempty"        yaml:"slots,omitempty"`
 	Target      keyspace.ShardID  `json:"target,omitempty"       yaml:"target,omitempty"`
 	IsCancelled bool              `json:"is_cancelled,omitempty" yaml:"is_cancelled,omitempty"`
+	// MaxMigrationCount, unless it is 0, replaces the default limit of concurrent migrations.
+	MaxMigrationCount int `json:"max_migration_count,omitempty" yaml:"max_migration_count,omitempty"`
 }
 
 // String returns the subcommand and the flags that pursue the goal.
@@ -111,6 +115,17 @@ func (s *Sharding) GetRemovedNodes() []RemovedNode {
 // GetSharding returns nil unless a command has ever set a goal.
 func (c *Config) GetSharding() *Sharding { return c.document.Sharding }
 
+// ListHostsWithFiles is GetHosts followed by the hosts that have only removed nodes.
+func (c *Config) ListHostsWithFiles() []string {
+	hosts := c.GetHosts()
+	for _, removed := range c.GetSharding().GetRemovedNodes() {
+		if !slices.Contains(hosts, removed.Host) {
+			hosts = append(hosts, removed.Host)
+		}
+	}
+	return hosts
+}
+
 // FindNewGroups returns nil unless instance may create its data directory.
 func (c *Config) FindNewGroups(instance *Node) *NewGroups {
 	if s := c.GetSharding(); s != nil && s.NewGroups != nil && instance.Address.GetShard() >= s.NewGroups.FirstShard && instance.Generation == s.NewGroups.Generation {
@@ -151,6 +166,8 @@ func (d *Content) validateSharding() error {
 func (g *ShardingGoal) Validate(groupCount int) error {
 	switch {
 	case g.IsCancelled:
+	case g.MaxMigrationCount < 0:
+		return fmt.Errorf("the limit of concurrent migrations is %d, expected at least 0", g.MaxMigrationCount)
 	case g.Slots == nil:
 		return validateShardCount(g.ShardCount)
 	case g.ShardCount != 0:

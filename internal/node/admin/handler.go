@@ -47,6 +47,8 @@ type Node interface {
 	RetirePeer(ctx context.Context, retirement Retirement) (replica.RetirementReport, error)
 	// FinalizeFormat durably activates a format in the data directory and the cluster directory. It is idempotent.
 	FinalizeFormat(ctx context.Context, finalization Finalization) error
+	// ExecuteShardCommand has a leader log a step of a migration or of a change of the shard count. Only Status.Shard shows its effect.
+	ExecuteShardCommand(ctx context.Context, command ShardCommand) error
 	// SetFaults replaces all injected faults.
 	SetFaults(ctx context.Context, faults Faults) error
 	// ResetConnections closes all connections of the binary port.
@@ -65,6 +67,7 @@ func NewHandler(node Node) http.Handler {
 	mux.Handle("POST "+forceRejoinPath, serveCommand(node.ForceRejoin))
 	mux.Handle("POST "+retirePath, serveRetirement(node))
 	mux.Handle("POST "+finalizePath, serveCommandWithBody(node.FinalizeFormat))
+	mux.Handle("POST "+shardCommandPath, serveCommandWithBody(node.ExecuteShardCommand))
 	mux.Handle("PUT "+faultsPath, serveCommandWithBody(node.SetFaults))
 	mux.Handle("POST "+resetConnectionsPath, serveCommand(node.ResetConnections))
 	mux.Handle("POST "+powerLossPath, serveQuery(node.CutPower))

@@ -75,7 +75,11 @@ type Status struct {
 	FileScrub   FileScrub            `json:"file_scrub"`
 	Credentials pki.CredentialStatus `json:"credentials,omitzero"`
 
-	// SlotLoads has the busiest slots of a leader whose shard's format has migrations, highest first.
+	// Shard is set by a leader whose shard's format has migrations.
+	Shard *txn.ShardReport `json:"shard,omitempty"`
+	// CurrentShardCount is that of the replica's applied slot map, or of its cluster file if its files are not open.
+	CurrentShardCount int `json:"current_shard_count"`
+	// SlotLoads has the busiest slots of such a leader, highest first.
 	SlotLoads []lock.SlotLoad `json:"slot_loads,omitempty"`
 	// InDoubtIDs identifies all the attempts that Txn.InDoubtCount counts.
 	InDoubtIDs []string `json:"in_doubt_ids"`

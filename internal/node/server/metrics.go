@@ -68,7 +68,7 @@ func (s metricSink) withLabel(name, value string) metricSink {
 }
 
 func (s metricSink) addReplicaMetrics(status *admin.Status) {
-	s.addGauge("shards", uint64(status.ShardCount), "Shards of the cluster.")
+	s.addGauge("shards", uint64(status.CurrentShardCount), "Shards of the cluster.")
 	s.addFlag("ready", status.IsReady, "1 if the replica has caught up and knows a leader.")
 	s.addFlag("serving", status.IsServing, "1 if the replica leads its shard and answers clients.")
 	s.addFlag("rejoined", status.HasRejoined, "1 if the replica has all the data that it may ever have acknowledged.")

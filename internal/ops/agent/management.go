@@ -64,6 +64,9 @@ func (o *Overview) Summarize() *admin.Management {
 		summary.Warnings = append(summary.Warnings, "no controller is running, so nothing is replaced or moved; it needs the catalog's leader and the agent of that host")
 	} else {
 		summary.Warnings = append(summary.Warnings, o.Report.Alerts...)
+		if progress := o.Report.Resharding; progress != nil {
+			summary.Operations = append(summary.Operations, admin.Operation{Node: "all", Phase: progress.Goal, Reason: progress.String()})
+		}
 		for _, progress := range o.Report.Progress {
 			summary.Operations = append(summary.Operations, admin.Operation{Node: progress.Replica.String(), Phase: cmp.Or(string(progress.Phase), "waiting"), Reason: progress.Reason})
 		}

@@ -22,6 +22,7 @@ const peerStartTimeout = 10 * time.Second
 
 // LocalNodes are the processes of some hosts.
 type LocalNodes struct {
+	Hosts     []string
 	Instances []wire.Address
 	// Destinations are those of clusterfile.Config.Incoming.
 	Destinations []clusterfile.Node
@@ -30,10 +31,10 @@ type LocalNodes struct {
 // SelectLocalNodes returns the processes of host or, if host is empty, of every host whose address
 // belongs to this machine.
 func SelectLocalNodes(config *clusterfile.Config, host string) (LocalNodes, error) {
-	hosts := []string{host}
+	hosts, knownHosts := []string{host}, config.ListHostsWithFiles()
 	if host == "" {
-		hosts = slices.DeleteFunc(config.GetHosts(), func(host string) bool { return !node.IsLocalHost(host) })
-	} else if _, err := config.GetHostNodes(host); err != nil {
+		hosts = slices.DeleteFunc(knownHosts, func(host string) bool { return !node.IsLocalHost(host) })
+	} else if _, err := config.GetHostNodes(host); !slices.Contains(knownHosts, host) {
 		return LocalNodes{}, err
 	}
 	if len(hosts) == 0 {
@@ -41,6 +42,7 @@ func SelectLocalNodes(config *clusterfile.Config, host string) (LocalNodes, erro
 	}
 	isRemote := func(instance clusterfile.Node) bool { return !slices.Contains(hosts, instance.Host) }
 	return LocalNodes{
+		Hosts:        hosts,
 		Instances:    getAddresses(slices.DeleteFunc(slices.Clone(config.Nodes), isRemote)),
 		Destinations: slices.DeleteFunc(slices.Clone(config.Incoming), isRemote),
 	}, nil

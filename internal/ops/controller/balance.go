@@ -16,19 +16,19 @@ const maxBalancingDelay = 10 * time.Second
 
 // PlanMoves adds to document the moves that empty its draining hosts and balance the active ones. No replica may have an operation.
 func PlanMoves(document *catalog.Document) {
-	spread := newSpread(document)
+	spread := newSpread(document, document.CountGroups())
 	for zone := range keyspace.ReplicaCount {
 		planZone(document, spread, zone, func(*catalog.Host) bool { return true }, func(catalog.ReplicaID) bool { return true })
 	}
 }
 
-// newSpread has the hosts that the data nodes have after their operations.
-func newSpread(document *catalog.Document) *placement.Spread {
+// newSpread has the hosts that the data nodes have after their operations. groupCount may include groups that document lacks.
+func newSpread(document *catalog.Document, groupCount int) *placement.Spread {
 	hostIndexes := map[catalog.HostID]int{}
 	for index, host := range document.Hosts {
 		hostIndexes[host.ID] = index
 	}
-	spread := placement.NewSpread(len(document.Data.Replicas) / keyspace.ReplicaCount)
+	spread := placement.NewSpread(groupCount)
 	for address, entry := range document.Data.Replicas {
 		instance := entry.Instance
 		if entry.Operation.Destination.HostID != "" {
@@ -106,7 +106,7 @@ func (p *planner) planManagedMoves(isRestarting bool) {
 			isZoneDraining[zone], host.Zone = true, zone
 		}
 	}
-	spread := newSpread(p.Document)
+	spread := newSpread(p.Document, p.CountGroups())
 	for zone := range keyspace.ReplicaCount {
 		if !isZoneBusy[zone] && (isZoneDraining[zone] || !isRestarting) {
 			planZone(p.Document, spread, zone, p.isStable, canMove)

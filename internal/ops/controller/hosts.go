@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/ops/catalog"
 )
 
@@ -37,7 +38,10 @@ func (p *planner) removeDrainedHosts() {
 			host.State = catalog.HostRemoved
 		}
 	}
-	p.Hosts = slices.DeleteFunc(p.Hosts, func(host catalog.Host) bool { return host.State == catalog.HostRemoved && !isListed[host.ID] })
+	p.Hosts = slices.DeleteFunc(p.Hosts, func(host catalog.Host) bool {
+		hasRemovedNode := slices.ContainsFunc(p.Sharding.GetRemovedNodes(), func(node clusterfile.RemovedNode) bool { return node.Host == host.Address })
+		return host.State == catalog.HostRemoved && !isListed[host.ID] && !hasRemovedNode
+	})
 }
 
 // NewRestartPlanner returns the part of Plan that restarts nodes, in batches of up to maxBatchSize. It starts no planned move.

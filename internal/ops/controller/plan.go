@@ -14,6 +14,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/replica"
+	"github.com/puckett-rail/puckett/internal/core/txn"
 	"github.com/puckett-rail/puckett/internal/net/placement"
 	"github.com/puckett-rail/puckett/internal/node/admin"
 	"github.com/puckett-rail/puckett/internal/ops/catalog"
@@ -24,12 +25,13 @@ type CallKind string
 
 // The calls of a node's administrative interface, and then that of its agent.
 const (
-	CallRetirePeer  CallKind = "retire a peer"
-	CallReserveMove CallKind = "reserve the move"
-	CallStartMove   CallKind = "start the move"
-	CallCancelMove  CallKind = "cancel the move"
-	CallShareMemory CallKind = "lower the memory budget"
-	CallRestartNode CallKind = "restart"
+	CallRetirePeer          CallKind = "retire a peer"
+	CallReserveMove         CallKind = "reserve the move"
+	CallStartMove           CallKind = "start the move"
+	CallCancelMove          CallKind = "cancel the move"
+	CallShareMemory         CallKind = "lower the memory budget"
+	CallExecuteShardCommand CallKind = "change the slots or the shard count"
+	CallRestartNode         CallKind = "restart"
 )
 
 // Call is an idempotent request.
@@ -40,6 +42,8 @@ type Call struct {
 	Successor catalog.InstanceID
 	// NodeCount is the argument of CallShareMemory.
 	NodeCount int
+	// ShardCommand is the argument of CallExecuteShardCommand.
+	ShardCommand *txn.ShardCommand
 }
 
 // Progress says what a replica waits for.
@@ -53,10 +57,20 @@ type Progress struct {
 // Report describes the work that remains.
 type Report struct {
 	Progress []Progress `json:"progress,omitempty"`
+	// Resharding is nil unless the document has a goal.
+	Resharding *ReshardingProgress `json:"resharding,omitempty"`
 	// Alerts are the problems that need an operator.
 	Alerts []string `json:"alerts,omitempty"`
 	// HasStopped is true if the catalog may have lost a change, so that the controller does nothing.
 	HasStopped bool `json:"has_stopped,omitempty"`
+}
+
+// DescribeResharding requires Resharding. It adds the first wait of a node, which may be a failed call.
+func (r *Report) DescribeResharding() string {
+	if len(r.Progress) == 0 {
+		return r.Resharding.String()
+	}
+	return fmt.Sprintf("%v; node %v: %s", r.Resharding, r.Progress[0].Replica, r.Progress[0].Reason)
 }
 
 // Decision is the result of Plan.
@@ -85,6 +99,11 @@ func (l *hostLoad) addNode(id catalog.ReplicaID, factor int) {
 	l.nodeCount, l.leaderCount = l.nodeCount+factor, l.leaderCount+factor*countPreferredLeader(id)
 }
 
+// compareLoads orders two hosts for the replica with id, as the balancer does.
+func compareLoads(id catalog.ReplicaID, a, b *hostLoad) int {
+	return cmp.Or(countPreferredLeader(id)*cmp.Compare(a.leaderCount, b.leaderCount), cmp.Compare(a.nodeCount, b.nodeCount))
+}
+
 // countPreferredLeader returns 1 for the preferred leader of a data shard, and otherwise 0.
 func countPreferredLeader(id catalog.ReplicaID) int {
 	if id.Group == catalog.DataGroup && id.Address == placement.GetPreferredLeader(id.Address.GetShard()) {
@@ -94,7 +113,7 @@ func countPreferredLeader(id catalog.ReplicaID) int {
 }
 
 // Plan returns the next step for document, given the observations of its nodes and agents. It modifies neither.
-// A shard has at most one active operation. The order is: the catalog, replacements, drains, restarts, balancing.
+// A shard has at most one active operation. The order is: the catalog, replacements, drains, restarts, balancing, resharding.
 func Plan(document *catalog.Document, observations *Observations, now time.Duration) Decision {
 	p := &planner{Document: document.Clone(), Observations: observations, now: now}
 	if p.IsManaged() {
@@ -110,16 +129,27 @@ func Plan(document *catalog.Document, observations *Observations, now time.Durat
 	if p.IsManaged() {
 		p.recordRecoveryEpochs()
 		p.forgetDeletedInstances()
+		p.forgetRemovedNodes()
 		p.removeDrainedHosts()
 		p.startReplacements()
 	}
+	var pendingNodes map[catalog.HostID]catalog.ReplicaID
 	if !p.Settings.IsPaused {
-		p.startMoves(p.lowerMemoryBudgets())
+		pendingNodes = p.lowerMemoryBudgets()
+		p.startMoves(pendingNodes)
 		if p.IsManaged() {
 			p.planManagedMoves(p.restartNodes(restartBatchSize))
 		}
 	}
-	if !reflect.DeepEqual(p.Document, document) {
+	// This comes last, because it adds and removes replicas. A pause must not leave a change of the shard count half done.
+	if p.IsManaged() {
+		p.advanceResharding(pendingNodes)
+	}
+	return p.finishDecision(document)
+}
+
+func (p *planner) finishDecision(original *catalog.Document) Decision {
+	if !reflect.DeepEqual(p.Document, original) {
 		p.decision.Document = p.Document
 	}
 	return p.decision

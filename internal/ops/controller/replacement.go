@@ -159,8 +159,7 @@ func (p *planner) selectHost(id catalog.ReplicaID) *catalog.Host {
 	countFormer := func(host *catalog.Host) int { return countOnHost(entry.FormerInstances, host.ID) }
 	return slices.MinFunc(members, func(a, b *catalog.Host) int {
 		loadA, loadB := p.loads[a.ID], p.loads[b.ID]
-		return cmp.Or(cmp.Compare(countFormer(a), countFormer(b)), countPreferredLeader(id)*cmp.Compare(loadA.leaderCount, loadB.leaderCount),
-			cmp.Compare(loadA.nodeCount, loadB.nodeCount), cmp.Compare(loadA.copyCount, loadB.copyCount))
+		return cmp.Or(cmp.Compare(countFormer(a), countFormer(b)), compareLoads(id, loadA, loadB), cmp.Compare(loadA.copyCount, loadB.copyCount))
 	})
 }
 

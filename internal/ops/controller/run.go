@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/puckett-rail/puckett/internal/core/replica"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/net/pki"
 	"github.com/puckett-rail/puckett/internal/net/placement"
 	"github.com/puckett-rail/puckett/internal/node/admin"
@@ -74,7 +75,7 @@ type Round struct {
 	Report
 	// Changes describes what the round has committed.
 	Changes []string
-	// IsBusy is true if the round has changed the document or made a call, so that the next can follow soon.
+	// IsBusy is true if the round has changed the document, made a call or waits for a migration, so that the next can follow soon.
 	IsBusy bool
 }
 
@@ -95,7 +96,7 @@ func (c *Controller) RunRound(ctx context.Context) (Round, error) {
 	now := time.Since(c.startTime)
 	c.observations.RecordSnapshot(document, snapshot, now)
 	decision := c.Planner(document, &c.observations, now)
-	round := Round{Document: document, Report: decision.Report, IsBusy: decision.Document != nil || len(decision.Calls) > 0}
+	round := Round{Document: document, Report: decision.Report, IsBusy: decision.Document != nil || len(decision.Calls) > 0 || decision.Resharding != nil}
 	if decision.Document != nil {
 		switch err := c.store.CompareAndSwap(ctx, decision.Document); {
 		case errors.Is(err, catalog.ErrConflict):
@@ -126,10 +127,24 @@ func TakeSnapshot(ctx context.Context, document *catalog.Document, credentials *
 	return snapshot, errors.Join(err, ctx.Err())
 }
 
+// SetShardingGoal is catalog.Document.SetShardingGoal, after a poll has shown that the cluster can pursue goal. A build
+// without migrations could not read the result.
+func SetShardingGoal(ctx context.Context, document *catalog.Document, credentials *pki.Credentials, goal *clusterfile.ShardingGoal) error {
+	previous := document.Clone()
+	if err := document.SetShardingGoal(goal); err != nil {
+		return err
+	}
+	snapshot, err := TakeSnapshot(ctx, previous, credentials)
+	if err != nil {
+		return err
+	}
+	return checkShardingGoal(previous, snapshot, goal)
+}
+
 func (c *Controller) openMonitors(document *catalog.Document) error {
 	for _, group := range document.ListGroups() {
 		if c.monitors[group] == nil {
-			// The monitor needs only the cluster ID, the shard count and the scheme, none of which changes.
+			// The monitor needs only the cluster ID, the initial shard count and the scheme, none of which changes.
 			config, err := document.BuildConfig(group, &document.Hosts[0], "/")
 			if err != nil {
 				return err
@@ -276,6 +291,8 @@ func (c *Controller) sendCall(ctx context.Context, document *catalog.Document, c
 		err = client.CancelMove(ctx)
 	case CallShareMemory:
 		err = client.ShareMemory(ctx, call.NodeCount)
+	case CallExecuteShardCommand:
+		err = client.ExecuteShardCommand(ctx, admin.ShardCommand{ClusterID: document.Data.ClusterID.String(), Generation: call.Target.Generation, Command: *call.ShardCommand})
 	case CallRestartNode:
 		err = c.agents.RestartNode(ctx, document.FindHost(target.HostID), call.Target)
 	}
@@ -283,7 +300,10 @@ func (c *Controller) sendCall(ctx context.Context, document *catalog.Document, c
 }
 
 func describeChanges(previous, next *catalog.Document) (changes []string) {
-	for _, id := range next.ListReplicas() {
+	if groupCount := next.CountGroups(); groupCount != previous.CountGroups() {
+		changes = append(changes, fmt.Sprintf("the cluster has %d groups", groupCount))
+	}
+	for _, id := range slices.DeleteFunc(next.ListReplicas(), func(id catalog.ReplicaID) bool { return !previous.HasReplica(id) }) {
 		before, after := previous.GetReplica(id), next.GetReplica(id)
 		if before.Instance != after.Instance {
 			changes = append(changes, fmt.Sprintf("node %v is generation %d on %s", id, after.Instance.Generation, next.GetLocation(after.Instance).Host))

@@ -1,0 +1,109 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/puckett-rail/puckett/internal/base/retry"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/ops/catalog"
+	"github.com/puckett-rail/puckett/internal/ops/controller"
+)
+
+// ReshardOptions configure Reshard.
+type ReshardOptions struct {
+	// FollowGroups receives the saved cluster file at the start, and whenever its groups have changed. It starts the
+	// added nodes and deletes the removed ones, as FollowGroupsOnLoopback does.
+	FollowGroups func(ctx context.Context, config *clusterfile.Config) error
+	// OnProgress is called after each round.
+	OnProgress func(progress string)
+}
+
+// Reshard runs a controller on the cluster file until goal is reached. After a failure or a crash, a call with the same goal continues.
+func (s *Supervisor) Reshard(ctx context.Context, goal *clusterfile.ShardingGoal, options ReshardOptions) error {
+	unlock, err := s.lockForResize()
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	s.RefreshPlacement(ctx)
+	if err := s.CheckDirectoryIsCurrent(ctx); err != nil {
+		return err
+	}
+	config, err := s.updateClusterFile(ctx, func(current *clusterfile.Config) (*clusterfile.Config, error) {
+		if len(current.Incoming) > 0 {
+			return nil, fmt.Errorf("%w: %s has %d pending moves of '%v'", ErrMoveInProgress, current.Path, len(current.Incoming), current.GetResize())
+		}
+		document := catalog.NewDocument(current)
+		if err := controller.SetShardingGoal(ctx, document, s.credentials, goal); err != nil {
+			return nil, err
+		}
+		return document.BuildUnmanagedConfig(current, current.GetResize())
+	})
+	if err != nil {
+		return err
+	}
+	if err := s.pursueGoal(ctx, config, options); err != nil {
+		return fmt.Errorf("%w; repeat 'cluster %v' to continue", err, goal)
+	}
+	return nil
+}
+
+func (s *Supervisor) pursueGoal(ctx context.Context, config *clusterfile.Config, options ReshardOptions) error {
+	resharder := controller.New(catalog.NewFileStore(config, catalog.DefaultSettings), s.credentials, nil)
+	defer resharder.Close()
+	resharder.Planner = controller.PlanResharding
+	for followedCount := 0; ; {
+		s.ReloadConfig()
+		if config = config.Reload(); config.ShardCount != followedCount {
+			if err := options.FollowGroups(ctx, config); err != nil {
+				return err
+			}
+			followedCount = config.ShardCount
+		}
+		if config.GetSharding().GetGoal() == nil {
+			return nil
+		}
+		round, err := resharder.RunRound(ctx)
+		if err == nil && len(round.Alerts) > 0 {
+			err = errors.New(round.Alerts[0])
+		}
+		if err == nil && round.Resharding != nil {
+			options.OnProgress(round.DescribeResharding())
+			err = retry.Sleep(ctx, movePollInterval)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// FollowGroupsOnLoopback deletes the removed nodes of config on loopback addresses, and starts the added ones. They can only be on this machine.
+func (s *Supervisor) FollowGroupsOnLoopback(ctx context.Context, config *clusterfile.Config) error {
+	if _, err := DeleteRemovedNodes(config, clusterfile.IsLoopback); err != nil {
+		return err
+	}
+	next := s.WithConfig(config)
+	added := slices.DeleteFunc(config.GetAllNodes(), func(node wire.Address) bool {
+		instance := &config.Nodes[node]
+		return config.FindNewGroups(instance) == nil || !clusterfile.IsLoopback(instance.Host) || s.CheckListening(ctx, node) == nil
+	})
+	if len(added) == 0 {
+		return nil
+	}
+	unlock, err := next.lockHosts(ctx, added)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	if err := next.waitUntilCanStart(ctx, added); err != nil {
+		return err
+	}
+	if err := next.Start(added...); err != nil {
+		return err
+	}
+	return next.WaitUntilListening(ctx, added...)
+}
