@@ -49,7 +49,18 @@ func (s *Supervisor) Reshard(ctx context.Context, goal *clusterfile.ShardingGoal
 	if err := s.pursueGoal(ctx, config, options); err != nil {
 		return fmt.Errorf("%w; repeat 'cluster %v' to continue", err, goal)
 	}
-	return nil
+	defer s.ReloadConfig()
+	_, err = s.updateClusterFile(ctx, forgetLoopbackNodes)
+	return err
+}
+
+// forgetLoopbackNodes drops the removed nodes that FollowGroups has deleted. No host confirms the deletion of the others.
+func forgetLoopbackNodes(config *clusterfile.Config) (*clusterfile.Config, error) {
+	content := config.CloneContent()
+	if content.Sharding = content.Sharding.Clone(); content.Sharding != nil {
+		content.Sharding.RemovedNodes = slices.DeleteFunc(content.Sharding.RemovedNodes, func(removed clusterfile.RemovedNode) bool { return clusterfile.IsLoopback(removed.Host) })
+	}
+	return clusterfile.Build(config.Path, content)
 }
 
 func (s *Supervisor) pursueGoal(ctx context.Context, config *clusterfile.Config, options ReshardOptions) error {

@@ -65,6 +65,8 @@ type Options struct {
 	// OnLockWait, if set, is called when an operation has to wait for another that holds lockPath.
 	OnLockWait  func(lockPath string)
 	Credentials CredentialsKind
+	// MaxShardCount, if it exceeds that of the layout, reserves the ports to which a temporary cluster can grow.
+	MaxShardCount int
 }
 
 // Supervisor controls the local node processes of one cluster, including those that another

@@ -24,8 +24,8 @@ type Temporary struct {
 // It first removes the clusters that killed processes have left there. The test options in
 // layout.Tuning replace options.TestOptions, and stay out of the cluster file.
 func CreateTemporary(parentDirectory string, layout clusterfile.Layout, options Options) (*Temporary, error) {
-	hostCount := max(len(layout.Hosts), 1)
-	return createTemporary(parentDirectory, layout, options, 0, (layout.ShardCount*keyspace.ReplicaCount+hostCount-1)/hostCount)
+	hostCount, shardCount := max(len(layout.Hosts), 1), max(layout.ShardCount, options.MaxShardCount)
+	return createTemporary(parentDirectory, layout, options, 0, (shardCount*keyspace.ReplicaCount+hostCount-1)/hostCount)
 }
 
 // createTemporary reserves lowPortCount ports below the base port, and those of nodesPerHost nodes from it.

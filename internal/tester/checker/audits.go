@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -33,7 +34,7 @@ func (w *worker) checkAudits() {
 	shardAudits := make(map[int][]history.Audit)
 	// Without the final state no replica is audited, and checkCompleteness reports that.
 	if w.metadata.HasFinalState {
-		for shard := range w.metadata.ShardCount {
+		for shard := range cmp.Or(w.metadata.FinalShardCount, w.metadata.ShardCount) {
 			shardAudits[shard] = nil
 		}
 	}

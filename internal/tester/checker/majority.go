@@ -23,7 +23,7 @@ func (t *transactionCalls) checkMajorities() {
 	if index < 0 || outages[index].Start > first.Invoked {
 		return
 	}
-	shards, end := t.collectRequiredShards(), outages[index].End
+	shards, end := t.collectRequiredShards(history.Interval{Invoked: first.Invoked, Completed: outages[index].End}), outages[index].End
 	if !outages[index].AffectsShards(shards) {
 		return
 	}
@@ -41,13 +41,20 @@ func isExpiry(call *history.Record) bool {
 	return len(operations) > 0 && operations[0].Kind == kv.OperationExpireHold
 }
 
-// collectRequiredShards returns the shards without which the decided request, or else the first, cannot commit.
-func (t *transactionCalls) collectRequiredShards() map[keyspace.ShardID]bool {
+// collectRequiredShards returns the shards without which the decided request, or else the first, cannot commit during period.
+// A slot that migrates then requires neither of its owners.
+func (t *transactionCalls) collectRequiredShards(period history.Interval) map[keyspace.ShardID]bool {
 	request := t.calls[0].Requests[0]
 	for index := 0; t.final != nil && index < len(t.calls); index++ {
 		if decided := findRequest(&t.calls[index], t.final.Outcome.RequestHash); decided != nil {
 			request = *decided
 		}
 	}
-	return t.collectShards(history.Record{Kind: history.KindCommit, TransactionID: t.calls[0].TransactionID, Requests: []history.Request{request}})
+	shards, slotMaps := map[keyspace.ShardID]bool{}, t.metadata.ListSlotMaps(period)
+	visitSlots([]history.Record{{Kind: history.KindCommit, TransactionID: t.calls[0].TransactionID, Requests: []history.Request{request}}}, func(slot keyspace.Slot) {
+		if owner := slotMaps[0].GetSlotShard(slot); !slices.ContainsFunc(slotMaps, func(other keyspace.Map) bool { return other.GetSlotShard(slot) != owner }) {
+			shards[owner] = true
+		}
+	})
+	return shards
 }

@@ -34,12 +34,25 @@ func visitKeys(call *history.Record, visit func(key string, operation *history.O
 	}
 }
 
-// collectShards returns the shards of the ID of calls, and of all keys of their requests.
+// collectShards returns the shards that may have owned the ID of calls or a key of their requests, during any of them.
 func (c *check) collectShards(calls ...history.Record) map[keyspace.ShardID]bool {
-	shardMap := keyspace.NewInitialMap(c.metadata.ShardCount)
-	shards := map[keyspace.ShardID]bool{shardMap.GetTransactionShard(calls[0].TransactionID): true}
+	period := calls[0].Interval
 	for index := range calls {
-		visitKeys(&calls[index], func(key string, _ *history.Operation) { shards[shardMap.GetShard(key)] = true })
+		period = history.Interval{Invoked: min(period.Invoked, calls[index].Invoked), Completed: max(period.Completed, calls[index].Completed)}
 	}
+	shards, slotMaps := map[keyspace.ShardID]bool{}, c.metadata.ListSlotMaps(period)
+	visitSlots(calls, func(slot keyspace.Slot) {
+		for _, slotMap := range slotMaps {
+			shards[slotMap.GetSlotShard(slot)] = true
+		}
+	})
 	return shards
+}
+
+// visitSlots visits the slot of the ID of calls, and that of each key of their requests.
+func visitSlots(calls []history.Record, visit func(keyspace.Slot)) {
+	visit(keyspace.GetTransactionSlot(calls[0].TransactionID))
+	for index := range calls {
+		visitKeys(&calls[index], func(key string, _ *history.Operation) { visit(keyspace.GetSlot(key)) })
+	}
 }

@@ -165,8 +165,10 @@ func (header *fileHeader) validateFields() error {
 	if generatorCount < 1 || generatorCount > maxGeneratorCount {
 		return fmt.Errorf("generator_count is %d, expected 1 to %d", generatorCount, maxGeneratorCount)
 	}
-	if shardCount := header.Metadata.ShardCount; shardCount < 0 || shardCount > keyspace.SlotCount {
-		return fmt.Errorf("shard_count is %d, expected 0 to %d", shardCount, keyspace.SlotCount)
+	for _, shardCount := range []int{header.Metadata.ShardCount, header.Metadata.FinalShardCount} {
+		if shardCount < 0 || shardCount > keyspace.SlotCount {
+			return fmt.Errorf("shard_count is %d, expected 0 to %d", shardCount, keyspace.SlotCount)
+		}
 	}
 	var generators []int
 	for _, backup := range header.Metadata.Backups {

@@ -8,11 +8,13 @@
 package history
 
 import (
+	"cmp"
 	"encoding/json"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -106,7 +108,12 @@ type Metadata struct {
 	// LoadTimestamp, unless it is 0, is the highest commit timestamp of the initial rows.
 	LoadTimestamp uint64 `json:"load_timestamp,omitempty"`
 	// ShardCount is 0 if the history does not record it. It then has no Outages either.
-	ShardCount int `json:"shard_count,omitempty"`
+	// With resharding it is the highest, and FinalShardCount, unless it is 0, the last.
+	ShardCount      int `json:"shard_count,omitempty"`
+	FinalShardCount int `json:"final_shard_count,omitempty"`
+	// SlotMap, unless it is nil, replaces the initial map of ShardCount shards until the first of Reshardings, which do not overlap.
+	SlotMap     *keyspace.Map `json:"slot_map,omitempty"`
+	Reshardings []Resharding  `json:"reshardings,omitempty"`
 	// Outages has the effect on the shards of those Faults that name their nodes.
 	Outages []Outage `json:"outages,omitempty"`
 	// ConfirmedOutages has, in order of time, the parts of Outages in which no message can have connected the majorities.
@@ -203,6 +210,7 @@ func (m *Metadata) mergePart(part *Metadata) {
 	m.LoadTimestamp = max(m.LoadTimestamp, part.LoadTimestamp)
 	m.Faults = slices.Concat(m.Faults, part.Faults)
 	m.ShardCount, m.Outages = max(m.ShardCount, part.ShardCount), slices.Concat(m.Outages, part.Outages)
+	m.FinalShardCount, m.SlotMap, m.Reshardings = max(m.FinalShardCount, part.FinalShardCount), cmp.Or(m.SlotMap, part.SlotMap), slices.Concat(m.Reshardings, part.Reshardings)
 	m.ConfirmedOutages = slices.Concat(m.ConfirmedOutages, part.ConfirmedOutages)
 	m.HasAcceptedLoss = m.HasAcceptedLoss || part.HasAcceptedLoss
 	m.WatchViolations = slices.Concat(m.WatchViolations, part.WatchViolations)

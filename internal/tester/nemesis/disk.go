@@ -31,7 +31,8 @@ func (i *injection) copyDataDirectories(ctx context.Context) error {
 	defer n.Timeline.removeInjection(pause, n.getElapsed)
 	controlContext := context.WithoutCancel(ctx)
 	return runOnNodes(i.nodes, func(node *nodeController) error {
-		target, source := i.targets[node.address], node.getDataDirectory()
+		target := i.targets[node.address]
+		source := target.dataDirectory
 		var err error
 		if target.copyDirectory, err = os.MkdirTemp(filepath.Dir(source), filepath.Base(source)+".copy-"); err != nil {
 			return err
@@ -39,6 +40,9 @@ func (i *injection) copyDataDirectories(ctx context.Context) error {
 		status, _ := node.getStatus(ctx) // A node that does not answer counts as empty.
 		target.copiedIndex = status.LastIndex
 		err = node.attachInjection(controlContext, pause, func() error {
+			if !i.hasSameInstance(node) {
+				return nil
+			}
 			_ = retry.Sleep(controlContext, signalDelay) // controlContext is never canceled.
 			return copyDirectory(source, target.copyDirectory)
 		})

@@ -86,6 +86,9 @@ func (i *injection) showsEffect(before, after *admin.Status) bool {
 // waitForRecovery waits until a replica that lost data has rejoined its group and caught up.
 func (i *injection) waitForRecovery(ctx context.Context, node *nodeController) error {
 	return retry.RunUntilSuccess(ctx, pollInterval, func() error {
+		if !i.hasSameInstance(node) {
+			return nil
+		}
 		if i.Kind == workload.FaultCorruptDisk && node.isRunning() {
 			// Damage in a table shows only when its block is read. It must not outlast the recovery.
 			digestContext, cancel := context.WithTimeout(ctx, controlTimeout)
@@ -93,7 +96,7 @@ func (i *injection) waitForRecovery(ctx context.Context, node *nodeController) e
 			if err := i.checkReadiness(ctx, node); err != nil {
 				return err
 			}
-			if _, err := node.supervisor.GetClient(node.address).GetDigest(digestContext); err != nil {
+			if _, err := node.getClient().GetDigest(digestContext); err != nil {
 				return err
 			}
 		}
@@ -107,7 +110,7 @@ func (i *injection) checkReadiness(ctx context.Context, node *nodeController) er
 		return err
 	}
 	i.addEvidence(i.Kind == workload.FaultWipeDisk && status.Process.StartedEmpty)
-	i.addEvidence(i.Kind == workload.FaultCorruptDisk && hasQuarantinedFiles(node.getDataDirectory()))
+	i.addEvidence(i.Kind == workload.FaultCorruptDisk && hasQuarantinedFiles(i.targets[node.address].dataDirectory))
 	if !status.IsReady || !status.HasRejoined {
 		return errors.New("not ready: " + status.Reason)
 	}

@@ -38,6 +38,8 @@ type targetNode struct {
 	baseline admin.Status
 	// cutPeers are the nodes from which a partition separates this one, or to which it has a bad link.
 	cutPeers []wire.Address
+	// dataDirectory is that of the instance when a fault that destroys data drew it.
+	dataDirectory string
 	// copyDirectory holds the data for restore_old_disk, as of the log index copiedIndex.
 	copyDirectory string
 	copiedIndex   uint64
@@ -75,10 +77,21 @@ func (i *injection) listNodeNames() (names []string) {
 	return names
 }
 
+// hasSameInstance is false once a reshard has removed the node that the injection has drawn.
+func (i *injection) hasSameInstance(node *nodeController) bool {
+	return node.getInstance().DataDirectory == i.targets[node.address].dataDirectory
+}
+
 func (i *injection) setNodes(nodes []*nodeController) {
+	if i.Kind.IsDataLoss() {
+		nodes = filterElements(nodes, func(node *nodeController) bool { return !node.isAbsent.Load() })
+	}
 	i.nodes, i.targets = nodes, map[wire.Address]*targetNode{}
 	for _, node := range nodes {
 		i.targets[node.address] = &targetNode{damageSeed: i.random.Uint64()}
+		if i.Kind.IsDataLoss() {
+			i.targets[node.address].dataDirectory = node.getInstance().DataDirectory
+		}
 	}
 	if i.Kind == workload.FaultPartition || i.isLinkFault() {
 		for address, target := range i.targets {
@@ -148,27 +161,30 @@ func (i *injection) injectAndUndo(ctx context.Context, record *history.Fault) er
 // applyOneTimeEffect performs the part of the fault that is not a state of the node.
 func (i *injection) applyOneTimeEffect(ctx context.Context, node *nodeController) error {
 	target := i.targets[node.address]
+	if i.Kind.IsDataLoss() && !i.hasSameInstance(node) {
+		return nil
+	}
 	switch i.Kind {
 	case workload.FaultKill, workload.FaultPowerLoss:
 		// Supervisor.Kill has waited for the end of a process that answered just before.
 		i.addEvidence(target.baseline.Process.PID != 0)
 	case workload.FaultWipeDisk:
-		return wipeDirectory(node.getDataDirectory())
+		return wipeDirectory(target.dataDirectory)
 	case workload.FaultRestoreOldDisk:
 		i.addEvidence(target.baseline.LastIndex > target.copiedIndex)
-		return replaceDirectory(node.getDataDirectory(), target.copyDirectory)
+		return replaceDirectory(target.dataDirectory, target.copyDirectory)
 	case workload.FaultCorruptDisk:
-		if err := os.RemoveAll(getQuarantinePath(node.getDataDirectory())); err != nil {
+		if err := os.RemoveAll(getQuarantinePath(target.dataDirectory)); err != nil {
 			return err
 		}
 		// The first node has every file damaged, so that at least one must detect the corruption.
-		return corruptDirectory(node.getDataDirectory(), target.damageSeed, node == i.nodes[0])
+		return corruptDirectory(target.dataDirectory, target.damageSeed, node == i.nodes[0])
 	case workload.FaultResetConnections:
 		// A node that is down or opening its files has no connections. The evidence covers a failure.
 		if node.isRunning() {
 			ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 			defer cancel()
-			_ = node.supervisor.GetClient(node.address).ResetConnections(ctx)
+			_ = node.getClient().ResetConnections(ctx)
 		}
 	}
 	return nil

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/puckett-rail/puckett/internal/base/retry"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/ops/cluster"
 	"github.com/puckett-rail/puckett/internal/tester/agenthosts"
@@ -46,7 +47,10 @@ type Nemesis struct {
 	Timeline *Timeline
 
 	origin time.Time
-	nodes  []*nodeController
+	// nodes includes those of the shards that a reshard adds or removes.
+	nodes []*nodeController
+	// reshardingMutex serializes the faults for which IsResharding is true.
+	reshardingMutex sync.Mutex
 	// recoverySlots has one semaphore per shard. An injection that destroys data holds it until the
 	// replica has caught up, because the fault model allows one such replica per shard.
 	recoverySlots []chan struct{}
@@ -54,11 +58,16 @@ type Nemesis struct {
 
 // New returns a nemesis that has injected nothing.
 func New(config Config) *Nemesis {
-	n := &Nemesis{Config: config, Timeline: NewTimeline(config.Plan.Keyspace.GetShardCount())}
-	for _, address := range config.Supervisor.GetConfig().GetAllNodes() {
-		n.nodes = append(n.nodes, &nodeController{address: address, supervisor: config.Supervisor, hasAgent: config.Hosts != nil})
+	initial := config.Supervisor.GetConfig()
+	maxShardCount := config.Plan.GetMaxShardCount(initial.ShardCount)
+	n := &Nemesis{Config: config, Timeline: NewTimeline(maxShardCount)}
+	n.Timeline.slotMap.Store(new(initial.GetKeyspace()))
+	for address := range wire.Address(maxShardCount * keyspace.ReplicaCount) {
+		node := &nodeController{address: address, supervisor: config.Supervisor, hasAgent: config.Hosts != nil}
+		node.setAbsent(int(address) >= len(initial.Nodes))
+		n.nodes = append(n.nodes, node)
 	}
-	for range config.Plan.Keyspace.GetShardCount() {
+	for range maxShardCount {
 		n.recoverySlots = append(n.recoverySlots, make(chan struct{}, 1))
 	}
 	return n
@@ -90,7 +99,9 @@ func (n *Nemesis) FindUnexpectedExit() error {
 // TrackProcesses makes each later restart of a local node that no injection causes an ErrNodeExited. Call it before Run.
 func (n *Nemesis) TrackProcesses() {
 	for _, node := range n.nodes {
-		node.expectedPID = n.Supervisor.GetPID(node.address)
+		if !node.isAbsent.Load() {
+			node.expectedPID = n.Supervisor.GetPID(node.address)
+		}
 	}
 }
 
@@ -120,6 +131,9 @@ func (n *Nemesis) Run(ctx context.Context, origin time.Time) error {
 // runFault runs all occurrences of one fault. They overlap if Duration exceeds Every.
 func (n *Nemesis) runFault(ctx context.Context, faultIndex int) error {
 	fault := &n.Plan.Faults[faultIndex]
+	if fault.Kind.IsResharding() {
+		return n.runResharding(ctx, fault)
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	var mutex sync.Mutex
 	var hasTakenEffect bool

@@ -1,6 +1,7 @@
 package nemesis
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/net/transport"
 	"github.com/puckett-rail/puckett/internal/node/admin"
 	"github.com/puckett-rail/puckett/internal/ops/cluster"
@@ -25,14 +27,17 @@ const (
 
 // nodeController keeps one node in the state that its injections require.
 type nodeController struct {
-	address    wire.Address
-	supervisor *cluster.Supervisor
+	address wire.Address
+	// supervisor reaches the node. processSupervisor, which changes under mutex, has its current instance, or is nil for that of supervisor.
+	supervisor, processSupervisor *cluster.Supervisor
 	// hasAgent is true if an agent controls the process. isStopped then lasts from the destruction of its host until a successor answers.
 	hasAgent bool
 
 	// mutex is held during a whole transition. isStopped and isPaused change only under it.
 	mutex               sync.Mutex
 	isStopped, isPaused atomic.Bool
+	// isAbsent implies isStopped. It is true while the shard has no group. The injections then only wait for a later instance.
+	isAbsent atomic.Bool
 	// network is the workload's latency, to which the injections add.
 	network    transport.Faults
 	injections []*injection
@@ -44,8 +49,22 @@ type nodeController struct {
 
 func (c *nodeController) isRunning() bool { return !c.isStopped.Load() && !c.isPaused.Load() }
 
-func (c *nodeController) getDataDirectory() string {
-	return c.supervisor.GetConfig().Nodes[c.address].DataDirectory
+// getProcesses requires the mutex.
+func (c *nodeController) getProcesses() *cluster.Supervisor {
+	return cmp.Or(c.processSupervisor, c.supervisor)
+}
+
+// getInstance returns the zero value for an absent node.
+func (c *nodeController) getInstance() clusterfile.Node {
+	if nodes := c.supervisor.GetConfig().Nodes; int(c.address) < len(nodes) && !c.isAbsent.Load() {
+		return nodes[c.address]
+	}
+	return clusterfile.Node{}
+}
+
+// getClient returns one whose calls fail for an absent node.
+func (c *nodeController) getClient() admin.Client {
+	return c.supervisor.GetInstanceClient(c.getInstance().Location)
 }
 
 func (c *nodeController) getStatus(ctx context.Context) (admin.Status, error) {
@@ -63,20 +82,20 @@ func (c *nodeController) findUnexpectedExit() error {
 		return nil
 	}
 	defer c.mutex.Unlock()
-	return c.checkProcess()
+	return c.ignoreIfRemoved(c.checkProcess())
 }
 
 func (c *nodeController) checkProcess() error {
 	if c.isStopped.Load() || c.hasAgent {
 		return nil
 	}
-	if !c.supervisor.IsRunning(c.address) {
-		return fmt.Errorf("%w: %w", ErrNodeExited, c.supervisor.DescribeExit(c.address))
+	if !c.getProcesses().IsRunning(c.address) {
+		return fmt.Errorf("%w: %w", ErrNodeExited, c.getProcesses().DescribeExit(c.address))
 	}
 	if c.expectedPID == 0 {
 		return nil
 	}
-	if pid := c.supervisor.GetPID(c.address); pid != c.expectedPID {
+	if pid := c.getProcesses().GetPID(c.address); pid != c.expectedPID {
 		return fmt.Errorf("%w: node %v restarted: its PID is %d, expected %d", ErrNodeExited, c.address, pid, c.expectedPID)
 	}
 	return nil
@@ -90,7 +109,9 @@ func (c *nodeController) setNetwork(ctx context.Context, network transport.Fault
 	defer c.mutex.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
 	defer cancel()
-	c.network = network
+	if c.network = network; c.isAbsent.Load() {
+		return nil
+	}
 	return c.sendFaults(ctx)
 }
 
@@ -100,7 +121,7 @@ func (c *nodeController) attachInjection(ctx context.Context, added *injection, 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.injections = append(c.injections, added)
-	if err := c.reconcileState(ctx); err != nil || action == nil {
+	if err := c.ignoreIfRemoved(c.reconcileState(ctx)); err != nil || action == nil {
 		return err
 	}
 	return action()
@@ -111,7 +132,7 @@ func (c *nodeController) detachInjection(ctx context.Context, removed *injection
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.injections = slices.DeleteFunc(c.injections, func(other *injection) bool { return other == removed })
-	return c.reconcileState(ctx)
+	return c.ignoreIfRemoved(c.reconcileState(ctx))
 }
 
 func (c *nodeController) hasInjection(matches func(workload.FaultKind) bool) bool {
@@ -133,7 +154,7 @@ func (c *nodeController) reconcileState(ctx context.Context) error {
 	if err := c.checkProcess(); err != nil {
 		return err
 	}
-	if c.hasAgent && c.isStopped.Load() {
+	if c.hasAgent && c.isStopped.Load() || c.isAbsent.Load() {
 		return nil
 	}
 	if c.hasInjection(workload.FaultKind.IsKill) {
@@ -146,10 +167,10 @@ func (c *nodeController) reconcileState(ctx context.Context) error {
 	}
 	if c.hasKind(workload.FaultPause) {
 		c.isPaused.Store(true)
-		return c.supervisor.Pause(c.address)
+		return c.getProcesses().Pause(c.address)
 	}
 	if c.isPaused.Load() {
-		if err := c.supervisor.Resume(c.address); err != nil {
+		if err := c.getProcesses().Resume(c.address); err != nil {
 			return err
 		}
 		c.isPaused.Store(false)
@@ -166,7 +187,7 @@ func (c *nodeController) startThrottle() (err error) {
 		}
 	}
 	if fraction < 1 {
-		c.stopThrottle, err = c.supervisor.Throttle(c.address, fraction)
+		c.stopThrottle, err = c.getProcesses().Throttle(c.address, fraction)
 	}
 	return err
 }
@@ -176,26 +197,26 @@ func (c *nodeController) startThrottle() (err error) {
 func (c *nodeController) stopProcess(ctx context.Context) error {
 	isPowerLoss := c.hasKind(workload.FaultPowerLoss)
 	if isPowerLoss && c.isRunning() {
-		if _, err := c.supervisor.GetClient(c.address).CutPower(ctx); err != nil {
+		if _, err := c.getClient().CutPower(ctx); err != nil {
 			return errors.Join(c.checkProcess(), fmt.Errorf("cut power: %w", err))
 		}
 	}
 	c.isStopped.Store(true)
 	c.isPaused.Store(false)
-	if err := c.supervisor.Kill(c.address); err != nil || !isPowerLoss {
+	if err := c.getProcesses().Kill(c.address); err != nil || !isPowerLoss {
 		return err
 	}
-	return c.supervisor.RemoveMarkers(c.address)
+	return c.getProcesses().RemoveMarkers(c.address)
 }
 
 func (c *nodeController) startProcess(ctx context.Context) error {
-	if err := c.supervisor.Start(c.address); err != nil {
+	if err := c.getProcesses().Start(c.address); err != nil {
 		return err
 	}
-	err := c.supervisor.WaitUntilListening(ctx, c.address)
+	err := c.getProcesses().WaitUntilListening(ctx, c.address)
 	c.isStopped.Store(false)
 	if c.expectedPID != 0 {
-		c.expectedPID = c.supervisor.GetPID(c.address)
+		c.expectedPID = c.getProcesses().GetPID(c.address)
 	}
 	if exitErr := c.checkProcess(); exitErr != nil {
 		return exitErr
@@ -210,5 +231,5 @@ func (c *nodeController) sendFaults(ctx context.Context) error {
 	for _, active := range c.injections {
 		active.addFaults(c.address, &faults)
 	}
-	return c.supervisor.GetClient(c.address).SetFaults(ctx, faults)
+	return c.getClient().SetFaults(ctx, faults)
 }

@@ -21,7 +21,7 @@ const electionTimeout = 3 * time.Second
 // those that another fault has stopped, so that they stay affected if they restart first.
 func (n *Nemesis) drawTarget(ctx context.Context, target workload.Target, random *rand.Rand) []*nodeController {
 	if target.IsHottest {
-		target.Shard, _ = n.Plan.GetHottestShards()
+		target.Shard, _ = n.getHottestShards()
 	}
 	ctx, cancel := context.WithTimeout(ctx, electionTimeout)
 	defer cancel()
@@ -51,9 +51,8 @@ func (n *Nemesis) selectNodes(ctx context.Context, target workload.Target, rando
 	case workload.TargetZone:
 		return filterElements(n.nodes, func(node *nodeController) bool { return node.address.GetReplica() == target.Replica })
 	case workload.TargetHost:
-		config := n.Supervisor.GetConfig()
 		host := n.getHostAddress(target.Host)
-		return filterElements(n.nodes, func(node *nodeController) bool { return config.Nodes[node.address].Host == host })
+		return filterElements(n.nodes, func(node *nodeController) bool { return node.getInstance().Host == host })
 	case workload.TargetRandomNodes:
 		var candidates []*nodeController
 		for shardNodes := range slices.Chunk(n.nodes, keyspace.ReplicaCount) {
@@ -70,6 +69,13 @@ func (n *Nemesis) selectNodes(ctx context.Context, target workload.Target, rando
 	return n.nodes
 }
 
+// getHottestShards is workload.Plan.GetHottestShards after the migrations so far.
+func (n *Nemesis) getHottestShards() (stockShard, routeShard keyspace.ShardID) {
+	plan := *n.Plan
+	plan.Keyspace = n.Timeline.GetSlotMap()
+	return plan.GetHottestShards()
+}
+
 // getHostAddress uses the initial order of the hosts, because a cluster file omits one that has lost its nodes.
 func (n *Nemesis) getHostAddress(index int) string {
 	if n.Hosts != nil {
@@ -84,7 +90,7 @@ func (n *Nemesis) getReplicas(shard keyspace.ShardID) []*nodeController {
 
 // drawShards returns all replicas of up to count shards that the hottest row does not depend on.
 func (n *Nemesis) drawShards(count int, random *rand.Rand) []*nodeController {
-	stockShard, routeShard := n.Plan.GetHottestShards()
+	stockShard, routeShard := n.getHottestShards()
 	candidates := filterElements(slices.Collect(slices.Chunk(n.nodes, keyspace.ReplicaCount)), func(replicas []*nodeController) bool {
 		shard := replicas[0].address.GetShard()
 		return shard != stockShard && shard != routeShard && slices.ContainsFunc(replicas, (*nodeController).isRunning)

@@ -18,6 +18,9 @@ type Timeline struct {
 	// epochs is in order of time, and replaced on each change. Before the first, all is connected.
 	epochs atomic.Pointer[[]epoch]
 
+	// slotMap is the latest of the cluster file.
+	slotMap atomic.Pointer[keyspace.Map]
+
 	mutex  sync.Mutex
 	active []*injection
 	// confirmedPeriods has the time for which each completed injection certainly acted on all its nodes.
@@ -35,8 +38,15 @@ type epoch struct {
 func NewTimeline(shardCount int) *Timeline {
 	timeline := &Timeline{shardCount: shardCount, confirmedPeriods: map[*injection]history.Interval{}}
 	timeline.epochs.Store(&[]epoch{})
+	timeline.slotMap.Store(new(keyspace.NewInitialMap(shardCount)))
 	return timeline
 }
+
+// GetMaxShardCount returns a number above every shard of the run.
+func (t *Timeline) GetMaxShardCount() int { return t.shardCount }
+
+// GetSlotMap returns the current owners of the slots. It learns of a migration shortly after its end.
+func (t *Timeline) GetSlotMap() keyspace.Map { return *t.slotMap.Load() }
 
 // addInjection returns the time from which the injection counts.
 func (t *Timeline) addInjection(added *injection, getElapsed func() time.Duration) time.Duration {

@@ -107,6 +107,9 @@ func (r *Report) getFigures() [][]string {
 	addFigure(r.HotWriteFraction > 0, "Writes to the hottest 0.01% of keys", fmt.Sprintf("%.1f%%", 100*r.HotWriteFraction))
 	addFigure(r.FaultsInjected > 0, "Faults injected", strconv.Itoa(r.FaultsInjected))
 	addFigure(r.MaxTimeToFullRedundancyMS > 0, "Longest time to full redundancy", fmt.Sprintf("%.1f s", r.MaxTimeToFullRedundancyMS/1000))
+	for _, resharding := range r.Reshardings {
+		addFigure(true, fmt.Sprintf("%.40s", resharding.Goal), fmt.Sprintf("%.1f s, from %.1f s", (resharding.End-resharding.Start).Seconds(), resharding.Start.Seconds()))
+	}
 	if resolutionMS := r.MaxResolveAfterHealMS; resolutionMS != nil {
 		addFigure(*resolutionMS > 0, "Longest resolution after healing", fmt.Sprintf("%.0f ms", *resolutionMS))
 	}

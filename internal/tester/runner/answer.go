@@ -37,7 +37,7 @@ func (w *worker) processAnswer(c *call) error {
 		})
 		w.finalIDs.offerCall(c)
 	case c.request.Stream.Kind == workload.KindAudit:
-		for shard := range keyspace.ShardID(w.plan.Keyspace.GetShardCount()) {
+		for shard := range keyspace.ShardID(w.timeline.GetSlotMap().GetShardCount()) {
 			w.shards = append(w.shards, shard)
 		}
 	case c.request.Stream.Kind.IsRead():
@@ -87,7 +87,7 @@ func (w *worker) continueCall(c *call) {
 func (w *worker) recordRead(c *call) {
 	keys := w.builder.BuildReadKeys(&c.request)
 	for _, key := range keys {
-		w.addShard(w.plan.Keyspace.GetShard(key))
+		w.addShard(w.timeline.GetSlotMap().GetShard(key))
 	}
 	switch {
 	case c.outcome.Status != kv.StatusCommitted, c.request.Stream.Kind == workload.KindWatch:
@@ -101,7 +101,7 @@ func (w *worker) recordRead(c *call) {
 // recordTransaction records a call of Commit or Transact, and sets w.shards.
 func (w *worker) recordTransaction(c *call, isMismatch bool) {
 	transactionID, operations := w.builder.BuildTransaction(&c.request)
-	w.addShard(w.plan.Keyspace.GetTransactionShard(transactionID))
+	w.addShard(w.timeline.GetSlotMap().GetTransactionShard(transactionID))
 	if w.addOperationShards(operations); w.watches != nil && !c.outcome.IsDuplicate {
 		w.watches.offerSample(operations, &c.outcome, c.interval.Completed)
 	}
@@ -109,7 +109,7 @@ func (w *worker) recordTransaction(c *call, isMismatch bool) {
 		w.addOperationShards(w.holdBuilder.BuildHold(&c.request))
 	}
 	for _, step := range c.request.ListSteps {
-		w.addShard(w.plan.Keyspace.GetShard(step.Key))
+		w.addShard(w.timeline.GetSlotMap().GetShard(step.Key))
 	}
 	var inflow history.Assets
 	inflow.Seats, inflow.Money = c.request.GetInflow()
@@ -127,7 +127,7 @@ func (w *worker) recordTransaction(c *call, isMismatch bool) {
 func (w *worker) addOperationShards(operations []kv.Operation) {
 	for index := range operations {
 		if operations[index].Kind != kv.OperationHold {
-			w.addShard(w.plan.Keyspace.GetShard(operations[index].Key))
+			w.addShard(w.timeline.GetSlotMap().GetShard(operations[index].Key))
 		}
 	}
 }

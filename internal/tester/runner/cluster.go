@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -60,6 +61,7 @@ func (r *run) openCluster(ctx context.Context, specification *workload.Workload)
 	if r.plan, err = workload.NewPlan(specification, layout.ShardCount); err != nil {
 		return nil, err
 	}
+	options.MaxShardCount = specification.GetMaxShardCount(layout.ShardCount)
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	start := time.Now()
@@ -100,11 +102,14 @@ func (r *run) attachToCluster(ctx context.Context, specification *workload.Workl
 	if specification.NeedsAgents() {
 		return fmt.Errorf("%s deletes a host's data, so it needs a cluster that the run starts: omit --cluster", workload.FaultDestroyHost)
 	}
+	if specification.HasResharding() {
+		return errors.New("the workload changes the shards, so it needs a cluster that the run starts: omit --cluster")
+	}
 	config, err := clusterfile.Load(r.ClusterFile)
 	if err != nil {
 		return err
 	}
-	if r.plan, err = workload.NewPlan(specification, config.ShardCount); err != nil {
+	if r.plan, err = workload.NewPlan(specification, config.InitialShardCount); err != nil {
 		return err
 	}
 	if err := checkHostCount(specification, len(config.GetHosts())); err != nil {
@@ -116,6 +121,9 @@ func (r *run) attachToCluster(ctx context.Context, specification *workload.Workl
 	r.supervisor.RefreshPlacement(ctx)
 	if len(specification.Faults) == 0 {
 		return nil
+	}
+	if slices.ContainsFunc(specification.Faults, func(fault workload.Fault) bool { return int(fault.Target.Shard) >= config.ShardCount }) {
+		return fmt.Errorf("a fault names a shard that has been removed, expected one below %d", config.ShardCount)
 	}
 	if r.Generator.Count > 1 {
 		return fmt.Errorf("the workload has faults, which %d generators cannot share: remove them and inject faults from outside", r.Generator.Count)

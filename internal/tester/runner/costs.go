@@ -5,6 +5,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/node/admin"
 	"github.com/puckett-rail/puckett/internal/tester/report"
@@ -37,7 +38,11 @@ func (r *run) measureUsage(ctx context.Context) usage {
 func (r *run) reportCosts(before, after usage, elapsed time.Duration, workers []*worker) {
 	var nodeCPUTime time.Duration
 	var peakMemoryBytes, nodeCommitCount uint64
-	isContinuous, hasSameProcesses := true, true
+	// A reshard may have added or removed nodes.
+	isContinuous := len(before.statuses) == len(after.statuses) && !r.plan.HasResharding()
+	hasSameProcesses, nodes := isContinuous, r.supervisor.GetConfig().Nodes
+	nodeCount := min(len(before.statuses), len(after.statuses), len(nodes))
+	before.statuses, after.statuses = before.statuses[:nodeCount], after.statuses[:nodeCount]
 	for index := range after.statuses {
 		first, last := &before.statuses[index], &after.statuses[index]
 		nodeCPUTime += last.Process.UserTime + last.Process.SystemTime - first.Process.UserTime - first.Process.SystemTime
@@ -51,9 +56,11 @@ func (r *run) reportCosts(before, after usage, elapsed time.Duration, workers []
 	} else {
 		r.report.PeakMemoryBytes = int64(peakMemoryBytes)
 	}
-	r.terms = termSpan{before.statuses, after.statuses}
+	// The terms of a shard that was removed and added again are not those of one group.
+	continuedCount := min(nodeCount, r.plan.GetMinShardCount(keyspace.SlotCount)*keyspace.ReplicaCount)
+	r.terms = termSpan{before.statuses[:continuedCount], after.statuses[:continuedCount]}
 	r.report.LeaderChanges = r.terms.countNewTerms(after.statuses)
-	r.report.Breakdown = computeBreakdown(r.supervisor.GetConfig().Nodes, before.statuses, after.statuses)
+	r.report.Breakdown = computeBreakdown(nodes, before.statuses, after.statuses)
 	generatorCPUTime := after.generatorCPUTime - before.generatorCPUTime
 	r.report.RunSeconds, r.report.CPUSeconds, r.report.GeneratorCPUSeconds = elapsed.Seconds(), nodeCPUTime.Seconds(), generatorCPUTime.Seconds()
 	if r.ClusterFile != "" && !hasSameProcesses {

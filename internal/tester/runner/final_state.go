@@ -43,6 +43,9 @@ func (r *run) recordFinalState(ctx context.Context) error {
 	start := time.Now()
 	statuses := r.waitUntilIdle(ctx)
 	r.report.LeaderChanges = r.terms.countNewTerms(statuses)
+	if shardCount := len(statuses) / keyspace.ReplicaCount; shardCount != r.history.Metadata.ShardCount {
+		r.history.Metadata.FinalShardCount = shardCount
+	}
 	if err := r.recordIdleBounds(ctx); err != nil {
 		return fmt.Errorf("read the final bounds: %w", err)
 	}

@@ -34,7 +34,7 @@ func (r *run) compareStatuses(before, after []admin.Status, elapsed time.Duratio
 	addRestart := func(node wire.Address, uptime time.Duration) {
 		restarts = append(restarts, fmt.Sprintf("node %v restarted %v before the end of the run", node, uptime.Round(time.Millisecond)))
 	}
-	for node := range wire.Address(len(after)) {
+	for node := range wire.Address(min(len(before), len(after))) {
 		first, last := &before[node], &after[node]
 		hasFirst, wasKilled := first.Process.PID != 0, r.nemesis.Timeline.WasKilled(node)
 		switch {

@@ -19,7 +19,7 @@ func newTestStatistics(t *testing.T) (*statistics, *workload.Stream) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return newStatistics(plan), &plan.Streams[0]
+	return newStatistics(plan, plan.Keyspace.GetShardCount()), &plan.Streams[0]
 }
 
 func toDuration(milliseconds int) time.Duration {

@@ -22,7 +22,7 @@ func getHighestTerm(replicas []admin.Status) (term uint64) {
 // It returns nil instead of 0 unless it has compared the terms of all shards.
 func (s termSpan) countNewTerms(later []admin.Status) *int {
 	termCount, isComplete := 0, len(s.after) > 0
-	for start := 0; start < len(s.after); start += keyspace.ReplicaCount {
+	for start := 0; start < min(len(s.after), len(later)); start += keyspace.ReplicaCount {
 		end := start + keyspace.ReplicaCount
 		first, last := getHighestTerm(s.before[start:end]), getHighestTerm(s.after[start:end])
 		if !slices.ContainsFunc(s.after[start:end], func(status admin.Status) bool { return status.IsServing }) {

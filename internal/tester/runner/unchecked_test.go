@@ -114,7 +114,7 @@ func TestCPUTimeIsOmittedAfterRestart(t *testing.T) {
 		return usage{statuses: statuses}
 	}
 	for uptime, expectedSeconds := range map[time.Duration]float64{11 * time.Second: 30, 5 * time.Second: 0} {
-		r := &run{Options: Options{ClusterFile: "running"}, supervisor: supervisor.Supervisor, report: &report.Report{}}
+		r := &run{Options: Options{ClusterFile: "running"}, plan: &workload.Plan{Workload: &workload.Workload{}}, supervisor: supervisor.Supervisor, report: &report.Report{}}
 		r.reportCosts(newUsage(time.Second), newUsage(uptime), 10*time.Second, nil)
 		if r.report.CPUSeconds != expectedSeconds || r.report.IsNodeCPUTimeUnknown != (expectedSeconds == 0) {
 			t.Errorf("uptime %v: figures are %+v, expected %v CPU seconds", uptime, r.report.RunFigures, expectedSeconds)

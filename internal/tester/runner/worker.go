@@ -92,7 +92,7 @@ func newWorker(shared *load, partition workload.Partition, recorder *history.Rec
 		holdBuilder: shared.plan.NewBuilder(),
 		recorder:    recorder,
 		random:      shared.plan.NewRandom(workload.PurposeRefunds, uint64(partition.Index)),
-		statistics:  newStatistics(shared.plan),
+		statistics:  newStatistics(shared.plan, shared.timeline.GetMaxShardCount()),
 		resolutions: resolutionQueue{shards: make([]shardResolutions, shared.plan.Keyspace.GetShardCount())},
 		pendingEnds: endSchedule{ticks: map[time.Duration][]pendingEnd{}},
 		delayedCalls: btree.NewG(treeDegree, func(a, b delayedCall) bool {

@@ -16,7 +16,7 @@ func (w *Workload) NeedsAgents() bool {
 // validateWithAgents checks a fault of a workload for which NeedsAgents is true. earlier are the faults before it.
 func (f *Fault) validateWithAgents(earlier []Fault) error {
 	switch {
-	case f.Kind.IsKill() && f.Kind != FaultDestroyHost, f.Kind == FaultPause, f.Kind == FaultSlowCPU:
+	case f.Kind.IsKill() && f.Kind != FaultDestroyHost, f.Kind == FaultPause, f.Kind == FaultSlowCPU, f.Kind.IsResharding():
 		return fmt.Errorf("the kind controls processes, which agents do in a workload with %s", FaultDestroyHost)
 	case f.Kind != FaultDestroyHost:
 		return nil

@@ -30,6 +30,9 @@ const (
 	FaultBandwidth        FaultKind = "bandwidth"
 	FaultResetConnections FaultKind = "reset_connections"
 	FaultClockSkew        FaultKind = "clock_skew"
+	// FaultReshard and FaultMigrate are the commands of an operator. They excuse no failure.
+	FaultReshard FaultKind = "reshard"
+	FaultMigrate FaultKind = "migrate"
 )
 
 // IsDataLoss reports whether the fault destroys synced data. The fault model allows that on one
@@ -88,6 +91,10 @@ type Fault struct {
 	Scope     Scope         `yaml:"scope"`
 	// IncludesClients makes a partition drop client traffic too.
 	IncludesClients bool `yaml:"clients"`
+	// ShardCount is the result of a reshard.
+	ShardCount int `yaml:"shards"`
+	// A migrate takes the SlotCount busiest slots. It gives them to the shard of Target or, without one, each to another shard.
+	SlotCount int `yaml:"slots"`
 }
 
 // TargetKind is the prefix of a target, before the colon.

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -219,6 +220,9 @@ func (s *Stream) validateLegs(dataset *Dataset) error {
 }
 
 func (f *Fault) validateFields() error {
+	if f.Kind.IsResharding() && format.CurrentVersion.Supports(format.FeatureMigrations) {
+		return f.validateResharding()
+	}
 	if f.Target.Kind == "" {
 		return errors.New("target is required")
 	}
@@ -254,6 +258,8 @@ func (f *Fault) validateParameters() error {
 		{"direction", f.Direction != "", f.Kind == FaultPartition},
 		{"scope", f.Scope != "", f.Kind == FaultPartition},
 		{"clients", f.IncludesClients, f.Kind == FaultPartition},
+		{"shards", f.ShardCount != 0, f.Kind == FaultReshard},
+		{"slots", f.SlotCount != 0, f.Kind == FaultMigrate},
 	}
 	for _, parameter := range parameters {
 		if parameter.isSet && !parameter.isAllowed {
@@ -293,6 +299,7 @@ func (w *Workload) validateShardCount(shardCount int) error {
 				index, stream.Name, stream.ShardCount, shardCount)
 		}
 	}
+	shardCount = w.GetMaxShardCount(shardCount)
 	for index := range w.Faults {
 		if fault := &w.Faults[index]; int(fault.Target.Shard) >= shardCount {
 			return fmt.Errorf("faults[%d] (%s): target is %q, but the cluster has shards 0 to %d",
