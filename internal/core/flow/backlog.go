@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"math"
 	"time"
+
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 )
 
 const (
@@ -40,8 +42,13 @@ const (
 // A queue's length cannot tell a burst, which must be served, from overload, which must be refused.
 // So it refuses an arrival that would wait for more than half of its timeout at the measured service rate,
 // once it has been busy for a third of that timeout. A longer wait is refused sooner in proportion.
+//
+// A queue also grows when its server becomes slow, and the cluster then replaces that within a second or two. So
+// refusals begin only if the wait would be too long at the recent Throughput as well.
 type Backlog struct {
-	count int
+	// Throughput counts the items that the server has started, including those that did not queue. Its owner may leave it at zero.
+	Throughput PeakRate
+	count      int
 	// busyStart is when the queue was last empty.
 	busyStart time.Duration
 	// servedCount items left the queue in the busy time since intervalStart.
@@ -82,7 +89,7 @@ func (b *Backlog) RemoveItem(now time.Duration, wasServed bool) {
 // is overloaded anyway.
 func (b *Backlog) ResumeService(now time.Duration) {
 	if !b.IsRefusing(now) {
-		*b = Backlog{count: b.count, meanTimeout: b.meanTimeout, busyStart: now, intervalStart: now, emptyStart: now}
+		*b = Backlog{Throughput: b.Throughput, count: b.count, meanTimeout: b.meanTimeout, busyStart: now, intervalStart: now, emptyStart: now}
 	}
 }
 
@@ -158,7 +165,11 @@ func (b *Backlog) predictWait(now time.Duration) time.Duration {
 	if b.count < minRefusalCount {
 		return 0
 	}
-	return time.Duration(min(float64(b.count)/b.getRate(now), maxWaitSeconds) * float64(time.Second))
+	rate := b.getRate(now)
+	if !b.IsRefusing(now) && !mutation.IsActive("slow-server-counts-as-overload") {
+		rate = max(rate, b.Throughput.GetRate(now))
+	}
+	return time.Duration(min(float64(b.count)/rate, maxWaitSeconds) * float64(time.Second))
 }
 
 func (b *Backlog) getMinTimeout(now time.Duration) time.Duration {

@@ -10,6 +10,8 @@ import (
 const (
 	// leaderMargin is the least gain in latency for which a leader moves, and followerMargin that for which the followers swap.
 	leaderMargin, followerMargin = 4 * time.Millisecond, 2 * time.Millisecond
+	// severeDelay is the added round trip from which a leader moves at once. Relays multiply it, and the windows fill within a second.
+	severeDelay = 20 * time.Millisecond
 	// A leader moves at lateVoteFactor times the usual share of late votes, plus lateVoteMarginPermille. Beside a
 	// slow zone, the shares of healthy leaders differ by a factor of three.
 	lateVoteFactor, lateVoteMarginPermille = 4, 15
@@ -121,6 +123,15 @@ func (g *Group) hasSlowerLink(target int) bool {
 	current, alternative := g.getLatency(third, g.Leader), g.getLatency(third, target)
 	isConfirmed := g.getLatency(target, g.Leader).Floor >= margin || mutation.IsActive("one-observer-moves-a-leader")
 	return current.IsKnown && alternative.IsKnown && current.hasHigherFloor(alternative, margin) && isConfirmed && !mutation.IsActive("leader-ignores-slow-link")
+}
+
+// hasSeverelySlowerLink is hasSlowerLink for the latest samples, and for a delay that no wait for a CPU explains.
+func (g *Group) hasSeverelySlowerLink(target int) bool {
+	third := g.getThirdReplica(target)
+	margin := severeDelay + g.getMargin(target) + 2*max(g.Members[g.Leader].SchedulingDelay, min(g.Members[target].SchedulingDelay, g.Members[third].SchedulingDelay))
+	current, alternative := g.getLatency(third, g.Leader), g.getLatency(third, target)
+	return current.IsKnown && alternative.IsKnown && current.RecentFloor >= 2*max(alternative.RecentFloor, alternative.GetMean())+margin &&
+		g.getLatency(target, g.Leader).RecentFloor >= margin && g.improvesOnLastTerm(target) && !mutation.IsActive("leader-waits-out-severe-delay")
 }
 
 // hasSlowerProcess compares the leader, as its followers observe it, with target, as the third replica does.

@@ -33,10 +33,13 @@ const (
 	fullStoreDelay = time.Second
 	// highLatencyDelay outlasts the jitter that one pause leaves.
 	highLatencyDelay = 800 * time.Millisecond
+	// severeLatencyDelay outlasts the time for which one pause shows in Latency.RecentFloor.
+	severeLatencyDelay = 280 * time.Millisecond
 	// On a slow network a transfer costs more, and the samples vary more. So that delay grows by roundTripsPerDelay.
 	roundTripsPerDelay = 8
 	// slowDiskDelay outlasts a checkpoint or a burst on a busy machine. It costs little, because the two followers commit meanwhile.
-	slowDiskDelay = 4 * time.Second
+	// For that reason the leaders of a zone also leave one by one, slowDiskSpacing apart.
+	slowDiskDelay, slowDiskSpacing = 3 * time.Second, 200 * time.Millisecond
 	// stalledDiskDelay replaces it once one sync has taken that long, because reads then wait too.
 	stalledDiskDelay = time.Second
 	// The leaders of a slow host leave within slowSpread, so that not all transactions abort at once.
@@ -46,32 +49,37 @@ const (
 	leaderCPUTime, saturatedSpread = time.Second, 4 * time.Second
 	// minUsedCores keeps that time finite.
 	minUsedCores = 0.01
-	// The leaders of one zone return after returnDelay, in returnSlotCount slots that are returnSpacing apart.
+	// The leaders of one zone return after returnDelay, in slotCount slots that are returnSpacing apart.
 	returnDelay, returnSpacing = time.Second, 300 * time.Millisecond
-	returnSlotCount            = 16
+	slotCount                  = 16
 )
 
 // rule is one reason for a transfer. isTrue compares the leader with a follower, and allowsTarget is checked only at
 // the transfer, because a slow leader reads the reports of its followers late.
 type rule struct {
 	reason               Reason
+	getDelay             func(j *Judge, g *Group) time.Duration
 	isTrue, allowsTarget func(g *Group, follower int) bool
 }
 
 // rules is in order of urgency.
 var rules = [...]rule{
-	{ReasonUnreachableShard, func(g *Group, follower int) bool { return g.Members[follower].ReachesMoreShards }, func(g *Group, follower int) bool { return g.Members[follower].IsPrepared }},
-	{ReasonFullStore, func(g *Group, _ int) bool { return g.IsStoreFull }, func(*Group, int) bool { return true }},
-	{ReasonHighLatency, (*Group).hasHigherLatency, func(g *Group, follower int) bool {
+	{
+		ReasonUnreachableShard, (*Judge).getNoDelay,
+		func(g *Group, follower int) bool { return g.Members[follower].ReachesMoreShards }, func(g *Group, follower int) bool { return g.Members[follower].IsPrepared },
+	},
+	{ReasonFullStore, (*Judge).getFullStoreDelay, func(g *Group, _ int) bool { return g.IsStoreFull }, func(*Group, int) bool { return true }},
+	{ReasonHighLatency, (*Judge).getSevereLatencyDelay, (*Group).hasSeverelySlowerLink, (*Group).isSuitable},
+	{ReasonHighLatency, (*Judge).getHighLatencyDelay, (*Group).hasHigherLatency, func(g *Group, follower int) bool {
 		return g.isSuitable(follower) && (g.hasSlowerLink(follower) || g.isNoWorse(follower))
 	}},
-	{ReasonLateVotes, (*Group).hasMoreLateVotes, (*Group).isNoWorse},
-	{ReasonSlowDisk, (*Group).hasSlowerDisk, func(g *Group, follower int) bool {
+	{ReasonLateVotes, (*Judge).getLateVoteDelay, (*Group).hasMoreLateVotes, (*Group).isNoWorse},
+	{ReasonSlowDisk, (*Judge).getSlowDiskDelay, (*Group).hasSlowerDisk, func(g *Group, follower int) bool {
 		return !g.isSlowerReplica(follower, g.Leader, g.getMargin(follower))
 	}},
-	{ReasonSaturatedHost, (*Group).hasMoreSaturatedHost, (*Group).isNoWorse},
+	{ReasonSaturatedHost, (*Judge).getSaturationDelay, (*Group).hasMoreSaturatedHost, (*Group).isNoWorse},
 	// A new leader would take seconds to find the unreachable shards again, and refuse nothing meanwhile.
-	{ReasonReturn, (*Group).isFitToReturn, func(g *Group, _ int) bool { return !g.HasUnreachableShards }},
+	{ReasonReturn, (*Judge).getReturnDelay, (*Group).isFitToReturn, func(g *Group, _ int) bool { return !g.HasUnreachableShards }},
 }
 
 // Decision is a transfer of leadership to the replica Target. Its zero value is none.
@@ -88,12 +96,12 @@ type Judge struct {
 	shard  keyspace.ShardID
 	// position, from 0 to 1, places this leader's delays within their spread.
 	position  float64
-	evidences [len(rules)]Evidence
+	evidences []Evidence
 }
 
 // NewJudge returns a Judge without evidence.
 func NewJudge(shard keyspace.ShardID, random *rand.Rand) Judge {
-	return Judge{random: random, shard: shard, position: random.Float64()}
+	return Judge{random: random, shard: shard, position: random.Float64(), evidences: make([]Evidence, len(rules))}
 }
 
 // FindTransfer records the state of g, and returns the transfer that is due. The caller repeats it about every 100 ms.
@@ -109,7 +117,7 @@ func (j *Judge) FindTransfer(now time.Duration, g *Group) (decision Decision) {
 				}
 			}
 		}
-		if j.evidences[index].RecordCondition(now, isTrue, j.getDelay(g, rule.reason)) && len(targets) > 0 && decision.Reason == "" {
+		if j.evidences[index].RecordCondition(now, isTrue, rule.getDelay(j, g)) && len(targets) > 0 && decision.Reason == "" {
 			target := j.drawTarget(g, targets)
 			decision = Decision{Reason: rule.reason, Target: target, LeaderLatency: g.getLatency(target, g.Leader).GetMean()}
 		}
@@ -124,29 +132,43 @@ func isRuleRemoved(reason Reason) bool {
 		reason == ReasonSaturatedHost && mutation.IsActive("leader-ignores-saturated-host")
 }
 
-func (j *Judge) getDelay(g *Group, reason Reason) time.Duration {
-	switch reason {
-	case ReasonFullStore:
-		return fullStoreDelay
-	case ReasonHighLatency:
-		if mutation.IsActive("one-pause-moves-a-leader") {
-			return 0
-		}
-		return highLatencyDelay + roundTripsPerDelay*g.getLeastFloor() + scaleDuration(slowSpread, j.position)
-	case ReasonLateVotes:
-		return lateVoteTime + scaleDuration(slowSpread, j.position)
-	case ReasonSlowDisk:
-		if g.Members[g.Leader].SyncLatency >= stalledDiskDelay {
-			return stalledDiskDelay
-		}
-		return slowDiskDelay
-	case ReasonSaturatedHost:
-		return scaleDuration(saturatedSpread, j.position) + scaleDuration(leaderCPUTime, 1/max(g.Load.UsedCores, minUsedCores))
-	case ReasonReturn:
-		return returnDelay + 2*roundTripsPerDelay*g.getLeastFloor() + time.Duration(int(j.shard)/keyspace.ReplicaCount%returnSlotCount)*returnSpacing
-	default:
+func (*Judge) getNoDelay(*Group) time.Duration { return 0 }
+
+func (*Judge) getFullStoreDelay(*Group) time.Duration { return fullStoreDelay }
+
+func (*Judge) getSevereLatencyDelay(g *Group) time.Duration {
+	return severeLatencyDelay + roundTripsPerDelay*g.getLeastFloor()
+}
+
+func (j *Judge) getHighLatencyDelay(g *Group) time.Duration {
+	if mutation.IsActive("one-pause-moves-a-leader") {
 		return 0
 	}
+	return highLatencyDelay + roundTripsPerDelay*g.getLeastFloor() + scaleDuration(slowSpread, j.position)
+}
+
+func (j *Judge) getLateVoteDelay(*Group) time.Duration {
+	return lateVoteTime + scaleDuration(slowSpread, j.position)
+}
+
+func (j *Judge) getSlowDiskDelay(g *Group) time.Duration {
+	if g.Members[g.Leader].SyncLatency >= stalledDiskDelay {
+		return stalledDiskDelay
+	}
+	return slowDiskDelay + j.getSlot()*slowDiskSpacing
+}
+
+func (j *Judge) getSaturationDelay(g *Group) time.Duration {
+	return scaleDuration(saturatedSpread, j.position) + scaleDuration(leaderCPUTime, 1/max(g.Load.UsedCores, minUsedCores))
+}
+
+func (j *Judge) getReturnDelay(g *Group) time.Duration {
+	return returnDelay + 2*roundTripsPerDelay*g.getLeastFloor() + j.getSlot()*returnSpacing
+}
+
+// getSlot returns a factor below slotCount, which differs between the preferred leaders of a zone.
+func (j *Judge) getSlot() time.Duration {
+	return time.Duration(int(j.shard) / keyspace.ReplicaCount % slotCount)
 }
 
 // drawTarget draws among equally good followers in proportion to their spare CPU time. The leaders of a host

@@ -1,12 +1,16 @@
 package health
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// A vote is late after twice the usual delay plus lateVoteMargin.
 	lateVoteMargin = 40 * time.Millisecond
-	// lateVoteTime is the time constant of the counts, and how long a shard with a late vote counts as affected.
-	lateVoteTime = time.Second
+	// lateVoteTime is the time constant of the counts, and the longest time after a late vote with a share above 0.
+	// A shard with a late vote counts as affected for affectedTime.
+	lateVoteTime, affectedTime = time.Second, 3 * time.Second
 	// A share needs minVoteCount votes, and late ones from one shard in affectedShardDivisor.
 	minVoteCount, affectedShardDivisor = 200, 4
 )
@@ -62,11 +66,11 @@ func (m *VoteMeter) UpdateShare(now time.Duration) (permille int) {
 	m.intervalSum, m.intervalCount, m.updateTime = 0, 0, now
 	affectedCount := 0
 	for _, lateTime := range m.lateTimes {
-		if lateTime > 0 && now-lateTime < lateVoteTime {
+		if lateTime > 0 && now-lateTime < affectedTime {
 			affectedCount++
 		}
 	}
-	if m.voteCount < minVoteCount || affectedCount*affectedShardDivisor < len(m.lateTimes) {
+	if m.voteCount < minVoteCount || affectedCount*affectedShardDivisor < len(m.lateTimes) || now-slices.Max(m.lateTimes) >= lateVoteTime {
 		return 0
 	}
 	return min(int(1000*m.lateCount/m.voteCount), 1000)

@@ -31,6 +31,8 @@ type Latency struct {
 	// Floor is the least of the last second: the delay of the link, and of a queue that never empties.
 	// Busy processes hardly affect it.
 	Floor time.Duration
+	// RecentFloor is the lesser of the last two samples. It shows a new delay sooner, but also any long pause.
+	RecentFloor time.Duration
 	// Jitter is the average excess over Floor, which pauses, a shortage of CPU time and lost packets cause.
 	// PastJitter is the same over a longer time.
 	Jitter, PastJitter time.Duration
@@ -67,6 +69,7 @@ type Meter struct {
 	// firstSendTime is that of the first sample since the Latency was last unknown.
 	firstSendTime, lastSendTime, expiry time.Duration
 	jitter, pastJitter                  time.Duration
+	lastSample, previousSample          time.Duration
 }
 
 // RecordSample records that the answer to a message of sendTime has arrived at now.
@@ -89,6 +92,7 @@ func (m *Meter) RecordSample(sendTime, now time.Duration) {
 	excess, weight := min(sample-slices.Min(m.floors[:]), maxJitter), min(max(sendTime-m.lastSendTime, 0), floorPeriod)
 	m.jitter += scaleDuration(excess-m.jitter, float64(weight)/float64(jitterTime+weight))
 	m.pastJitter += scaleDuration(excess-m.pastJitter, float64(weight)/float64(pastJitterTime+weight))
+	m.lastSample, m.previousSample = sample, m.lastSample
 	m.lastSendTime, m.expiry = max(m.lastSendTime, sendTime), now+Lifetime
 }
 
@@ -97,7 +101,7 @@ func (m *Meter) GetLatency(now time.Duration) Latency {
 	if now >= m.expiry || m.lastSendTime-m.firstSendTime < minObservationTime {
 		return Latency{}
 	}
-	return Latency{IsKnown: true, Floor: slices.Min(m.floors[:]), Jitter: m.jitter, PastJitter: m.pastJitter}
+	return Latency{IsKnown: true, Floor: slices.Min(m.floors[:]), RecentFloor: min(m.lastSample, m.previousSample), Jitter: m.jitter, PastJitter: m.pastJitter}
 }
 
 func scaleDuration(duration time.Duration, factor float64) time.Duration {

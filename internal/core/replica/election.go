@@ -46,9 +46,14 @@ type electionTimer struct {
 	isLeaderSuspected bool
 }
 
-// getRank returns the order of replica among the candidates, which is 0 for the preferred leader.
-func (t *electionTimer) getRank(replica int) int {
-	return (replica + keyspace.ReplicaCount - t.getPreferredLeader()) % keyspace.ReplicaCount
+// getRank returns the order of replica among the candidates, which is 0 for the preferred leader. Every second shard
+// of a zone has the reverse order, so the other zones share its leaders. Those of a leader zone must stay together.
+func (e *environment) getRank(replica int) int {
+	distance := replica - e.getPreferredLeader()
+	if _, hasLeaderZone := e.options.LeaderZone.GetZone(); !hasLeaderZone && e.address.GetShard()/keyspace.ReplicaCount%2 == 1 {
+		distance = -distance
+	}
+	return (distance + keyspace.ReplicaCount) % keyspace.ReplicaCount
 }
 
 // drawCampaignDelay separates the campaigns of the replicas other than failedLeader, the preferred leader first, so that

@@ -93,7 +93,7 @@ func TestReplicaMessagesMatchTheirGoldenFiles(t *testing.T) {
 	addHandshakes(&suite)
 	addRaftMessages(&suite)
 	addDecodedType(&suite, "latency-probe", func(probe *latencyProbe) []byte { return probe.appendTo(nil) }, decodeLatencyProbe,
-		latencyProbe{isPreferred: true}, latencyProbe{sendTime: 1, observed: observations{1: {IsKnown: true, Floor: 2 * time.Microsecond, Jitter: 3 * time.Microsecond, PastJitter: 4 * time.Microsecond}}})
+		latencyProbe{isPreferred: true}, latencyProbe{sendTime: 1, observed: observations{1: {IsKnown: true, Floor: 2 * time.Microsecond, RecentFloor: 5 * time.Microsecond, Jitter: 3 * time.Microsecond, PastJitter: 4 * time.Microsecond}}})
 	addDecodedType(&suite, "chunk", func(c *chunk) []byte { return c.appendTo(nil) }, decodeChunk,
 		chunk{id: streamID{1, 2}, sequence: 3, isLast: true, data: []byte("data")})
 	addDecodedType(&suite, "exclusion-report", (*exclusionReport).encodeBody, decodeExclusionReport,

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/health"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/tester/simcluster"
@@ -180,6 +181,22 @@ func TestHealthReturnsLeaderSoonAfterOneLongPause(t *testing.T) {
 		if status := g.nodes[0].GetStatus(); !status.IsServing || status.TransferCount > 0 {
 			t.Fatalf("status after pause %d is %+v, expected a leader without a transfer", index, status)
 		}
+	}
+}
+
+func TestHealthSpreadsTheSuccessorsOfASilentZone(t *testing.T) {
+	g := newGroup(t, simcluster.Config{ShardCount: 12})
+	g.RunFor(time.Second)
+	for _, node := range g.ListZone(0) {
+		node.LosePower()
+	}
+	g.RunFor(2 * time.Second)
+	var leaderCounts [keyspace.ReplicaCount]int
+	for shard := range keyspace.ShardID(12) {
+		leaderCounts[g.FindLeader(shard).Address.GetReplica()]++
+	}
+	if leaderCounts[1] != leaderCounts[2] {
+		t.Errorf("the zones have %v leaders, expected equal counts in zones 1 and 2", leaderCounts)
 	}
 }
 

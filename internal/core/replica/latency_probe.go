@@ -47,7 +47,7 @@ func (p *latencyProbe) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendFlags(codec.AppendInt(buffer, int64(p.sendTime)), p.isPreferred)
 	for _, latency := range p.observed {
 		buffer = codec.AppendFlags(buffer, latency.IsKnown)
-		for _, duration := range [...]time.Duration{latency.Floor, latency.Jitter, latency.PastJitter} {
+		for _, duration := range [...]time.Duration{latency.Floor, latency.RecentFloor, latency.Jitter, latency.PastJitter} {
 			buffer = codec.AppendInt(buffer, duration.Microseconds())
 		}
 	}
@@ -60,7 +60,7 @@ func decodeLatencyProbe(reader *codec.Reader) (latencyProbe, error) {
 	for index := range probe.observed {
 		latency := &probe.observed[index]
 		reader.ReadFlags(&latency.IsKnown)
-		for _, duration := range [...]*time.Duration{&latency.Floor, &latency.Jitter, &latency.PastJitter} {
+		for _, duration := range [...]*time.Duration{&latency.Floor, &latency.RecentFloor, &latency.Jitter, &latency.PastJitter} {
 			*duration = time.Duration(reader.ReadInt()) * time.Microsecond
 		}
 	}

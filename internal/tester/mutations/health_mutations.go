@@ -4,7 +4,13 @@ var healthDetector = newTestDetector("health tests", replicaPackage, "-test.run"
 
 var machineDetector = newTestDetector("slow-machine scenarios", scenarioPackage, "-test.run", "TestSlowMachine|TestLeaderChange")
 
+var peakDetector = newTestDetector("peak scenarios", scenarioPackage, "-test.run", "TestPeak")
+
 var healthMutations = []definition{
+	{name: "leader-waits-out-severe-delay", promise: 6, test: "PeakSurvivesADelayInOneZone", detectors: []*detector{peakDetector}},
+	{name: "slow-server-counts-as-overload", promise: 6, test: "PeakOutlastsAShortDelayOfAllLinks", detectors: []*detector{peakDetector}},
+	{name: "refusals-precede-failover", promise: 6, test: "PeakSurvivesTheSilentLossOfAZone", detectors: []*detector{peakDetector}},
+	{name: "slow-zone-compares-with-itself", promise: 6, test: "SlowMachineWithMostLeadersLosesThem", detectors: []*detector{machineDetector}},
 	{name: "leader-ignores-other-leaders", promise: 6, test: "SlowMachinesOfAllLeadersMoveNone", detectors: []*detector{machineDetector}},
 	{name: "leader-ignores-late-votes", promise: 6, test: "SlowMachineThatLosesPacketsLosesItsLeader", detectors: []*detector{machineDetector}},
 	{name: "followers-wait-for-unusable-leader", promise: 6, test: "HealthReplacesLeaderBehindGrowingQueue", detectors: []*detector{healthDetector}},

@@ -94,6 +94,26 @@ func TestSlowMachineThatLosesPacketsLosesItsLeader(t *testing.T) {
 	})
 }
 
+// The leaders of zone 0 are in zone 1, so the median of all leaders is slow.
+func TestSlowMachineWithMostLeadersLosesThem(t *testing.T) {
+	runOnMachines(t, simcluster.Config{}, func(f *fixture, _ *load) {
+		for shard := keyspace.ShardID(0); shard < machineShardCount; shard += keyspace.ReplicaCount {
+			nodes := f.GetGroup(shard)
+			nodes[2].Replica.BeginHandOver()
+			f.RunFor(200 * time.Millisecond)
+			nodes[0].Replica.BeginHandOver()
+			f.waitUntil("zone 1 has the leader", func() bool { return f.FindLeader(shard) == nodes[1] })
+			nodes[2].Replica.CancelHandOver()
+		}
+		f.RunFor(time.Second)
+		for _, node := range f.ListZone(1) {
+			node.StartStalls(10*time.Millisecond, 30*time.Millisecond)
+		}
+		f.RunFor(2500 * time.Millisecond)
+		f.requireTrue(f.countLeaders(1) == 0, "the slow zone has %d leaders, expected none", f.countLeaders(1))
+	})
+}
+
 // A saturated host explains the latency of a leader only if the other leaders have it too.
 func TestSlowMachineAmongSaturatedOnesLosesItsLeaders(t *testing.T) {
 	runOnMachines(t, simcluster.Config{}, func(f *fixture, _ *load) {

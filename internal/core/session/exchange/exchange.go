@@ -253,7 +253,9 @@ func (r *Router) sendPayload(route *route, e *exchange, payload []byte) {
 	e.state, e.sendTime = stateInFlight, now
 	e.unansweredSends |= 1 << e.sendNumber
 	route.getInFlightList(e).pushExchange(e)
-	route.takeWindow(e)
+	if route.takeWindow(e); e.holdsWindow {
+		route.backlog.Throughput.AddEvent(now)
+	}
 	r.exchanges.setDueTime(e, now+r.config.ResendDelay<<e.resendCount)
 	r.expectResponse(route, now)
 	r.config.Sender.Send(wire.GetNodeAddress(route.shard, route.leader), payload)

@@ -188,12 +188,19 @@ func (r *Router) HandleDenial(shard keyspace.ShardID, reason string) {
 	})
 }
 
-// requeueInFlight moves the in-flight exchanges to the send queue. The route must not be serving.
+// requeueInFlight moves the in-flight exchanges to the send queue, and the commits to its front, because they
+// have waited longest. The route must not be serving.
 func (r *Router) requeueInFlight(route *route) {
+	queuedCount := route.backlog.GetCount()
 	for _, list := range [...]*exchangeList{&route.inFlight, &route.bulkInFlight, &route.bulkWaiters} {
 		for list.first != nil {
 			r.requeueExchange(list.first)
 		}
+	}
+	for index := 0; index < queuedCount && queuedCount < route.backlog.GetCount(); index++ {
+		e := route.commits.first
+		route.commits.removeExchange(e)
+		route.commits.pushExchange(e)
 	}
 }
 

@@ -211,7 +211,10 @@ func (a *Controller) passPeerLimits(t Candidate) {
 	shard, isBlocked := t.FindBlockedShard()
 	if !isBlocked {
 		a.StartTransaction(t)
-	} else if a.queueTransaction(t, &a.peerQueues[shard]); !slices.Contains(a.blockedShards, shard) {
+		return
+	}
+	a.peerQueues[shard].backlog.Throughput = a.peers.GetVoteRate(shard)
+	if a.queueTransaction(t, &a.peerQueues[shard]); !slices.Contains(a.blockedShards, shard) {
 		a.blockedShards = append(a.blockedShards, shard)
 	}
 }
@@ -224,6 +227,7 @@ func (a *Controller) StartTransaction(t Candidate) {
 	a.classBytes[ticket.class] += int(ticket.payloadBytes)
 	a.classCounts[ticket.class]++
 	if ticket.startTime = a.Now; ticket.class == ClassRunning {
+		a.ordinary.backlog.Throughput.AddEvent(a.Now)
 		a.limit.BeginWork()
 	} else if ticket.class == ClassBulk {
 		a.bulkPacer.BeginWork(a.Now, int(ticket.bulkBytes), a.limit.GetLatency())

@@ -47,6 +47,7 @@ type search struct {
 
 type receivedReport struct {
 	health.LeaderReport
+	zone        int
 	arrivalTime time.Duration
 }
 
@@ -104,12 +105,10 @@ func (t *Table) CompareWithOtherLeaders(ownJitter time.Duration) health.Comparis
 		n.lastOffset = n.lastOffset%(t.Shards.GetShardCount()-1) + 1
 		t.sendPong(t.peers[(int(t.Shard)+n.lastOffset)%t.Shards.GetShardCount()].leader, 0, 0, false)
 	}
-	var jitters []time.Duration
-	var shares []int
-	for _, report := range n.reports {
-		if t.Now-report.arrivalTime < reportLifetime {
-			jitters, shares = append(jitters, report.Jitter), append(shares, report.LateVotePermille)
-		}
+	// A slow zone can have half of the leaders, which would then be the usual ones.
+	jitters, shares := n.listReports(t.Now, t.Self.GetReplica())
+	if len(jitters) < minReportCount || mutation.IsActive("slow-zone-compares-with-itself") {
+		jitters, shares = n.listReports(t.Now, wire.NoLeader)
 	}
 	if len(jitters) < minReportCount {
 		return health.Comparison{}
@@ -121,4 +120,14 @@ func (t *Table) CompareWithOtherLeaders(ownJitter time.Duration) health.Comparis
 
 func (n *leaderNotices) addReport(report receivedReport) {
 	n.reports = append(n.reports[max(len(n.reports)+1-maxReportCount, 0):], report)
+}
+
+// listReports returns the fields of the recent reports that are not from excludedZone.
+func (n *leaderNotices) listReports(now time.Duration, excludedZone int) (jitters []time.Duration, shares []int) {
+	for _, report := range n.reports {
+		if now-report.arrivalTime < reportLifetime && report.zone != excludedZone {
+			jitters, shares = append(jitters, report.Jitter), append(shares, report.LateVotePermille)
+		}
+	}
+	return jitters, shares
 }

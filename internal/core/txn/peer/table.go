@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/flow"
 	"github.com/puckett-rail/puckett/internal/core/health"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
@@ -24,6 +25,9 @@ const (
 	// unavailableSilence is the time without an answer to a probe after which work that needs the
 	// shard is refused for a retry.
 	unavailableSilence = 100 * time.Millisecond
+	// Until failoverSilence, attempts wait for the shard instead. That outlasts the replacement of a busy
+	// leader, after which the backoff of so many retries would last as long again.
+	failoverSilence = 350 * time.Millisecond
 	// UnreachableSilence outlasts an election. After it the refusal is reported to the application.
 	UnreachableSilence = 2 * time.Second
 	// maxRoundTrip bounds the effect of one slow answer on later failure detection.
@@ -116,6 +120,7 @@ type peerWatch struct {
 
 	// voteLimit counts the prepares that have no answer.
 	voteLimit flow.Limit
+	voteRate  flow.PeakRate
 
 	isProbed                 bool
 	probeStart, nextPingTime time.Duration
@@ -125,6 +130,8 @@ type peerWatch struct {
 	hasFullDisk bool
 	// isRemoved is true if the shard is not below the shard count.
 	isRemoved bool
+	// awaitsFailover is true while the probe has not lasted for failoverSilence.
+	awaitsFailover bool
 	// refusal is the reason to refuse work that needs the shard, or RefusalNone.
 	refusal kv.RefusalReason
 }
@@ -137,13 +144,16 @@ func (t *Table) GetRefusal(shard keyspace.ShardID) kv.RefusalReason {
 	return t.peers[shard].refusal
 }
 
-// GetClientRefusal is GetRefusal with the cause of the silence, if that is known.
+// GetClientRefusal is GetRefusal for an attempt, with the cause of the silence if that is known.
 func (t *Table) GetClientRefusal(shard keyspace.ShardID) kv.RefusalReason {
-	p := &t.peers[shard]
-	if p.refusal == kv.RefusalUnreachable && p.hasFullDisk {
+	switch p := &t.peers[shard]; {
+	case p.refusal == kv.RefusalUnreachable && p.hasFullDisk:
 		return kv.RefusalDiskFull
+	case p.isProbed && p.awaitsFailover && !mutation.IsActive("refusals-precede-failover"):
+		return kv.RefusalNone
+	default:
+		return p.refusal
 	}
-	return p.refusal
 }
 
 // BeginWork records that shard owes a vote, decision or acknowledgement.
@@ -161,6 +171,9 @@ func (t *Table) EndWork(shard keyspace.ShardID) { t.peers[shard].workCount-- }
 func (t *Table) GetVoteLimit(shard keyspace.ShardID) *flow.Limit {
 	return &t.peers[shard].voteLimit
 }
+
+// GetVoteRate returns the rate at which shard has recently voted.
+func (t *Table) GetVoteRate(shard keyspace.ShardID) flow.PeakRate { return t.peers[shard].voteRate }
 
 // IsProbing reports whether some shard has not answered a probe.
 func (t *Table) IsProbing() bool { return t.isProbing }
@@ -240,6 +253,7 @@ func (t *Table) RecordVoteDelay(shard keyspace.ShardID, delay, target time.Durat
 	if !isResent {
 		t.peers[shard].voteLimit.RecordLatency(delay, target)
 	}
+	t.peers[shard].voteRate.AddEvent(t.Now)
 	t.notices.votes.RecordVote(t.Now, int(shard), delay)
 	t.Stages.OneVote.RecordDuration(delay)
 	t.voteDelayExpiry = t.Now + 2*maxRoundTrip
@@ -316,7 +330,7 @@ func (t *Table) HandlePong(from wire.Address, r *codec.Reader) uint64 {
 		t.RecordReply(from)
 	case !isAnnouncement:
 		// This report proves nothing about the messages to its sender.
-		t.notices.addReport(receivedReport{report, t.Now})
+		t.notices.addReport(receivedReport{report, from.GetReplica(), t.Now})
 	case from == p.leader:
 		t.recordLoss(p)
 		t.RecordReply(from)
@@ -339,8 +353,10 @@ func (t *Table) WatchPeers() {
 		if !p.isProbed {
 			continue
 		}
-		refusal := getSilenceRefusal(t.Now - p.probeStart - t.getAllowance(p))
-		t.isProbing, t.hasChanged, p.refusal = true, t.hasChanged || refusal != p.refusal, refusal
+		silence := t.Now - p.probeStart - t.getAllowance(p)
+		refusal, awaitsFailover := getSilenceRefusal(silence), silence < failoverSilence
+		t.isProbing, t.hasChanged = true, t.hasChanged || refusal != p.refusal || p.awaitsFailover && !awaitsFailover
+		p.refusal, p.awaitsFailover = refusal, awaitsFailover
 		if t.Now >= p.nextPingTime {
 			t.sendPings(p)
 		}

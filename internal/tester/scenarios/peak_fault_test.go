@@ -1,0 +1,63 @@
+package scenarios
+
+import (
+	"testing"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/health"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/tester/simcluster"
+)
+
+func isRelayed(message *simcluster.Message) bool {
+	return wire.Kind(message.Payload[0]) >= wire.FirstShardKind
+}
+
+// Each hop through a relay of the zone has the delay too.
+func TestPeakSurvivesADelayInOneZone(t *testing.T) {
+	p := startPeakLoad(t, simcluster.Config{})
+	startTime, zone := p.GetTime(), p.ListZone(0)
+	for _, node := range zone {
+		node.SetLinkDelay(30 * time.Millisecond)
+	}
+	addresses := getAddresses(zone...)
+	p.DelayMessages(180*time.Millisecond, isRelayed, simcluster.MatchFrom(addresses...), simcluster.MatchTo(addresses...))
+	p.DelayMessages(90*time.Millisecond, isRelayed, simcluster.MatchFrom(addresses...))
+	p.DelayMessages(90*time.Millisecond, isRelayed, simcluster.MatchTo(addresses...))
+	p.finishLoad(1500 * time.Millisecond)
+	p.expectLatency(startTime+1100*time.Millisecond, 40*time.Millisecond)
+}
+
+// No leader can avoid it, and the windows carry a fraction of the rate meanwhile.
+func TestPeakOutlastsAShortDelayOfAllLinks(t *testing.T) {
+	p := startPeakLoad(t, simcluster.Config{})
+	delay := p.DelayMessages(150*time.Millisecond, isRelayed)
+	p.RunFor(1500 * time.Millisecond)
+	delay.Remove()
+	p.finishLoad(500 * time.Millisecond)
+}
+
+// On hosts without spare CPU time the followers wait 100 ms longer.
+func TestPeakSurvivesTheSilentLossOfAZone(t *testing.T) {
+	p := startPeakLoad(t, simcluster.Config{})
+	for _, node := range p.GetNodes() {
+		node.Replica.SetHostLoad(node.GetClock(), health.HostLoad{SparePercent: 5, UsedCores: 0.3, CoreCount: 8})
+	}
+	p.RunFor(100 * time.Millisecond)
+	for _, node := range p.ListZone(0) {
+		node.Pause()
+	}
+	p.finishLoad(time.Second)
+	p.expectLatency(0, 420*time.Millisecond)
+}
+
+func TestPeakHardlyNoticesAHandOver(t *testing.T) {
+	p := startPeakLoad(t, simcluster.Config{})
+	startTime := p.GetTime()
+	for _, node := range p.ListZone(0) {
+		node.Replica.BeginHandOver()
+		node.Wake()
+	}
+	p.finishLoad(time.Second)
+	p.expectLatency(startTime-100*time.Millisecond, 45*time.Millisecond)
+}
