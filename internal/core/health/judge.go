@@ -155,7 +155,7 @@ func (j *Judge) getSlowDiskDelay(g *Group) time.Duration {
 	if g.Members[g.Leader].SyncLatency >= stalledDiskDelay {
 		return stalledDiskDelay
 	}
-	return slowDiskDelay + j.getSlot()*slowDiskSpacing
+	return slowDiskDelay + j.getSlotDelay(slowDiskSpacing)
 }
 
 func (j *Judge) getSaturationDelay(g *Group) time.Duration {
@@ -163,12 +163,12 @@ func (j *Judge) getSaturationDelay(g *Group) time.Duration {
 }
 
 func (j *Judge) getReturnDelay(g *Group) time.Duration {
-	return returnDelay + 2*roundTripsPerDelay*g.getLeastFloor() + j.getSlot()*returnSpacing
+	return returnDelay + 2*roundTripsPerDelay*g.getLeastFloor() + j.getSlotDelay(returnSpacing)
 }
 
-// getSlot returns a factor below slotCount, which differs between the preferred leaders of a zone.
-func (j *Judge) getSlot() time.Duration {
-	return time.Duration(int(j.shard) / keyspace.ReplicaCount % slotCount)
+// getSlotDelay returns a multiple of spacing that differs between the preferred leaders of a zone.
+func (j *Judge) getSlotDelay(spacing time.Duration) time.Duration {
+	return time.Duration(int(j.shard)/keyspace.ReplicaCount%slotCount) * spacing
 }
 
 // drawTarget draws among equally good followers in proportion to their spare CPU time. The leaders of a host

@@ -15,7 +15,7 @@ func isRelayed(message *simcluster.Message) bool {
 
 // Each hop through a relay of the zone has the delay too.
 func TestPeakSurvivesADelayInOneZone(t *testing.T) {
-	p := startPeakLoad(t, simcluster.Config{})
+	p := startPeakLoad(t)
 	startTime, zone := p.GetTime(), p.ListZone(0)
 	for _, node := range zone {
 		node.SetLinkDelay(30 * time.Millisecond)
@@ -30,7 +30,7 @@ func TestPeakSurvivesADelayInOneZone(t *testing.T) {
 
 // No leader can avoid it, and the windows carry a fraction of the rate meanwhile.
 func TestPeakOutlastsAShortDelayOfAllLinks(t *testing.T) {
-	p := startPeakLoad(t, simcluster.Config{})
+	p := startPeakLoad(t)
 	delay := p.DelayMessages(150*time.Millisecond, isRelayed)
 	p.RunFor(1500 * time.Millisecond)
 	delay.Remove()
@@ -39,7 +39,7 @@ func TestPeakOutlastsAShortDelayOfAllLinks(t *testing.T) {
 
 // On hosts without spare CPU time the followers wait 100 ms longer.
 func TestPeakSurvivesTheSilentLossOfAZone(t *testing.T) {
-	p := startPeakLoad(t, simcluster.Config{})
+	p := startPeakLoad(t)
 	for _, node := range p.GetNodes() {
 		node.Replica.SetHostLoad(node.GetClock(), health.HostLoad{SparePercent: 5, UsedCores: 0.3, CoreCount: 8})
 	}
@@ -52,7 +52,7 @@ func TestPeakSurvivesTheSilentLossOfAZone(t *testing.T) {
 }
 
 func TestPeakHardlyNoticesAHandOver(t *testing.T) {
-	p := startPeakLoad(t, simcluster.Config{})
+	p := startPeakLoad(t)
 	startTime := p.GetTime()
 	for _, node := range p.ListZone(0) {
 		node.Replica.BeginHandOver()

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// peakShardCount is the least at which leaders compare themselves with each other.
+	// peakShardCount gives each leader enough others to compare itself with.
 	peakShardCount = 12
 	// peakArrivalCount purchases arrive in each millisecond. For one shard that is the rate of 48 at 192,000 a second.
 	peakArrivalCount = 4 * peakShardCount
@@ -43,8 +43,9 @@ type peakPurchase struct {
 }
 
 // startPeakLoad returns a cluster with the defaults of several machines, which has carried the load for a second.
-func startPeakLoad(t *testing.T, cluster simcluster.Config) *peakLoad {
+func startPeakLoad(t *testing.T) *peakLoad {
 	t.Parallel()
+	var cluster simcluster.Config
 	cluster.ShardCount, cluster.WakeInterval, cluster.Options.MaxProposalsInFlight = peakShardCount, 2*time.Millisecond, 8
 	cluster.NetworkLatency, cluster.InvariantInterval = 500*time.Microsecond, time.Second
 	p := &peakLoad{Scenario: simulator.NewScenario(config{Cluster: cluster}), t: t, random: rand.New(rand.NewPCG(cluster.Seed, 0))}
