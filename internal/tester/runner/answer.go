@@ -28,7 +28,10 @@ func (w *worker) processAnswer(c *call) error {
 		return fmt.Errorf("stream %s: %w", c.request.Stream.Name, c.err)
 	}
 	w.shards = w.shards[:0]
+	isDeferred := w.deferAnswer(c)
 	switch {
+	case isDeferred:
+		w.finalIDs.offerCall(c)
 	case c.role == roleResolution:
 		// The wait in w.resolutions counts toward the time to resolution.
 		interval := history.Interval{Invoked: c.dueTime, Completed: c.interval.Completed}
@@ -50,8 +53,8 @@ func (w *worker) processAnswer(c *call) error {
 		w.unansweredCount--
 		// A repeated refund would draw another order.
 		mayRetry := c.outcome.RetryAfter > 0 && c.outcome.Status == kv.StatusRefused && c.request.Stream.Kind != workload.KindRefund && !c.request.IsHoldEnd()
-		if !mayRetry || !w.scheduleRetry(c.request.Number, c.dueTime, c.interval.Completed+c.outcome.RetryAfter) {
-			w.statistics.addAnswer(c, w.shards, w.timeline.IsReachable(w.shards, c.dueTime, c.interval.Completed))
+		if !isDeferred && (!mayRetry || !w.scheduleRetry(c.request.Number, c.dueTime, c.interval.Completed+c.outcome.RetryAfter)) {
+			w.countAnswer(c)
 			if c.request.Stream.Kind == workload.KindCheckout {
 				w.continueCheckout(c)
 			}
@@ -67,6 +70,11 @@ func (w *worker) processAnswer(c *call) error {
 	}
 	w.continueCall(c)
 	return nil
+}
+
+// countAnswer adds a scheduled call to the statistics, after w.shards has been set.
+func (w *worker) countAnswer(c *call) {
+	w.statistics.addAnswer(c, w.shards, w.timeline.IsReachable(w.shards, c.dueTime, c.interval.Completed))
 }
 
 func (w *worker) continueCall(c *call) {

@@ -57,6 +57,9 @@ type worker struct {
 	resolutions  resolutionQueue
 	finalIDs     idSample
 	shards       []keyspace.ShardID
+	// mayDeferAnswers is false if the run has watches, which sample the answers, or changes the shards of keys.
+	mayDeferAnswers bool
+	deferredChunks  [][]byte
 
 	pendingEnds endSchedule
 	// unendedHolds wait for a lookup, and lookupCount counts the calls of roleHoldLookup.
@@ -99,6 +102,7 @@ func newWorker(shared *load, partition workload.Partition, recorder *history.Rec
 			return a.dueTime < b.dueTime || a.dueTime == b.dueTime && a.number < b.number
 		}),
 	}
+	w.mayDeferAnswers = shared.watches == nil && !shared.plan.HasResharding()
 	recorder.GetHoldOperations = func(string) []kv.Operation { return w.holdBuilder.BuildHold(w.recordedRequest) }
 	for index := range shared.plan.Streams {
 		w.arrivals = append(w.arrivals, shared.plan.NewArrivals(index, partition))
