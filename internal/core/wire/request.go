@@ -163,6 +163,8 @@ func (q *Request) codeBody(c *coder) {
 	switch body := q.Body.(type) {
 	case *CommitRequest:
 		body.codeFields(c)
+	case *EncodedCommit:
+		body.codeFields(c)
 	case *BoundsRequest:
 		body.codeFields(c)
 	default:

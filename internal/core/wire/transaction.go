@@ -45,6 +45,21 @@ func (q *CommitRequest) AppendRequest(buffer []byte) []byte {
 	return q.appendFields(appendZeroHeader(buffer, MethodCommit), 0)
 }
 
+// EncodedCommit is a CommitRequest that a client has already encoded. Request.Decode never returns one.
+type EncodedCommit struct {
+	// Request is from CommitRequest.AppendRequest. It has no version check, whose encoding depends on Request.ClusterID.
+	Request []byte
+}
+
+var zeroCommitHeaderBytes = len(appendZeroHeader(nil, MethodCommit))
+
+// GetMethod implements Body.
+func (*EncodedCommit) GetMethod() Method { return MethodCommit }
+
+func (q *EncodedCommit) codeFields(c *coder) {
+	c.buffer = append(c.buffer, q.Request[zeroCommitHeaderBytes:]...)
+}
+
 func (q *CommitRequest) appendFields(buffer []byte, clusterID uint64) []byte {
 	hasTraceparent := q.Traceparent != ""
 	buffer = codec.AppendBytes(codec.AppendFlags(buffer, q.IsInteractive, q.IsPinned, q.NeedsStages, hasTraceparent), q.TransactionID)

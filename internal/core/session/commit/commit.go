@@ -3,6 +3,7 @@ package commit
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/puckett-rail/puckett/internal/core/flow"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
@@ -17,8 +18,9 @@ type OutcomeCallback = exchange.OutcomeCallback
 // Committer runs the calls that name a transaction ID and read no row.
 type Committer struct {
 	router *exchange.Router
-	// body is reused, so that Commit allocates nothing. It is zero between calls.
-	body wire.CommitRequest
+	// These bodies are reused, so that a commit allocates nothing. They are zero between calls.
+	body        wire.CommitRequest
+	encodedBody wire.EncodedCommit
 }
 
 // NewCommitter returns a Committer that sends its requests through router.
@@ -26,16 +28,54 @@ func NewCommitter(router *exchange.Router) *Committer { return &Committer{router
 
 // Commit applies operations atomically, at most once for transactionID. It copies its arguments.
 func (c *Committer) Commit(options exchange.Options, transactionID string, operations []kv.Operation, done OutcomeCallback) {
-	request := wire.Request{Owner: c.router.NewOwner(), Body: &c.body}
 	c.body = wire.CommitRequest{TransactionID: transactionID, Operations: operations, Traceparent: exchange.GetTraceparent(&options)}
 	shard := SelectCoordinator(c.router.GetKeyspace(), &c.body)
 	if counterShard, found := c.router.PredictRedirect(operations); found && counterShard != shard && !c.body.IsPinned {
 		shard, c.body.IsPinned = counterShard, true
 	}
-	c.router.StartExchange(exchange.Spec{
-		Scope: c.router.NewScope(options), Shard: shard, Handler: done, IsTransaction: true, IsRetry: options.WasUnknown, EndsHold: kv.EndsHold(operations),
-	}, &request)
+	c.startCommit(&options, shard, kv.EndsHold(operations), &c.body, done)
 	c.body = wire.CommitRequest{}
+}
+
+func (c *Committer) startCommit(options *exchange.Options, shard keyspace.ShardID, endsHold bool, body wire.Body, done OutcomeCallback) {
+	c.router.StartExchange(exchange.Spec{
+		Scope: c.router.NewScope(*options), Shard: shard, Handler: done, IsTransaction: true, IsRetry: options.WasUnknown, EndsHold: endsHold,
+	}, &wire.Request{Owner: c.router.NewOwner(), Body: body})
+}
+
+// Summary is what CommitEncoded needs to know of a request. The zero value stands for one that it cannot send.
+type Summary struct {
+	slot keyspace.Slot
+	// isPlain is true if the request goes to the shard of its ID as it was encoded.
+	isPlain, endsHold bool
+}
+
+// SummarizeCommit may be called on any goroutine.
+func SummarizeCommit(options *exchange.Options, transactionID string, operations []kv.Operation) Summary {
+	hasVersionCheck := slices.ContainsFunc(operations, func(operation kv.Operation) bool { return operation.Kind == kv.OperationCheckVersion })
+	if options.Explain || options.Traceparent != "" || hasVersionCheck || countBytes(operations) >= flow.BulkBytes {
+		return Summary{}
+	}
+	return Summary{slot: keyspace.GetTransactionSlot(transactionID), isPlain: true, endsHold: kv.EndsHold(operations)}
+}
+
+// CommitEncoded is Commit for a request from wire.CommitRequest.AppendRequest. If it returns false, it has done nothing, and the
+// caller must decode the request for Commit.
+func (c *Committer) CommitEncoded(options exchange.Options, summary Summary, request []byte, done OutcomeCallback) (isStarted bool) {
+	if !summary.isPlain || c.router.MayPredictRedirect() {
+		return false
+	}
+	c.encodedBody.Request = request
+	c.startCommit(&options, c.router.GetKeyspace().GetSlotShard(summary.slot), summary.endsHold, &c.encodedBody, done)
+	c.encodedBody.Request = nil
+	return true
+}
+
+func countBytes(operations []kv.Operation) (byteCount int) {
+	for index := range operations {
+		byteCount += len(operations[index].Key) + len(operations[index].Value)
+	}
+	return byteCount
 }
 
 // GetOutcome returns the recorded outcome of transactionID, or kv.StatusNotFound. It waits for the decision of
@@ -95,18 +135,14 @@ func (e *lookupError) Unwrap() error { return &e.cause }
 // owns most of its bytes. That leader then paces all bulk writes to its rows, whatever their IDs, and
 // logs them once instead of twice.
 func SelectCoordinator(shardMap keyspace.Map, request *wire.CommitRequest) keyspace.ShardID {
-	getBytes := func(index int) int { return len(request.Operations[index].Key) + len(request.Operations[index].Value) }
-	idShard, totalBytes := shardMap.GetTransactionShard(request.TransactionID), 0
-	for index := range request.Operations {
-		totalBytes += getBytes(index)
-	}
+	idShard, totalBytes := shardMap.GetTransactionShard(request.TransactionID), countBytes(request.Operations)
 	if totalBytes < flow.BulkBytes {
 		return idShard
 	}
 	shardBytes := make([]int, shardMap.GetShardCount())
 	for index := range request.Operations {
 		shard := shardMap.GetShard(request.Operations[index].Key)
-		if shardBytes[shard] += getBytes(index); shardBytes[shard] > totalBytes/2 {
+		if shardBytes[shard] += countBytes(request.Operations[index : index+1]); shardBytes[shard] > totalBytes/2 {
 			request.IsPinned = shard != idShard
 			return shard
 		}

@@ -43,6 +43,9 @@ func (c *redirectCache) addRedirect(additionHash uint64, now time.Duration) {
 	*c.getEntry(additionHash) = cachedRedirect{additionHash: additionHash, expiry: c.lastExpiry}
 }
 
+// MayPredictRedirect is false if PredictRedirect would find nothing for any operations.
+func (r *Router) MayPredictRedirect() bool { return r.redirects.entries != nil }
+
 // PredictRedirect returns the shard of the addition in operations that was redirected last, if that was recent.
 func (r *Router) PredictRedirect(operations []kv.Operation) (shard keyspace.ShardID, found bool) {
 	cache := &r.redirects
