@@ -133,6 +133,8 @@ type testCluster struct {
 	t         *testing.T
 	directory string
 	machines  []*machine
+	// executable, if it is set, replaces the binary of the tests.
+	executable string
 }
 
 func formatAddress(index int) string { return "127.0.0." + strconv.Itoa(index+1) }
@@ -140,11 +142,15 @@ func formatAddress(index int) string { return "127.0.0." + strconv.Itoa(index+1)
 // startUnmanagedCluster follows the manual: it copies the result of 'cluster init' to each host, and runs 'cluster up' there.
 func startUnmanagedCluster(t *testing.T, shardCount, hostCount int, flags ...string) *testCluster {
 	t.Parallel()
+	return startClusterWithExecutable(t, "", shardCount, hostCount, flags...)
+}
+
+func startClusterWithExecutable(t *testing.T, executable string, shardCount, hostCount int, flags ...string) *testCluster {
 	// A host can have every shard's replica of its zone, and the former instance of each.
 	ports, err := cluster.ReservePorts(catalog.ReservedPortCount + 3*shardCount*clusterfile.PortsPerNode)
 	requireNoError(t, err)
 	t.Cleanup(ports.Release)
-	c := &testCluster{t: t, directory: t.TempDir()}
+	c := &testCluster{t: t, directory: t.TempDir(), executable: executable}
 	var addresses []string
 	for index := range hostCount {
 		addresses = append(addresses, formatAddress(index))
@@ -155,8 +161,8 @@ func startUnmanagedCluster(t *testing.T, shardCount, hostCount int, flags ...str
 	for _, address := range addresses {
 		m := newMachine(t, address)
 		requireNoError(t, errors.Join(os.CopyFS(m.directory, os.DirFS(c.directory)), os.RemoveAll(filepath.Join(m.directory, "credentials", "ca-key.pem"))))
-		c.machines = append(c.machines, m)
-		starts.Go(func() { _, _ = runPuckett(t, "cluster", "up", m.directory, "--host", address) }) // The status is checked below.
+		c.machines, m.executable = append(c.machines, m), executable
+		starts.Go(func() { _, _ = c.runBinary("cluster", "up", m.directory, "--host", address) }) // The status is checked below.
 	}
 	starts.Wait()
 	c.waitForCommand(fmt.Sprintf("%d of %[1]d nodes ready", 3*shardCount), "status")
@@ -196,8 +202,12 @@ func runExecutable(t *testing.T, executable string, arguments ...string) (string
 	return string(output), err
 }
 
+func (c *testCluster) runBinary(arguments ...string) (string, error) {
+	return runExecutable(c.t, cmp.Or(c.executable, clustertest.GetExecutable(c.t)), arguments...)
+}
+
 func (c *testCluster) runCommand(subcommand string, arguments ...string) (string, error) {
-	return runPuckett(c.t, slices.Concat([]string{"cluster"}, strings.Fields(subcommand), []string{c.directory}, arguments)...)
+	return c.runBinary(slices.Concat([]string{"cluster"}, strings.Fields(subcommand), []string{c.directory}, arguments)...)
 }
 
 func (c *testCluster) requireCommand(subcommand string, arguments ...string) string {

@@ -57,7 +57,7 @@ func DeleteRemovedNodes(config *clusterfile.Config, isLocal func(host string) bo
 	var deletions sync.WaitGroup
 	for index := range local {
 		deletions.Go(func() {
-			err := StopInstance(config.GetDirectory(), local[index].GetName())
+			err := stopRemovedNode(config, &local[index])
 			if err == nil {
 				_, err = DeleteInstance(config, &local[index], func() bool { return true })
 			}
@@ -73,4 +73,14 @@ func DeleteRemovedNodes(config *clusterfile.Config, isLocal func(host string) bo
 		}
 	}
 	return deleted, errors.Join(nodeErrors...)
+}
+
+// stopRemovedNode also stops an earlier generation, which runs on the same directory until its agent learns of a cancelled retirement.
+func stopRemovedNode(config *clusterfile.Config, removed *clusterfile.RemovedNode) (err error) {
+	for _, name := range ListRunningInstances(config.GetDirectory()) {
+		if address, generation, parseErr := clusterfile.ParseInstanceName(name); parseErr == nil && address == removed.Address && generation <= removed.Generation {
+			err = errors.Join(err, StopInstance(config.GetDirectory(), name))
+		}
+	}
+	return err
 }

@@ -39,6 +39,8 @@ type model struct {
 	contactTimes   map[catalog.ReplicaID]time.Duration
 	// isIsolated has the replicas that answer the controller, but not their peers.
 	isIsolated map[catalog.ReplicaID]bool
+	// shards has the applied state of each data group.
+	shards     []*modelShard
 	controller Observations
 	report     Report
 }
@@ -93,6 +95,7 @@ func newModel(t *testing.T, shardCount, hostCount int) *model {
 		m.latest[id] = document.GetInstanceID(id)
 		m.processes[m.latest[id]] = &modelProcess{host: document.GetReplica(id).Instance.HostID, directory: &modelDirectory{}}
 	}
+	m.shards = newModelShards(shardCount)
 	m.advanceCluster(func() bool { return true })
 	return m
 }
@@ -145,6 +148,7 @@ func (m *model) advanceCluster(refreshesAgent func() bool) {
 	for _, id := range document.ListReplicas() {
 		m.advanceReplica(id)
 	}
+	m.advanceMigrations()
 }
 
 func (m *model) runAgent(hostID catalog.HostID, document *catalog.Document) {
@@ -156,6 +160,9 @@ func (m *model) runAgent(hostID catalog.HostID, document *catalog.Document) {
 	}
 	for _, id := range document.ListReplicas() {
 		entry := document.GetReplica(id)
+		if m.isOfDeletedGroup(document.GetInstanceID(id)) {
+			continue
+		}
 		if entry.Instance.HostID == hostID && !entry.Operation.StopsInstance {
 			isListed[m.assignDirectory(document, id, entry.Instance)] = true
 		}
@@ -171,6 +178,7 @@ func (m *model) runAgent(hostID catalog.HostID, document *catalog.Document) {
 			}
 		}
 	}
+	m.deleteRemovedNodes(hostID, document)
 	for id, process := range m.processes {
 		if process.host != hostID {
 			continue
@@ -289,6 +297,7 @@ func (m *model) describeProcess(id catalog.InstanceID) *admin.Status {
 			status.ExcludedPeer, status.IsExclusionConfirmed = peer.Address.String(), true
 		}
 	}
+	m.describeShard(id, status)
 	return status
 }
 
@@ -296,7 +305,7 @@ func (m *model) pollCluster(document *catalog.Document) Snapshot {
 	snapshot := Snapshot{Nodes: map[catalog.InstanceID]*admin.Status{}, Agents: map[catalog.HostID]*HostStatus{}, KnownGenerations: map[catalog.ReplicaID]replica.Generation{}}
 	for id, host := range m.hosts {
 		if !host.isDown {
-			snapshot.Agents[id] = &HostStatus{FreeBytes: host.freeBytes}
+			snapshot.Agents[id] = &HostStatus{FreeBytes: host.freeBytes, DeletedInstances: listRemovedInstances(host.cached, id)}
 		}
 	}
 	for _, id := range document.ListReplicas() {
@@ -307,7 +316,7 @@ func (m *model) pollCluster(document *catalog.Document) Snapshot {
 			switch process, host := m.processes[instanceID], snapshot.Agents[instance.HostID]; {
 			case host == nil:
 			case slices.Contains(entry.FormerInstances, instance):
-				if slices.Contains(m.hosts[instance.HostID].cached.GetReplica(id).FormerInstances, instance) && (process == nil || process.directory.isDeleted) {
+				if cached := m.hosts[instance.HostID].cached; cached.HasReplica(id) && slices.Contains(cached.GetReplica(id).FormerInstances, instance) && (process == nil || process.directory.isDeleted) {
 					host.DeletedInstances = append(host.DeletedInstances, instanceID)
 				}
 			case process != nil && process.isRunning:
@@ -347,15 +356,18 @@ func (m *model) commitRound(round *pendingRound) {
 	} else if err != nil {
 		m.t.Fatal(err)
 	}
+	m.followGroups(m.loadDocument())
 	round.Document = nil
 }
 
 func (m *model) deliverCall(round *pendingRound, call Call) {
 	process, id := m.processes[call.Target], call.Target.ReplicaID
-	if process == nil || !process.isRunning {
+	if process == nil || !process.isRunning || m.isOfDeletedGroup(call.Target) {
 		return
 	}
 	switch call.Kind {
+	case CallExecuteShardCommand:
+		m.shards[id.Address.GetShard()].executeCommand(call.ShardCommand)
 	case CallRetirePeer:
 		round.observations.RecordRetirement(call, m.retirePeer(call, process))
 	case CallReserveMove:
@@ -457,7 +469,7 @@ func (m *model) expectConvergence() {
 			}
 		}
 	}
-	if len(m.report.Progress)+len(m.report.Alerts) > 0 {
+	if len(m.report.Progress)+len(m.report.Alerts) > 0 || m.report.Resharding != nil {
 		m.t.Errorf("the report is %+v, expected an empty one", m.report)
 	}
 }

@@ -67,7 +67,7 @@ func (o *Observations) RecordSnapshot(document *catalog.Document, snapshot Snaps
 		}
 	}
 	maps.DeleteFunc(o.reports, func(key retirementKey, _ replica.RetirementReport) bool {
-		return getDestinationID(document, key.successor.ReplicaID) != key.successor
+		return !document.HasReplica(key.successor.ReplicaID) || getDestinationID(document, key.successor.ReplicaID) != key.successor
 	})
 }
 

@@ -86,6 +86,7 @@ type Decision struct {
 type planner struct {
 	*catalog.Document
 	*Observations
+	original *catalog.Document
 	now      time.Duration
 	decision Decision
 	// loads has an entry for each host, which setOperation keeps current.
@@ -115,7 +116,7 @@ func countPreferredLeader(id catalog.ReplicaID) int {
 // Plan returns the next step for document, given the observations of its nodes and agents. It modifies neither.
 // A shard has at most one active operation. The order is: the catalog, replacements, drains, restarts, balancing, resharding.
 func Plan(document *catalog.Document, observations *Observations, now time.Duration) Decision {
-	p := &planner{Document: document.Clone(), Observations: observations, now: now}
+	p := &planner{Document: document.Clone(), original: document, Observations: observations, now: now}
 	if p.IsManaged() {
 		if err := p.checkDocumentIsCurrent(); err != nil {
 			return Decision{Report: Report{HasStopped: true, Alerts: []string{fmt.Sprintf("the controller has stopped, because %v; run 'cluster recover-catalog'", err)}}}
@@ -145,11 +146,11 @@ func Plan(document *catalog.Document, observations *Observations, now time.Durat
 	if p.IsManaged() {
 		p.advanceResharding(pendingNodes)
 	}
-	return p.finishDecision(document)
+	return p.finishDecision()
 }
 
-func (p *planner) finishDecision(original *catalog.Document) Decision {
-	if !reflect.DeepEqual(p.Document, original) {
+func (p *planner) finishDecision() Decision {
+	if !reflect.DeepEqual(p.Document, p.original) {
 		p.decision.Document = p.Document
 	}
 	return p.decision

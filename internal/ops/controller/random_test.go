@@ -11,7 +11,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/ops/catalog"
 )
 
-var modelRunCount = flag.Int("model-runs", 24, "seeds of TestRandomFaultsEndInAHealthyCluster")
+var modelRunCount = flag.Int("model-runs", 24, "seeds of each test with random faults")
 
 // randomRun has two controllers that pause between their poll, their commit and each call, and agents that learn late of changes.
 type randomRun struct {
@@ -87,7 +87,11 @@ func (r *randomRun) checkCopyLimit() {
 	}
 }
 
-func TestRandomFaultsEndInAHealthyCluster(t *testing.T) {
+func TestRandomFaultsEndInAHealthyCluster(t *testing.T) { runRandomFaults(t, false) }
+
+func TestRandomFaultsAndGoalsEndInAHealthyCluster(t *testing.T) { runRandomFaults(t, true) }
+
+func runRandomFaults(t *testing.T, isResharded bool) {
 	for seed := range uint64(*modelRunCount) {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			t.Parallel()
@@ -96,6 +100,9 @@ func TestRandomFaultsEndInAHealthyCluster(t *testing.T) {
 			for range 500 {
 				if r.random.IntN(6) == 0 {
 					r.injectFault()
+				}
+				if isResharded && r.random.IntN(10) == 0 {
+					r.drawGoal()
 				}
 				r.advanceCluster(func() bool { return r.random.IntN(3) > 0 })
 				r.advanceController(0)
@@ -107,7 +114,9 @@ func TestRandomFaultsEndInAHealthyCluster(t *testing.T) {
 			}
 			clear(r.isIsolated)
 			r.updateDocument(func(d *catalog.Document) error { return d.SetValue("is_paused", "false") })
-			r.expectConvergence()
+			if r.expectConvergence(); isResharded {
+				r.expectShardCount(len(r.shards))
+			}
 			if slices.ContainsFunc(r.loadDocument().Hosts, func(host catalog.Host) bool { return host.State == catalog.HostRemoved }) {
 				t.Error("a removed host without directories is still listed")
 			}

@@ -3,6 +3,7 @@ package controller
 import (
 	"cmp"
 	"fmt"
+	"reflect"
 	"slices"
 	"time"
 
@@ -39,10 +40,10 @@ func (p *ReshardingProgress) String() string {
 
 // PlanResharding is the part of Plan that pursues the document's goal, for a cluster without agents.
 func PlanResharding(document *catalog.Document, observations *Observations, now time.Duration) Decision {
-	p := &planner{Document: document.Clone(), Observations: observations, now: now}
+	p := &planner{Document: document.Clone(), original: document, Observations: observations, now: now}
 	p.countLoads()
 	p.advanceResharding(p.lowerMemoryBudgets())
-	return p.finishDecision(document)
+	return p.finishDecision()
 }
 
 // checkShardingGoal fails if the cluster cannot pursue goal.
@@ -123,7 +124,7 @@ func (p *planner) advanceResharding(pendingNodes map[catalog.HostID]catalog.Repl
 	case step.NewGroupCount > 0:
 		progress.Status = cmp.Or(p.addGroups(step.NewGroupCount, step.NewGroupState), progress.Status)
 	case step.ObsoleteGroupCount > 0:
-		p.RemoveGroups(p.CountGroups() - step.ObsoleteGroupCount)
+		p.removeGroups(p.CountGroups() - step.ObsoleteGroupCount)
 	case step.IsDone:
 		p.Sharding.Goal, p.Sharding.WasCancelled, p.decision.Resharding = nil, goal.IsCancelled, nil
 	}
@@ -136,20 +137,30 @@ func (p *planner) advanceNewGroups(reports []*txn.ShardReport, pendingNodes map[
 	// A recovered catalog, or another copy of a cluster file, can lack the end of this step.
 	mayKnowGroups := func(report *txn.ShardReport) bool { return report == nil || report.Map.GetShardCount() > firstShard }
 	if p.Sharding.Goal.IsCancelled && !slices.ContainsFunc(reports[:firstShard], mayKnowGroups) {
-		p.RemoveGroups(firstShard)
+		p.removeGroups(firstShard)
 		return "deleting the new groups"
 	}
+	var memoryWait string
 	for address := firstShard * keyspace.ReplicaCount; address < len(p.Data.Replicas); address++ {
 		id := getDataID(wire.Address(address))
 		host := p.FindHost(p.GetReplica(id).Instance.HostID)
 		if reason := p.explainUnready(id); reason != "" {
 			return fmt.Sprintf("starting the new nodes on %s; %s", host.Address, reason)
 		} else if _, isPending := pendingNodes[host.ID]; isPending {
-			return fmt.Sprintf("waiting until the nodes of %s have lowered their memory budgets", host.Address)
+			memoryWait = fmt.Sprintf("waiting until the nodes of %s have lowered their memory budgets", host.Address)
 		}
 	}
-	p.Sharding.NewGroups = nil
-	return "the new groups have started"
+	if memoryWait == "" {
+		p.Sharding.NewGroups = nil
+	}
+	return cmp.Or(memoryWait, "the new groups have started")
+}
+
+// removeGroups waits for the next round if this one has changed their replicas, because it may list only committed instances for deletion.
+func (p *planner) removeGroups(groupCount int) {
+	if first := groupCount * keyspace.ReplicaCount; reflect.DeepEqual(p.Data.Replicas[first:], p.original.Data.Replicas[first:]) {
+		p.RemoveGroups(groupCount)
+	}
 }
 
 // addGroups returns "", or why no host can receive a node. It balances the nodes and the preferred leaders of each zone.

@@ -144,3 +144,30 @@ func TestDecidedTransactionExplainsNoLaterRefusal(t *testing.T) {
 		}
 	}
 }
+
+// The transfer lasts from 10 to 20 ms. Its key moves from the shard former to the shard later.
+func TestMajoritiesFollowAMigratedSlot(t *testing.T) {
+	former, later := slotShards.GetShard("wallet/0"), slotShards.GetShard("other")
+	migrated, err := slotShards.WithMigration(1, keyspace.NewSlotSet(keyspace.GetSlot("wallet/0")), later)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, c := range []struct {
+		migration   history.Interval
+		unreachable keyspace.ShardID
+		expected    Verdict
+	}{
+		{newInterval(1, 4), former, VerdictNotExercised}, {newInterval(1, 4), later, VerdictFail},
+		{newInterval(1, 15), former, VerdictNotExercised}, {newInterval(1, 15), later, VerdictNotExercised},
+		{newInterval(30, 40), former, VerdictFail}, {newInterval(30, 40), later, VerdictNotExercised},
+	} {
+		b, outage := newBuilder(), newOutage(5, 25)
+		b.addTransfer()
+		outage.ShardSets = [][]keyspace.ShardID{{c.unreachable}}
+		b.Metadata.ShardCount, b.Metadata.ConfirmedOutages = slotShards.GetShardCount(), []history.Outage{outage}
+		b.AddResharding(history.Resharding{Start: c.migration.Invoked, End: c.migration.Completed, SlotMap: migrated})
+		if property := Check(history.Merge(b.finishHistory()), Options{}).Properties[PropertyMajorities]; property.Verdict != c.expected {
+			t.Errorf("migration %v, outage of shard %d: the property is %+v, expected %s", c.migration, c.unreachable, property, c.expected)
+		}
+	}
+}

@@ -34,7 +34,8 @@ func (i *injection) copyDataDirectories(ctx context.Context) error {
 		target := i.targets[node.address]
 		source := target.dataDirectory
 		var err error
-		if target.copyDirectory, err = os.MkdirTemp(filepath.Dir(source), filepath.Base(source)+".copy-"); err != nil {
+		// A node would take a name that begins with its own for another of its directories.
+		if target.copyDirectory, err = os.MkdirTemp(filepath.Dir(source), "copy-of-"+filepath.Base(source)+"-"); err != nil {
 			return err
 		}
 		status, _ := node.getStatus(ctx) // A node that does not answer counts as empty.

@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/ops/cluster"
 )
@@ -62,6 +63,15 @@ func BuildNextExecutable(tb testing.TB) string {
 		tb.Fatalf("build with the tag nextformat: %v\n%s", err, output)
 	}
 	return path
+}
+
+// GetReshardingExecutable returns the path of a binary whose format has migrations.
+func GetReshardingExecutable(tb testing.TB) string {
+	tb.Helper()
+	if format.CurrentVersion.Supports(format.FeatureMigrations) {
+		return GetExecutable(tb)
+	}
+	return BuildNextExecutable(tb)
 }
 
 // FindProgram returns the path of an installed program. Without it the test is skipped, or fails if programsVariable is set.
