@@ -66,7 +66,12 @@ func (i *injector) runFaults(ctx context.Context) error {
 	i.random.Shuffle(len(kinds), func(a, b int) { kinds[a], kinds[b] = kinds[b], kinds[a] })
 	for index := 0; sleepFor(ctx, 2*time.Second) && (index < len(kinds) || i.recorder.getElapsed() < i.settings.duration); index++ {
 		kind := kinds[index%len(kinds)]
-		if err := i.runFault(ctx, kind); err != nil {
+		if counts := i.settings.shardCounts; len(counts) > 0 {
+			err = i.reshardDuringFault(ctx, counts[index%len(counts)], kind)
+		} else {
+			err = i.runFault(ctx, kind)
+		}
+		if err != nil {
 			return fmt.Errorf("fault %s: %w", kind.Name, err)
 		}
 	}
@@ -75,18 +80,19 @@ func (i *injector) runFaults(ctx context.Context) error {
 
 // runFault returns once all nodes are ready again, so that no two replicas of a shard lack data at once.
 func (i *injector) runFault(ctx context.Context, kind faultKind) error {
-	shard := i.random.IntN(i.settings.shardCount)
+	shard := i.random.IntN(i.shardCount)
 	preferredLeader := nodeNumber(shard*replicaCount + shard%replicaCount)
 	targets := i.selectNodes(func(node nodeNumber) bool { return kind.scope(preferredLeader, node) })
 	i.faultDuration = kind.minDuration + time.Duration(i.random.IntN(2500))*time.Millisecond
-	if !slices.ContainsFunc(targets, func(node nodeNumber) bool { return !isSameShard(preferredLeader, node) }) {
+	// The verifier knows the shard of a key only in the initial slot map.
+	if len(i.settings.shardCounts) == 0 && !slices.ContainsFunc(targets, func(node nodeNumber) bool { return !isSameShard(preferredLeader, node) }) {
 		kind.Shard = &shard
 	}
 	i.faultStart = i.recorder.getElapsed()
 	log.Printf("%.1fs: %s of %v", i.faultStart.Seconds(), kind.Name, targets)
 	err := kind.inject(i, ctx, targets)
 	i.recordFault(kind.Fault)
-	if err := errors.Join(err, i.startNodes(ctx)); err != nil {
+	if err := errors.Join(err, i.startStoppedNodes(ctx)); err != nil {
 		return err
 	}
 	allNodes := i.selectNodes(func(nodeNumber) bool { return true })

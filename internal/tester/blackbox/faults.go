@@ -28,12 +28,14 @@ type injector struct {
 	settings  *settings
 	random    *rand.Rand
 	moveCount int
+	// shardCount is the number of shards that exist throughout the current fault.
+	shardCount int
 	// faultStart and faultDuration are those of the current fault.
 	faultStart, faultDuration time.Duration
 }
 
 func (i *injector) selectNodes(isSelected func(nodeNumber) bool) (nodes []nodeNumber) {
-	for node := range nodeNumber(i.settings.shardCount * replicaCount) {
+	for node := range nodeNumber(i.shardCount * replicaCount) {
 		if isSelected(node) {
 			nodes = append(nodes, node)
 		}
@@ -83,7 +85,11 @@ func (i *injector) listOtherNodes(nodes []nodeNumber) []nodeNumber {
 
 // encodeOtherNodes returns a JSON array of the nodes that are not in nodes.
 func (i *injector) encodeOtherNodes(nodes []nodeNumber) []byte {
-	encoded, _ := json.Marshal(i.listOtherNodes(nodes)) // Integers cannot fail.
+	others := i.listOtherNodes(nodes)
+	for node := i.shardCount * replicaCount; node < slices.Max(append(i.settings.shardCounts, i.settings.shardCount))*replicaCount; node++ {
+		others = append(others, nodeNumber(node))
+	}
+	encoded, _ := json.Marshal(others) // Integers cannot fail.
 	return encoded
 }
 
@@ -159,7 +165,7 @@ func (i *injector) rollBackDisk(ctx context.Context, nodes []nodeNumber) error {
 		return err
 	}
 	copyPath := filepath.Join(i.directory, "old-disk")
-	if err := errors.Join(i.killNodes(ctx, nodes), os.CopyFS(copyPath, os.DirFS(path)), i.startNodes(ctx)); err != nil {
+	if err := errors.Join(i.killNodes(ctx, nodes), os.CopyFS(copyPath, os.DirFS(path)), i.startStoppedNodes(ctx)); err != nil {
 		return err
 	}
 	sleepFor(ctx, i.faultDuration)

@@ -24,6 +24,7 @@ type settings struct {
 	executable                               executable
 	clusterDirectory, tuning, faults, replay string
 	shardCount, actionRate, burstSize        int
+	shardCounts                              []int
 	recordPath                               string
 	seed                                     uint64
 	duration                                 time.Duration
@@ -34,6 +35,7 @@ func main() {
 	flag.StringVar((*string)(&s.executable), "puckett", "puckett", "the binary under test")
 	flag.StringVar(&s.clusterDirectory, "cluster", "", "`directory` of a running cluster, with its admin token; faults then come from outside")
 	flag.IntVar(&s.shardCount, "shards", 4, "shards of the local cluster")
+	flag.Func("reshard", "shard `counts`, such as 6,2,4, of which the local cluster changes to the next during each fault", s.parseShardCounts)
 	flag.StringVar(&s.tuning, "tune", "", "tuning switches of the local cluster, as name=value,...")
 	flag.StringVar(&s.faults, "faults", "", "regular `expression` that selects the faults of the local cluster (default: all)")
 	flag.Uint64Var(&s.seed, "seed", 1, "seed of the requests and faults")

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"time"
 
@@ -24,7 +25,7 @@ func recordRun(ctx context.Context, s *settings, workDirectory string) (_ *verif
 		if s.tuning != "" {
 			arguments = append(arguments, "--tune", s.tuning)
 		}
-		if local, err = startLocalCluster(ctx, s.executable, directory, s.shardCount, arguments...); err != nil {
+		if local, err = startLocalCluster(ctx, s.executable, directory, slices.Max(append(s.shardCounts, s.shardCount)), arguments...); err != nil {
 			return nil, err
 		}
 		defer func() { err = errors.Join(err, local.stopCluster(ctx)) }()
@@ -41,7 +42,7 @@ func recordRun(ctx context.Context, s *settings, workDirectory string) (_ *verif
 		return nil
 	}
 	if local != nil {
-		runFaults = (&injector{localCluster: local, recorder: r, settings: s}).runFaults
+		runFaults = (&injector{localCluster: local, recorder: r, settings: s, shardCount: s.shardCount}).runFaults
 	}
 	return r.runPhases(ctx, s, &backupSet{recorder: r, executable: s.executable, clusterDirectory: directory, workDirectory: workDirectory}, runFaults)
 }
