@@ -101,3 +101,19 @@ The earlier runs were single, with SeaweedFS on loopback, encryption, and a mach
 |---|---|---|
 | 12 shards, 40,000 purchases/s | 1.3 s, and 2.1 s while 1.7M rows/s were loaded | The follower used 141 MB. One of twelve hosts restored its three replicas, from a log of 39.6M rows, in 6.3 s. |
 | 48 shards, 250,000/s offered, at a load average of 730 | 50 s | The starved cluster committed 17,600/s, and failed the check that an unknown outcome resolves within 10 s. |
+
+## A billion orders
+
+One shard with 20.8M orders and their outcomes is a 48th of a billion. These are single runs from a directory, on a machine with a load average of 60 to 90.
+
+| Restore of one replica | Seconds | CPU seconds | Memory |
+|---|--:|--:|--:|
+| From a full copy of 2.4 GB | 32 | 37 | 0.1 GB |
+| From a log of 3.9 GB with 19.6M of those orders | 49 | 130 | 5.0 GB |
+| A quarter of the rows from that log, which is the share of one of twelve hosts | 12 | 41 | 1.6 GB |
+
+*Extrapolated* to a host with 12 replicas and 8 cores: a full copy takes 440 CPU seconds, and writes 26 GB, so about 70 s at 410 MB/s. The worst case is a log as large as its copy, just before the next one:
+380M orders in the log then add 800 CPU seconds, and `--plan` reads its 72 GB once before. With 1 GB/s from the bucket, that is about 5 minutes in all. The sorted changes and the 12 concurrent builds were not measured at that size.
+
+A second comparison at 250,000 purchases/s, with epochs, had a slow host. Without a backup the p99 was 269 and 138 ms, with one 1,336, and with a restore point only every 10 s 381 (at most 0.5 cores stolen).
+So both parts cost: the feed raises the log from 703 to 1,005 bytes a purchase, and the barrier waits for the slowest of 48 leaders.

@@ -170,3 +170,19 @@ Growing and shrinking has [its own experiments](moving-replicas.md#latency-durin
 **Question.** Do the defaults hold 400,000 purchases/s at 50 ms on twelve servers, with few changes of leader, also while one server is slow, and what limits them below 1,000,000?
 One machine of 32 cores cannot answer it. With TCP and TLS between its 12 loopback hosts it saturates at about 250,000 a second, its hosts share one disk and one steal time, and its packet loss is a model without a congestion window.
 The smallest cluster is the twelve servers, a generator for each 200,000 a second, and one machine for the checker.
+
+**Runs** at e89738a0, with the default settings. Several servers lost 2 to 5 of their 8 vCPUs to steal time for tens of seconds, and they were not replaced.
+
+| Purchases/s, seconds | Mean stolen vCPUs of a server | p50 / p99 ms | Leader changes | Refused | Verdict |
+|---|---|---|--:|--:|---|
+| 40,000, 30 | 0.3 to 1.7 | 28 / 65 | 7 | 0 | `pass` |
+| 400,000, 100 | 0.2 to 3.5 | 39 / 254; 45 to 60 in the quiet seconds | 68 | 240 | `pass` |
+| The same with four faults | 0.4 to 2.1 | 40 / 174 | 62 | 30,449 | `pass` |
+| 750,000, 30 | 0.2 to 2.6 | 48 to 56 / 121 to 143, by generator | 8 | 0 | Not checked |
+
+- All refusals of the third run came within 3 s of a limit of 100 Mbit/s at one server, which had sent about 390. Healthy leaders then reported unreachable shards, and moved. A delay of 20 ms, 3% loss and 300 disk operations a second refused nothing.
+- Many leaders returned to a server that was still slow, and left again within 2 s.
+- Only 4 of 8 vCPUs were busy at 750,000 a second. A vote took 12, 15.5 and 20 ms at the three rates, of which the entry's wait and its replication were 5, 7 and 8.6. The rest is two hops through relays.
+  By the relays' rule about 2 ms of a hop is their own wait, and [shorter intervals had gained nothing](#without-gain). So steal time sets the p99, and the tunnels the median.
+- The check of 40M purchases took 45 and 52 s on 8 cores.
+- A mistake cost eight minutes of the cluster: a second run reused the cluster's ID with empty disks, and its replicas waited for their lost data, as they must.
