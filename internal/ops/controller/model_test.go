@@ -158,11 +158,8 @@ func (m *model) runAgent(hostID catalog.HostID, document *catalog.Document) {
 			nodeCount++
 		}
 	}
-	for _, id := range document.ListReplicas() {
+	for _, id := range slices.DeleteFunc(document.ListReplicas(), func(id catalog.ReplicaID) bool { return m.isOfDeletedGroup(document.GetInstanceID(id)) }) {
 		entry := document.GetReplica(id)
-		if m.isOfDeletedGroup(document.GetInstanceID(id)) {
-			continue
-		}
 		if entry.Instance.HostID == hostID && !entry.Operation.StopsInstance {
 			isListed[m.assignDirectory(document, id, entry.Instance)] = true
 		}
