@@ -141,3 +141,22 @@ func TestBufferIsExtendedWhileACheckpointYields(t *testing.T) {
 		t.Errorf("the next buffer's capacity is %d bytes, expected %d", store.active.capacityBytes, store.immutable.capacityBytes)
 	}
 }
+
+func TestFullBufferAlwaysNeedsACheckpoint(t *testing.T) {
+	config := getTestConfig(vfs.NewMem())
+	config.Options.MemoryBytes = 512 << 20
+	store := openStore(t, config)
+	defer func() { requireNoError(t, store.Close()) }()
+	value := make([]byte, 1<<20)
+	for index := range uint64(4) {
+		for row := 0; !store.IsFull(); row++ {
+			store.Put(getTestKey(row), value)
+		}
+		if !store.NeedsCheckpoint() {
+			t.Fatalf("NeedsCheckpoint is false for a full buffer after %d checkpoints, expected true", index)
+		}
+		// The buffer has filled so fast that the capacity doubles.
+		store.lastCheckpointTime = time.Now()
+		writeUnpacedCheckpoint(t, store)
+	}
+}
