@@ -88,6 +88,7 @@ func runSimulations(command *cobra.Command, batch simulator.Batch) error {
 	holds := totals.Holds
 	fmt.Fprintf(&summary, "holds: %d extended, %d confirmed, %d released, %d expired, %d failed reversals\n",
 		holds.ExtendedCount, holds.ConfirmedCount, holds.ReleasedCount, holds.ExpiredCount, holds.FailedReversalCount)
+	fmt.Fprintf(&summary, "resharding: %d migrations of %d rows, %d changes of the shard count\n", totals.MigrationCount, totals.MigratedRowCount, totals.EpochCount)
 	verdict, err := "pass", error(nil)
 	if len(failures) > 0 {
 		verdict, err = "fail", fmt.Errorf("%d of %d simulation runs failed", len(failures), totals.RunCount)

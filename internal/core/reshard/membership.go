@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/puckett-rail/puckett/internal/base/mutation"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/txn"
 	"github.com/puckett-rail/puckett/internal/core/txn/migration"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
@@ -44,6 +45,9 @@ func (p *planner) planMembershipChange() error {
 	if p.Status = p.obstacle; p.obstacle != "" {
 		return nil
 	}
+	if p.Status = p.describeUnownedSlots(); p.Status != "" {
+		return nil
+	}
 	members, others := p.reports[:p.Map.GetShardCount()], p.reports[p.Map.GetShardCount():]
 	isJoining := func(report *txn.ShardReport) bool { return report.Role == protocol.RoleJoining }
 	switch {
@@ -62,6 +66,17 @@ func (p *planner) planMembershipChange() error {
 		}
 	}
 	return nil
+}
+
+// describeUnownedSlots returns "" if every slot is adopted by its owner in p.Map. Only such a map may be logged with an
+// epoch: after an accepted loss, a shard would take a release in another's map for proof of an adoption.
+func (p *planner) describeUnownedSlots() string {
+	for shard, slots := range p.Map.DivideSlots(keyspace.SelectSlots(func(keyspace.Slot) bool { return true })) {
+		if slots != nil && !p.reports[shard].Slots.ContainsSlots(slots) {
+			return fmt.Sprintf("waiting for shard %d to adopt its slots", shard)
+		}
+	}
+	return ""
 }
 
 // addEpochCommands gives p.Map to those members that lack its epoch, with the clocks and feeds of predecessors. It reports whether it added any.
@@ -124,7 +139,7 @@ func (p *planner) planShardCount(shardCount int) error {
 			}
 		}
 	}
-	if p.Status = cmp.Or(p.Status, p.describeRemovalObstacle(shardCount)); p.Status != "" {
+	if p.Status = cmp.Or(p.Status, p.describeRemovalObstacle(shardCount), p.describeUnownedSlots()); p.Status != "" {
 		return nil
 	}
 	return p.planNextEpoch(shardCount)

@@ -28,7 +28,8 @@ type Goal struct {
 
 // Step is the result of PlanStep.
 type Step struct {
-	// Map is the merge of all reports. It is zero if there is none.
+	// Map is the merge of all reports. It is zero if there is none. The caller must store one with a later epoch before it sends
+	// Commands: after an accepted loss, the nodes may learn the shard count from nowhere else.
 	Map keyspace.Map
 	// Commands go to the leaders of their shards, in any order.
 	Commands []txn.ShardCommand

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/tester/history"
 	"github.com/puckett-rail/puckett/internal/tester/simcluster"
@@ -80,11 +81,20 @@ func runSeeds(t *testing.T, c config, count uint64, script func(f *fixture)) {
 	}
 }
 
-func runOnce(t *testing.T, c config, script func(f *fixture)) {
+func newFixture(t *testing.T, c config) *fixture {
 	c.History.GetAssets = getAssets
 	f := &fixture{Scenario: simulator.NewScenario(c), t: t}
-	f.AwaitReadiness()
+	if f.AwaitReadiness(); c.Cluster.HasMigrations {
+		f.waitUntil("all shards have the latest format", func() bool {
+			return !slices.ContainsFunc(f.GetNodes(), func(node *simcluster.Node) bool { return node.GetShardFormat() < format.LatestVersion })
+		})
+	}
 	f.client = f.AddClient(0)
+	return f
+}
+
+func runOnce(t *testing.T, c config, script func(f *fixture)) {
+	f := newFixture(t, c)
 	script(f)
 	f.isFinishing = true
 	if err := f.FinishScenario(); err != nil {

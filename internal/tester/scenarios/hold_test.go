@@ -27,13 +27,15 @@ type holdFixture struct {
 	deadline time.Duration
 }
 
+func newHoldFixture(base *fixture) *holdFixture {
+	f := &holdFixture{fixture: base, holdID: base.NewTransactionID(0), keys: []string{base.createCounter("seats/", 1, 2), base.createCounter("seats/", 2, 2)}}
+	f.deadline = f.GetTime() + holdTimeout
+	f.requireStatus(f.client.Commit(f.holdID, kv.Add(f.keys[0], -2), kv.Add(f.keys[1], -2), kv.Hold(holdTimeout)), kv.StatusCommitted)
+	return f
+}
+
 func runHoldScenario(t *testing.T, script func(f *holdFixture)) {
-	runScenario(t, newConfig(3), func(base *fixture) {
-		f := &holdFixture{fixture: base, holdID: base.NewTransactionID(0), keys: []string{base.createCounter("seats/", 1, 2), base.createCounter("seats/", 2, 2)}}
-		f.deadline = f.GetTime() + holdTimeout
-		f.requireStatus(f.client.Commit(f.holdID, kv.Add(f.keys[0], -2), kv.Add(f.keys[1], -2), kv.Hold(holdTimeout)), kv.StatusCommitted)
-		script(f)
-	})
+	runScenario(t, newConfig(3), func(base *fixture) { script(newHoldFixture(base)) })
 }
 
 func (f *holdFixture) requireState(expected kv.HoldState) *kv.HoldStatus {

@@ -76,5 +76,6 @@ func TestMinTimestampThatSpendsTheBudgetEndsNoFeed(t *testing.T) {
 
 func (f *fixture) advanceClock(shard keyspace.ShardID, timestamp uint64) {
 	f.client.SendClockAdvance(shard, timestamp)
+	f.client.Wake()
 	f.RunFor(20 * time.Millisecond)
 }

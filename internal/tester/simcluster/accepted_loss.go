@@ -40,6 +40,7 @@ func (n *Node) OverrideRejoin() error {
 // ReplaceAcceptingLoss is replace-host with --accept-data-loss. It leaves a stopped machine with an empty disk.
 func (n *Node) ReplaceAcceptingLoss() {
 	n.ReinstallMachine()
+	n.cluster.hasLoss = n.cluster.hasLoss || !n.cluster.latestMap.IsEqualTo(n.cluster.config.SlotMap)
 	monitor := n.monitor
 	n.generation, n.record.recoveryEpoch = n.generation+2, monitor.recoveryEpoch.GetNext(time.Unix(0, 0).Add(WallClockOrigin+n.cluster.now))
 	n.record.acceptedEpoch = n.record.recoveryEpoch

@@ -80,6 +80,8 @@ type Cluster struct {
 	Noise Noise
 	// ReplacementCount counts the retirements that RunWithFaults has completed.
 	ReplacementCount int
+	// StoredSlotMap stands for the map in the cluster file, which a node takes as a hint at its start.
+	StoredSlotMap keyspace.Map
 	// OnApply, if set, is called after a node has applied a batch.
 	OnApply func(*Node)
 
@@ -120,7 +122,7 @@ func New(config Config) *Cluster {
 		config: config, random: rand.New(rand.NewPCG(config.Seed, 0)),
 		arrivalTimes: map[link]time.Duration{}, traceDigest: xxhash.New(), absentGroups: map[keyspace.ShardID][]*Node{},
 	}
-	c.latestMap = config.SlotMap
+	c.latestMap, c.StoredSlotMap = config.SlotMap, config.SlotMap
 	for shard := range keyspace.ShardID(config.ShardCount) {
 		c.nodes = append(c.nodes, c.newGroup(shard)...)
 	}

@@ -134,6 +134,7 @@ func (n *Node) Start() {
 		cluster.Fail(fmt.Errorf("start node %v: %w", n.Address, err))
 		return
 	}
+	handler.loop.Engine.MergeShardMap(cluster.StoredSlotMap)
 	n.Replica, n.loopHandler = handler.loop.Replica, handler
 	n.startHandler(handler)
 	if n.hasRejoined && !n.hasLostData && n.GetStatus().Data != replica.DataComplete {

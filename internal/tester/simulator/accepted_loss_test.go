@@ -26,6 +26,13 @@ func TestSeedsPassWithAnAcceptedLossDuringTheWorkload(t *testing.T) {
 	runCustomSeeds(t, runLossDuringWorkload)
 }
 
+func TestSeedsPassWithAnAcceptedLossDuringMigrations(t *testing.T) {
+	runCustomSeeds(t, func(config Config, random *rand.Rand) error {
+		config.Cluster.HasMigrations, config.Cluster.StartsOnPreviousBuild = true, false
+		return runLossDuringWorkload(config, random)
+	})
+}
+
 // runLossDuringWorkload runs two workloads with disjoint keys. The first spans the loss, so its history is not checked, but
 // its IDs must resolve and its locks must end. The second starts when the shard resumes, before the absent replica
 // returns and a further disk is lost, and must pass the checker.
@@ -44,6 +51,8 @@ func runLossDuringWorkload(config Config, random *rand.Rand) error {
 	lossy.AwaitReadiness()
 	lossy.expectAnswers(lossy.workload.loadRows(lossy.AddClient(0)))
 	lossy.repeatUntilHealing(maxBurstInterval, func() { lossy.startBurst(maxBurstSize) })
+	// RunAcceptedLoss needs its shard to exist throughout.
+	finishMigrations := lossy.scheduleGoals(config.Cluster.ShardCount)
 	lossy.RunFor(lossy.drawDuration(time.Second))
 	// The replica that survives stops amid undecided transactions.
 	lossy.startBurst(3 * maxBurstSize)
@@ -67,6 +76,7 @@ func runLossDuringWorkload(config Config, random *rand.Rand) error {
 		lossy.AwaitCalls(slices.Clone(client.pending)...)
 	}
 	lossy.recoverFromFaults()
+	finishMigrations()
 	lossy.RunFor(settlingTime)
 	lossy.deleteWorkloadRows()
 	client := checked.AddClient(0)

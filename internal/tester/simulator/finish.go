@@ -33,7 +33,7 @@ func (s *Scenario) checkHistory() error {
 	s.AwaitDelayedMessages()
 	// The last of them has arrived, but its receiver may not have processed it.
 	s.RunFor(pollInterval)
-	s.awaitPurges()
+	s.AwaitPurges()
 	s.awaitIdleness()
 	s.recordFinalState()
 	audits := s.awaitIdleness()

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
@@ -78,6 +79,9 @@ func (r *Resharder) repeatSteps() {
 	if r.LastStep, r.Err = reshard.PlanStep(r.Goal, reports); r.Err != nil && !errors.Is(r.Err, reshard.ErrInvalidGoal) {
 		s.Fail(fmt.Errorf("plan the goal %+v: %w", r.Goal, r.Err))
 	}
+	if stored, _, err := s.StoredSlotMap.MergeWith(r.LastStep.Map); err == nil && stored.GetEpoch() > s.StoredSlotMap.GetEpoch() {
+		s.StoredSlotMap = stored
+	}
 	for _, command := range r.LastStep.Commands {
 		r.sendCommand(command)
 	}
@@ -105,6 +109,11 @@ func (r *Resharder) sendCommand(command txn.ShardCommand) {
 
 // scheduleMigrations draws one goal after another until the result is called, in a healed cluster. That requires the last goal to be reached.
 func (r *run) scheduleMigrations() (finishMigrations func()) {
+	return r.scheduleGoals(r.getMinShardCount())
+}
+
+// scheduleGoals is scheduleMigrations with at least minShardCount shards.
+func (r *run) scheduleGoals(minShardCount int) (finishMigrations func()) {
 	if !r.config.Cluster.HasMigrations {
 		return func() {}
 	}
@@ -119,14 +128,14 @@ func (r *run) scheduleMigrations() (finishMigrations func()) {
 		}
 		// Most goals last until they are reached.
 		if resharder.LastStep.IsDone || resharder.Err != nil || random.IntN(40) == 0 {
-			resharder.Goal, resharder.LastStep = r.drawGoal(random, changesShardCount), reshard.Step{}
+			resharder.Goal, resharder.LastStep = r.drawGoal(random, changesShardCount, minShardCount), reshard.Step{}
 			r.Logf("the goal is %+v", resharder.Goal)
 		}
 		r.ScheduleAction(simcluster.DrawOne(random, reshardInterval, reshardInterval, 10*reshardInterval), changeGoal)
 	}
 	changeGoal()
 	return func() {
-		if resharder.random = nil; r.GetNodes()[0].GetShardFormat().Supports(format.FeatureMigrations) {
+		if resharder.random = nil; slices.ContainsFunc(r.GetNodes(), supportsMigrations) {
 			resharder.AwaitGoal()
 			// A refused goal can leave a change of the shard count unfinished.
 			r.StartResharder(reshard.Goal{}).AwaitGoal()
@@ -135,6 +144,10 @@ func (r *run) scheduleMigrations() (finishMigrations func()) {
 		resharder.Stop()
 		r.isResharding = false
 	}
+}
+
+func supportsMigrations(node *simcluster.Node) bool {
+	return node.GetShardFormat().Supports(format.FeatureMigrations)
 }
 
 // getMinShardCount returns the lowest count that the run can have, which bounds the partitions of its feeds.
@@ -146,12 +159,12 @@ func (r *run) getMinShardCount() int {
 }
 
 // drawGoal selects a large share of all slots, so that it has some of the few keys of a run.
-func (r *run) drawGoal(random *rand.Rand, changesShardCount bool) reshard.Goal {
+func (r *run) drawGoal(random *rand.Rand, changesShardCount bool, minShardCount int) reshard.Goal {
 	switch kind := random.IntN(10); {
 	case kind == 0:
 		return reshard.Goal{}
 	case kind < 6 && changesShardCount:
-		return reshard.Goal{ShardCount: max(1+random.IntN(maxDrawnShardCount), r.getMinShardCount()), MaxMigrationCount: random.IntN(3)}
+		return reshard.Goal{ShardCount: max(1+random.IntN(maxDrawnShardCount), minShardCount), MaxMigrationCount: random.IntN(3)}
 	}
 	const blockSlotCount = 64
 	blockMask := random.Uint64() | simcluster.DrawOne(random, 0, random.Uint64(), ^uint64(0))
@@ -162,8 +175,8 @@ func (r *run) drawGoal(random *rand.Rand, changesShardCount bool) reshard.Goal {
 	return reshard.Goal{Slots: slots, Target: keyspace.ShardID(random.IntN(r.GetGroupCount()))}
 }
 
-// awaitPurges requires that every slot has one owner, and that no node keeps a migration, an outbox, or a row of another shard.
-func (s *Scenario) awaitPurges() {
+// AwaitPurges requires that every slot has one owner, and that no node keeps a migration, an outbox, or a row of another shard.
+func (s *Scenario) AwaitPurges() {
 	if !s.config.Cluster.HasMigrations {
 		return
 	}

@@ -111,24 +111,22 @@ func (m *Migrator) endImport() {
 	}
 }
 
-// isReleasedIn reports whether shards has the release of migration, or a later migration of its slots.
+// selectOlderSlots returns the slots of migration for which shards has neither its release nor a later one.
+func selectOlderSlots(shards keyspace.Map, migration *protocol.Migration) *keyspace.SlotSet {
+	return keyspace.SelectSlots(func(slot keyspace.Slot) bool {
+		return migration.Slots.ContainsSlot(slot) && shards.GetSlotVersion(slot) < migration.ID
+	})
+}
+
 func isReleasedIn(shards keyspace.Map, migration *protocol.Migration) bool {
-	for slot := range migration.Slots.IterateSlots() {
-		if shards.GetSlotVersion(slot) < migration.ID {
-			return false
-		}
-	}
-	return true
+	return selectOlderSlots(shards, migration).CountSlots() == 0
 }
 
 // adoptSlots ends an import whose last rows are logged. The shard serves the slots once the open batch is applied.
 func (m *Migrator) adoptSlots(handover *protocol.Handover) {
 	migration, o := m.current.Migration, &m.ownership
 	// Only after an accepted loss can the map already have this migration, or a later one.
-	newSlots := keyspace.SelectSlots(func(slot keyspace.Slot) bool {
-		return migration.Slots.ContainsSlot(slot) && o.Map.GetSlotVersion(slot) < migration.ID
-	})
-	if adopted, err := o.Map.WithMigration(migration.ID, newSlots, m.Shard); err == nil {
+	if adopted, err := o.Map.WithMigration(migration.ID, selectOlderSlots(o.Map, &migration), m.Shard); err == nil {
 		o.Map = adopted
 	}
 	adoptedSlots := migration.Slots.ExcludeSlots(migration.Slots.ExcludeSlots(o.Map.GetShardSlots(m.Shard)))

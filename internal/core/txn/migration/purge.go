@@ -8,6 +8,9 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
 )
 
+// A step deletes as many rows as would fill it with keys of usualKeyBytes, and at least minPurgedRowCount.
+const usualKeyBytes, minPurgedRowCount = 32, 4
+
 // purgeState is not logged. The next leader starts again, and passes the deleted rows.
 type purgeState struct {
 	// remainingRanges is nil before the first page.
@@ -42,7 +45,8 @@ func (m *Migrator) purgePage() {
 		m.remainingRanges = m.listPurgeRanges()
 	}
 	selection := m.remainingRanges[0]
-	selection.RowLimit, selection.ByteLimit, m.nextStepTime = pageRowCount, m.getStepBytes(), env.Never
+	// A step has only the keys of its page.
+	selection.RowLimit, selection.ByteLimit, m.nextStepTime = min(max(m.getStepBytes()/usualKeyBytes, minPurgedRowCount), pageRowCount), env.MaxPageBytes, env.Never
 	m.Rows.BeginScan(selection, func(page rowstore.Page) {
 		if m.current.Phase != protocol.MigrationPurging {
 			return

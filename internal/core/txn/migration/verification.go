@@ -38,7 +38,7 @@ func (m *Migrator) BeginVerification() {
 		return
 	}
 	m.verification = &verification{recoveryEpoch: recoveryEpoch, shards: m.ownership.Map, lastID: m.current.LastID, answeredEpochs: map[keyspace.ShardID]keyspace.MembershipEpoch{}}
-	if m.SetFrozenSlots(m.ownership.Slots); m.current.Phase == protocol.MigrationExporting && !mutation.IsActive("history-continues-its-export") {
+	if m.SetFrozenSlots(m.ownership.Slots); m.current.Phase == protocol.MigrationExporting {
 		// The target may have changes that this log has lost.
 		m.beginPurge()
 	}
@@ -55,16 +55,27 @@ func (m *Migrator) advanceVerification() {
 		return
 	}
 	v.nextStepTime = m.Now + queryInterval
-	isComplete := true
-	for shard := range keyspace.ShardID(v.shards.GetShardCount()) {
+	// If all earlier members have lost an epoch, only the hint has it, from the cluster file.
+	members, isComplete := v.shards, true
+	if m.Shards.GetEpoch() > members.GetEpoch() && !mutation.IsActive("history-asks-only-its-members") {
+		members = m.Shards
+	}
+	for shard := range keyspace.ShardID(members.GetShardCount()) {
 		if _, hasAnswered := v.answeredEpochs[shard]; !hasAnswered && shard != m.Shard {
 			isComplete = false
 			m.sendToReplicas(shard, m.newOwnershipMessage(v.recoveryEpoch).AppendMessage(nil))
 		}
 	}
-	if isComplete {
-		m.finishVerification()
+	if !isComplete {
+		return
 	}
+	if members.GetShardCount() < v.shards.GetShardCount() {
+		// No log has the later owners of the removed shards' slots.
+		if merged, _, err := v.shards.MergeWith(members); err == nil {
+			v.shards = merged
+		}
+	}
+	m.finishVerification()
 }
 
 // handleOwnershipQuery answers after a batch, so that no later leader has changed the slots before.
@@ -73,7 +84,7 @@ func (m *Migrator) handleOwnershipQuery(from wire.Address, query *protocol.Owner
 	switch answer.IsAnswer = true; {
 	case m.current.Phase == protocol.MigrationImporting && migration.Source == from.GetShard() && migration.SourceEpoch < query.RecoveryEpoch:
 		// A replica of the abandoned recovery epoch could still hand the slots over.
-		if !isReleasedIn(query.Map, &migration) && !mutation.IsActive("import-outlives-the-history-of-its-source") {
+		if !isReleasedIn(query.Map, &migration) && !isReleasedIn(m.ownership.Map, &migration) && !mutation.IsActive("import-outlives-the-history-of-its-source") {
 			m.beginPurge()
 		}
 	case m.current.Phase == protocol.MigrationReleased && migration.Target == from.GetShard() && !mutation.IsActive("history-adopts-before-the-last-rows"):
@@ -108,7 +119,8 @@ func (m *Migrator) finishVerification() {
 	case v.released != nil && isImporting && record.Migration.IsSameAs(v.released):
 	case v.released != nil && v.released.ID > record.LastID:
 		record = protocol.MigrationRecord{LastID: v.released.ID, Phase: protocol.MigrationImporting, Migration: *v.released, HasForeignRows: true}
-	case isImporting && isReleasedIn(v.shards, &record.Migration):
+	// Any other import must continue, because its source may release the slots at any time.
+	case isImporting && *selectOlderSlots(v.shards, &record.Migration) != *record.Migration.Slots:
 		record.Phase, record.HasForeignRows = protocol.MigrationPurging, true
 	}
 	if record.Phase == protocol.MigrationImporting {
