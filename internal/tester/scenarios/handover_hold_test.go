@@ -73,7 +73,7 @@ func TestHandoverWaitsForARunningExpiry(t *testing.T) {
 func TestHandoverDelaysAnExpiryByAtMostItsPause(t *testing.T) {
 	runHandoverHoldScenario(t, func(f *holdFixture, holdKey string) {
 		f.RunFor(f.deadline - 500*time.Millisecond - f.GetTime())
-		handover := f.deferHandover(0)
+		handover := f.deferHandover()
 		resharder := f.startHandover(1, holdKey)
 		f.RunFor(time.Second)
 		handover.Release()

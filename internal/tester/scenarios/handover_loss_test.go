@@ -62,7 +62,7 @@ func TestHandoverOutlivesTheLossOfItsRelease(t *testing.T) {
 
 func TestHandoverOutlivesTheLossOfItsAdoption(t *testing.T) {
 	runHandoverLossScenario(t, func(f *fixture, counter string) {
-		handover, resharder := f.deferHandover(0), f.startHandover(1, counter)
+		handover, resharder := f.deferHandover(), f.startHandover(1, counter)
 		f.waitForMessage(handover)
 		acceptLoss := f.stopSurvivor(1)
 		handover.Release()
@@ -75,7 +75,7 @@ func TestHandoverOutlivesTheLossOfItsAdoption(t *testing.T) {
 
 func TestHandoverRepeatsALostImportWhileItsSourceHasTheRows(t *testing.T) {
 	runHandoverLossScenario(t, func(f *fixture, counter string) {
-		acceptLoss, handover := f.stopSurvivor(1), f.deferHandover(0)
+		acceptLoss, handover := f.stopSurvivor(1), f.deferHandover()
 		resharder := f.startHandover(1, counter)
 		f.waitForMessage(handover)
 		acceptLoss()

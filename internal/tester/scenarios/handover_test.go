@@ -62,9 +62,9 @@ func (f *fixture) waitForPhase(shard keyspace.ShardID, phase protocol.MigrationP
 	f.waitUntil(fmt.Sprintf("shard %d is in phase %d", shard, phase), func() bool { return f.isInPhase(shard, phase) })
 }
 
-// deferHandover keeps the last changes of source from its target.
-func (f *fixture) deferHandover(source keyspace.ShardID) *simcluster.Rule {
-	return f.DeferMessages(simcluster.MatchName("slot-data"), func(*simcluster.Message) bool { return f.isInPhase(source, protocol.MigrationReleased) })
+// deferHandover keeps the last changes of shard 0 from its target.
+func (f *fixture) deferHandover() *simcluster.Rule {
+	return f.DeferMessages(simcluster.MatchName("slot-data"), func(*simcluster.Message) bool { return f.isInPhase(0, protocol.MigrationReleased) })
 }
 
 // debitLoad debits one key, in transactions whose IDs belong to each of the first two shards in turn.
@@ -207,7 +207,7 @@ func (f *fixture) restartFromCheckpoints(shard keyspace.ShardID) {
 
 func TestHandoverIsNotCanceledAfterItsRelease(t *testing.T) {
 	runScenario(t, newHandoverConfig(2), func(f *fixture) {
-		counter, handover := f.createCounter("counter/", 0, 10), f.deferHandover(0)
+		counter, handover := f.createCounter("counter/", 0, 10), f.deferHandover()
 		resharder := f.startHandover(1, counter)
 		f.waitForMessage(handover)
 		resharder.Goal = reshard.Goal{}
