@@ -178,23 +178,6 @@ func (c *claim) isBehindBitWaiter() bool {
 	return c.isBehindLastingWaiter(true) || c.isBehindLastingWaiter(false)
 }
 
-// A claim passes over reserved bits instead of waiting for them, so claims that fail elsewhere could keep the best units from
-// the others without any wait. A row is therefore also scarce once scarceAbortCount more of its claims have aborted than committed.
-const (
-	scarceAbortCount = 4
-	// scarceBitReviewCount is the number of DecayIntervals for which a bytes row stays scarce.
-	scarceBitReviewCount = 5
-)
-
-// countFinishedBitClaim follows the end of a holder that would have set bits.
-func (e *Entry) countFinishedBitClaim(hasCommitted bool) {
-	if hasCommitted {
-		e.abortCount = max(e.abortCount, 1) - 1
-	} else if e.abortCount++; e.abortCount >= scarceAbortCount && !mutation.IsActive("aborted-claims-cause-no-scarcity") {
-		e.beginScarcity(true)
-	}
-}
-
 // overlapsReservedBits reports whether a step of c changes a bit that e has reserved.
 func (e *Entry) overlapsReservedBits(c *claim) bool {
 	for step := range c.listSteps() {

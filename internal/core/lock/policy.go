@@ -59,6 +59,8 @@ const (
 	DeferScarceUnits
 	// DeferContendedLocks is for a transaction with guards on another shard. It also defers a shared or exclusive lock on a contended key.
 	DeferContendedLocks
+	// DeferAllLocks is for such a transaction that is likely to fail there.
+	DeferAllLocks
 )
 
 // Rerun says whether a fetch repeats an aborted transaction.

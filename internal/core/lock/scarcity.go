@@ -15,11 +15,14 @@ type scarcity struct {
 	isScarce bool
 	// isScarceForDecreases is the direction of the deltas that are deferred.
 	isScarceForDecreases bool
-	// abortCount and reviewCount apply to a bytes row. See countFinishedBitClaim.
-	abortCount, reviewCount uint8
+	// reviewCount applies to a bytes row.
+	reviewCount uint8
 	// requestedUnits sums those deltas since the last review, up to the maximum of its type.
 	requestedUnits uint64
 }
+
+// scarceBitReviewCount is the number of DecayIntervals for which a bytes row stays scarce. Its free units depend on the mask.
+const scarceBitReviewCount = 5
 
 // UnitHandler is the Handler of a request that stays in a queue with a Deferral.
 type UnitHandler interface {
@@ -42,7 +45,7 @@ func (c *claim) markScarce() {
 
 // beginScarcity needs a contention score, because only the keys with one are reviewed.
 func (e *Entry) beginScarcity(isDecrease bool) {
-	if e.abortCount = 0; e.contentionScore > 0 {
+	if e.contentionScore > 0 {
 		e.scarcity = scarcity{isScarce: true, isScarceForDecreases: isDecrease, requestedUnits: math.MaxUint64}
 	}
 }
@@ -84,7 +87,7 @@ func (r *Request) IsDeferred() bool {
 
 // defersContendedLocks is false for a transaction with reads, which has had its turn and must validate them at once.
 func (r *Request) defersContendedLocks() bool {
-	if r.Policy.Deferral != DeferContendedLocks || r.keepsLocksOnFailure() || r.HasFailed() {
+	if r.Policy.Deferral < DeferContendedLocks || r.keepsLocksOnFailure() || r.HasFailed() {
 		return false
 	}
 	for index := range r.claims {
@@ -92,7 +95,7 @@ func (r *Request) defersContendedLocks() bool {
 			return true
 		}
 	}
-	return false
+	return r.Policy.Deferral == DeferAllLocks
 }
 
 // TakesScarceUnits reports whether the request needs or holds the units of a scarce counter.

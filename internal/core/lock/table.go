@@ -366,9 +366,6 @@ func (t *Table) releaseLocks(r *Request, hasCommitted bool) {
 			if c := &r.claims[index]; c.mode != ModeNone {
 				t.notifySuccessors(c, hasCommitted)
 				c.entry.removeHolder(c)
-				if c.hasBits && c.isDecrease && c.mode == ModeDelta {
-					c.entry.countFinishedBitClaim(hasCommitted)
-				}
 				t.markChanged(c.entry)
 			}
 		}

@@ -25,7 +25,7 @@ var selectionMutations = []definition{
 	{name: "drain-divides-return-group", promise: 6, detectors: choiceDetectors},
 	{name: "skipped-fare-overtakes-return-group", promise: 6, detectors: choiceDetectors},
 	{name: "returns-form-no-groups", promise: 6, detectors: claimDetectors},
-	{name: "aborted-claims-cause-no-scarcity", promise: 6, detectors: claimDetectors},
+	{name: "failing-claims-are-not-postponed", promise: 6, detectors: claimDetectors},
 	{name: "rejection-locks-only-the-first-candidate", promise: 5, detectors: claimDetectors},
 	{name: "prepare-record-omits-selection", promise: 2, detectors: claimDetectors},
 	{name: "selection-has-expanded-index", promise: 4, detectors: claimDetectors},

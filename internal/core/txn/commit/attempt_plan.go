@@ -70,6 +70,8 @@ func (t *transaction) selectDeferral(number int32) lock.Deferral {
 	switch {
 	case len(t.voters) == 0:
 		return lock.DeferNothing
+	case number == 1 && t.hasSelections && t.countOpenGuards() > 0 && t.hasFailingClaim(t.coordinator.Shard):
+		return lock.DeferAllLocks
 	case number == 1 && t.countOpenGuards() > 0:
 		return lock.DeferContendedLocks
 	default:

@@ -92,7 +92,7 @@ func (p *participant) finishMember(g *memberGroup, index int, commitTimestamp ui
 	}
 	if commitTimestamp == 0 {
 		for position := range reservations {
-			p.locks.AbortReservation(&reservations[position])
+			p.locks.CancelReservation(&reservations[position])
 		}
 		if !mutation.IsActive("barrier-read-trusts-a-member-abort") {
 			p.lastAbortBatch = p.log.GetOpenSequence()

@@ -107,6 +107,9 @@ func (t *transaction) decideOutcome() {
 	if t.replyTo.Method == wire.MethodCommit {
 		t.describeRequest(outcome)
 	}
+	if t.hasSelections {
+		t.scoreClaims()
+	}
 	if t.isRejectedWithoutLocks() {
 		outcome.Timestamp = t.failureTimestamp
 		for index := range t.voters {

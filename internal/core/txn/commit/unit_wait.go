@@ -80,7 +80,7 @@ func (t *transaction) awaitsOwnUnits() bool {
 
 // resumeDeferredVoters begins step 2 if it is due. After a failure it asks only for the votes that the rejection needs.
 func (t *transaction) resumeDeferredVoters() {
-	if t.failure.Reason == kv.FailureNone && t.countOpenGuards() > 0 || t.awaitsOwnUnits() {
+	if t.failure.Reason == kv.FailureNone && (t.countOpenGuards() > 0 || t.askPostponedVoters()) || t.awaitsOwnUnits() {
 		return
 	}
 	t.deferral = deferralOff

@@ -36,6 +36,8 @@ type voter struct {
 	hasQueried bool
 	// isResent is true once the prepare has been repeated.
 	isResent bool
+	// isPostponed is true in a voterDeferred that has received no prepare. See failing_claims.go.
+	isPostponed bool
 	// memberGroup and memberIndex are the address of the counted member in voterPrepared, and otherwise 0.
 	memberIndex uint8
 	memberGroup uint64
@@ -54,6 +56,7 @@ func (t *transaction) setVoterState(p *voter, state voterState) {
 	if isLimited && p.state == voterAsked {
 		peers.GetVoteLimit(p.shard).EndWork()
 	}
+	p.isPostponed = p.isPostponed && state == voterDeferred
 	if p.state = state; isLimited && state == voterAsked {
 		peers.GetVoteLimit(p.shard).BeginWork()
 	}
@@ -114,20 +117,25 @@ func (t *transaction) sendPrepares() bool {
 	if t.countOpenGuards() > 1 || t.locks.NeedsUnits() {
 		t.deferral = deferralAllowed
 	}
-	if t.allowsMembers {
+	if t.postponeFailingClaims(); t.allowsMembers {
 		t.encodeMemberHeader()
 	}
 	for index := range t.voters {
-		if p := &t.voters[index]; t.needsVote(p) {
-			if t.setVoterState(p, voterAsked); !t.allowsMembers || !t.listPrepare(p) {
-				t.sendPrepare(p)
-			}
+		if p := &t.voters[index]; t.needsVote(p) && !p.isPostponed {
+			t.askVoter(p)
 		}
 	}
 	if t.allowsIntent {
 		t.logIntentIfUseful()
 	}
 	return true
+}
+
+// askVoter sends the first prepare of p, after encodeMemberHeader if the attempt allowsMembers.
+func (t *transaction) askVoter(p *voter) {
+	if t.setVoterState(p, voterAsked); !t.allowsMembers || !t.listPrepare(p) {
+		t.sendPrepare(p)
+	}
 }
 
 func (t *transaction) sendPrepare(p *voter) {
@@ -239,7 +247,7 @@ func (t *transaction) checkVoters() kv.RefusalReason {
 		if reason := c.peers.GetClientRefusal(p.shard); reason != kv.RefusalNone {
 			return reason
 		}
-		if c.peers.IsResendDue(p.shard, p.sendTime) {
+		if !p.isPostponed && c.peers.IsResendDue(p.shard, p.sendTime) {
 			p.isResent = true
 			c.Counters.Resends++
 			t.sendPrepare(p)
