@@ -63,6 +63,9 @@ func (c *Client) yieldUpdates(ctx context.Context, prefix string, yield func(*Wa
 	if err := wire.ValidateWatchPrefix(prefix); err != nil {
 		return err
 	}
+	// A select locks the channel of ctx, which thousands of readers may share.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	shared := c.watches.joinWatch(c, prefix)
 	defer c.watches.leaveWatch(prefix, shared)
 	current := shared.latest.Load()
@@ -76,9 +79,9 @@ func (c *Client) yieldUpdates(ctx context.Context, prefix string, yield func(*Wa
 		if err := cmp.Or(ctx.Err(), current.err); err != nil {
 			return err
 		}
-		update, superseded := current.reset, current.superseded
-		if lastSequence > 0 && current.sequence == lastSequence+1 {
-			update = current.change
+		update, superseded := current.change, current.superseded
+		if lastSequence == 0 || current.sequence != lastSequence+1 {
+			update = current.getReset()
 		}
 		if lastSequence = current.sequence; !yield(update, nil) {
 			return nil
@@ -108,10 +111,11 @@ func (c *Client) awaitFirstState(ctx context.Context, shared *sharedWatch, initi
 type publication struct {
 	// sequence is 0 before the first state.
 	sequence uint64
-	// change is for the readers of the previous publication, and reset for all others.
-	change, reset *WatchUpdate
-	err           error
-	superseded    chan struct{}
+	// change is for the readers of the previous publication. The first of all others builds their reset.
+	change     *WatchUpdate
+	getReset   func() *WatchUpdate
+	err        error
+	superseded chan struct{}
 }
 
 // sharedWatch passes the states of one watch to any number of readers, at a cost that does not depend on how fast they read.
@@ -130,7 +134,9 @@ func (w *sharedWatch) publishState(clusterID uint64, state *watch.State, err err
 	if err == nil {
 		position := formatWatchPosition(clusterID, state.Position)
 		next.change = &WatchUpdate{Entries: state.Changes, Position: position, Staleness: state.Staleness}
-		next.reset = &WatchUpdate{IsReset: true, Entries: state.Entries, Position: position, Staleness: state.Staleness}
+		next.getReset = sync.OnceValue(func() *WatchUpdate {
+			return &WatchUpdate{IsReset: true, Entries: state.Rows.ListEntries(), Position: position, Staleness: state.Staleness}
+		})
 	}
 	w.latest.Store(next)
 	close(previous.superseded)

@@ -130,7 +130,11 @@ func (b *Bits) SetUnits(value []byte, isSet bool) {
 // changeUnits clears clearMask in each exact unit of value, and then inverts toggleMask.
 func (b *Bits) changeUnits(value []byte, clearMask, toggleMask uint64) {
 	for unit := range b.ListUnits() {
-		unitBytes := value[unit<<b.getSizeLog():][:b.UnitBits>>3]
+		unitBytes := value[unit<<b.getSizeLog():]
+		if len(unitBytes) >= 8 {
+			binary.LittleEndian.PutUint64(unitBytes, binary.LittleEndian.Uint64(unitBytes)&^clearMask^toggleMask)
+			continue
+		}
 		for index := range unitBytes {
 			unitBytes[index] = unitBytes[index]&^byte(clearMask>>(8*index)) ^ byte(toggleMask>>(8*index))
 		}

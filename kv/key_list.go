@@ -32,7 +32,15 @@ func AppendLaterKeys(buffer []byte, keys []string) []byte {
 	}
 	buffer = codec.AppendCount(slices.Grow(buffer, 3*len(keys)), len(prefix))
 	for _, key := range keys[1:] {
-		buffer = codec.AppendBytes(buffer, key[len(prefix):])
+		// A call of memmove would take longer than all the rest.
+		switch suffix := key[len(prefix):]; len(suffix) {
+		case 1:
+			buffer = append(buffer, 1, suffix[0])
+		case 2:
+			buffer = append(buffer, 2, suffix[0], suffix[1])
+		default:
+			buffer = codec.AppendBytes(buffer, suffix)
+		}
 	}
 	return buffer
 }
@@ -45,15 +53,21 @@ type KeyList struct {
 	laterSuffixes codec.Reader
 }
 
+// GetLaterKeys returns the result of AppendLaterKeys in the Value of a claim_bits or add_first.
+func (o *Operation) GetLaterKeys() []byte {
+	r := codec.NewReader(o.Value)
+	if o.Kind == OperationClaimBits {
+		readBits(&r)
+	}
+	return r.ReadRest()
+}
+
 // GetKeyList returns Key, and the other keys of a claim_bits or add_first.
 func (o *Operation) GetKeyList() KeyList {
 	if !o.Kind.HasSelection() {
 		return KeyList{Prefix: o.Key}
 	}
-	r, prefixLength := codec.NewReader(o.Value), len(o.Key)
-	if o.Kind == OperationClaimBits {
-		readBits(&r)
-	}
+	r, prefixLength := codec.NewReader(o.GetLaterKeys()), len(o.Key)
 	if r.HasMore() {
 		if prefixLength = r.ReadBounded(len(o.Key)); !r.HasMore() {
 			r.Fail()
@@ -90,19 +104,30 @@ func (o *Operation) GetKeys() []string { return slices.Collect(o.ListKeys()) }
 // prefix has the tag, and which end with ascending numbers.
 func validateCandidates(prefix string, suffixes []string) error {
 	_, hasCommonTag := GetHashTag(prefix)
-	isAscending, hasValidPrefix := true, utf8.ValidString(prefix)
+	isAscending, previousRank, hasValidPrefix := true, uint64(0), utf8.ValidString(prefix)
 	for index, suffix := range suffixes {
-		if len(suffixes) > 1 && (!hasCommonTag || !hasValidPrefix || len(prefix)+len(suffix) > MaxKeyBytes || !utf8.ValidString(suffix)) {
+		rank, isShortASCII := rankSuffix(suffix)
+		if len(suffixes) > 1 && (!hasCommonTag || !hasValidPrefix || len(prefix)+len(suffix) > MaxKeyBytes || !isShortASCII && !utf8.ValidString(suffix)) {
 			if err := validateCandidate(index, prefix+suffix, prefix+suffixes[0]); err != nil {
 				return err
 			}
 		}
-		isAscending = isAscending && (index == 0 || len(suffix) > len(suffixes[index-1]) || len(suffix) == len(suffixes[index-1]) && suffix > suffixes[index-1])
+		isAscending, previousRank = isAscending && isShortASCII && rank > previousRank, rank
 		if !isAscending && slices.Contains(suffixes[:index], suffix) {
 			return fmt.Errorf("%w: key %q is listed twice", ErrInvalid, prefix+suffix)
 		}
 	}
 	return nil
+}
+
+// rankSuffix returns a positive number that orders suffixes by their length and then by their bytes, if isShortASCII.
+func rankSuffix(suffix string) (rank uint64, isShortASCII bool) {
+	const maxLength, highBits = 7, 0x8080808080808080
+	rank = 1
+	for index := range min(len(suffix), maxLength) {
+		rank = rank<<8 | uint64(suffix[index])
+	}
+	return rank, len(suffix) <= maxLength && rank&highBits == 0
 }
 
 // validateCandidate checks one of several keys.

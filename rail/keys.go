@@ -67,7 +67,14 @@ func FormatCancellationKey(orderID string) string {
 }
 
 func appendNumberedKey(buffer []byte, prefix string, number int) []byte {
-	return strconv.AppendInt(append(buffer, prefix...), int64(number), 10)
+	// The numbers of coaches and fares are small, and a purchase has many.
+	switch buffer = append(buffer, prefix...); {
+	case number < 0 || number >= 100:
+		return strconv.AppendInt(buffer, int64(number), 10)
+	case number >= 10:
+		buffer = append(buffer, '0'+byte(number/10))
+	}
+	return append(buffer, '0'+byte(number%10))
 }
 
 func appendStockKey(buffer []byte, train, row int) []byte {

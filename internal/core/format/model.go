@@ -149,6 +149,12 @@ func AppendRow(buffer []byte, row *kv.Row) []byte {
 	}
 }
 
+// IsBitRow reports whether an encoded row has had a bit operation, or ends with the zeros of a new one.
+func IsBitRow(encoded []byte) bool {
+	const zeros = "\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00"
+	return len(encoded) > len(zeros) && (encoded[0] == byte(kv.RowBytes)|creationFlag || encoded[0] == byte(kv.RowBytes) && string(encoded[len(encoded)-len(zeros):]) == zeros)
+}
+
 // ReadRow overwrites row with what AppendRow wrote.
 func ReadRow(r *codec.Reader, row *kv.Row) {
 	*row = kv.Row{Kind: kv.RowKind(r.ReadUint8())}

@@ -12,14 +12,16 @@ type reservedBitOperation struct {
 	kind kv.OperationKind
 	// value is the operation's. valueBuffer is its memory if it fits.
 	value       []byte
-	valueBuffer [32]byte
+	valueBuffer [16]byte
+	// arguments is the decoded value.
+	arguments kv.Bits
 }
 
-func (o *reservedBitOperation) getBits() kv.Bits { return (&kv.Operation{Value: o.value}).GetBits() }
-
-func (t *Table) newBitReservation(entry *Entry, kind kv.OperationKind) Reservation {
+// newBitReservation copies value, which has exact units.
+func (t *Table) newBitReservation(entry *Entry, kind kv.OperationKind, value []byte) Reservation {
 	operation := t.bitOperationPool.Get()
-	operation.kind, operation.value = kind, operation.valueBuffer[:0]
+	operation.kind, operation.value = kind, append(operation.valueBuffer[:0], value...)
+	operation.arguments = (&kv.Operation{Value: operation.value}).GetBits()
 	return Reservation{entry: entry, bits: operation}
 }
 
@@ -45,12 +47,12 @@ func (t *Table) ReserveBits(operation *kv.Operation) (reservation Reservation, i
 			firstUnit, fits = t.findReservableUnits(entry, operation.Kind, &bits)
 		}
 		if fits && entry.allowsReservation(operation.Kind == kv.OperationClaimBits) {
-			reservation = t.newBitReservation(entry, operation.Kind)
-			if bits.HasUnits() {
-				reservation.bits.value = append(reservation.bits.value, operation.Value...)
-			} else {
-				reservation.bits.value = appendConsecutiveUnits(reservation.bits.value, &t.unitScratch, &bits, firstUnit)
+			value := operation.Value
+			if !bits.HasUnits() {
+				t.ownValue = appendConsecutiveUnits(t.ownValue[:0], &t.unitScratch, &bits, firstUnit)
+				value = t.ownValue
 			}
+			reservation = t.newBitReservation(entry, operation.Kind, value)
 			t.grantReservation(&reservation)
 			return reservation, true
 		}
@@ -72,8 +74,8 @@ func (t *Table) findReservableUnits(entry *Entry, kind kv.OperationKind, bits *k
 
 // BuildBitReservation is BuildAddition for an operation of kind, whose Value has exact units.
 func (t *Table) BuildBitReservation(key string, kind kv.OperationKind, value []byte) Reservation {
-	reservation := t.newBitReservation(t.PinKey(key), kind)
-	reservation.entry.needsBits, reservation.bits.value = true, append(reservation.bits.value, value...)
+	reservation := t.newBitReservation(t.PinKey(key), kind, value)
+	reservation.entry.needsBits = true
 	return reservation
 }
 

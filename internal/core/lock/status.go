@@ -80,7 +80,7 @@ func (t *Table) CheckInvariants(reservations ...Reservation) error {
 func (e *Entry) checkInvariants(reservations []Reservation) error {
 	expected := Entry{row: e.row}
 	for index := range reservations {
-		if operation := reservations[index].bits; operation != nil && expected.hasReservedUnit(operation.getBits()) {
+		if operation := reservations[index].bits; operation != nil && expected.hasReservedUnit(operation.arguments) {
 			return errors.New("two reservations have the same bit")
 		}
 		reservations[index].addToEntry(&expected, 1)

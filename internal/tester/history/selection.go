@@ -3,6 +3,7 @@ package history
 import (
 	"iter"
 	"slices"
+	"strings"
 	"unsafe"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
@@ -14,7 +15,7 @@ import (
 // Units is a list of units of a bytes row.
 type Units string
 
-// OtherKeys is the keys of a claim_bits or add_first after the first. Each is stored as its difference to the previous one.
+// OtherKeys is the keys of a claim_bits or add_first after the first. It has the length of their common prefix, and the rest of each.
 type OtherKeys string
 
 // Selections is the selections of an outcome.
@@ -51,8 +52,8 @@ func (s Selections) List() iter.Seq[Selection] {
 func (o *Operation) ListKeys() iter.Seq[string] {
 	return func(yield func(string) bool) {
 		r := newStringReader(o.OtherKeys)
-		for key := o.Key; yield(key) && r.HasMore(); {
-			key = key[:r.ReadBounded(len(key))] + r.ReadString()
+		for key, prefix := o.Key, o.Key[:r.ReadBounded(len(o.Key))]; yield(key) && r.HasMore(); {
+			key = prefix + r.ReadString()
 		}
 	}
 }
@@ -62,11 +63,13 @@ func (o *Operation) HasKey(key string) bool {
 	if o.Key == key || o.OtherKeys == "" {
 		return o.Key == key
 	}
-	r, current := newStringReader(o.OtherKeys), append(make([]byte, 0, 64), o.Key...)
-	for r.HasMore() && string(current) != key {
-		current = append(current[:r.ReadBounded(len(current))], r.ReadString()...)
+	r := newStringReader(o.OtherKeys)
+	for suffix, hasPrefix := strings.CutPrefix(key, o.Key[:r.ReadBounded(len(o.Key))]); hasPrefix && r.HasMore(); {
+		if r.ReadString() == suffix {
+			return true
+		}
 	}
-	return string(current) == key
+	return false
 }
 
 // prefixLength inserts the length of buffer[start:] before it.
@@ -93,14 +96,7 @@ func appendSelections(buffer []byte, selections []kv.Selection) []byte {
 }
 
 func appendOtherKeys(buffer []byte, operation *kv.Operation) []byte {
-	start, keys, isFirst := len(buffer), operation.GetKeyList(), true
-	for suffix := range keys.ListSuffixes() {
-		if !isFirst {
-			buffer = codec.AppendBytes(codec.AppendCount(buffer, len(keys.Prefix)), suffix)
-		}
-		isFirst = false
-	}
-	return prefixLength(buffer, start)
+	return codec.AppendBytes(buffer, operation.GetLaterKeys())
 }
 
 func appendBits(buffer []byte, operation *kv.Operation) []byte {

@@ -183,7 +183,7 @@ func TestWatchLoadsItsPrefixDuringChanges(t *testing.T) {
 		completeReads[0]()
 		second, _, secondServer := f.startCurrentWatch()
 		f.requireTrue(secondServer == server && first.IsCurrent(), "the second watch is at %v, expected %v, and the first has %+v", secondServer.Address, server.Address, first.State)
-		f.requireTrue(len(second.State.Entries) == 1, "the watch has %+v, expected one row", second.State)
+		f.requireTrue(len(second.State.Rows.ListEntries()) == 1, "the watch has %+v, expected one row", second.State)
 	})
 }
 

@@ -114,7 +114,7 @@ func (w *Watcher) checkState(state *watch.State) error {
 		}
 	}
 	actual := map[string]kv.Row{}
-	for _, entry := range state.Entries {
+	for _, entry := range state.Rows.ListEntries() {
 		actual[entry.Key] = entry.Row
 	}
 	if expected := w.recorded.getRows(w.prefix, state.Position); !areRowsEqual(actual, expected) || !areRowsEqual(w.rows, expected) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"sort"
 	"strings"
 
 	"github.com/puckett-rail/puckett/internal/core/format"
@@ -29,12 +30,59 @@ func decodeRows(rows []wire.StoredRow, clusterID uint64) ([]kv.Entry, error) {
 	return entries, nil
 }
 
-// mergeRows returns previous as received modifies it, and the rows that differ. All four are in key order.
-// With hasAllRows, a row that received lacks is deleted. The arguments do not change.
-func mergeRows(previous, received []kv.Entry, hasAllRows bool) (merged, changes []kv.Entry) {
-	if len(received) == 0 && !hasAllRows {
-		return previous, nil
+// maxChunkLength limits the rows that an update copies for each row that changes.
+const maxChunkLength = 32
+
+// Rows is an immutable list of rows in key order. An update shares all the chunks that it does not change, so it does not cost a copy of a
+// train's departures.
+type Rows struct {
+	// chunks are not empty.
+	chunks [][]kv.Entry
+}
+
+// ListEntries returns all rows in new memory.
+func (r Rows) ListEntries() []kv.Entry { return slices.Concat(r.chunks...) }
+
+// applyChanges is mergeRows.
+func (r Rows) applyChanges(received []kv.Entry, hasAllRows bool) (merged Rows, changes []kv.Entry) {
+	switch {
+	case hasAllRows || len(r.chunks) == 0:
+		entries, changes := mergeRows(r.ListEntries(), received, hasAllRows, nil)
+		return Rows{appendChunks(nil, entries)}, changes
+	case len(received) == 0:
+		return r, nil
 	}
+	chunks, changes := make([][]kv.Entry, 0, len(r.chunks)+1), make([]kv.Entry, 0, len(received))
+	for remaining := r.chunks; ; remaining = remaining[1:] {
+		if len(received) == 0 {
+			return Rows{append(chunks, remaining...)}, changes
+		}
+		// A key belongs to the last chunk that begins at or below it, or else to the first.
+		index := sort.Search(len(remaining)-1, func(index int) bool { return remaining[index+1][0].Key > received[0].Key })
+		chunks, remaining = append(chunks, remaining[:index]...), remaining[index:]
+		count := sort.Search(len(received), func(index int) bool { return len(remaining) > 1 && received[index].Key >= remaining[1][0].Key })
+		var entries []kv.Entry
+		entries, changes = mergeRows(remaining[0], received[:count], false, changes)
+		chunks, received = appendChunks(chunks, entries), received[count:]
+	}
+}
+
+// appendChunks divides long entries into copies, so that no chunk retains the old values of another.
+func appendChunks(chunks [][]kv.Entry, entries []kv.Entry) [][]kv.Entry {
+	switch {
+	case len(entries) > maxChunkLength:
+		for chunk := range slices.Chunk(entries, maxChunkLength/2+1) {
+			chunks = append(chunks, slices.Clone(chunk))
+		}
+	case len(entries) > 0:
+		chunks = append(chunks, entries)
+	}
+	return chunks
+}
+
+// mergeRows returns previous as received modifies it, and appends the rows that differ to changes. All are in key order.
+// With hasAllRows, a row that received lacks is deleted.
+func mergeRows(previous, received []kv.Entry, hasAllRows bool, changes []kv.Entry) (merged, _ []kv.Entry) {
 	merged = make([]kv.Entry, 0, max(len(previous), len(received)))
 	for len(previous)+len(received) > 0 {
 		var before, after kv.Entry

@@ -26,8 +26,9 @@ const (
 // State is the rows of a prefix as its shard had applied them at Position. It never changes, and neither do its slices.
 type State struct {
 	Position wire.WatchPosition
-	// Entries has all rows, and Changes those that differ from the previous State, deleted ones included. Both are in key order.
-	Entries, Changes []kv.Entry
+	Rows     Rows
+	// Changes has the rows that differ from the previous State, deleted ones included, in key order.
+	Changes []kv.Entry
 	// Staleness is the age of the last poll that a ready replica has answered.
 	Staleness time.Duration
 }
@@ -58,9 +59,9 @@ type Watch struct {
 	poller   *Poller
 	shard    keyspace.ShardID
 	callback Callback
-	// request has the position of entries.
+	// request has the position of rows.
 	request wire.WatchRequest
-	entries []kv.Entry
+	rows    Rows
 	// pollTime is the start of the last poll, and confirmationTime that of the last successful one.
 	pollTime, confirmationTime, publicationTime time.Duration
 	// lastRefusal is that of the last poll that has failed.
@@ -151,7 +152,7 @@ func (p *Poller) FailWatches(shard keyspace.ShardID, err error) {
 }
 
 // Stop ends the watch without a further call of its callback.
-func (w *Watch) Stop() { w.isStopped, w.entries = true, nil }
+func (w *Watch) Stop() { w.isStopped, w.rows = true, Rows{} }
 
 // GetRefusal returns why the watch has no State yet.
 func (w *Watch) GetRefusal() error {
@@ -218,7 +219,7 @@ func (w *Watch) applyResponse(response *wire.Response) {
 		return
 	}
 	var changes []kv.Entry
-	w.entries, changes = mergeRows(w.entries, received, response.HasAllRows)
+	w.rows, changes = w.rows.applyChanges(received, response.HasAllRows)
 	w.request.Position, w.confirmationTime = response.WatchPosition, w.pollTime
 	if len(changes) > 0 || !w.hasState {
 		w.hasState = true
@@ -228,5 +229,5 @@ func (w *Watch) applyResponse(response *wire.Response) {
 
 func (w *Watch) publishState(changes []kv.Entry) {
 	w.publicationTime = w.poller.router.GetTime()
-	w.callback(&State{Position: w.request.Position, Entries: w.entries, Changes: changes, Staleness: w.publicationTime - w.confirmationTime}, nil)
+	w.callback(&State{Position: w.request.Position, Rows: w.rows, Changes: changes, Staleness: w.publicationTime - w.confirmationTime}, nil)
 }
