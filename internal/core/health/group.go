@@ -15,6 +15,7 @@ const (
 	// A leader moves at lateVoteFactor times the usual share of late votes, plus lateVoteMarginPermille. Beside a
 	// slow zone, the shares of healthy leaders differ by a factor of three.
 	lateVoteFactor, lateVoteMarginPermille = 4, 15
+	busyClusterJitter                      = 6 * time.Millisecond
 	// A disk is slow if its syncs take slowSyncLatency, and slowSyncFactor times as long as the alternative's.
 	slowSyncLatency = 50 * time.Millisecond
 	slowSyncFactor  = 4
@@ -47,6 +48,8 @@ type Comparison struct {
 	HasOtherLeaders bool
 	// Usual has the medians of the other leaders.
 	Own, Usual LeaderReport
+	// HasLateVotesFromManyShards is false if this leader's late votes come from few shards, which are then their cause.
+	HasLateVotesFromManyShards bool
 }
 
 // Group is what a leader knows of its shard.
@@ -161,9 +164,11 @@ func (g *Group) hasHigherLatency(target int) bool {
 }
 
 // hasMoreLateVotes cannot be known of target, so only a replica that has not recently failed as leader is tried.
-// A leader stays in a leader zone, because elsewhere all its votes would be slow.
+// A leader stays in a leader zone, because elsewhere all its votes would be slow. While most leaders wait for a CPU, votes are late at random.
 func (g *Group) hasMoreLateVotes(target int) bool {
-	return g.HasOtherLeaders && g.Own.LateVotePermille >= lateVoteFactor*g.Usual.LateVotePermille+lateVoteMarginPermille && !g.Members[target].IsBackingOff &&
+	isClusterBusy := g.Usual.Jitter >= busyClusterJitter && !mutation.IsActive("overload-counts-as-late-votes")
+	return g.HasOtherLeaders && g.HasLateVotesFromManyShards && !isClusterBusy && !g.Members[target].hasMoreSteal(g.Members[g.Leader].Standing) &&
+		g.Own.LateVotePermille >= lateVoteFactor*g.Usual.LateVotePermille+lateVoteMarginPermille && !g.Members[target].IsBackingOff &&
 		g.Load.UsedCores < busyLeaderCores && !g.HasLeaderZone
 }
 
@@ -219,7 +224,7 @@ func (g *Group) isFitToReturn(target int) bool {
 	// While both lack CPU time, a transfer would only abort the transactions in progress.
 	hasCPUTime := max(member.SchedulingDelay, leader.SchedulingDelay) <= 2*NormalSchedulingDelay || member.SchedulingDelay <= NormalSchedulingDelay/2
 	isPreferred := target == g.Preferred && (member.IsPreferred || mutation.IsActive("leader-returns-to-unwilling-replica"))
-	if !isPreferred || !member.CanLead || !member.IsPrepared || !hasCPUTime || isSlowerDisk(2*member.SyncLatency, leader.SyncLatency) ||
+	if !isPreferred || !member.CanLead || !member.IsPrepared || !hasCPUTime || isSlowerDisk(2*member.SyncLatency, leader.SyncLatency) || member.hasMoreSteal(leader.Standing) ||
 		member.IsBackingOff && !mutation.IsActive("leader-returns-without-backoff") {
 		return false
 	}
@@ -241,6 +246,10 @@ func (g *Group) IsBetterSuccessor(follower int) bool {
 		return true
 	case g.Members[follower].IsPrepared != g.Members[other].IsPrepared:
 		return g.Members[follower].IsPrepared
+	case g.Members[follower].hasMoreSteal(g.Members[other].Standing):
+		return false
+	case g.Members[other].hasMoreSteal(g.Members[follower].Standing):
+		return true
 	default:
 		return follower == g.Preferred
 	}

@@ -18,10 +18,32 @@ func TestLateVotesMoveOnlyAnOutlier(t *testing.T) {
 		expected                   bool
 	}{{60, 5, true}, {10, 0, false}, {189, 70, false}} {
 		group := Group{Comparison: Comparison{
-			HasOtherLeaders: true, Own: LeaderReport{LateVotePermille: c.ownPermille}, Usual: LeaderReport{LateVotePermille: c.usualPermille},
+			HasOtherLeaders: true, HasLateVotesFromManyShards: true, Own: LeaderReport{LateVotePermille: c.ownPermille}, Usual: LeaderReport{LateVotePermille: c.usualPermille},
 		}}
 		if actual := group.hasMoreLateVotes(1); actual != c.expected {
 			t.Errorf("hasMoreLateVotes is %t at %d and usually %d permille, expected %t", actual, c.ownPermille, c.usualPermille, c.expected)
+		}
+	}
+}
+
+func TestLateVotesMoveNoLeaderOfABusyCluster(t *testing.T) {
+	group := Group{Comparison: Comparison{
+		HasOtherLeaders: true, HasLateVotesFromManyShards: true, Own: LeaderReport{LateVotePermille: 60}, Usual: LeaderReport{Jitter: 20 * millisecond},
+	}}
+	if group.hasMoreLateVotes(1) {
+		t.Error("hasMoreLateVotes is true at a usual jitter of 20ms, expected false")
+	}
+}
+
+// A new leader would otherwise leave again wherever votes take more than lateVoteMargin.
+func TestFirstVotesOfATermAreNotLate(t *testing.T) {
+	meter := NewVoteMeter(4)
+	for now := millisecond; now < 2000*millisecond; now += millisecond {
+		if meter.RecordVote(now, int(now/millisecond%4), 90*millisecond); now%(100*millisecond) != 0 {
+			continue
+		}
+		if permille, _ := meter.UpdateShare(now); permille > 0 {
+			t.Fatalf("share at %v is %d permille, expected 0", now, permille)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 )
 
 // The thresholds are in percent of a host's CPU time.
@@ -16,7 +17,13 @@ const (
 	minSparePercent = 10
 	// equalHostPercent is the difference that two measurements of one machine can have.
 	equalHostPercent = 5
+	// equalStealPercent is the difference in Standing.PeakStolenPercent that does not matter.
+	equalStealPercent = 15
 )
+
+// Steal time comes in phases, and often only under a leader's load. So a host is judged by the peak of its
+// average over stealAverageTime, and that peak decays with the time constant stealPeakTime.
+const stealAverageTime, stealPeakTime = time.Second, 3 * time.Minute
 
 // HostLoad is a measurement of the machine of a replica. The zero value means that there is none.
 type HostLoad struct {
@@ -42,8 +49,8 @@ func (l HostLoad) IsExhausted() bool { return l.CoreCount > 0 && l.SparePercent 
 
 // Standing is what a replica tells its peers about itself.
 type Standing struct {
-	HasHostLoad  bool
-	SparePercent int
+	HasHostLoad                     bool
+	SparePercent, PeakStolenPercent int
 	// IsBackingOff is true for some time after the replica has given up leadership because it was slow or saturated.
 	// LeaderLatency is then the mean latency that its followers observed at that moment.
 	IsBackingOff  bool
@@ -52,18 +59,22 @@ type Standing struct {
 
 // AppendTo appends the encoding that ReadStanding reads.
 func (s Standing) AppendTo(buffer []byte) []byte {
-	buffer = codec.AppendInt(codec.AppendCount(buffer, s.SparePercent), s.LeaderLatency.Milliseconds())
+	buffer = codec.AppendInt(codec.AppendCount(codec.AppendCount(buffer, s.SparePercent), s.PeakStolenPercent), s.LeaderLatency.Milliseconds())
 	return codec.AppendFlags(buffer, s.HasHostLoad, s.IsBackingOff)
 }
 
 // ReadStanding leaves an error in reader.
 func ReadStanding(reader *codec.Reader) (s Standing) {
-	s.SparePercent, s.LeaderLatency = reader.ReadBounded(100), time.Duration(reader.ReadInt())*time.Millisecond
+	s.SparePercent, s.PeakStolenPercent, s.LeaderLatency = reader.ReadBounded(100), reader.ReadBounded(100), time.Duration(reader.ReadInt())*time.Millisecond
 	reader.ReadFlags(&s.HasHostLoad, &s.IsBackingOff)
 	return s
 }
 
 func (s Standing) isSaturated() bool { return s.HasHostLoad && s.SparePercent < saturatedPercent }
+
+func (s Standing) hasMoreSteal(other Standing) bool {
+	return s.PeakStolenPercent > other.PeakStolenPercent+equalStealPercent && !mutation.IsActive("leader-forgets-steal-time")
+}
 
 // History is a replica's own load and the memory of its transfers. It outlasts a term.
 type History struct {
@@ -72,10 +83,16 @@ type History struct {
 	leaderLatency time.Duration
 	// requiredUnusedPercent is what the host needs before the replica leads again, or 0.
 	requiredUnusedPercent int
+	// stolenPercent is the moving average, and peakStolenPercent its decaying peak, as of loadTime.
+	stolenPercent, peakStolenPercent float64
+	loadTime                         time.Duration
 }
 
 // SetHostLoad records a new measurement, whose percentages are from 0 to 100.
 func (h *History) SetHostLoad(now time.Duration, load HostLoad) {
+	elapsed := float64(min(now-h.loadTime, stealAverageTime))
+	h.stolenPercent += (float64(load.StolenPercent) - h.stolenPercent) * elapsed / (elapsed + float64(stealAverageTime))
+	h.peakStolenPercent, h.loadTime = max(h.stolenPercent, h.peakStolenPercent*(1-elapsed/float64(stealPeakTime))), now
 	if h.load = load; !h.backoff.IsActive(now) && load.getUnusedPercent() >= h.requiredUnusedPercent {
 		h.requiredUnusedPercent = 0
 	}
@@ -86,7 +103,9 @@ func (h *History) GetHostLoad() HostLoad { return h.load }
 
 // GetStanding returns the Standing at now.
 func (h *History) GetStanding(now time.Duration) Standing {
-	standing := Standing{HasHostLoad: h.load.CoreCount > 0, SparePercent: h.load.SparePercent, IsBackingOff: h.requiredUnusedPercent > 0}
+	standing := Standing{
+		HasHostLoad: h.load.CoreCount > 0, SparePercent: h.load.SparePercent, PeakStolenPercent: int(h.peakStolenPercent), IsBackingOff: h.requiredUnusedPercent > 0,
+	}
 	if h.backoff.IsActive(now) {
 		standing.IsBackingOff, standing.LeaderLatency = true, h.leaderLatency
 	}

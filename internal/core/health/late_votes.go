@@ -3,16 +3,20 @@ package health
 import (
 	"slices"
 	"time"
+
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 )
 
 const (
 	// A vote is late after twice the usual delay plus lateVoteMargin.
 	lateVoteMargin = 40 * time.Millisecond
-	// lateVoteTime is the time constant of the counts, and the longest time after a late vote with a share above 0.
+	// lateVoteTime is the time constant of the counts, and the longest time after a late vote for which a leader is suspected.
 	// A shard with a late vote counts as affected for affectedTime.
 	lateVoteTime, affectedTime = time.Second, 3 * time.Second
-	// A share needs minVoteCount votes, and late ones from one shard in affectedShardDivisor.
+	// A share needs minVoteCount votes. Its cause is the coordinator if one shard in affectedShardDivisor is affected.
 	minVoteCount, affectedShardDivisor = 200, 4
+	// The first warmUpIntervalCount intervals with votes only measure the usual delay. They include the backlog of a new leader.
+	warmUpIntervalCount = 5
 )
 
 // LeaderReport describes a leader to the other leaders. The zero value describes a healthy one.
@@ -29,7 +33,7 @@ type VoteMeter struct {
 	lateTimes []time.Duration
 	// usualDelay follows the average of intervalSum over intervalCount, which UpdateShare resets.
 	usualDelay, intervalSum, updateTime time.Duration
-	intervalCount                       int
+	intervalCount, updateCount          int
 	voteCount, lateCount                float64
 }
 
@@ -47,31 +51,38 @@ func (m *VoteMeter) SetShardCount(shardCount int) {
 
 // RecordVote records the time from a prepare to the vote of shard.
 func (m *VoteMeter) RecordVote(now time.Duration, shard int, delay time.Duration) {
-	limit := 2*m.usualDelay + lateVoteMargin
-	m.intervalSum, m.intervalCount = m.intervalSum+min(delay, limit), m.intervalCount+1
-	if delay > limit && shard < len(m.lateTimes) {
-		m.lateTimes[shard] = now
-		m.lateCount++
+	if limit := 2*m.usualDelay + lateVoteMargin; delay > limit && !m.isWarmingUp() {
+		m.lateTimes[shard], m.lateCount, delay = now, m.lateCount+1, limit
 	}
+	m.intervalSum, m.intervalCount = m.intervalSum+delay, m.intervalCount+1
 }
 
-// UpdateShare returns the recent share in permille. It is 0 if few shards are affected, because they are then the cause.
+func (m *VoteMeter) isWarmingUp() bool {
+	return m.updateCount < warmUpIntervalCount && !mutation.IsActive("first-votes-are-late")
+}
+
+// UpdateShare returns the recent share in permille, and whether late votes still arrive and come from many shards.
 // The caller repeats it about every 100 ms.
-func (m *VoteMeter) UpdateShare(now time.Duration) (permille int) {
+func (m *VoteMeter) UpdateShare(now time.Duration) (permille int, areManyShardsAffected bool) {
 	if m.intervalCount > 0 {
-		m.usualDelay += (m.intervalSum/time.Duration(m.intervalCount) - m.usualDelay) / 8
+		weight := time.Duration(8)
+		if m.isWarmingUp() {
+			weight = 1
+		}
+		m.usualDelay += (m.intervalSum/time.Duration(m.intervalCount) - m.usualDelay) / weight
+		m.updateCount++
 	}
 	decay := float64(lateVoteTime) / float64(lateVoteTime+now-m.updateTime)
 	m.voteCount, m.lateCount = (m.voteCount+float64(m.intervalCount))*decay, m.lateCount*decay
 	m.intervalSum, m.intervalCount, m.updateTime = 0, 0, now
+	if m.voteCount < minVoteCount {
+		return 0, false
+	}
 	affectedCount := 0
 	for _, lateTime := range m.lateTimes {
 		if lateTime > 0 && now-lateTime < affectedTime {
 			affectedCount++
 		}
 	}
-	if m.voteCount < minVoteCount || affectedCount*affectedShardDivisor < len(m.lateTimes) || now-slices.Max(m.lateTimes) >= lateVoteTime {
-		return 0
-	}
-	return min(int(1000*m.lateCount/m.voteCount), 1000)
+	return min(int(1000*m.lateCount/m.voteCount), 1000), affectedCount*affectedShardDivisor >= len(m.lateTimes) && now-slices.Max(m.lateTimes) < lateVoteTime
 }

@@ -38,7 +38,7 @@ func addHeaders(suite *golden.Suite) {
 		header{
 			incarnationNumbers: [keyspace.ReplicaCount]uint64{1, 2, 3}, progress: sampleProgress, activeFormat: format.Version5, retainIndex: 6,
 			syncLatency: 7 * time.Millisecond, schedulingDelay: 8 * time.Millisecond, timeoutExtension: 9 * time.Millisecond, writeRate: 10,
-			standing: health.Standing{HasHostLoad: true, SparePercent: 11, LeaderLatency: 12 * time.Millisecond},
+			standing: health.Standing{HasHostLoad: true, SparePercent: 11, PeakStolenPercent: 13, LeaderLatency: 12 * time.Millisecond},
 		},
 		header{canLead: true}, header{prefersToLead: true}, header{hasContactWithThird: true}, header{hasContactWithReceiver: true},
 		header{hasApplyBacklog: true}, header{isWarm: true}, header{isOutOfSpace: true}, header{standing: health.Standing{IsBackingOff: true}})

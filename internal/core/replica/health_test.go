@@ -273,6 +273,18 @@ func TestHealthMovesNoLeaderBetweenEqualHostsOrForStealTime(t *testing.T) {
 	}
 }
 
+// The hypervisor withholds time only while the host is busy, so it looks healthy without its leader.
+func TestHealthReturnsLeaderLateToHostWithSteal(t *testing.T) {
+	loads := []health.HostLoad{{SparePercent: 15, StolenPercent: 55, UsedCores: 0.3, CoreCount: 8}, healthyLoad, healthyLoad}
+	g := startGroupOnHosts(t, simcluster.Config{}, loads...)
+	stopStalls := g.nodes[0].StartStalls(20*time.Millisecond, 40*time.Millisecond)
+	g.expectTransferCount(3*time.Second, 1)
+	stopStalls()
+	loads[0], g.isLoadActive = healthyLoad, false
+	g.expectTransferCount(3*time.Minute, 1)
+	g.waitForLeader(g.nodes[0], 2*time.Minute)
+}
+
 func TestHealthMovesLeaderOnlyToHostWithCapacity(t *testing.T) {
 	loads := []health.HostLoad{saturatedLoad, {SparePercent: 26, CoreCount: 8}, saturatedLoad}
 	g := startGroupOnHosts(t, simcluster.Config{}, loads...)

@@ -26,7 +26,9 @@ func (l *leadership) describeGroup() health.Group {
 		IsStoreFull: l.store.IsFull(), HasUnreachableShards: len(l.engine.GetUnreachableShards()) > 0,
 	}
 	_, group.HasLeaderZone = l.options.LeaderZone.GetZone()
-	group.Members[l.self] = health.Member{Observed: l.prober.getObservations(l.self), SyncLatency: l.writer.getSyncLatency(), SchedulingDelay: l.delay.peak}
+	group.Members[l.self] = health.Member{
+		Standing: l.history.GetStanding(l.now), Observed: l.prober.getObservations(l.self), SyncLatency: l.writer.getSyncLatency(), SchedulingDelay: l.delay.peak,
+	}
 	for _, follower := range l.followers {
 		report := &follower.report
 		group.Members[follower.replica] = health.Member{

@@ -6,7 +6,12 @@ var machineDetector = newTestDetector("slow-machine scenarios", scenarioPackage,
 
 var peakDetector = newTestDetector("peak scenarios", scenarioPackage, "-test.run", "TestPeak")
 
+var modelDetector = newTestDetector("health model tests", "./internal/core/health")
+
 var healthMutations = []definition{
+	{name: "first-votes-are-late", promise: 6, detectors: []*detector{modelDetector}},
+	{name: "overload-counts-as-late-votes", promise: 6, detectors: []*detector{modelDetector}},
+	{name: "leader-forgets-steal-time", promise: 6, test: "HealthReturnsLeaderLateToHostWithSteal", detectors: []*detector{healthDetector}},
 	{name: "leader-waits-out-severe-delay", promise: 6, test: "PeakSurvivesADelayInOneZone", detectors: []*detector{peakDetector}},
 	{name: "slow-server-counts-as-overload", promise: 6, test: "PeakOutlastsAShortDelayOfAllLinks", detectors: []*detector{peakDetector}},
 	{name: "refusals-precede-failover", promise: 6, test: "PeakSurvivesTheSilentLossOfAZone", detectors: []*detector{peakDetector}},

@@ -100,7 +100,8 @@ func (t *Table) CompareWithOtherLeaders(ownJitter time.Duration) health.Comparis
 		return health.Comparison{}
 	}
 	n := &t.notices
-	n.ownReport = health.LeaderReport{Jitter: ownJitter, LateVotePermille: n.votes.UpdateShare(t.Now)}
+	permille, areManyShardsAffected := n.votes.UpdateShare(t.Now)
+	n.ownReport = health.LeaderReport{Jitter: ownJitter, LateVotePermille: permille}
 	for range reportsPerExchange {
 		n.lastOffset = n.lastOffset%(t.Shards.GetShardCount()-1) + 1
 		t.sendPong(t.peers[(int(t.Shard)+n.lastOffset)%t.Shards.GetShardCount()].leader, 0, 0, false)
@@ -115,7 +116,10 @@ func (t *Table) CompareWithOtherLeaders(ownJitter time.Duration) health.Comparis
 	}
 	slices.Sort(jitters)
 	slices.Sort(shares)
-	return health.Comparison{HasOtherLeaders: true, Own: n.ownReport, Usual: health.LeaderReport{Jitter: jitters[len(jitters)/2], LateVotePermille: shares[len(shares)/2]}}
+	return health.Comparison{
+		HasOtherLeaders: true, HasLateVotesFromManyShards: areManyShardsAffected,
+		Own: n.ownReport, Usual: health.LeaderReport{Jitter: jitters[len(jitters)/2], LateVotePermille: shares[len(shares)/2]},
+	}
 }
 
 func (n *leaderNotices) addReport(report receivedReport) {
