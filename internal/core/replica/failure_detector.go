@@ -27,10 +27,12 @@ func (d *failureDetector) updateSilences() {
 }
 
 // recordContact records a message. A peer whose disk has stalled cannot answer a handshake, so it
-// counts as silent for as long as its sync has taken.
+// counts as silent for as long as its sync has taken. A latency of up to stalledSyncLatency may describe past syncs.
 func (d *failureDetector) recordContact(from int, header *header) {
 	d.updateSilences()
-	d.silences[from] = header.syncLatency
+	if d.silences[from] = 0; header.syncLatency > stalledSyncLatency {
+		d.silences[from] = header.syncLatency
+	}
 	d.contactExpiries[from] = d.now + d.options.ElectionTimeout - header.syncLatency/2
 	if header.hasContactWithThird {
 		d.resetSilence(d.getThirdReplica(from))

@@ -34,3 +34,16 @@ func TestStalledDiskEndsTheTermOfALeaderThatCannotTransfer(t *testing.T) {
 		}
 	}
 }
+
+// The follower reports a high sync latency for some seconds after the stall. Meanwhile it could replace no other replica.
+func TestStalledDiskCausesNoExclusionOnceItHasRecovered(t *testing.T) {
+	g := startGroup(t, simcluster.Config{Options: replica.Options{ExclusionTimeout: time.Second}})
+	g.startLoad(4 * time.Millisecond)
+	g.nodes[2].SetDiskStalled(true)
+	g.RunFor(2 * time.Second)
+	g.nodes[2].SetDiskStalled(false)
+	g.RunFor(5 * time.Second)
+	if count := g.nodes[0].GetStatus().ExclusionCount; count != 1 {
+		t.Errorf("%d exclusions, expected 1", count)
+	}
+}
