@@ -5,7 +5,11 @@
 // without prefetching. See journal/cache-misses.md.
 package hashtable
 
-import "github.com/puckett-rail/puckett/internal/base/prefetch"
+import (
+	"unsafe"
+
+	"github.com/puckett-rail/puckett/internal/base/prefetch"
+)
 
 const (
 	minSlotCount = 64
@@ -42,10 +46,10 @@ func (t *Table[T]) Find(hash uint64, isMatch func(*T) bool) *T {
 	}
 }
 
-// PrefetchSlot starts to load the first slot that a lookup of hash reads.
-func (t *Table[T]) PrefetchSlot(hash uint64) {
+// PrefetchSlot adds to batch the first slot that a lookup, an insertion or a removal of hash reads.
+func (t *Table[T]) PrefetchSlot(batch *prefetch.Batch, hash uint64) {
 	if len(t.slots) > 0 {
-		prefetch.LoadObject(&t.slots[hash&t.getMask()])
+		batch.AddLine(unsafe.Pointer(&t.slots[hash&t.getMask()]))
 	}
 }
 

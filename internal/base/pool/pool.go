@@ -22,6 +22,14 @@ func (p *Pool[T]) Get() *T {
 	return object
 }
 
+// PeekNext returns the object of the next Get, or nil if that will be new.
+func (p *Pool[T]) PeekNext() *T {
+	if len(p.idle) == 0 {
+		return nil
+	}
+	return p.idle[len(p.idle)-1]
+}
+
 // Put makes object available to Get. It must reference nothing large, also in the spare capacity of its slices.
 func (p *Pool[T]) Put(object *T) {
 	if len(p.idle) < maxIdleCount {

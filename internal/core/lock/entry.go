@@ -7,7 +7,6 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/base/pool"
-	"github.com/puckett-rail/puckett/internal/base/prefetch"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -199,12 +198,4 @@ func (e *Entry) getProjectedRow() kv.Row {
 		holder.applySteps(&row, kv.UndecidedTimestamp)
 	}
 	return row
-}
-
-// PrefetchAhead starts to load the entry that a pass over entries reaches shortly after index.
-func PrefetchAhead(entries []*Entry, index int) {
-	const distance = 4
-	if index+distance < len(entries) {
-		prefetch.LoadObject(entries[index+distance])
-	}
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/mutation"
-	"github.com/puckett-rail/puckett/internal/base/prefetch"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -165,21 +164,6 @@ func (r *Request) Reset() {
 	r.Steps, r.Reads, r.claims = steps[:0], reads[:0], claims[:0]
 	if r.selector != nil {
 		r.selector.resetSelector()
-	}
-}
-
-// PrefetchClaims starts to load the steps and claims that lie outside the request.
-func (r *Request) PrefetchClaims() {
-	if cap(r.Steps) > len(r.firstStep) || cap(r.claims) > len(r.firstClaim) {
-		prefetch.LoadSlice(r.Steps)
-		prefetch.LoadSlice(r.claims)
-	}
-}
-
-// PrefetchEntries starts to load the entries of the request's keys.
-func (r *Request) PrefetchEntries() {
-	for index := range r.claims {
-		prefetch.LoadObject(r.claims[index].entry)
 	}
 }
 

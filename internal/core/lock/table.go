@@ -18,6 +18,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/base/hashtable"
 	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/base/pool"
+	"github.com/puckett-rail/puckett/internal/base/prefetch"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -68,6 +69,7 @@ type Table struct {
 	ownValue, mergedValue []byte
 	unitScratch           []int
 	keyScratch            []byte
+	prefetches            prefetch.Batch
 	bitOperationPool      pool.Pool[reservedBitOperation]
 }
 
@@ -98,9 +100,6 @@ func hashKey(key string) uint64 {
 	// the high bits halves the time of a bulk load. See journal/cache-misses.md.
 	return bits.ReverseBytes64(xxhash.Sum64String(key))
 }
-
-// PrefetchKey starts to load what a lookup of key reads first.
-func (t *Table) PrefetchKey(key string) { t.entries.PrefetchSlot(hashKey(key)) }
 
 func (t *Table) findEntry(key string) (entry *Entry, hash uint64) {
 	hash = hashKey(key)

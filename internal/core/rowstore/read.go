@@ -60,8 +60,8 @@ type View interface {
 type Rows interface {
 	// GetCached returns the value of key if memory has it. The value is valid until the next call.
 	GetCached(key string) (value []byte, presence Presence)
-	// PrefetchRow starts to load what GetCached reads for key into the CPU cache.
-	PrefetchRow(key string)
+	// PrefetchRows starts to load what GetCached reads for keys into the CPU cache.
+	PrefetchRows(keys []string)
 	// BeginGet starts to read key. Store.Poll calls onDone with the value that key has at that
 	// time, which is valid until the next call on the store.
 	BeginGet(key string, onDone func(value []byte, found bool))

@@ -34,9 +34,9 @@ func (r counterRows) GetCached(key string) ([]byte, rowstore.Presence) {
 	return r.counter, rowstore.Present
 }
 
-func (counterRows) Put(string, []byte) {}
-func (counterRows) Delete(string)      {}
-func (counterRows) PrefetchRow(string) {}
+func (counterRows) Put(string, []byte)    {}
+func (counterRows) Delete(string)         {}
+func (counterRows) PrefetchRows([]string) {}
 
 // BeginScan never completes, so the leader's search for active holds stays pending.
 func (counterRows) BeginScan(rowstore.Range, func(rowstore.Page)) {}

@@ -21,9 +21,10 @@ const populateThresholdBytes = 512 << 10
 // ingesting tables. The current value of a key is in the first of the active buffer, the immutable
 // buffer and Pebble that has the key. The row cache and the key filter only shorten that search.
 type DiskStore struct {
-	queue      rowBatch
-	prefetches prefetch.Batch
-	active     *writeBuffer
+	queue       rowBatch
+	prefetches  prefetch.Batch
+	hashScratch []uint64
+	active      *writeBuffer
 	// immutable has the writes of the checkpoint in progress, and is empty if there is none.
 	immutable *writeBuffer
 	// bufferCapacityBytes sets the size of a checkpoint. A buffer gets at least that capacity when it is next emptied.

@@ -12,6 +12,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/puckett-rail/puckett/internal/base/prefetch"
 	"github.com/puckett-rail/puckett/internal/core/format"
 )
 
@@ -91,7 +92,7 @@ func (l *filterLoader) loadFilter(ctx context.Context, stored *pebble.Iterator, 
 			break
 		}
 		hash := xxhash.Sum64String(key)
-		filter.prefetchBlock(hash)
+		prefetch.LoadObject(filter.getLastSegment().getBlock(hash))
 		filter.addHash(previousHash)
 		if previousHash = hash; visit(hash, key, value) {
 			runEnd = ""

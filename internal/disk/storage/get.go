@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"unsafe"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
@@ -21,13 +22,23 @@ func (s *DiskStore) GetCached(key string) (value []byte, presence rowstore.Prese
 	return s.findInMemory(xxhash.Sum64String(key), key)
 }
 
-// PrefetchRow implements Store.
-func (s *DiskStore) PrefetchRow(key string) {
-	if hash := xxhash.Sum64String(key); isOutcomeKey(key) {
-		s.filters[outcomeFilter].prefetchAllBlocks(hash)
-	} else {
-		s.cache.prefetchBucket(hash, true)
+// PrefetchRows implements Store.
+func (s *DiskStore) PrefetchRows(keys []string) {
+	batch, hashes := &s.prefetches, s.hashScratch[:0]
+	for _, key := range keys {
+		if hash := xxhash.Sum64String(key); isOutcomeKey(key) {
+			s.filters[outcomeFilter].prefetchAllBlocks(batch, hash)
+		} else {
+			batch.AddLine(unsafe.Pointer(s.cache.getBucket(hash)))
+			hashes = append(hashes, hash)
+		}
 	}
+	batch.Flush()
+	for _, hash := range hashes {
+		s.cache.prefetchRow(batch, hash)
+	}
+	batch.Flush()
+	s.hashScratch = hashes
 }
 
 func (s *DiskStore) findInMemory(hash uint64, key string) (value []byte, presence rowstore.Presence) {

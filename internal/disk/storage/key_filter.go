@@ -157,15 +157,15 @@ func (f *keyFilter) getByteCount() int {
 	return byteCount
 }
 
-// prefetchBlock starts to load the block that addHash modifies.
-func (f *keyFilter) prefetchBlock(hash uint64) {
-	prefetch.LoadLines(unsafe.Pointer(f.getLastSegment().getBlock(hash)), 1)
+// prefetchBlock adds the block that addHash modifies.
+func (f *keyFilter) prefetchBlock(batch *prefetch.Batch, hash uint64) {
+	batch.AddLine(unsafe.Pointer(f.getLastSegment().getBlock(hash)))
 }
 
-// prefetchAllBlocks starts to load the blocks that mayContain reads.
-func (f *keyFilter) prefetchAllBlocks(hash uint64) {
+// prefetchAllBlocks adds the blocks that mayContain reads.
+func (f *keyFilter) prefetchAllBlocks(batch *prefetch.Batch, hash uint64) {
 	for index := range f.segments {
-		prefetch.LoadLines(unsafe.Pointer(f.segments[index].getBlock(hash)), 1)
+		batch.AddLine(unsafe.Pointer(f.segments[index].getBlock(hash)))
 	}
 }
 

@@ -104,5 +104,5 @@ func (v memoryView) BeginRead(keys []string, byteLimit int, onDone func(values [
 
 func (memoryView) Close() {}
 
-// PrefetchRow implements Store, and does nothing.
-func (*MemoryStore) PrefetchRow(string) {}
+// PrefetchRows implements Store, and does nothing.
+func (*MemoryStore) PrefetchRows([]string) {}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -120,9 +121,10 @@ func (s *DiskStore) pollWarmup() {
 func (s *DiskStore) cacheStoredRows(records recordArena, rows []batchRow) {
 	written := s.filters[clientFilter]
 	for _, row := range rows {
-		written.prefetchBlock(row.hash)
-		s.cache.prefetchBucket(row.hash, false)
+		written.prefetchBlock(&s.prefetches, row.hash)
+		s.prefetches.AddLine(unsafe.Pointer(s.cache.getBucket(row.hash)))
 	}
+	s.prefetches.Flush()
 	for _, row := range rows {
 		if !written.mayContain(row.hash) {
 			value, _ := records.getValue(row.offset)

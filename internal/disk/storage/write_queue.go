@@ -76,7 +76,7 @@ func (s *DiskStore) prefetchQueuedWrites() {
 			batch.AddLine(unsafe.Pointer(s.cache.getBucket(write.hash)))
 		}
 		if !write.isSmall || s.isInsertingSmallRows {
-			batch.AddLine(unsafe.Pointer(s.filters.selectFilter(s.queue.records.getKey(write.offset)).getLastSegment().getBlock(write.hash)))
+			s.filters.selectFilter(s.queue.records.getKey(write.offset)).prefetchBlock(batch, write.hash)
 		}
 	}
 	batch.Flush()

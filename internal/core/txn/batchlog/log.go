@@ -16,6 +16,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/txn/env"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
 	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/kv"
 )
 
 const (
@@ -277,20 +278,16 @@ func (log *Log) SealBatch() {
 		b.data = slices.Grow(b.data, b.rowBytes+b.rowBytes/8)
 	}
 	stagedValues := newStagedValueIndex(b.releasedValues)
-	for index, entry := range b.entries {
-		lock.PrefetchAhead(b.entries, index)
-		row := log.locks.GetRow(entry)
+	log.locks.VisitRows(b.entries, func(key string, row *kv.Row) {
 		if !row.Exists() {
-			b.data = codec.AppendBytes(append(b.data, byte(protocol.RecordDeleteRow)), entry.Key)
-			continue
+			b.data = codec.AppendBytes(append(b.data, byte(protocol.RecordDeleteRow)), key)
+		} else if staged := stagedValues.findValue(key, row); staged != nil {
+			b.data = protocol.AppendStagedRow(b.data, key, row.Version.Timestamp, staged.RecordIndex)
+		} else {
+			log.rowScratch = protocol.AppendStoredValue(log.rowScratch[:0], key, row)
+			b.data = codec.AppendBytes(codec.AppendBytes(append(b.data, byte(protocol.RecordPutRow)), key), log.rowScratch)
 		}
-		if staged := stagedValues.findValue(entry.Key, row); staged != nil {
-			b.data = protocol.AppendStagedRow(b.data, entry.Key, row.Version.Timestamp, staged.RecordIndex)
-			continue
-		}
-		log.rowScratch = protocol.AppendStoredValue(log.rowScratch[:0], entry.Key, row)
-		b.data = codec.AppendBytes(codec.AppendBytes(append(b.data, byte(protocol.RecordPutRow)), entry.Key), log.rowScratch)
-	}
+	})
 	for index := range b.releasedValues {
 		log.ForgetRecord(b.releasedValues[index].RecordIndex)
 	}
@@ -340,10 +337,7 @@ func (log *Log) releaseBatch(b *batch) {
 		log.Sender.Send(votes.coordinator, votes.message)
 	}
 	b.entries = append(b.entries, b.derivedEntries...)
-	for index, entry := range b.entries {
-		lock.PrefetchAhead(b.entries, index)
-		log.locks.UnpinEntry(entry)
-	}
+	log.locks.UnpinEntries(b.entries)
 	for _, callback := range b.callbacks {
 		callback.run()
 	}

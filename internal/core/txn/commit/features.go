@@ -50,7 +50,8 @@ type Holds interface {
 	// NewExpansion precedes the first attempt of a transaction with hold operations. It copies the slice operations.
 	NewExpansion(transactionID string, operations []kv.Operation, hasReads bool) Expansion
 	// CommitStep precedes the write of each hold operation that commits on this shard, and gives it the deadlines that follow from result.
-	CommitStep(step *lock.Step, result *protocol.DecisionResult)
+	// A pointer to result would move every decision to the heap.
+	CommitStep(step *lock.Step, result protocol.DecisionResult)
 }
 
 // Expansion provides the operations of each attempt of one transaction.

@@ -2,7 +2,6 @@ package commit
 
 import (
 	"github.com/puckett-rail/puckett/internal/base/codec"
-	"github.com/puckett-rail/puckett/internal/base/prefetch"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
@@ -12,8 +11,6 @@ type memberInbox struct {
 	prepares []memberPrepare
 	steps    []protocol.MemberStep
 	commits  []protocol.MemberCommit
-	// groups is the scratch memory of prefetchMemberCommits.
-	groups []*memberGroup
 }
 
 func (in *memberInbox) countElements() int { return len(in.prepares) + len(in.commits) }
@@ -33,8 +30,7 @@ func (m *Manager) splitMemberPrepares(from wire.Address, r *codec.Reader) {
 		in.prepares = append(in.prepares, memberPrepare{sequence: sequence, header: header, steps: steps, start: int32(start), end: int32(len(in.steps))})
 		for index := start; index < len(in.steps); index++ {
 			key := in.steps[index].Key
-			m.locks.PrefetchKey(key)
-			m.rows.PrefetchRow(key)
+			m.prefetchKey(key)
 		}
 	}
 	message.end = len(in.prepares)
@@ -48,7 +44,7 @@ func (m *Manager) splitGroupVote(from wire.Address, kind wire.Kind, r *codec.Rea
 	id := protocol.AttemptID{Origin: vote.Origin}
 	for mask := vote.Undecided; mask != 0; mask &= mask - 1 {
 		id.Sequence += uint64(r.ReadInt())
-		m.coordinator.transactions.PrefetchSlot(id.GetHash())
+		m.coordinator.transactions.PrefetchSlot(&m.prefetcher.Batch, id.GetHash())
 		index, selections := mask.GetFirstIndex(), r.ReadBytes()
 		end := len(m.inbox.payloads) - r.CountRemainingBytes()
 		m.inbox.messages = append(m.inbox.messages, inboxMessage{
@@ -74,31 +70,10 @@ func (m *Manager) splitMemberCommits(from wire.Address, r *codec.Reader) {
 			r.Fail()
 		}
 	}
+	if len(in.commits) > start {
+		m.participant.groups.PrefetchSlot(&m.prefetcher.Batch, hashGroup(in.commits[start].Group))
+	}
 	m.inbox.messages = append(m.inbox.messages, inboxMessage{from: from, kind: protocol.KindGroupCommits, id: id, start: start, end: len(in.commits)})
-}
-
-// prefetchMemberCommits follows the pointers of the committed groups one level at a time.
-func (m *Manager) prefetchMemberCommits() {
-	in, previous := &m.inbox.members, uint64(0)
-	in.groups = in.groups[:0]
-	for index := range in.commits {
-		if timestamp := in.commits[index].Group; timestamp != previous {
-			previous = timestamp
-			if g := m.participant.groups.FindAny(hashGroup(timestamp)); g != nil {
-				prefetch.LoadObject(g)
-				in.groups = append(in.groups, g)
-			}
-		}
-	}
-	for _, g := range in.groups {
-		prefetch.LoadSlice(g.members)
-		prefetch.LoadSlice(g.reservations)
-	}
-	for _, g := range in.groups {
-		for _, reservations := range g.listUndecided() {
-			prefetch.LoadObject(reservations[0].GetEntry())
-		}
-	}
 }
 
 // handleMemberMessage reports whether message is one of those that this file adds.

@@ -50,7 +50,7 @@ func (w *rowWriter) commitSteps(request *lock.Request, result *protocol.Decision
 			w.resolvedValue = format.ResolvePut(w.resolvedValue[:0], &step.Operation, result.Outcome)
 		}
 		if w.log.AddPendingBytes(len(step.Value)); step.Kind.IsHoldKind() {
-			w.features.Holds.CommitStep(step, result)
+			w.features.Holds.CommitStep(step, *result)
 		}
 	}
 	w.locks.CommitWrites(request, result.Timestamp, func(write lock.Write, timestamp uint64) {

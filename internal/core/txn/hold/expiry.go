@@ -90,7 +90,7 @@ func (e *Expirer) CountHolds() (activeCount, overdueCount int) {
 }
 
 // CommitStep implements commit.Holds.
-func (e *Expirer) CommitStep(step *lock.Step, result *protocol.DecisionResult) {
+func (e *Expirer) CommitStep(step *lock.Step, result protocol.DecisionResult) {
 	if step.Kind != kv.OperationHold && (step.Kind != kv.OperationExtendHold || !mutation.IsActive("extension-keeps-timer")) {
 		e.cancelTimer(keyspace.GetHoldID(step.Key))
 	}
@@ -99,10 +99,10 @@ func (e *Expirer) CommitStep(step *lock.Step, result *protocol.DecisionResult) {
 		counters.Holds++
 		e.newHoldCount++
 		format.ResolveHold(&step.Operation, result.Outcome)
-		e.startTimeout(step, result)
+		e.startTimeout(step, &result)
 	case kv.OperationExtendHold:
 		counters.ExtendedHolds++
-		e.startTimeout(step, result)
+		e.startTimeout(step, &result)
 	case kv.OperationConfirmHold:
 		counters.ConfirmedHolds++
 	case kv.OperationReleaseHold:
