@@ -115,7 +115,7 @@ func BenchmarkPurchase(b *testing.B) { runCommitBenchmark(b, false) }
 func BenchmarkCheckout(b *testing.B) { runCommitBenchmark(b, true) }
 
 func runCommitBenchmark(b *testing.B, usesHolds bool) {
-	const pace, pacesPerProposal, purchasesPerPace = 2 * time.Millisecond, 3, 1000
+	const pace, pacesPerProposal, purchasesPerPace = 5 * time.Millisecond, 2, 2500
 	shards := keyspace.NewInitialMap(48)
 	rows := counterRows{counter: format.AppendRow(nil, &kv.Row{Kind: kv.RowCounter, Counter: 1 << 40, Max: 1 << 50})}
 	rows.activeHold = format.AppendRow(nil, &kv.Row{Kind: kv.RowBytes, Value: format.AppendActiveHold(nil, &format.ActiveHold{Timeout: time.Hour})})
