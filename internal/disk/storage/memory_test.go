@@ -10,8 +10,10 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
+	"github.com/puckett-rail/puckett/kv"
 )
 
 func newTestCache(t *testing.T, maxBytes int) *rowCache {
@@ -223,5 +225,23 @@ func TestCheckpointDoesNotRepeatQueuedLookups(t *testing.T) {
 	waitUntil(t, "the lookup", func() bool { store.Poll(); return isDone })
 	if count := store.GetStatistics().DiskGetCount; count != 1 {
 		t.Errorf("the row was read %d times, expected 1", count)
+	}
+}
+
+func TestClaimReadsNoTable(t *testing.T) {
+	subject, bits := newDiskSubject(t), make([]byte, 2*maxWrittenRowBytes)
+	rows := map[string]kv.Row{
+		"new": {Kind: kv.RowBytes, Value: bits}, "claimed": {Kind: kv.RowBytes, Value: bytes.Repeat([]byte{1}, len(bits)), Version: kv.Version{Timestamp: 1, DeltaCount: 1}},
+	}
+	for key, row := range rows {
+		subject.store.Put(key, format.AppendRow(nil, &row))
+	}
+	subject.store.Put("order", format.AppendRow(nil, &kv.Row{Kind: kv.RowBytes, Value: rows["claimed"].Value}))
+	writeCheckpoint(subject, 1)
+	for key, row := range rows {
+		checkValue(t, subject.store, key, string(format.AppendRow(nil, &row)))
+	}
+	if statistics := subject.store.GetStatistics(); statistics.DiskGetCount != 0 || statistics.CachedRowCount != 2 {
+		t.Errorf("%d disk lookups and %d cached rows, expected 0 and 2", statistics.DiskGetCount, statistics.CachedRowCount)
 	}
 }

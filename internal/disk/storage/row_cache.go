@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/puckett-rail/puckett/internal/base/prefetch"
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 )
 
@@ -74,10 +75,11 @@ func isOutcomeKey(key string) bool {
 	return keyspace.GetKeyClass(key) != keyspace.ClientKey && key >= minOutcomeKey
 }
 
-// isCachedOnWrite admits larger active holds than other rows, because each is read and then deleted.
+// isCachedOnWrite admits larger active holds than other rows, because each is read and then deleted. So it does with rows of
+// bits: a claim that misses one waits for the disk, and then loads all the coaches of its train.
 func isCachedOnWrite(key string, value []byte) bool {
 	byteCount := len(key) + len(value)
-	return byteCount <= maxWrittenRowBytes || byteCount <= maxReadRowBytes && strings.HasPrefix(key, keyspace.ActiveHoldPrefix)
+	return byteCount <= maxWrittenRowBytes || byteCount <= maxReadRowBytes && (strings.HasPrefix(key, keyspace.ActiveHoldPrefix) || format.IsBitRow(value))
 }
 
 func getRowLoad(size uint8) int { return max(int(size), minRowLoad) }

@@ -68,10 +68,13 @@ func (t *transaction) scoreClaims() {
 
 // hasFailingClaim reports whether a claim on shard should follow the other guards.
 func (t *transaction) hasFailingClaim(shard keyspace.ShardID) bool {
-	c := t.coordinator
+	c, minScore := t.coordinator, postponingScore
+	if c.Options.GroupingWaiterCount == 1 {
+		minScore = 1
+	}
 	for index := 0; index < len(t.operations) && c.Now < c.failureScores.lastExpiry; index++ {
 		operation := &t.operations[index]
-		if t.keyShards[index] == shard && operation.Kind == kv.OperationClaimBits && c.failureScores.findScore(operation.Key, c.Now).score >= postponingScore {
+		if t.keyShards[index] == shard && operation.Kind == kv.OperationClaimBits && c.failureScores.findScore(operation.Key, c.Now).score >= minScore {
 			return true
 		}
 	}

@@ -59,5 +59,6 @@ type Options struct {
 	// DisableReleases keeps every migration in its copy, so that tests can inspect that.
 	DisableReleases bool `test:"disable_releases"`
 	// GroupingWaiterCount replaces the number of waiting choices from which their keys group returns, so that tests form many groups.
+	// With 1, a single failed claim also postpones the next ones.
 	GroupingWaiterCount int `test:"grouping_waiter_count"`
 }
