@@ -17,6 +17,11 @@ func LoadSlice[T any](elements []T) {
 	}
 }
 
+// LoadSpareCapacity prefetches the memory of the next count elements that are appended, as far as the capacity has it.
+func LoadSpareCapacity[T any](elements []T, count int) {
+	LoadSlice(elements[len(elements):min(cap(elements), len(elements)+count)])
+}
+
 // LoadSliceForWrite is LoadSlice for memory that another core has read, and this one is going to write.
 func LoadSliceForWrite[T any](elements []T) {
 	if len(elements) > 0 {

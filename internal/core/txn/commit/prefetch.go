@@ -13,6 +13,8 @@ type prefetcher struct {
 	// keys are those of the inbox's prepares, and hashes are from lock.Table.PrefetchKey.
 	keys   []string
 	hashes []uint64
+	// hasLoadedShards is true from prefetchShards until the end of the iteration.
+	hasLoadedShards bool
 	// These are scratch memory.
 	rowKeys      []string
 	groups       []*memberGroup
@@ -47,6 +49,27 @@ func (t *transaction) prefetchStart() {
 	batch.Flush()
 	p.rowKeys = append(p.rowKeys[:0], t.outcomeKey)
 	c.rows.PrefetchRows(p.rowKeys)
+}
+
+// prefetchShards loads the state for all other shards, once in an iteration with a full inbox. That uses most of it.
+func (m *Manager) prefetchShards() {
+	const maxShardCount, typicalListBytes, typicalCommitCount = 128, 128, 4
+	p, c := m.prefetcher, &m.coordinator
+	if p.hasLoadedShards || len(c.lists) > maxShardCount {
+		return
+	}
+	p.hasLoadedShards = true
+	m.peers.PrefetchPeers()
+	prefetch.LoadSlice(c.lists)
+	prefetch.LoadSlice(m.participant.open)
+	prefetch.LoadSlice(c.decisions.memberCommits)
+	prefetch.LoadSlice(c.decisions.unacknowledged)
+	for shard := range c.lists {
+		prefetch.LoadSpareCapacity(c.lists[shard].prepares, typicalListBytes)
+		prefetch.LoadSpareCapacity(c.decisions.memberCommits[shard], typicalCommitCount)
+		prefetch.LoadSlice(c.decisions.unacknowledged[shard])
+		m.participant.open[shard].record.PrefetchBuffers()
+	}
 }
 
 // prefetchInbox follows the pointers of all messages one level at a time. The splitting of the messages has added their slots.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/base/mutation"
+	"github.com/puckett-rail/puckett/internal/base/prefetch"
 	"github.com/puckett-rail/puckett/internal/core/flow"
 	"github.com/puckett-rail/puckett/internal/core/health"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
@@ -135,6 +136,9 @@ type peerWatch struct {
 	// refusal is the reason to refuse work that needs the shard, or RefusalNone.
 	refusal kv.RefusalReason
 }
+
+// PrefetchPeers starts to load the state of all shards into the CPU cache.
+func (t *Table) PrefetchPeers() { prefetch.LoadSlice(t.peers) }
 
 // GetLeader returns the last known leader of shard.
 func (t *Table) GetLeader(shard keyspace.ShardID) wire.Address { return t.peers[shard].leader }

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/base/prefetch"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -17,6 +18,13 @@ type GroupBuilder struct {
 	firstID       AttemptID
 	lastSequence  uint64
 	keys, members []byte
+}
+
+// PrefetchBuffers starts to load the memory of the next members into the CPU cache.
+func (b *GroupBuilder) PrefetchBuffers() {
+	const typicalKeyBytes, typicalMemberBytes = 64, 32
+	prefetch.LoadSpareCapacity(b.keys, typicalKeyBytes)
+	prefetch.LoadSpareCapacity(b.members, typicalMemberBytes)
 }
 
 // AddMember adds an attempt with at least one step. All attempts of a group have one origin.
