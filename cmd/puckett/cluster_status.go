@@ -30,7 +30,9 @@ func openMonitor(directory string) (*monitor.Monitor, error) {
 		}
 		credentials = &own.Credentials
 	}
-	return monitor.New(config, credentials), nil
+	clusterMonitor := monitor.New(config, credentials)
+	clusterMonitor.FollowsGroups = true
+	return clusterMonitor, nil
 }
 
 func newClusterStatusCommand() *cobra.Command {

@@ -47,6 +47,7 @@ func openNodeMonitor(ctx context.Context, config *clusterfile.Config) (*monitor.
 		return nil, err
 	}
 	clusterMonitor := monitor.New(config, &credentials.Credentials)
+	clusterMonitor.FollowsGroups = true
 	clusterMonitor.RefreshPlacement(ctx)
 	return clusterMonitor, nil
 }

@@ -71,14 +71,7 @@ func (c *Config) MergeEntries(entries []placement.Entry) (*Config, error) {
 		return c, nil
 	}
 	source := c.CloneContent()
-	var added []NodeEntry
-	for _, entry := range entries {
-		added = append(added, source.removeNode(entry))
-	}
-	for index, entry := range entries {
-		source.insertNode(entry, added[index])
-	}
-	source.removeEmptyHosts()
+	source.replaceNodes(entries)
 	merged, err := Build(c.Path, source)
 	if err != nil {
 		return nil, fmt.Errorf("apply the moves of %d nodes: %w", len(entries), err)
@@ -124,6 +117,17 @@ func (c *Config) CloneContent() *Content {
 		host.Nodes, host.Incoming = slices.Clone(host.Nodes), slices.Clone(host.Incoming)
 	}
 	return &source
+}
+
+func (d *Content) replaceNodes(entries []placement.Entry) {
+	var added []NodeEntry
+	for _, entry := range entries {
+		added = append(added, d.removeNode(entry))
+	}
+	for index, entry := range entries {
+		d.insertNode(entry, added[index])
+	}
+	d.removeEmptyHosts()
 }
 
 // removeNode removes the instance and the planned move of the node of moved. It returns the entry for

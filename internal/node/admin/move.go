@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/net/placement"
 	"github.com/puckett-rail/puckett/internal/node/filesync"
 )
@@ -26,6 +27,8 @@ const (
 type Placement struct {
 	ClusterID string            `json:"cluster_id"`
 	Entries   []placement.Entry `json:"entries"`
+	// Groups is that of the node's cluster file.
+	Groups *clusterfile.Groups `json:"groups,omitempty"`
 }
 
 // MovePhase is an instance's step in the move of its replica.

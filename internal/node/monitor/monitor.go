@@ -29,12 +29,17 @@ var ErrIncompatible = errors.New("incompatible node")
 type Monitor struct {
 	// ListKnownMoves, if it is set before the first call, returns moves that the process has learned in another way.
 	ListKnownMoves func() []placement.Entry
+	// FollowsGroups, if it is set before the first call, makes RefreshPlacement also add and remove the groups of 'cluster reshard'.
+	// A process that starts or deletes nodes must follow only its cluster file.
+	FollowsGroups bool
 
 	config atomic.Pointer[clusterfile.Config]
 	// mergeMutex serializes the changes of config.
-	mergeMutex  sync.Mutex
-	credentials *pki.Credentials
-	httpClient  *http.Client
+	mergeMutex sync.Mutex
+	// latestGroups requires mergeMutex. It is nil until a node has reported any.
+	latestGroups *clusterfile.Groups
+	credentials  *pki.Credentials
+	httpClient   *http.Client
 }
 
 // New returns a monitor that authenticates with credentials. It connects on demand.

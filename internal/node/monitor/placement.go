@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/net/placement"
 )
 
@@ -26,8 +27,16 @@ func (m *Monitor) MergeEntries(entries []placement.Entry) {
 	if m.ListKnownMoves != nil {
 		table.MergeEntries(m.ListKnownMoves())
 	}
-	if merged, err := config.Reload().MergeEntries(table.GetRevision().GetMovedEntries(nil)); err == nil {
+	if merged, err := config.Reload().MergeGroups(m.latestGroups).MergeEntries(table.GetRevision().GetMovedEntries(nil)); err == nil {
 		m.config.Store(merged)
+	}
+}
+
+func (m *Monitor) recordGroups(groups *clusterfile.Groups) {
+	m.mergeMutex.Lock()
+	defer m.mergeMutex.Unlock()
+	if m.FollowsGroups && groups.IsAfter(m.latestGroups) {
+		m.latestGroups = groups
 	}
 }
 
@@ -47,6 +56,7 @@ func (m *Monitor) RefreshPlacement(ctx context.Context) {
 				}
 				if known, err := m.newClient(node.HTTPAddress).GetPlacement(ctx); err == nil && known.ClusterID == config.ClusterID.String() {
 					table.MergeEntries(known.Entries)
+					m.recordGroups(known.Groups)
 					return
 				}
 			}

@@ -84,8 +84,8 @@ func (s *Sampler) takeSamples() {
 	switch {
 	case s.samples == nil:
 		s.monitor.RefreshPlacement(context.Background())
-	case slices.ContainsFunc(s.samples, func(sample nodeSample) bool { return sample.err != nil }):
-		// A node that did not answer may have moved.
+	case s.monitor.FollowsGroups || slices.ContainsFunc(s.samples, func(sample nodeSample) bool { return sample.err != nil }):
+		// A node that did not answer may have moved, and no sample shows an added group.
 		group.Go(func() { s.monitor.RefreshPlacement(context.Background()) })
 	default:
 		s.monitor.ReloadConfig()

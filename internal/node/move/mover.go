@@ -180,7 +180,7 @@ func (m *Mover) refreshLocations(ctx context.Context, observer *monitor.Monitor)
 
 // GetPlacement implements admin.Mover.
 func (m *Mover) GetPlacement(context.Context) (admin.Placement, error) {
-	return admin.Placement{ClusterID: m.Cluster.ClusterID.String(), Entries: m.Locations.GetRevision().GetMovedEntries(nil)}, nil
+	return admin.Placement{ClusterID: m.Cluster.ClusterID.String(), Entries: m.Locations.GetRevision().GetMovedEntries(nil), Groups: m.Configured.Reload().GetGroups()}, nil
 }
 
 // CancelMove implements admin.Mover.

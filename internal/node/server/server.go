@@ -59,6 +59,7 @@ func New(config Config) *Server {
 		config: config, admission: admission.NewController(config.MaxConnectionCount, config.ReserveProcessors),
 		monitor: monitor.New(config.Cluster, credentials), mux: http.NewServeMux(), procedures: map[string]api.Route{},
 	}
+	s.monitor.FollowsGroups = config.Node == nil
 	s.service = api.NewService(api.Config{Monitor: s.monitor, Credentials: credentials, Logger: config.Logger, LoopCount: config.LoopCount, IsGateway: config.Node == nil})
 	httpConfig := httpserver.Config{Handler: s, Logger: config.Logger, MaxConnectionCount: config.MaxConnectionCount}
 	if config.Cluster.IsSecure() {

@@ -58,6 +58,7 @@ func (d *Document) AddGroups(groups clusterfile.NewGroups, hosts []*Host) {
 func (d *Document) RemoveGroups(groupCount int) {
 	s := d.Sharding
 	s.RemovedNodes = append(s.RemovedNodes, d.listNodesFrom(groupCount)...)
+	s.NextGeneration++ // See clusterfile.Groups.IsAfter.
 	for _, entry := range d.Data.Replicas[groupCount*keyspace.ReplicaCount:] {
 		s.NextGeneration = max(s.NextGeneration, entry.NextGeneration)
 	}

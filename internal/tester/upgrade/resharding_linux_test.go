@@ -30,8 +30,8 @@ const (
 // reshardingFixture is a cluster in one directory. Its clients have the cluster file of its first day.
 type reshardingFixture struct {
 	*fixture
-	staleClusterFile string
-	keys             []string
+	staleClusterFile        string
+	laterClusterFiles, keys []string
 	// additionIDs has the ID of each transaction that has added 1 to all keys.
 	additionIDs []string
 }
@@ -66,6 +66,7 @@ func TestIdleClientsFollowTheShardCount(t *testing.T) {
 			resume()
 		}
 		f.requireSuccess(<-finished)
+		f.waitForStatus(shardCount)
 	}
 	for _, id := range f.additionIDs {
 		if outcome, err := firstClient.GetOutcome(t.Context(), id); err != nil || outcome.Status != kv.StatusCommitted {
@@ -87,16 +88,14 @@ func startReshardingFixture(t *testing.T) *reshardingFixture {
 		f.requireSuccess(err)
 		f.requireSuccess(f.operator.Close())
 	})
-	content, err := os.ReadFile(f.operator.GetConfig().Path)
-	f.requireSuccess(err)
-	f.staleClusterFile = f.writeFile("cluster.yaml", string(content))
+	f.staleClusterFile = f.copyClusterFile()
 	c := f.openClient()
 	var operations []kv.Operation
 	for index := range counterCount {
 		f.keys = append(f.keys, fmt.Sprintf("%s{%03d}", counterPrefix, index))
 		operations = append(operations, kv.PutCounter(f.keys[index], 0, 0, 1000))
 	}
-	f.commit(c, client.NewTransactionID(), operations...)
+	f.commitOperations(c, client.NewTransactionID(), operations...)
 	f.requireSuccess(c.CreateFeed(t.Context(), kv.Feed{Name: feedName, Prefixes: []string{counterPrefix}}))
 	f.requireOutput("Restarted 9 of 9 nodes.", f.new, "cluster", "restart", f.getDirectory())
 	f.requireOutput("is active", f.new, "cluster", "finalize", f.getDirectory())
@@ -134,7 +133,29 @@ func (f *reshardingFixture) waitForSlotMap(shardCount int) {
 	})
 }
 
-func (f *reshardingFixture) commit(c *client.Client, id string, operations ...kv.Operation) {
+// waitForStatus waits until `cluster status` shows all shards with the stale cluster file, and with that of each earlier call.
+func (f *reshardingFixture) waitForStatus(shardCount int) {
+	f.Helper()
+	for _, path := range append(f.laterClusterFiles, f.staleClusterFile) {
+		f.waitUntil(func() error {
+			output, err := f.runCommand(f.old, "cluster", "status", path)
+			if expected := fmt.Sprintf("%d of %[1]d shards serving, %d of %[2]d nodes ready", shardCount, shardCount*keyspace.ReplicaCount); !strings.Contains(output, expected) {
+				return fmt.Errorf("the status with %s is %q, expected %q", path, output, expected)
+			}
+			return err
+		})
+	}
+	f.laterClusterFiles = append(f.laterClusterFiles, f.copyClusterFile())
+}
+
+func (f *reshardingFixture) copyClusterFile() (path string) {
+	f.Helper()
+	content, err := os.ReadFile(f.operator.GetConfig().Path)
+	f.requireSuccess(err)
+	return f.writeFile("cluster.yaml", string(content))
+}
+
+func (f *reshardingFixture) commitOperations(c *client.Client, id string, operations ...kv.Operation) {
 	f.Helper()
 	if outcome, err := c.Commit(f.Context(), id, operations...); err != nil || outcome.Status != kv.StatusCommitted {
 		f.Fatalf("Commit(%q) = %+v, %v, expected a commit", id, outcome, err)
@@ -148,7 +169,7 @@ func (f *reshardingFixture) addToAllCounters(c *client.Client) {
 	for _, key := range f.keys {
 		operations = append(operations, kv.Add(key, 1))
 	}
-	f.commit(c, id, operations...)
+	f.commitOperations(c, id, operations...)
 	f.additionIDs = append(f.additionIDs, id)
 }
 
@@ -171,7 +192,7 @@ func (f *reshardingFixture) putRows(c *client.Client) (prefix string, keys []str
 		keys = append(keys, prefix+strconv.Itoa(index))
 		operations = append(operations, kv.PutCounter(keys[index], 1, 0, 1))
 	}
-	f.commit(c, client.NewTransactionID(), operations...)
+	f.commitOperations(c, client.NewTransactionID(), operations...)
 	return prefix, keys
 }
 
@@ -222,7 +243,7 @@ func beginConditionalWrite(f *reshardingFixture, c *client.Client) func() {
 		for index, key := range keys {
 			operations = append(operations, kv.CheckVersion(key, result.Rows[index].Version))
 		}
-		f.commit(c, client.NewTransactionID(), append(operations, kv.Delete(keys[0]))...)
+		f.commitOperations(c, client.NewTransactionID(), append(operations, kv.Delete(keys[0]))...)
 	}
 }
 
@@ -230,12 +251,12 @@ func beginHold(f *reshardingFixture, c *client.Client) func() {
 	_, keys := f.putRows(c)
 	keys = keys[:20]
 	for _, key := range keys {
-		f.commit(c, key, kv.Add(key, -1), kv.Hold(time.Hour))
+		f.commitOperations(c, key, kv.Add(key, -1), kv.Hold(time.Hour))
 	}
 	return func() {
 		for _, key := range keys {
-			f.commit(c, client.NewTransactionID(), kv.ReleaseHold(key))
-			f.commit(c, client.NewTransactionID(), kv.Add(key, -1))
+			f.commitOperations(c, client.NewTransactionID(), kv.ReleaseHold(key))
+			f.commitOperations(c, client.NewTransactionID(), kv.Add(key, -1))
 		}
 	}
 }
@@ -247,7 +268,7 @@ func beginDeletion(f *reshardingFixture, c *client.Client) func() {
 	return func() {
 		const rewrittenCount = 20
 		for _, key := range keys[:rewrittenCount] {
-			f.commit(f.openClient(), client.NewTransactionID(), kv.Put(key, nil))
+			f.commitOperations(f.openClient(), client.NewTransactionID(), kv.Put(key, nil))
 		}
 		if count, err := c.ContinueDeletion(f.Context(), prefix, pageToken); err != nil || count != counterCount-rewrittenCount {
 			f.Errorf("ContinueDeletion = %d, %v, expected %d deleted rows", count, err, counterCount-rewrittenCount)
@@ -310,7 +331,7 @@ func beginImport(f *reshardingFixture, c *client.Client) func() {
 	}
 	path := f.writeFile("rows.csv", content)
 	f.requireOutput("", f.old, "import", path, "--cluster", f.getDirectory())
-	f.commit(c, client.NewTransactionID(), kv.Delete(prefix+"0"))
+	f.commitOperations(c, client.NewTransactionID(), kv.Delete(prefix+"0"))
 	return func() {
 		for _, clusterFile := range []string{f.staleClusterFile, f.getDirectory()} {
 			f.requireOutput("", f.old, "import", path, "--cluster", clusterFile)
