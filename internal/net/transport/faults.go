@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/net/placement"
 )
 
 // maxInjectedDelay keeps delays within the range of a frame header.
@@ -40,7 +41,7 @@ func (t *Transport) SetFaults(faults Faults) error {
 	if !t.config.EnableFaultInjection {
 		return errFaultInjectionDisabled
 	}
-	injector, err := newFaultInjector(faults, t.config.countNodes(), &t.counters)
+	injector, err := newFaultInjector(faults, &t.counters)
 	if err != nil {
 		return fmt.Errorf("set network faults: %w", err)
 	}
@@ -66,22 +67,22 @@ type faultInjector struct {
 	counters *counters
 }
 
-func newFaultInjector(faults Faults, nodeCount int, counters *counters) (*faultInjector, error) {
+func newFaultInjector(faults Faults, counters *counters) (*faultInjector, error) {
 	f := &faultInjector{faults: faults, counters: counters}
 	var inboundErr, outboundErr error
-	f.drops[inbound], inboundErr = newAddressFilter(faults.DropInbound, faults.DropClientInbound, nodeCount)
-	f.drops[outbound], outboundErr = newAddressFilter(faults.DropOutbound, faults.DropClientOutbound, nodeCount)
+	f.drops[inbound], inboundErr = newAddressFilter(faults.DropInbound, faults.DropClientInbound)
+	f.drops[outbound], outboundErr = newAddressFilter(faults.DropOutbound, faults.DropClientOutbound)
 	err := errors.Join(inboundErr, outboundErr, validateDelays(faults.RoundTrip, faults.Jitter))
 	links := faults.Links
 	if faults.Delay != 0 || faults.DelayJitter != 0 {
 		everyLink := LinkFault{IncludesClients: true, Delay: faults.Delay, Jitter: faults.DelayJitter}
-		for node := range wire.Address(nodeCount) {
+		for node := range wire.Address(placement.MaxNodeCount) {
 			everyLink.Nodes = append(everyLink.Nodes, node)
 		}
 		links = append(slices.Clip(links), everyLink)
 	}
 	for _, link := range links {
-		active, linkErr := newActiveLinkFault(link, nodeCount)
+		active, linkErr := newActiveLinkFault(link)
 		f.links, err = append(f.links, active), errors.Join(err, linkErr)
 	}
 	return f, err
@@ -96,20 +97,20 @@ func validateDelays(delays ...time.Duration) error {
 	return nil
 }
 
-// addressFilter is a set of nodes, and all or no clients.
+// addressFilter is a set of nodes, and all or no clients. It may have nodes of shards that are added later.
 type addressFilter struct {
 	nodes   []bool // by address; nil has none
 	clients bool
 }
 
-func newAddressFilter(nodes []wire.Address, clients bool, nodeCount int) (addressFilter, error) {
+func newAddressFilter(nodes []wire.Address, clients bool) (addressFilter, error) {
 	filter := addressFilter{clients: clients}
 	if len(nodes) > 0 {
-		filter.nodes = make([]bool, nodeCount)
+		filter.nodes = make([]bool, placement.MaxNodeCount)
 	}
 	for _, node := range nodes {
-		if uint64(node) >= uint64(nodeCount) {
-			return addressFilter{}, fmt.Errorf("node %v is outside a cluster of %d nodes", node, nodeCount)
+		if node >= placement.MaxNodeCount {
+			return addressFilter{}, fmt.Errorf("node %v is outside the largest cluster, of %d nodes", node, placement.MaxNodeCount)
 		}
 		filter.nodes[node] = true
 	}

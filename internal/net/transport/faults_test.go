@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/net/placement"
 )
 
 func TestFaultsNeedEnableFlag(t *testing.T) {
@@ -19,7 +20,7 @@ func TestFaultsNeedEnableFlag(t *testing.T) {
 
 func TestInvalidFaultsAreRejected(t *testing.T) {
 	node := newTestCluster(t, 3, Config{EnableFaultInjection: true}).nodes[0]
-	for _, faults := range []Faults{{Jitter: -1}, {Delay: time.Hour}, {DropOutbound: []wire.Address{3}}} {
+	for _, faults := range []Faults{{Jitter: -1}, {Delay: time.Hour}, {DropOutbound: []wire.Address{placement.MaxNodeCount}}} {
 		if node.SetFaults(faults) == nil {
 			t.Errorf("SetFaults(%+v) succeeded, expected an error", faults)
 		}

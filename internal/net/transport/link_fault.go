@@ -55,9 +55,9 @@ type activeLinkFault struct {
 	bandwidth *sharedBandwidth
 }
 
-func newActiveLinkFault(fault LinkFault, nodeCount int) (active activeLinkFault, err error) {
+func newActiveLinkFault(fault LinkFault) (active activeLinkFault, err error) {
 	active.LinkFault = fault
-	active.peers, err = newAddressFilter(fault.Nodes, fault.IncludesClients, nodeCount)
+	active.peers, err = newAddressFilter(fault.Nodes, fault.IncludesClients)
 	switch err = errors.Join(err, validateDelays(fault.Delay, fault.Jitter)); {
 	case err != nil:
 	case !(fault.LossFraction >= 0 && fault.LossFraction <= maxLossFraction):
