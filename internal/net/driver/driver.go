@@ -38,6 +38,8 @@ type Config struct {
 type Pool struct {
 	loops     []*Loop
 	locations *placement.Table
+	// getPreferredLeader follows leader_zone.
+	getPreferredLeader func(keyspace.ShardID) wire.Address
 	// mutex serializes the changes of routing.
 	mutex   sync.Mutex
 	routing atomic.Pointer[poolRouting]
@@ -60,7 +62,7 @@ func Open(cluster *clusterfile.Config, config Config) (*Pool, error) {
 		return nil, err
 	}
 	locations := cluster.NewPlacementTable()
-	pool := &Pool{locations: locations}
+	pool := &Pool{locations: locations, getPreferredLeader: cluster.GetPreferredLeader}
 	loopCount := min(max(config.LoopCount, 1), cluster.ShardCount)
 	pool.storeRouting(cluster.GetKeyspace(), loopCount)
 	for range loopCount {
@@ -84,7 +86,7 @@ func Open(cluster *clusterfile.Config, config Config) (*Pool, error) {
 
 func (p *Pool) storeRouting(shardMap keyspace.Map, loopCount int) {
 	locations := p.locations.GetRevision().Locations
-	p.routing.Store(&poolRouting{shardMap, divideShards(locations[:min(len(locations), shardMap.GetShardCount()*keyspace.ReplicaCount)], loopCount)})
+	p.routing.Store(&poolRouting{shardMap, divideShards(locations[:min(len(locations), shardMap.GetShardCount()*keyspace.ReplicaCount)], loopCount, p.getPreferredLeader)})
 }
 
 // GetKeyspace returns the latest map that a loop has learned. A call that is submitted afterwards runs in a session that has it.
@@ -106,13 +108,13 @@ func (p *Pool) MergeKeyspace(other keyspace.Map) {
 
 // divideShards returns the loop of each shard. The preferred leaders of one host share as few loops as
 // possible, which keeps the requests for one leader or relay in one packet.
-func divideShards(locations []placement.Location, loopCount int) (loopIndexes []int) {
+func divideShards(locations []placement.Location, loopCount int, getPreferredLeader func(keyspace.ShardID) wire.Address) (loopIndexes []int) {
 	shards := make([]keyspace.ShardID, len(locations)/keyspace.ReplicaCount)
 	for index := range shards {
 		shards[index] = keyspace.ShardID(index)
 	}
 	getHost := func(shard keyspace.ShardID) string {
-		return locations[wire.GetNodeAddress(shard, keyspace.GetPreferredLeader(shard))].Host
+		return locations[getPreferredLeader(shard)].Host
 	}
 	slices.SortStableFunc(shards, func(a, b keyspace.ShardID) int { return cmp.Compare(getHost(a), getHost(b)) })
 	loopIndexes = make([]int, len(shards))

@@ -163,6 +163,9 @@ func (r *router) handleClientHeader(now time.Duration, l *link, from *connection
 	switch path := &l.clientPath; {
 	case !l.address.IsClient() || !hasMessages:
 	case isRelay(from.peer.address):
+		if path.relay != from.peer.address {
+			r.routes.recordDelivery(from.peer.address)
+		}
 		path.relay, path.returnAddress, l.outbound.isUsable = from.peer.address, header.getClient(), true
 		r.offerRelay(now, l)
 	case !from.isLocal:

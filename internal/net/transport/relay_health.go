@@ -123,7 +123,7 @@ func (r *router) handleRelayAnswer(now time.Duration, header *frameHeader) {
 	}
 	// The wait for its turn is no fault of a relay, and an idle substitute has none.
 	relay.health.meter.RecordSample(min(sendTime+header.delay, now), now)
-	if relay.suspendTime != 0 && sendTime >= relay.suspendTime+relayProbeInterval {
+	if relay.suspendTime != 0 && sendTime >= relay.resumeTime {
 		relay.suspendTime, relay.isDisconnected = 0, false
 		r.chooseRoutes(now, nil)
 	}

@@ -119,3 +119,21 @@ func TestRelayThatDeliversItsQueueIsNotSuspended(t *testing.T) {
 		t.Errorf("the relay is in use after %v of silence, expected its suspension", maxSegmentTimeout)
 	}
 }
+
+// At the start of a cluster a relay's process may not listen yet, or its handshakes may be slow.
+func TestRelayThatHasNeverDeliveredIsSuspendedBriefly(t *testing.T) {
+	r := newRelayTest(t, Config{})
+	candidates, now := r.source.router.routes.getGroup(0).candidates, readClock()
+	candidates[0].progressTime, candidates[2].progressTime = now, 0
+	for index, expected := range map[int]time.Duration{0: relayProbeInterval, 2: firstRelayProbeInterval} {
+		relay := candidates[index]
+		r.source.router.suspendRelay(now, relay)
+		if actual := relay.nextProbeTime - now; actual != expected {
+			t.Errorf("candidate %d is probed after %v, expected %v", index, actual, expected)
+		}
+		r.source.router.handleRelayAnswer(now+expected+time.Millisecond, &frameHeader{source: getNode(relay.address), sequence: uint32(makeTimestamp(now + expected + time.Millisecond))})
+		if relay.suspendTime != 0 {
+			t.Errorf("candidate %d is suspended after its answer, expected it to resume", index)
+		}
+	}
+}

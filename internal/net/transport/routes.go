@@ -20,6 +20,9 @@ const (
 	minRemoteSegmentTimeout = 300 * time.Millisecond
 	// relayProbeInterval is the time from a relay's suspension to its first probe, and between two probes.
 	relayProbeInterval = 2 * time.Second
+	// Until a relay has delivered a segment, it may only be starting or in its handshakes. That time then
+	// doubles from firstRelayProbeInterval.
+	firstRelayProbeInterval = 125 * time.Millisecond
 	// directDelay is how long a destination may be silent before its link leaves the relays. Within the host of a
 	// mesh it does so at the first timeout, because those packets cannot congest a network.
 	directDelay = 2 * time.Second
@@ -36,12 +39,22 @@ type relayState struct {
 	progressTime time.Duration
 	// suspendTime is that of the relay's last failure, and 0 once it has answered a probe.
 	suspendTime, nextProbeTime time.Duration
+	// resumeTime is the earliest send time of such a probe. probeInterval belongs to advanceProbeTime.
+	resumeTime, probeInterval time.Duration
 	// isDisconnected is true if a connection to the relay has broken or failed during its suspension.
 	isDisconnected bool
 	// isAvoided follows slowReportEnd, which is when the last report of the relay as slow expires.
 	isAvoided     bool
 	slowReportEnd time.Duration
 	health        relayHealth
+}
+
+// advanceProbeTime schedules the next probe of a suspended relay.
+func (s *relayState) advanceProbeTime(now time.Duration) {
+	if s.probeInterval = min(max(2*s.probeInterval, firstRelayProbeInterval), relayProbeInterval); s.progressTime != 0 {
+		s.probeInterval = relayProbeInterval
+	}
+	s.nextProbeTime = now + s.probeInterval
 }
 
 // route is the relay of the source's group and that of the destination's. Within one host, both are the destination's.
@@ -110,6 +123,13 @@ func newRouteTable(layout topology, self wire.Address, relayInterval time.Durati
 		table.groups = append(table.groups, state)
 	}
 	return table
+}
+
+// recordDelivery records that relay has delivered a client's segment, which ends the short probe intervals too.
+func (t *routeTable) recordDelivery(relay wire.Address) {
+	if state := t.relays[relay]; state != nil {
+		state.probeInterval = relayProbeInterval
+	}
 }
 
 func (t *routeTable) getGroup(node wire.Address) *groupState { return &t.groups[t.groupByNode[node]] }
