@@ -25,7 +25,7 @@ func TestLeadersOfOneHostShareOneLoop(t *testing.T) {
 
 func TestLoopsFollowTheHostsOfTheLeaderZone(t *testing.T) {
 	var locations []placement.Location
-	for _, host := range strings.Fields("a c e  b c e  a d f  b d f") {
+	for host := range strings.FieldsSeq("a c e  b c e  a d f  b d f") {
 		locations = append(locations, placement.Location{Host: host})
 	}
 	cluster := clusterfile.Config{Tuning: map[string]string{"leader_zone": "0"}}
