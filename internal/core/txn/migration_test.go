@@ -256,7 +256,7 @@ func TestMigrationIsCanceledAtTheOutboxLimit(t *testing.T) {
 	h := newMigrationHarness(t)
 	h.beginMigration(testMigration)
 	h.expectCopy(10)
-	h.engines[1].state.migration.OutboxBytes = 1 << 30
+	h.engines[1].state.migration.OutboxBytes = 8 << 30
 	h.waitForPurge()
 }
 

@@ -12,7 +12,8 @@ import (
 
 const (
 	// maxOutboxBytes is the size at which a source cancels its migration, so that an unreachable target cannot fill its disk.
-	maxOutboxBytes = 1 << 30
+	// It also bounds the duration of a copy: 5,000 purchases a second on the migrating slots reach it in 100 minutes.
+	maxOutboxBytes = 8 << 30
 	// offerInterval is the period of a source's offers. After the release, they also ask for the target's confirmation.
 	offerInterval = 100 * time.Millisecond
 	// A target has caught up for caughtUpDuration after a pull within maxCaughtUpBytes of the end of the outbox.

@@ -180,6 +180,17 @@ func (m *Migrator) getStepBytes() int {
 	return cmp.Or(m.Options.StagedChunkBytes, m.Pacer.GetChunkBytes())
 }
 
+// getStepPause follows a page of a copy or purge. While no transaction is queued, the pause is a fraction of that after a client's
+// large write, because a migration has a wait of its own for each page, and its outbox grows until it ends.
+func (m *Migrator) getStepPause() time.Duration {
+	const unloadedPauseDivisor = 5
+	pause := m.Pacer.GetChunkPause(m.Now, m.Now-m.stepTime)
+	if m.Admission.GetQueuedCount() == 0 {
+		return pause / unloadedPauseDivisor
+	}
+	return pause
+}
+
 // GetNextDeadline returns env.Never while a step is in the log, whose progress causes the next call of AdvanceMigration.
 func (m *Migrator) GetNextDeadline() time.Duration {
 	switch {
@@ -221,7 +232,7 @@ func (m *Migrator) AdvanceMigration() {
 func (m *Migrator) finishStep() {
 	// A target that reads the outbox does not pause, because it must outpace the source's writes.
 	if m.stepBatch = 0; m.current.Phase == protocol.MigrationPurging || m.current.Phase == protocol.MigrationImporting && !m.current.Cursor.HasAllRows {
-		m.nextStepTime = max(m.nextStepTime, m.Now+m.Pacer.GetChunkPause(m.Now, m.Now-m.stepTime))
+		m.nextStepTime = max(m.nextStepTime, m.Now+m.getStepPause())
 	}
 	if m.verification != nil && m.Applied.Ownership.VerifiedEpoch == m.verification.recoveryEpoch {
 		m.verification = nil
