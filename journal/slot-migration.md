@@ -3,7 +3,16 @@
 ## Problem
 
 The shard count is fixed, and nothing can separate popular trains that hash to one shard. Both need slots that change their shard while tickets sell.
-This entry covers the map, the load of slots, and the copy. No slot changes its owner yet.
+This entry covers the shards' side. [Rerouting](rerouting.md) covers stale maps.
+
+**Only rows migrate, never a transaction in progress.** Prepare records, decisions, attempt IDs and feed chunks belong to a shard, so two-phase commit and feed cursors do not change.
+
+| Option | Verdict |
+|---|---|
+| Copy, replay the changes, pause, switch | Chosen. The changes are durable, so no change of leader restarts a copy. |
+| Split and merge Raft groups | Each replica is a process with its own store, so a merge or a hot slot needs the copy anyway. |
+| Prefix stored keys with their slot | A slot becomes contiguous, but a scan merges 85 ranges on each shard, and every store needs a rewrite. |
+| Migrate prepared branches | Needs forwarded decisions and queries. It saves only the wait for a transaction in doubt. |
 
 ## The map
 
@@ -31,11 +40,60 @@ Every replica of the source derives an *outbox* of the slots' changes as it appl
 
 | First plan | What was built, and why |
 |---|---|
-| The source trims the outbox behind the target's cursor | No trimming. The target reads the outbox only after the last page, so it is at its largest before anything could be trimmed. The source cancels at 1 GiB. |
+| The source trims the outbox behind the target's cursor | No trimming. The target reads the outbox only after the last page, so it is at its largest before anything could be trimmed. The source cancels at 8 GiB. The first limit, 1 GiB, would have ended every copy of more than 13 minutes at full load (260 bytes a purchase). |
 | Chunks have sequence numbers | A chunk's key is its byte offset, so one number gives the outbox's size and the target's lag. |
 | One chunk for each batch | A chunk also ends at 128 KiB. A small batch can write megabytes through staged values. |
 | A record kind for each step | One record replaces the whole state, and is also its metadata. |
-| A purge deletes the migration's slots | It deletes those of them that the shard does not own, so source and target share it, and a wrong phase cannot delete served rows. |
+| A purge deletes the migration's slots | It deletes all that the shard does not own, so source and target share it, and a wrong phase cannot delete served rows. |
+
+## The handover
+
+The source freezes the slots in memory, waits until none of their lock entries is in use, and logs the release. That one rule covers branches, members, own attempts, outcome rows, loads and unapplied writes.
+Requests on frozen slots are refused, because a queued prepare would keep its locks on other shards. A drain that takes 200 ms ends, and the slots serve for 500 ms before the next.
+
+The target takes the maximum of the source's clock, minimum ID time and delta count gap. Hold clocks allow no maximum:
+
+| Option for a hold's second deadline | Verdict |
+|---|---|
+| Ignore the source's hold clock | A hold expires early if the target's wall clocks are ahead, and late by a whole timeout if its hold clock has lost time in a restart. |
+| Take the higher clock | That shortens the target's own holds. |
+| Rewrite the rows | Needs a scan within the pause. |
+| An offset for each slot | Chosen. A slot's clock stops during the pause, so holds are only late, and by that much. |
+
+## Who drives it
+
+The first plan had the controller number each migration, store it in its catalog, and call both shards. It was replaced before it was built.
+
+- The source offers its applied export to the target. So the two cannot disagree about the slots, a migration is one command, and it ends without a controller.
+- An ID need only rise for each shard and slot, so nobody issues them.
+- `reshard.PlanStep` derives the next commands from the shards' reports. The simulator runs the same function with lost reports, deposed leaders and commands that are 2 s late.
+
+Without state, a late command could give one epoch two shard counts. So the count is fixed before any shard hears of it: by the existence of the new groups, or by the retirement of the highest shard. Neither can be undone.
+The price is that a removal which waits for a feed's consumer also blocks a later growth.
+
+The plan also had a removal wait until a *remaining* shard had an acknowledgement past the retired one's last entry. Reports from different moments might never show that.
+The retired shard now waits only until it has no feed chunk, and the remaining ones inherit its checkpoints.
+
+## Accepted losses
+
+A lost release gives a slot two owners, and a lost adoption none. The plan had `force-rejoin` pass a map to the leader. But a history can also begin by a replaced host, and a command could forget it.
+So the first leader of a history asks all other shards for their maps, and serves nothing until they have answered. It then raises its slots' versions, because clients may have a release that no log has.
+
+Random losses during migrations failed 5 of the first 300 seeds. Each cause has a scenario or seed:
+
+| What the loss had taken | Effect | Rule |
+|---|---|---|
+| The epoch, on the only earlier member | It asked nobody, and kept all slots | It also asks the members of its hint, which comes from the cluster file. |
+| The format record, while the third replica stayed absent | It served in format 5, without asking | A leader in a later history raises the format without that replica. |
+| A release that an epoch's map had already spread | The source dropped the slots, and the target canceled | An epoch is logged only with a map whose releases are all adopted. |
+| The end of a canceled import, and a later adoption of some of its slots | The purge of that import deleted them | An import ends if any of its slots has a later version. |
+
+Not covered: two successive losses that each hit the few milliseconds between a release and its adoption.
+
+## Evidence
+
+A model of the protocol had 29 mutations. `migration_mutations.go` and `routing_mutations.go` have 27 of them, in part under other names.
+The other two cannot be written here: own attempts have no drain rule of their own, and a replica that has not applied the export does not know which slots a page needs.
 
 ## Cost
 
@@ -50,4 +108,4 @@ with no migration running:
 About 200 of the difference are `Map.GetShard` and `SlotSet.ContainsKey`, which the compiler does not inline, and about 40 the sampling.
 Cache misses were not measured.
 
-Neither was the rate of a copy on a real cluster.
+RATE
