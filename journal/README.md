@@ -89,7 +89,7 @@ The [manual](../docs/architecture.md) describes the present.
 | [retention](retention.md) | Deleting old outcomes, also with wrong clocks |
 | [scrub](scrub.md) | Verifying files, and comparing the rows of the replicas |
 | [erasure](erasure.md) | Removing deleted data from the files |
-| [slot-migration](slot-migration.md) | The slot map, the load of slots, and copying a slot's rows while they change |
+| [slot-migration](slot-migration.md) | Migrating slots and changing the shard count: the copy, the handover, the planner, accepted losses |
 | [rerouting](rerouting.md) | Ownership checks, and clients, scans, cuts and feeds with a stale slot map |
 
 ## Network and overload

@@ -79,11 +79,12 @@ The retired shard now waits only until it has no feed chunk, and the remaining o
 A lost release gives a slot two owners, and a lost adoption none. The plan had `force-rejoin` pass a map to the leader. But a history can also begin by a replaced host, and a command could forget it.
 So the first leader of a history asks all other shards for their maps, and serves nothing until they have answered. It then raises its slots' versions, because clients may have a release that no log has.
 
-Random losses during migrations failed 5 of the first 300 seeds. Each cause has a scenario or seed:
+Random losses during migrations failed 5 of the first 300 seeds. 5,000 seeds found these causes:
 
 | What the loss had taken | Effect | Rule |
 |---|---|---|
 | The epoch, on the only earlier member | It asked nobody, and kept all slots | It also asks the members of its hint, which comes from the cluster file. |
+| A growth and a removal, on the only shard | The next growth reused an epoch, which hints outranked | It takes the hint's epoch. |
 | The format record, while the third replica stayed absent | It served in format 5, without asking | A leader in a later history raises the format without that replica. |
 | A release that an epoch's map had already spread | The source dropped the slots, and the target canceled | An epoch is logged only with a map whose releases are all adopted. |
 | The end of a canceled import, and a later adoption of some of its slots | The purge of that import deleted them | An import ends if any of its slots has a later version. |
@@ -92,8 +93,8 @@ Not covered: two successive losses that each hit the few milliseconds between a 
 
 ## Evidence
 
-A model of the protocol had 29 mutations. `migration_mutations.go` and `routing_mutations.go` have 27 of them, in part under other names.
-The other two cannot be written here: own attempts have no drain rule of their own, and a replica that has not applied the export does not know which slots a page needs.
+A model of the protocol had 29 mutations. `migration_mutations.go` has those of the handover and of membership, and `routing_mutations.go` those of stale maps.
+Two cannot be written here: own attempts have no drain rule of their own, and a replica that has not applied the export does not know which slots a page needs.
 
 ## Cost
 
@@ -108,4 +109,14 @@ with no migration running:
 About 200 of the difference are `Map.GetShard` and `SlotSet.ContainsKey`, which the compiler does not inline, and about 40 the sampling.
 Cache misses were not measured.
 
-RATE
+## Rate
+
+4 to 8 to 4 shards with a sixth of `crush`'s rows at 16,700 purchases/s, which gives each shard the load of 24 shards at 100,000/s. Two migrations ran at once, with two feed consumers and a continuous backup.
+Other work kept the machine's load average above 60, so these are single runs, and their latencies are no figures.
+
+| Pause after a page | Growth | Removal, 40 s later |
+|---|--:|--:|
+| That of a client's large write: 5 times its latency, up to 50 ms | 24.8 s | 57.8 s |
+| A fifth of that while no transaction is queued (chosen) | 21.2 s | 24.3 s |
+
+A new shard has no transactions, and never pauses. In the first run, the eight handovers took 9 to 189 ms from the freeze to the applied adoption.

@@ -121,6 +121,12 @@ func (m Map) WithShardCount(shardCount int) (Map, error) {
 	return m.validateOwners()
 }
 
+// WithEpochOf returns the map with the epoch and shard count of other. The shards that this removes must own no slot.
+func (m Map) WithEpochOf(other Map) (Map, error) {
+	m.membership = other.membership
+	return m.validateOwners()
+}
+
 // MergeWith returns the map with the higher version of each slot, and the shard count of the higher epoch. The order of merges
 // does not affect the result. hasChanged is false if the result is m. An error wraps ErrMapConflict.
 func (m Map) MergeWith(other Map) (merged Map, hasChanged bool, err error) {

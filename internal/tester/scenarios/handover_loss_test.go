@@ -144,6 +144,16 @@ func TestHandoverOutlivesTheLossOfAllRecordsOfAnEpoch(t *testing.T) {
 			f.AwaitPurges()
 			f.requireCounter(counter, 10)
 		}
+		// The shard count is the same before and after the lost epochs.
+		acceptLoss := f.stopSurvivor(0)
+		f.reachGoal(f.StartResharder(reshard.Goal{ShardCount: 1}))
+		acceptLoss()
+		acceptLoss = f.stopSurvivor(0)
+		for _, shardCount := range []int{2, 1} {
+			f.reachGoal(f.StartResharder(reshard.Goal{ShardCount: shardCount}))
+		}
+		acceptLoss()
+		f.reachGoal(f.StartResharder(reshard.Goal{ShardCount: 2}))
 	})
 }
 

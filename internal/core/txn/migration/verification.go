@@ -69,11 +69,11 @@ func (m *Migrator) advanceVerification() {
 	if !isComplete {
 		return
 	}
-	if members.GetShardCount() < v.shards.GetShardCount() {
-		// No log has the later owners of the removed shards' slots.
-		if merged, _, err := v.shards.MergeWith(members); err == nil {
-			v.shards = merged
-		}
+	// The hint may have a release that no target has adopted. So its slots count only if no log knows where those of a removed shard went.
+	if current, err := v.shards.WithEpochOf(members); err == nil {
+		v.shards = current
+	} else if merged, _, err := v.shards.MergeWith(members); err == nil {
+		v.shards = merged
 	}
 	m.finishVerification()
 }
@@ -148,7 +148,7 @@ func (m *Migrator) finishVerification() {
 func (m *Migrator) raiseSlotVersions() {
 	o, lastID := &m.ownership, m.verification.lastID
 	for slot := range keyspace.Slot(keyspace.SlotCount) {
-		lastID = max(lastID, o.Map.GetSlotVersion(slot))
+		lastID = max(lastID, o.Map.GetSlotVersion(slot), m.Shards.GetSlotVersion(slot))
 	}
 	if raised, err := o.Map.WithMigration(lastID+lostIDCount, o.Slots, m.Shard); err == nil && lastID > 0 && !mutation.IsActive("history-keeps-slot-versions") {
 		o.Map = raised
