@@ -23,6 +23,9 @@ func (r *recorder) recordAnswer(t *verify.Transaction, call verify.Call, outcome
 			call.HoldState = verify.HoldState(outcome.GetHoldState().String())
 		}
 	}
+	for _, selection := range outcome.GetSelections() {
+		call.Selections = append(call.Selections, verify.Selection{Key: selection.GetKey(), Units: convertIntegers[int](selection.GetUnits())})
+	}
 	if failure := outcome.GetFailure(); failure != nil {
 		call.FailureKey, call.FailureReason = failure.GetKey(), failure.GetReason().String()
 	}

@@ -56,6 +56,7 @@ func (r *recorder) createCounters(ctx context.Context) error {
 			t.replaceCounter(&api.Row{Key: key}, rows.initialValue)
 		}
 	}
+	r.addTrains(t)
 	return retryStep(ctx, func() error {
 		if status := r.sendCommit(ctx, t); status != verify.StatusCommitted {
 			return fmt.Errorf("status is %s", status)

@@ -84,9 +84,7 @@ func toDelivery(delivered *api.FeedTransaction) verify.Delivery {
 	if strings.HasPrefix(delivery.ID, verify.ExpiryPrefix) {
 		delivery.Deltas = map[string]int64{}
 		for _, operation := range delivered.GetOperations() {
-			if addition := operation.GetAdd(); addition != nil {
-				delivery.Deltas[addition.GetKey()] += addition.GetDelta()
-			}
+			addReturnDeltas(delivery.Deltas, operation)
 		}
 	}
 	return delivery

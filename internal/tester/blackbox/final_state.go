@@ -18,24 +18,24 @@ const (
 )
 
 // recordFinalState resolves every unknown outcome, waits for the end of every hold, and reads all rows.
-func (r *recorder) recordFinalState(ctx context.Context) error {
+func (r *recorder) recordFinalState(ctx context.Context) (*verify.Observation, error) {
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(queryConcurrency)
 	for index, t := range r.record.Transactions {
 		group.Go(func() error { return r.finishTransaction(groupContext, t, index%querySampleInterval == 0) })
 	}
 	if err := group.Wait(); err != nil {
-		return err
+		return nil, err
 	}
 	final, err := r.readAllRows(ctx, r.nodes, verify.KindFinal)
 	if err != nil {
-		return fmt.Errorf("read the final rows: %w", err)
+		return nil, fmt.Errorf("read the final rows: %w", err)
 	}
 	if err := r.loadFinalBounds(ctx, final); err != nil {
-		return fmt.Errorf("read the final bounds: %w", err)
+		return nil, fmt.Errorf("read the final bounds: %w", err)
 	}
 	r.addObservation(final)
-	return nil
+	return final, nil
 }
 
 // loadFinalBounds waits until the bounds of the counters are exact. If they never are, it leaves the last ones to the verifier.

@@ -18,6 +18,9 @@ type action func(*actor, context.Context)
 var weightedActions = slices.Concat(
 	slices.Repeat([]action{(*actor).runPurchase}, 25),
 	slices.Repeat([]action{(*actor).runCheckout}, 10),
+	slices.Repeat([]action{(*actor).runSeatPurchase}, 8),
+	slices.Repeat([]action{(*actor).runSeatCheckout}, 4),
+	slices.Repeat([]action{(*actor).runAgencyPurchase}, 3),
 	slices.Repeat([]action{(*actor).runRestock}, 8),
 	slices.Repeat([]action{(*actor).runTransfer}, 5),
 	slices.Repeat([]action{(*actor).runConditionalUpdate}, 3),

@@ -101,6 +101,7 @@ func checkRecordFile(path string) error {
 var requiredProperties = []verify.Property{
 	verify.PropertyDurability, verify.PropertyDuplicates, verify.PropertyTrueRejections, verify.PropertyReads, verify.PropertyBounds,
 	verify.PropertyScans, verify.PropertySnapshots, verify.PropertyHolds, verify.PropertyFeeds, verify.PropertyRestores, verify.PropertyDeletions,
+	verify.PropertySelections, verify.PropertyWatches,
 }
 
 func checkRecord(record *verify.Record) error {

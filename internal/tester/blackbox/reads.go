@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"strings"
 
 	api "github.com/puckett-rail/puckett/api/puckett/v1"
@@ -19,10 +20,19 @@ func (r *recorder) newObservation(kind verify.Kind, keys ...string) *verify.Obse
 }
 
 func (r *recorder) addRow(o *verify.Observation, row *api.Row) {
-	if strings.HasPrefix(row.GetKey(), r.prefix+orderPrefix) {
-		o.Orders[row.GetValue()] = true
-	} else {
-		o.Counters[row.GetKey()] = row.GetCounter().GetValue()
+	switch key := row.GetKey(); {
+	case strings.HasPrefix(key, r.prefix+orderPrefix):
+		id, selections, hasSelections := strings.Cut(row.GetValue(), "\n")
+		if o.Orders[id] = true; hasSelections {
+			o.OrderSelections[id] = selections
+		}
+	case strings.HasPrefix(key, r.prefix+cartPrefix):
+		o.Counters[key] = 1
+	case strings.Contains(key, "}/"+coachInfix):
+		// Its bytes are ASCII.
+		verify.SetCoachCounters(o.Counters, key, []byte(row.GetValue()))
+	default:
+		o.Counters[key] = row.GetCounter().GetValue()
 	}
 }
 
@@ -74,19 +84,20 @@ type scanner struct {
 
 func (r *recorder) newScanner(nodes *nodePool, kind verify.Kind) *scanner {
 	s := &scanner{Observation: r.newObservation(kind, r.listKeys(ampleStock, scarceStock, wallets, registers)...), recorder: r, nodes: nodes}
-	s.Orders = map[string]bool{}
+	s.Orders, s.OrderSelections = map[string]bool{}, map[string]string{}
 	return s
 }
 
 func (s *scanner) scanRows(ctx context.Context, prefix string) error {
-	request, previousKey := &api.ScanRequest{Prefix: s.recorder.prefix + prefix, Snapshot: s.snapshot}, ""
+	request, previousKey := &api.ScanRequest{Prefix: s.recorder.prefix + prefix, Snapshot: s.snapshot, Reverse: rand.IntN(2) == 0}, ""
 	if prefix != "" {
 		request.Limit = 100
 	}
 	for {
 		page, err := callUntilSuccess(ctx, s.nodes, storeClient.Scan, request)
 		for _, row := range page.GetRows() {
-			if row.GetKey() <= previousKey || !strings.HasPrefix(row.GetKey(), request.Prefix) {
+			isInOrder := previousKey == "" || row.GetKey() != previousKey && row.GetKey() < previousKey == request.Reverse
+			if !isInOrder || !strings.HasPrefix(row.GetKey(), request.Prefix) {
 				s.recorder.addMalformedAnswer("a scan of %q returned %q after %q", request.Prefix, row.GetKey(), previousKey)
 			}
 			s.recorder.addRow(s.Observation, row)
@@ -105,6 +116,9 @@ func (s *scanner) scanHolds(ctx context.Context) error {
 		page, err := callUntilSuccess(ctx, s.nodes, storeClient.ScanHolds, request)
 		for _, hold := range page.GetHolds() {
 			reversal := map[string]int64{}
+			for _, operation := range hold.GetOtherReversals() {
+				addReturnDeltas(reversal, operation)
+			}
 			for _, addition := range hold.GetReversal() {
 				if reversal[addition.GetKey()] = addition.GetDelta(); strings.HasPrefix(addition.GetKey(), s.recorder.prefix) {
 					s.ActiveHolds[hold.GetTransactionId()] = reversal

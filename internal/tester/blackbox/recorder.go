@@ -42,6 +42,7 @@ func (r *recorder) addObservation(observation *verify.Observation) {
 func (r *recorder) addCall(t *verify.Transaction, call verify.Call) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	applySelections(t, call.Selections)
 	if t.Calls = append(t.Calls, call); len(t.Calls) == 1 {
 		r.record.Transactions = append(r.record.Transactions, t)
 	}

@@ -67,6 +67,7 @@ func (r *recorder) runPhases(ctx context.Context, s *settings, backups *backupSe
 		return nil, fmt.Errorf("create the counters: %w", err)
 	}
 	stopFeed := runInBackground(ctx, func(ctx context.Context) error { return feed.readPartitions(ctx, false) })
+	finishSeatMaps := r.startSeatMaps(ctx)
 	stopContinuousBackup := runInBackground(ctx, backups.runContinuousBackup)
 	err := backups.waitForContinuousBackup(ctx)
 	if err == nil {
@@ -77,7 +78,8 @@ func (r *recorder) runPhases(ctx context.Context, s *settings, backups *backupSe
 		log.Print("the load has ended, and all faults must end now")
 	}
 	loadEnd := r.getElapsed()
-	finalErr := r.recordFinalState(ctx)
+	final, finalErr := r.recordFinalState(ctx)
+	finishSeatMaps(final)
 	if err = errors.Join(err, finalErr, stopFeed(), stopContinuousBackup()); finalErr != nil {
 		return nil, err
 	}

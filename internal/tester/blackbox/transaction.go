@@ -19,7 +19,7 @@ type transaction struct {
 	*verify.Transaction
 	// operations starts with the put of the order row.
 	operations []*api.Operation
-	// reversal has the additions that a feed appends to a release.
+	// reversal has the operations that a feed appends to a release.
 	reversal []*api.Operation
 	token    []byte
 }
@@ -89,9 +89,10 @@ func (t *transaction) releaseHold(hold *transaction) {
 	}
 }
 
-// buildRequest also returns the digest of the operations that a feed must deliver for the request.
+// buildRequest also returns the digest of the operations that a feed must deliver for the request, except for its choices.
 func (t *transaction) buildRequest() (request *api.CommitRequest, digest uint64) {
-	return &api.CommitRequest{TransactionId: t.ID, Operations: t.operations, Token: t.token}, computeDigest(slices.Concat(t.operations, t.reversal))
+	digest = computeDigest(slices.DeleteFunc(slices.Concat(t.operations, t.reversal), isChoice))
+	return &api.CommitRequest{TransactionId: t.ID, Operations: t.operations, Token: t.token}, digest
 }
 
 // computeDigest ignores the order of operations, because that of a reversal is unspecified.

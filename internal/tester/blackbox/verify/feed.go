@@ -27,7 +27,7 @@ func (v *verifier) checkFeed(deliveries map[string]Delivery) {
 	for _, e := range v.effects {
 		delivery := deliveries[e.ID]
 		isWhole := slices.ContainsFunc(e.Calls, func(call Call) bool {
-			return call.Method == MethodCommit && call.Status != StatusRefused && call.Digest == delivery.Digest
+			return call.Method == MethodCommit && call.Status != StatusRefused && call.Digest+e.SelectionDigest == delivery.Digest
 		})
 		if e.EndState == HoldExpired {
 			isWhole = maps.Equal(delivery.Deltas, e.Deltas)

@@ -7,7 +7,7 @@ import (
 )
 
 var kindProperties = map[Kind]Property{
-	KindRead: PropertyReads, KindBounds: PropertyBounds, KindScan: PropertyScans,
+	KindRead: PropertyReads, KindBounds: PropertyBounds, KindScan: PropertyScans, KindWatch: PropertyWatches,
 	KindSnapshot: PropertySnapshots, KindRestore: PropertyRestores, KindFinal: PropertyAtomicity,
 }
 
@@ -47,9 +47,10 @@ func (v *verifier) checkObservation(o *Observation) {
 		v.checkActiveHolds(o)
 	}
 	if o.Kind == KindFinal {
-		for key := range v.counters {
+		for key, row := range v.counters {
 			_, isPresent := o.Counters[key]
-			v.assertProperty(property, isPresent, "%v lacks the counter %q", o, key)
+			isReversed := key == row.effects[0].HeldKey && row.byTimestamp.sumBelow(o.Timestamp) == 0
+			v.assertProperty(property, isPresent || isReversed, "%v lacks the counter %q", o, key)
 		}
 	}
 }
@@ -59,6 +60,9 @@ func (v *verifier) checkOrders(o *Observation) {
 	for id := range o.Orders {
 		e := v.effectsByID[id]
 		v.assertProperty(property, e != nil && e.Start < o.End, "%v has the order %q, which began later or is not in the final state", o, id)
+		if e != nil && e.Claim != nil {
+			v.assertProperty(PropertySelections, o.OrderSelections[id] == FormatSelections(e.getSelections()), "%v has the selections %q for %v", o, o.OrderSelections[id], e)
+		}
 	}
 	for _, e := range v.effects {
 		if e.EndState == HoldExpired || !strings.HasSuffix(e.ID, o.OrderSuffix) {

@@ -20,6 +20,7 @@ func (v *verifier) checkOutcomes(t *Transaction) {
 			v.assertProperty(PropertyDuplicates, !call.Status.IsFinal(), "other operations under a used ID got a final status: %+v", t)
 		case call.Status.IsFinal():
 			isEqual := call.Status == final.Status && call.Timestamp == final.Timestamp && call.FailureKey == final.FailureKey && call.FailureReason == final.FailureReason
+			isEqual = isEqual && FormatSelections(call.Selections) == FormatSelections(final.Selections)
 			v.assertProperty(PropertyFinalOutcomes, isEqual, "final answers differ: %+v", t)
 			if isLater && call.Method == MethodCommit {
 				v.assertProperty(PropertyDuplicates, call.IsDuplicate, "a repeated request is not marked as a duplicate: %+v", t)
@@ -42,7 +43,11 @@ func (v *verifier) checkRejection(t *Transaction) {
 	var isTrue bool
 	switch call.FailureReason {
 	case "below_minimum":
-		isTrue = possible.Lowest+t.Deltas[key] < 0 && value+t.Deltas[key] < 0
+		isTrue = possible.Lowest+t.Deltas[key] < t.ResultMinimums[key] && value+t.Deltas[key] < t.ResultMinimums[key]
+	case "no_candidate":
+		isTrue = t.Claim != nil && v.hasNoCandidate(t.Claim, key, call.Timestamp)
+	case "bits_not_set":
+		isTrue = v.hasWrongBit(t.Deltas, key, call.Timestamp)
 	case "row_exists":
 		isTrue = key == t.UniqueKey && possible.Highest > 0 && value > 0
 	case "version_mismatch":

@@ -47,6 +47,12 @@ type Transaction struct {
 	Deltas map[string]int64
 	// UniqueKey is a key of Deltas that the transaction requires to be absent.
 	UniqueKey string `json:",omitempty"`
+	// ResultMinimums has the result_min of keys of Deltas, and HeldKey is such a key with a held put.
+	ResultMinimums map[string]int64 `json:",omitempty"`
+	HeldKey        string           `json:",omitempty"`
+	// Deltas includes a Claim once a commit is answered. SelectionDigest is then what its operations add to Call.Digest.
+	Claim           *Claim `json:",omitempty"`
+	SelectionDigest uint64 `json:",omitempty"`
 	// VersionTimestamp is the timestamp of the read whose version the transaction checks.
 	VersionTimestamp uint64        `json:",omitempty"`
 	HoldTimeout      time.Duration `json:",omitempty"`
@@ -113,18 +119,21 @@ type Call struct {
 	// Digest identifies the operations of a MethodCommit, as a feed must deliver them.
 	Digest        uint64 `json:",omitempty"`
 	Status        Status
-	IsDuplicate   bool      `json:",omitempty"`
-	Timestamp     uint64    `json:",omitempty"`
-	FailureKey    string    `json:",omitempty"`
-	FailureReason string    `json:",omitempty"`
-	HoldState     HoldState `json:",omitempty"`
+	IsDuplicate   bool        `json:",omitempty"`
+	Timestamp     uint64      `json:",omitempty"`
+	FailureKey    string      `json:",omitempty"`
+	FailureReason string      `json:",omitempty"`
+	HoldState     HoldState   `json:",omitempty"`
+	Selections    []Selection `json:",omitempty"`
 }
 
 // Kind is the source of an Observation.
 type Kind string
 
-// The kinds. KindFinal is a snapshot of all rows, taken after every transaction and hold has ended.
+// The kinds. KindFinal is a snapshot of all rows, taken after every transaction and hold has ended. KindWatch is the last
+// state of a watch, with the timestamp of that snapshot.
 const (
+	KindWatch    Kind = "watch"
 	KindRead     Kind = "read"
 	KindBounds   Kind = "bounds"
 	KindScan     Kind = "scan"
@@ -149,6 +158,8 @@ type Observation struct {
 	// Orders, unless it is nil, has the IDs of all order rows whose ID ends with OrderSuffix.
 	Orders      map[string]bool `json:",omitzero"`
 	OrderSuffix string          `json:",omitempty"`
+	// OrderSelections has the last line of those rows that have selections.
+	OrderSelections map[string]string `json:",omitempty"`
 	// ActiveHolds, unless it is nil, maps the ID of each active hold to its reversal.
 	ActiveHolds map[string]map[string]int64 `json:",omitzero"`
 	// Outcomes has the answers of a restored cluster to GetOutcome.
@@ -166,7 +177,7 @@ const ExpiryPrefix = " expiry:"
 type Delivery struct {
 	ID                string
 	Timestamp, Digest uint64
-	// Deltas has the additions of an expiry.
+	// Deltas has the reversal of an expiry.
 	Deltas map[string]int64 `json:",omitempty"`
 }
 

@@ -30,6 +30,8 @@ const (
 	PropertyFeeds          Property = "feeds"
 	PropertyRestores       Property = "restores"
 	PropertyDeletions      Property = "deletions"
+	PropertySelections     Property = "selections"
+	PropertyWatches        Property = "watches"
 	PropertyAnswerFormat   Property = "answer_format"
 )
 
@@ -96,6 +98,7 @@ func CheckRecord(record *Record) Result {
 		v.assertProperty(PropertyDeletions, deletion.RemainingCount == 0 && deletion.RewrittenCount == deletion.RowCount, "%+v", deletion)
 	}
 	v.checkCounterBounds()
+	v.checkChoices()
 	v.checkFeed(deliveries)
 	v.checkIsolation()
 	v.checkStrictOrder()

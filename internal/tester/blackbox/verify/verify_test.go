@@ -13,6 +13,8 @@ type deltas = map[string]int64
 type fixture struct {
 	Record
 	purchase, soldOut, refused, hold, confirmation, lateRelease, expiredHold, refund, secondRefund, staleUpdate *Transaction
+	claim, fullCoach, agency                                                                                    *Transaction
+	watch                                                                                                       *Observation
 	read, bounds, scan, snapshot, restore, final                                                                *Observation
 }
 
@@ -90,7 +92,25 @@ func newFixture() *fixture {
 	f.secondRefund = f.addRejection(28, Transaction{ID: "second-refund", Deltas: deltas{"unique": 1}, UniqueKey: "unique"}, "unique", "row_exists")
 	f.staleUpdate = f.addRejection(30, Transaction{ID: "stale-update", VersionTimestamp: 6}, "wallet", "version_mismatch")
 	repeatCall(f.purchase, 32, MethodCommit)
+	f.addSeatSale()
 	return f
+}
+
+// addSeatSale sells the first segment of all seats but the last, at the second fare.
+func (f *fixture) addSeatSale() {
+	train := deltas{"saver": 1, "full": 50}
+	SetCoachCounters(train, "coach", make([]byte, SeatCount))
+	f.addCommit(33, Transaction{ID: "train", Deltas: train})
+	claim := Claim{CoachKeys: []string{"coach"}, FareKeys: []string{"saver", "full"}, Mask: 1, Count: SeatCount - 1}
+	seats, sale := []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10}, deltas{"full": -int64(claim.Count)}
+	AddBitDeltas(sale, "coach", claim.Mask, seats, 1)
+	f.claim = f.addCommit(35, Transaction{ID: "claim", Deltas: sale, Claim: new(claim)})
+	f.claim.Calls[0].Selections = []Selection{{"coach", seats}, {Key: "full"}}
+	f.final.OrderSelections = map[string]string{"claim": `[{"key":"coach","units":[0,1,2,3,4,5,6,7,8,9,10]},{"key":"full"}]`}
+	claim.Count = 2
+	f.fullCoach = f.addRejection(37, Transaction{ID: "full-coach", Claim: &claim}, "coach", "no_candidate")
+	f.agency = f.addCommit(37, Transaction{ID: "agency", Deltas: deltas{"full": -1}, ResultMinimums: deltas{"full": 38}})
+	f.watch = f.addObservation(1001, Observation{Kind: KindWatch, Counters: deltas{"full": 38}})
 }
 
 // addFailedResolutions makes ResolveOutcome fail from 40 to 60 seconds.
@@ -114,6 +134,16 @@ var invalidRecords = []struct {
 	{"double refund", PropertyCounterBounds, func(f *fixture) {
 		f.addCommit(40, Transaction{ID: "x", Deltas: deltas{"unique": 1}, UniqueKey: "unique"})
 	}},
+	{"seat sold twice", PropertyCounterBounds, func(f *fixture) { f.addCommit(40, Transaction{ID: "x", Deltas: f.claim.Deltas}) }},
+	{"ignored result_min", PropertyCounterBounds, func(f *fixture) { f.agency.ResultMinimums["full"]++ }},
+	{"skipped fare", PropertySelections, func(f *fixture) { f.addCommit(3, Transaction{ID: "x", Deltas: deltas{"saver": SeatCount}}) }},
+	{"separate seats", PropertySelections, func(f *fixture) { f.claim.Calls[0].Selections[0].Units[10]++ }},
+	{"order without its seats", PropertySelections, func(f *fixture) { clear(f.final.OrderSelections) }},
+	{"changed selection", PropertyFinalOutcomes, func(f *fixture) { repeatCall(f.claim, 40, MethodGet).Selections = nil }},
+	{"false no_candidate for the last seat", PropertyTrueRejections, func(f *fixture) { f.fullCoach.Claim.Count = 1 }},
+	{"false no_candidate for another segment", PropertyTrueRejections, func(f *fixture) { f.fullCoach.Claim.Mask = 2 }},
+	{"false no_candidate for a fare", PropertyTrueRejections, func(f *fixture) { f.fullCoach.Calls[0].FailureKey = "saver" }},
+	{"stale seat map", PropertyWatches, func(f *fixture) { f.watch.Counters["full"]++ }},
 	{"applied refusal", PropertyRefusals, func(f *fixture) { f.final.Orders[f.refused.ID] = true }},
 	{"changed outcome", PropertyFinalOutcomes, func(f *fixture) { repeatCall(f.purchase, 40, MethodResolve).Status = StatusAborted }},
 	{"pending after committed", PropertyFinalOutcomes, func(f *fixture) { repeatCall(f.purchase, 40, MethodGet).Status = StatusPending }},
