@@ -48,12 +48,15 @@ func TestRangeExplainAndWatchCommands(t *testing.T) {
 		t.Errorf("the command printed %q and ended with %v, expected %q", &output, err, expected)
 	}
 	const allRows = "# all rows: 1\n{t}b\t\"2\"\n"
+	// The follower may lag, but only until this deadline.
+	ctx, cancel = context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
 	for output.Reset(); output.String() != allRows; {
 		output.Reset()
 		command = newRootCommand()
 		command.SetArgs(strings.Fields("watch {t}b --updates 1"))
 		command.SetOut(&output)
-		if err := command.ExecuteContext(t.Context()); err != nil || output.String() != allRows && output.String() != "# all rows: 0\n" {
+		if err := command.ExecuteContext(ctx); err != nil || ctx.Err() != nil || output.String() != allRows && output.String() != "# all rows: 0\n" {
 			t.Fatalf("the command printed %q and ended with %v, expected %q", &output, err, allRows)
 		}
 	}
