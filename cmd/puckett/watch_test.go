@@ -16,7 +16,9 @@ import (
 func TestRangeExplainAndWatchCommands(t *testing.T) {
 	t.Setenv(clusterfile.PathVariable, clustertest.Start(t, 2).GetConfig().Path)
 	runSteps(t, []commandStep{
-		{"commit --explain put {t}a 1 put {t}b 2 put {t}c 3 put other 4", "", `^committed .*\nexplanation client_ms=.* decision_ms=[0-9.]+ blocking_key="" coordinator=[01]\n$`},
+		{"commit put other 4", "", `^committed`},
+		// It has one shard, so that after a change of leader it cannot wait for a lock of its own earlier attempt.
+		{"commit --id t --explain put {t}a 1 put {t}b 2 put {t}c 3", "", `^committed .*\nexplanation client_ms=.* decision_ms=[0-9.]+ blocking_key="" coordinator=[01]\n$`},
 		{"scan {t} --reverse --end-before {t}c", "", `^{t}b\t"2"\n{t}a\t"1"\n$`},
 		{"scan --reverse --start-after other", "", `^{t}c\t"3"\n{t}b\t"2"\n{t}a\t"1"\n$`},
 		{"watch t --updates 1", "", `^error: .*prefix "t" has no complete hash tag`},

@@ -9,7 +9,10 @@ import (
 
 // A coach has SeatCount units of 8 bits, and uses SegmentCount bits of each. In a record each bit is two counters, of which one is 1 while
 // it is clear and the other while it is set. So the checks of counters find a bit that is claimed or released twice, or read wrongly.
-const SeatCount, SegmentCount = 12, 3
+const (
+	SeatCount    = 12
+	SegmentCount = 3
+)
 
 // Claim is a claim_bits of Count adjacent seats, and then an add_first that takes Count from FareKeys.
 type Claim struct {
