@@ -53,6 +53,19 @@ func DeleteInstance(config *clusterfile.Config, former *clusterfile.RemovedNode,
 // DeleteRemovedNodes stops and deletes the nodes of deleted groups on the hosts that isLocal accepts. It returns those that are gone.
 func DeleteRemovedNodes(config *clusterfile.Config, isLocal func(host string) bool) (deleted []clusterfile.RemovedNode, _ error) {
 	local := slices.DeleteFunc(slices.Clone(config.GetSharding().GetRemovedNodes()), func(removed clusterfile.RemovedNode) bool { return !isLocal(removed.Host) })
+	if len(local) == 0 {
+		return nil, nil
+	}
+	// 'cluster up' can run during 'cluster reshard'.
+	runDirectory := filepath.Join(config.GetDirectory(), RunDirectoryName)
+	if err := os.MkdirAll(runDirectory, DirectoryMode); err != nil {
+		return nil, err
+	}
+	unlock, err := fileutil.LockFile(filepath.Join(runDirectory, "removed-nodes.lock"), os.O_RDWR|os.O_CREATE, syscall.LOCK_EX)
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
 	nodeErrors := make([]error, len(local))
 	var deletions sync.WaitGroup
 	for index := range local {

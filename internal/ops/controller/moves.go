@@ -106,6 +106,9 @@ func (p *planner) cancelStrayReservation(id catalog.ReplicaID) {
 	}
 }
 
+// One in nodesPerReopening nodes of a host may reopen its files at a time, if that exceeds copies_per_host.
+const nodesPerReopening = 16
+
 // lowerMemoryBudgets has the nodes of a host that receives others reopen their files with less memory, while their peers
 // serve. It returns a node of each host that still has to.
 func (p *planner) lowerMemoryBudgets() (pendingNodes map[catalog.HostID]catalog.ReplicaID) {
@@ -118,7 +121,7 @@ func (p *planner) lowerMemoryBudgets() (pendingNodes map[catalog.HostID]catalog.
 			continue
 		}
 		pendingNodes[host] = id
-		if callCounts[host] < p.Settings.CopiesPerHost && !p.isShardBusy(id) && p.explainUnready(id.ListShardReplicas()...) == "" {
+		if callCounts[host] < max(p.Settings.CopiesPerHost, nodeCount/nodesPerReopening) && !p.isShardBusy(id) && p.explainUnready(id.ListShardReplicas()...) == "" {
 			callCounts[host]++
 			p.addCall(Call{Kind: CallShareMemory, Target: p.GetInstanceID(id), NodeCount: nodeCount})
 		}
