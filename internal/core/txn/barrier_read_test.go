@@ -11,7 +11,6 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/txn/batchlog"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
 	"github.com/puckett-rail/puckett/internal/core/wire"
-	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -24,15 +23,15 @@ func (h *harness) putLargeRows() (keys []string) {
 	return keys
 }
 
-// runBarrier arms, advances and releases a barrier on keys on shard 1. It returns the request that reads them.
+func (h *harness) requestBarrier(key string) uint64 {
+	return h.sendRequest(wire.BarrierShard, wire.Request{Body: &wire.BarrierRequest{KeyHashes: []uint64{wire.HashKey(key)}}})
+}
+
+// runBarrier arms keys on shard 1, and runs a barrier. It returns the request that reads them.
 func (h *harness) runBarrier(keys ...string) wire.Request {
 	owner := lock.Owner{Priority: int64(h.lastID + 1)}
 	h.sendRequest(1, wire.Request{Owner: owner, Body: &wire.BarrierReadArmRequest{Keys: keys}})
-	timestamp := (h.engines[1].GetStatus(h.now).Clock + 2*barrier.ReadBarrierDistance) &^ (wire.BarrierAlignment - 1)
-	h.sendRequest(1, wire.Request{Owner: owner, MinTimestamp: timestamp, Body: &wire.BarrierAdvanceRequest{Timestamp: timestamp}})
-	h.sendRequest(1, wire.Request{Owner: owner, Body: &wire.BarrierReleaseRequest{}})
-	h.runFor(time.Millisecond)
-	return wire.Request{Owner: owner, Body: &wire.BarrierReadRequest{}}
+	return wire.Request{Owner: owner, Body: &wire.BarrierReadRequest{Timestamp: h.waitForResponse(h.requestBarrier(keys[0])).Timestamp}}
 }
 
 func TestBarrierReadsShareOneMemoryBudget(t *testing.T) {
@@ -79,9 +78,16 @@ func TestBarrierReadsShareOneMemoryBudget(t *testing.T) {
 func TestBarrierReadRowsAreNotSentToStalledClient(t *testing.T) {
 	h := newHarness(t)
 	keys := h.putLargeRows()
-	h.stalledClient = h.client
-	for range 100 {
-		h.sendRequest(1, h.runBarrier(keys...))
+	client, stalledClient := h.client, h.client+1
+	h.stalledClient = stalledClient
+	for index := range 100 {
+		owner := lock.Owner{Priority: int64(index + 1)}
+		h.client = stalledClient
+		h.sendRequest(1, wire.Request{Owner: owner, Body: &wire.BarrierReadArmRequest{Keys: keys}})
+		h.client = client
+		timestamp := h.waitForResponse(h.requestBarrier(keys[0])).Timestamp
+		h.client = stalledClient
+		h.sendRequest(1, wire.Request{Owner: owner, Body: &wire.BarrierReadRequest{Timestamp: timestamp}})
 	}
 	if byteCount := (harnessSender{harness: h}).GetUnsentBytes(h.client); byteCount < batchlog.MaxBacklogBytes || byteCount > batchlog.MaxBacklogBytes+barrier.MaxBarrierReadBytes {
 		t.Errorf("the client has %d unsent bytes, expected %d and at most one more answer", byteCount, batchlog.MaxBacklogBytes)
@@ -89,7 +95,7 @@ func TestBarrierReadRowsAreNotSentToStalledClient(t *testing.T) {
 }
 
 // A coordinator forgets a commit once the participant's next leader has it, and then tells a deposed leader to abort.
-func TestBarrierReadAfterAnAbortWaitsForABatch(t *testing.T) {
+func TestBarrierReadAfterAnAbortWaitsForAConfirmation(t *testing.T) {
 	h := newStockedHarness(t, 5)
 	var prepare envelope
 	h.isDropped = func(message envelope) bool {
@@ -110,38 +116,62 @@ func TestBarrierReadAfterAnAbortWaitsForABatch(t *testing.T) {
 	}
 }
 
-func TestOverlappingUnreleasedBarrierReadsDeferACommitOnce(t *testing.T) {
-	const deferralTimeout, armInterval = 20 * time.Millisecond, time.Millisecond
-	h := newStockedHarness(t, 5)
-	armAndPassBarrier := func() {
-		response := h.waitForResponse(h.sendRequest(1, wire.Request{Body: &wire.BarrierReadArmRequest{KeyHashes: []uint64{wire.HashKey(stockKey)}}}))
-		h.waitForResponse(h.sendRequest(1, wire.Request{MinTimestamp: response.Threshold, Body: &wire.ProbeRequest{}}))
-	}
-	armAndPassBarrier()
-	counters := &h.engines[1].env.Counters
-	committedCount, startTime := counters.Committed, h.now
-	h.sendCommit(getKey("addition", 1), kv.Add(stockKey, 1))
-	for h.now <= startTime+deferralTimeout+tickInterval {
-		armAndPassBarrier()
-		h.runFor(armInterval)
-	}
-	if counters.DeferredDecisions == 0 || counters.Committed != committedCount+1 {
-		t.Errorf("%d deferrals and %d commits after %v, expected one deferred commit", counters.DeferredDecisions, counters.Committed-committedCount, h.now-startTime)
-	}
-}
-
-func TestKnownIssueUnreleasedBarrierReadsDeferEveryCommit(t *testing.T) {
-	const commitCount = 200
+// A client with the read role requests barriers without pause, finishes no read, and advances the clock past their thresholds.
+func TestBarrierRequestsDeferACommitForAtMostOneBarrier(t *testing.T) {
+	// A barrier takes six message delays of 1 ms, and its timeout is 20 ms.
+	const commitCount, maxLatency = 50, 8 * time.Millisecond
 	h := newStockedHarness(t, 5)
 	for index := range commitCount {
-		owner := lock.Owner{Priority: int64(index + 1)}
-		armResponse := h.waitForResponse(h.sendRequest(1, wire.Request{Owner: owner, Body: &wire.BarrierReadArmRequest{KeyHashes: []uint64{wire.HashKey(stockKey)}}}))
-		h.waitForResponse(h.sendRequest(1, wire.Request{MinTimestamp: armResponse.Threshold, Body: &wire.ProbeRequest{}}))
-		h.expectStatus(h.sendCommit(getKey(fmt.Sprint("addition/", index, "/"), 1), kv.Add(stockKey, 0)), kv.StatusCommitted)
+		startTime, commitID := h.now, h.sendCommit(getKey(fmt.Sprint("addition/", index, "/"), 1), kv.Add(stockKey, 0))
+		for ; h.responses[commitID].Outcome.Status != kv.StatusCommitted; h.runFor(time.Millisecond) {
+			if h.now-startTime > maxLatency {
+				t.Fatalf("commit %d has no answer after %v", index, maxLatency)
+			}
+			h.sendRequest(1, wire.Request{Body: &wire.BarrierReadArmRequest{Keys: []string{stockKey}}})
+			h.requestBarrier(stockKey)
+			h.sendRequest(1, wire.Request{MinTimestamp: h.engines[1].GetStatus(h.now).Clock + wire.BarrierAlignment, Body: &wire.ProbeRequest{}})
+		}
 	}
-	var violation error
-	if h.engines[1].env.Counters.DeferredDecisions >= commitCount {
-		violation = fmt.Errorf("all %d commits were deferred by barriers that were never released", commitCount)
+	if deferralCount := h.engines[1].env.Counters.DeferredDecisions; deferralCount == 0 {
+		t.Error("no decision was deferred")
 	}
-	knownbug.ExpectFailure(t, "A read token can delay every write of a key", violation)
+	h.expectIdle()
+}
+
+func TestBarrierRequestsBeyondTheQueueAreRefused(t *testing.T) {
+	const acceptedCount = 16
+	h, hashes := newHarness(t), make([]uint64, kv.MaxOperationCount)
+	var ids []uint64
+	for range acceptedCount + 1 {
+		ids = append(ids, h.sendRequest(wire.BarrierShard, wire.Request{Body: &wire.BarrierRequest{KeyHashes: hashes}}))
+	}
+	ids = append(ids, h.sendRequest(wire.BarrierShard, wire.Request{Body: &wire.RestorePointRequest{}}))
+	for index, id := range ids {
+		if response := h.waitForResponse(id); response.Code == wire.CodeOK == (index == acceptedCount) {
+			t.Errorf("request %d ended with %+v, expected a refusal of only request %d", index, response, acceptedCount)
+		}
+	}
+	h.expectIdle()
+}
+
+func TestBarrierFailsUnlessAllRoundsHaveOneTermAndEpoch(t *testing.T) {
+	grownShards, _ := testShards.WithShardCount(testShardCount + 1)
+	for name, changeShard := range map[string]func(h *harness, reply *protocol.BarrierMessage){
+		"term":  func(_ *harness, reply *protocol.BarrierMessage) { reply.Term++ },
+		"epoch": func(h *harness, _ *protocol.BarrierMessage) { h.engines[1].MergeShardMap(grownShards) },
+	} {
+		h := newHarness(t)
+		h.isDropped = func(message envelope) bool {
+			if protocol.GetMessageName(message.payload) == "barrier-advance-response" && message.from.GetShard() == 1 {
+				reply, _ := protocol.DecodeBarrierMessage(message.payload)
+				changeShard(h, &reply)
+				h.engines[wire.BarrierShard].HandleMessage(h.now, message.from, reply.AppendTo(nil))
+				return true
+			}
+			return false
+		}
+		if response := h.waitForResponse(h.requestBarrier(stockKey)); response.Outcome.Refusal != kv.RefusalConflict {
+			t.Errorf("%s: the barrier ended with %+v, expected a conflict", name, response)
+		}
+	}
 }

@@ -60,14 +60,16 @@ func (l *leader) dispatchRequest(request *env.Request) {
 	case *wire.ScanRequest:
 		l.scanner.HandleScan(request, body)
 
-	case *wire.BarrierArmRequest:
-		l.barriers.HandleArm(request, body)
+	case *wire.BarrierRequest:
+		l.barrierRunner.HandleRead(request, body.KeyHashes)
+	case *wire.RestorePointRequest:
+		l.barrierRunner.HandleRestorePoint(request.ReplyTo, body)
 	case *wire.BarrierAdvanceRequest:
 		l.barriers.HandleAdvance(request, body.Timestamp)
 	case *wire.BarrierReleaseRequest:
 		l.barriers.HandleRelease(request)
 	case *wire.BarrierReadRequest:
-		l.barrierReader.HandleRead(request)
+		l.barrierReader.HandleRead(request, body.Timestamp)
 
 	case *wire.CutArmRequest:
 		l.cuts.HandleArm(request, body)
@@ -77,7 +79,13 @@ func (l *leader) dispatchRequest(request *env.Request) {
 		l.cuts.HandleRenew(request.ReplyTo, body.CutTimestamp)
 	case *wire.CutCloseRequest:
 		l.cuts.HandleClose(request, body.CutTimestamp)
+	default:
+		l.dispatchFeedRequest(request)
+	}
+}
 
+func (l *leader) dispatchFeedRequest(request *env.Request) {
+	switch body := request.Body.(type) {
 	case *wire.FeedListRequest:
 		l.feeds.HandleList(request.ReplyTo)
 	case *wire.FeedReadRequest:

@@ -39,6 +39,7 @@ type leader struct {
 	expirer       *hold.Expirer
 	holdLookups   *hold.LookupTable
 	barriers      *barrier.Table
+	barrierRunner *barrier.Runner
 	barrierReader *barrier.Reader
 	reader        *read.Reader
 	scanner       *read.Scanner
@@ -71,8 +72,9 @@ func newLeader(engine *Engine) *leader {
 
 	l.expirer = hold.NewExpirer(e, peers, rows, l.log, l.admission, l.commits, &engine.holdCounters, &state.holdClock, state.migration.Ownership)
 	l.holdLookups = hold.NewLookupTable(e, l.locks, l.log)
-	l.barriers = barrier.NewTable(e, l.log, l.commits)
-	l.barrierReader = barrier.NewReader(e, peers, l.locks, l.log, l.commits, l.barriers)
+	l.barriers = barrier.NewTable(e, peers, l.log, l.commits)
+	l.barrierRunner = barrier.NewRunner(e, peers, l.barriers)
+	l.barrierReader = barrier.NewReader(e, peers, l.locks, l.log, l.commits)
 	l.reader = read.NewReader(e, read.Dependencies{
 		Peers: peers, Locks: l.locks, Log: l.log, Loader: l.loader, IDs: ids, BulkPacer: bulkPacer,
 		Manager: l.commits, BarrierReader: l.barrierReader, HoldLookups: l.holdLookups,
@@ -122,6 +124,7 @@ func (l *leader) advanceTime() time.Duration {
 	l.locks.DispatchLongQueues()
 	l.locks.DecayContention(l.Now)
 	l.locks.AdvanceSlotLoad(l.Now)
+	l.barrierRunner.AdvanceRunner()
 	l.barriers.AdvanceBarriers()
 	l.scanner.AdvancePages()
 	l.feeds.EnforceRetention()
@@ -147,7 +150,7 @@ func (l *leader) advanceTime() time.Duration {
 // needsTicks reports whether a component has work whose timeouts it checks at each tick.
 func (l *leader) needsTicks() bool {
 	return l.commits.HasWork() || l.admission.GetQueuedCount() > 0 || l.reader.HasWork() ||
-		l.holdLookups.HasLookups() || l.cuts.HasArmedCuts() || l.peers.IsProbing()
+		l.holdLookups.HasLookups() || l.cuts.HasArmedCuts() || l.barrierRunner.IsRunning() || l.peers.IsProbing()
 }
 
 func (l *leader) getNextDeadline() time.Duration {
@@ -166,7 +169,7 @@ func (l *leader) getNextDeadline() time.Duration {
 		next = min(next, dueTime)
 	}
 	return min(next, l.reader.GetNextDeadline(), l.stager.GetNextChunkTime(), l.admission.GetNextBulkTime(), l.barrierReader.GetNextDeadline(),
-		l.barriers.GetNextDeadline(), l.expirer.GetNextDeadline(), l.commits.GetNextGroupTime(), l.migrator.GetNextDeadline())
+		l.barriers.GetNextDeadline(), l.barrierRunner.GetNextDeadline(), l.expirer.GetNextDeadline(), l.commits.GetNextGroupTime(), l.migrator.GetNextDeadline())
 }
 
 // stepDown answers every waiting client. The environment already has the new term and leader.
@@ -177,6 +180,7 @@ func (l *leader) stepDown() {
 	l.reader.StepDown()
 	l.scanner.StepDown()
 	l.cuts.StepDown()
+	l.barrierRunner.StepDown()
 	l.barrierReader.StepDown()
 	l.log.StepDown()
 }

@@ -55,6 +55,15 @@ func addMigrationMessages(addMessages func(label string, messages ...[]byte)) {
 	addMessages("slot-offer", offer, (&protocol.SlotData{ID: 3, SourceEpoch: 4, NextCursor: cursor, Handover: handover}).AppendMessage(nil), offer, query)
 }
 
+func addBarrierMessages(addMessages func(label string, messages ...[]byte)) {
+	id, ownID := protocol.NewAttemptID(0, 1, 7), protocol.NewAttemptID(1, 1, 8)
+	barrierRounds := []protocol.BarrierMessage{
+		{ID: id, DeferralTimeout: time.Second, KeyHashes: []uint64{3, 4}}, {Round: protocol.RoundAdvance, ID: id, Timestamp: wire.BarrierAlignment}, {Round: protocol.RoundRelease, ID: id},
+	}
+	addMessages("barrier", barrierRounds[0].AppendTo(nil), barrierRounds[1].AppendTo(nil), barrierRounds[2].AppendTo(nil))
+	addMessages("writers", (&protocol.WritersMessage{Timestamp: 1 << 22, Attempts: []protocol.AttemptID{ownID}}).AppendTo(nil), codec.AppendUint([]byte{byte(protocol.KindPing)}, 11))
+}
+
 // Most messages between shards have no type, and are decoded by their handlers. So a sample is a sequence
 // of them, and its meaning is its effects. The prepare's clock and the timestamps differ, so that an exchange shows.
 func TestShardMessagesMatchTheirGoldenFiles(t *testing.T) {
@@ -84,8 +93,7 @@ func TestShardMessagesMatchTheirGoldenFiles(t *testing.T) {
 		return protocol.AppendStep(header.AppendTo(encodeMessage(protocol.KindPrepare, id, 1<<20, 600)), 2, &operation)
 	}
 	prepare := encodePrepare(protocol.BranchHeader{Owner: owner, IsPinned: true}, -2)
-	decision := protocol.DecisionResult{Timestamp: 1 << 22, IsCommitted: true}
-	feedIdentity := codec.AppendUint(codec.AppendBytes(nil, "feed"), 9)
+	decision, feedIdentity := protocol.DecisionResult{Timestamp: 1 << 22, IsCommitted: true}, codec.AppendUint(codec.AppendBytes(nil, "feed"), 9)
 
 	addMessages("ping", codec.AppendUint([]byte{byte(protocol.KindPing)}, 11))
 	addMessages("pong", capturePong(t), codec.AppendUint([]byte{byte(protocol.KindPing)}, 11))
@@ -114,6 +122,7 @@ func TestShardMessagesMatchTheirGoldenFiles(t *testing.T) {
 	addMessages("announcements", codec.AppendFlags(codec.AppendBytes(encodeMessage(protocol.KindAnnouncement, id), getKey("a", 1)), true),
 		encodeMessage(protocol.KindAnnouncementEnd, id), encodeMessage(protocol.KindAnnouncementRequest, id))
 	addMessages("feed-expiry", append([]byte{byte(protocol.KindFeedExpiry)}, feedIdentity...), append([]byte{byte(protocol.KindFeedExpiryAcknowledge)}, feedIdentity...))
+	addBarrierMessages(addMessages)
 	suite.AddUnfinishedSamples(func() {
 		addMigrationMessages(addMessages)
 		grownShards, _ := testShards.WithShardCount(testShardCount + 1)

@@ -88,6 +88,7 @@ func (l *leader) hasStaleEpoch(request *env.Request) bool {
 // RefuseFrozenRequests follows env.Environment.SetFrozenSlots. It ends what would delay the drain of those slots, and may be repeated.
 func (l *leader) RefuseFrozenRequests() {
 	l.reader.RefuseFrozenRequests()
+	l.barrierReader.RefuseFrozenRows()
 	l.commits.RefuseFrozenRequests()
 	l.locks.DispatchEvents()
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -12,21 +13,43 @@ import (
 // and the writes between two multiples are on the same side of every barrier.
 const BarrierAlignment = 1 << 14
 
-// HashKey returns the element of BarrierReadArmRequest.KeyHashes for key. A collision only defers another decision.
+// BarrierShard serves each BarrierRequest and RestorePointRequest. No change of the shard count removes it.
+const BarrierShard keyspace.ShardID = 0
+
+// AlignBarrier returns the lowest multiple of BarrierAlignment from threshold.
+func AlignBarrier(threshold uint64) uint64 {
+	return (threshold + BarrierAlignment - 1) &^ (BarrierAlignment - 1)
+}
+
+// HashKey returns the element of BarrierRequest.KeyHashes for key. A collision only defers another decision.
 func HashKey(key string) uint64 { return xxhash.Sum64String(key) }
 
-// BarrierArmRequest begins the owner's barrier on all keys, and returns a Threshold above the shard's clock. The leader
-// defers its decisions above that for up to DeferralTimeout, which has millisecond resolution. A barrier takes three rounds, each
-// accepted by all shards before the next begins: this one, BarrierAdvanceRequest and BarrierReleaseRequest.
-// No request of a barrier may be sent twice. A ReleaseRequest abandons it.
-type BarrierArmRequest struct{ DeferralTimeout time.Duration }
+// BarrierRequest returns the Timestamp of a barrier that began after the request, and that covers at least the keys with
+// KeyHashes, on any shard. A failed barrier ends with kv.RefusalConflict.
+//
+// Without KeyHashes it is a preview: it returns the timestamp for the owner's unanswered request as soon as that is chosen.
+// Its client can then read the rows early. They are valid if that request, which may be repeated, returns the same timestamp.
+type BarrierRequest struct{ KeyHashes []uint64 }
 
 // GetMethod implements Body.
-func (*BarrierArmRequest) GetMethod() Method { return MethodBarrierArm }
+func (*BarrierRequest) GetMethod() Method { return MethodBarrier }
 
-func (q *BarrierArmRequest) codeFields(c *coder) { c.codeTimeout(&q.DeferralTimeout) }
+func (q *BarrierRequest) codeFields(c *coder) {
+	for index := range codeLength(c, &q.KeyHashes, kv.MaxOperationCount) {
+		c.codeFixed(&q.KeyHashes[index])
+	}
+}
 
-// BarrierAdvanceRequest makes Timestamp that of the barrier, and advances the clock to it. It must be at least every
+// RestorePointRequest is a BarrierRequest for all keys. A leader defers a decision for up to DeferralTimeout, which has
+// millisecond resolution, or for the timeout that it would choose itself if that is longer.
+type RestorePointRequest struct{ DeferralTimeout time.Duration }
+
+// GetMethod implements Body.
+func (*RestorePointRequest) GetMethod() Method { return MethodRestorePoint }
+
+func (q *RestorePointRequest) codeFields(c *coder) { c.codeTimeout(&q.DeferralTimeout) }
+
+// BarrierAdvanceRequest makes Timestamp that of a cut's barrier, and advances the clock to it. It must be at least every
 // threshold, and a multiple of BarrierAlignment. If RoleRead may send the arm request, it must be the MinTimestamp too.
 type BarrierAdvanceRequest struct{ Timestamp uint64 }
 
@@ -43,28 +66,20 @@ func (*BarrierReleaseRequest) GetMethod() Method { return MethodBarrierRelease }
 
 func (*BarrierReleaseRequest) codeFields(*coder) {}
 
-// BarrierReadArmRequest is a BarrierArmRequest for only the keys with KeyHashes, on any shard. Keys are those
-// of this shard. The leader chooses the deferral timeout.
-type BarrierReadArmRequest struct {
-	Keys      []string
-	KeyHashes []uint64
-}
+// BarrierReadArmRequest makes the leader record the later writes to Keys, for the owner's BarrierReadRequest. It delays no
+// transaction. A ReleaseRequest discards the records.
+type BarrierReadArmRequest struct{ Keys []string }
 
 // GetMethod implements Body.
 func (*BarrierReadArmRequest) GetMethod() Method { return MethodBarrierReadArm }
 
-func (q *BarrierReadArmRequest) codeFields(c *coder) {
-	c.codeKeys(&q.Keys)
-	for index := range codeLength(c, &q.KeyHashes, kv.MaxOperationCount) {
-		c.codeFixed(&q.KeyHashes[index])
-	}
-}
+func (q *BarrierReadArmRequest) codeFields(c *coder) { c.codeKeys(&q.Keys) }
 
-// BarrierReadRequest follows the shard's BarrierAdvanceRequest, and returns the armed keys as of the barrier's
-// timestamp in Fetched. They are valid once all shards have accepted the BarrierReleaseRequest.
-type BarrierReadRequest struct{}
+// BarrierReadRequest returns the armed keys in Fetched, as of the Timestamp of a BarrierRequest that covers them. It is
+// refused with kv.RefusalConflict unless the leader's clock, which MinTimestamp may advance, has reached Timestamp since the keys were armed.
+type BarrierReadRequest struct{ Timestamp uint64 }
 
 // GetMethod implements Body.
 func (*BarrierReadRequest) GetMethod() Method { return MethodBarrierRead }
 
-func (*BarrierReadRequest) codeFields(*coder) {}
+func (q *BarrierReadRequest) codeFields(c *coder) { c.codeUint(&q.Timestamp) }

@@ -27,8 +27,12 @@ type CutBody interface {
 	GetCutTimestamp() uint64
 }
 
-// CutArmRequest is a BarrierArmRequest with the threshold CutTimestamp, which must be above the shard's clock. It also
-// makes the leader preserve the rows as of that timestamp. A cut reads the clocks, runs a barrier at one value far
+// CutArmRequest begins the owner's barrier on all keys, and returns CutTimestamp, which must be above the shard's clock, as its
+// Threshold. The leader defers its decisions above that for up to DeferralTimeout, which has millisecond resolution.
+// The barrier takes three rounds, each accepted by all shards before the next begins: this one, BarrierAdvanceRequest and
+// BarrierReleaseRequest. None of them may be sent twice. A ReleaseRequest abandons the barrier.
+//
+// The leader also preserves the rows as of that timestamp. A cut reads the clocks, runs a barrier at one value far
 // above them all, and ends with a CutCaptureRequest. After a refusal the cut must be closed and begun again.
 type CutArmRequest struct {
 	CutTimestamp    uint64

@@ -28,7 +28,7 @@ const (
 	MethodCutRead         Method = 14
 	MethodCutRenew        Method = 15
 	MethodCutClose        Method = 16
-	MethodBarrierArm      Method = 17
+	MethodBarrier         Method = 17
 	MethodBarrierAdvance  Method = 18
 	MethodBarrierRelease  Method = 19
 	MethodBarrierReadArm  Method = 20
@@ -42,6 +42,7 @@ const (
 	MethodWatch           Method = 28
 	MethodMap             Method = 29
 	MethodCutMap          Method = 30
+	MethodRestorePoint    Method = 31
 )
 
 // MethodDescriptor has the properties of a method that do not depend on its arguments.
@@ -93,10 +94,11 @@ var methods = [...]MethodDescriptor{
 	MethodCutRenew:   {Name: "cut-renew", Role: RoleAdmin, needsEpoch: true, newBody: newBody[CutRenewRequest]},
 	MethodCutClose:   {Name: "cut-close", Role: RoleAdmin, Feature: format.FeatureCuts, needsEpoch: true, newBody: newBody[CutCloseRequest]},
 
-	MethodBarrierArm:     {Name: "barrier-arm", Role: RoleAdmin, needsEpoch: true, newBody: newBody[BarrierArmRequest], result: layoutBarrier},
+	MethodBarrier:        {Name: "barrier", Role: RoleRead, newBody: newBody[BarrierRequest], result: layoutRows},
+	MethodRestorePoint:   {Name: "restore-point", Role: RoleAdmin, newBody: newBody[RestorePointRequest], result: layoutRows},
 	MethodBarrierAdvance: {Name: "barrier-advance", Role: RoleRead, needsEpoch: true, newBody: newBody[BarrierAdvanceRequest]},
 	MethodBarrierRelease: {Name: "barrier-release", Role: RoleRead, needsEpoch: true, newBody: newBody[BarrierReleaseRequest]},
-	MethodBarrierReadArm: {Name: "barrier-read-arm", Role: RoleRead, needsEpoch: true, newBody: newBody[BarrierReadArmRequest], result: layoutBarrier},
+	MethodBarrierReadArm: {Name: "barrier-read-arm", Role: RoleRead, newBody: newBody[BarrierReadArmRequest]},
 	MethodBarrierRead:    {Name: "barrier-read", Role: RoleRead, newBody: newBody[BarrierReadRequest], result: layoutRows},
 
 	MethodFeedList:        {Name: "feed-list", Role: RoleRead, needsEpoch: true, newBody: newBody[FeedListRequest], result: layoutFeed},

@@ -85,9 +85,8 @@ type Response struct {
 	WatchPosition WatchPosition
 	HasAllRows    bool
 
-	// These belong to layoutBarrier. The leader defers a decision above Threshold for up to DeferralTimeout.
-	Threshold       uint64
-	DeferralTimeout time.Duration
+	// Threshold belongs to layoutBarrier. The leader defers the decisions above it.
+	Threshold uint64
 
 	// Feed is set exactly for layoutFeed.
 	Feed *FeedResponse
@@ -188,7 +187,6 @@ func (p *Response) codeFields(c *coder) {
 		p.codeWatchedRows(c)
 	case layoutBarrier:
 		c.codeUint(&p.Threshold)
-		c.codeTimeout(&p.DeferralTimeout)
 	case layoutFeed:
 		if c.isDecoding {
 			p.Feed = new(FeedResponse)

@@ -2,6 +2,7 @@ package scenarios
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 	"time"
 
@@ -17,7 +18,7 @@ func withBarrierReads(c config) config {
 	return c
 }
 
-// addBarrierClient returns a client that knows the leader of every shard, which a barrier requires.
+// addBarrierClient returns a client that knows the leader of every shard.
 func (f *fixture) addBarrierClient() *simulator.Client {
 	client := f.AddClient(0)
 	for shard := range keyspace.ShardID(len(f.GetNodes()) / keyspace.ReplicaCount) {
@@ -68,38 +69,37 @@ func TestExactReadOfHotRowStopsNoAddition(t *testing.T) {
 func TestRuleBarrierReadHasNoCommitWithoutAnEarlierOne(t *testing.T) {
 	runScenario(t, withBarrierReads(newConfig(2)), func(f *fixture) {
 		first, second := f.createCounter("counter/", 0, 0), f.createCounter("counter/", 1, 0)
-		lateRequests := f.DeferMessages(simcluster.MatchName("barrier-advance-request", "barrier-read-request"), matchToShard(1))
-		advances := f.ObserveMessages(simcluster.MatchName("barrier-advance-response"))
-		read := f.addBarrierClient().Read(first, second)
-		f.waitForMessage(advances)
+		read, lateAdvance := f.startStalledRead(1, first, second)
 
 		startTime := f.GetTime()
 		f.commitOperations(0, kv.Add(first, 1))
 		f.requireTrue(f.GetTime()-startTime < 50*time.Millisecond, "the barrier delayed a commit by %v", f.GetTime()-startTime)
 		f.commitOperations(1, kv.Add(second, 1))
-		lateRequests.Release()
+		lateAdvance.Release()
 		f.requireCounters(read, 1, 1)
 	})
 }
 
-// Rule: the release of a barrier is confirmed through the log.
+// Rule: only a current leader confirms the release of a barrier, whether it runs that barrier or not.
 //
 // A deposed leader has missed a commit that was answered before the read began.
 func TestRuleDeposedLeaderConfirmsNoBarrierRead(t *testing.T) {
-	runScenario(t, withBarrierReads(newDualLeaderConfig(1)), func(f *fixture) {
-		counter, reader := f.createCounter("counter/", 0, 0), f.addBarrierClient()
-		deposed, successor := f.deposeLeader(0)
-		f.requireStatus(f.addClientOf(successor).Commit(f.NewTransactionID(0), kv.Add(counter, 1)), kv.StatusCommitted)
-		staleRows := f.ObserveMessages(simcluster.MatchName("barrier-read-response"), simcluster.MatchFrom(deposed.Address))
-		read := reader.Read(counter)
-		f.waitForMessage(staleRows)
-		f.RunFor(50 * time.Millisecond)
-		f.HealFaults()
-		f.requireCounters(read, 1)
-	})
+	for shard := range keyspace.ShardID(2) {
+		runScenario(t, withBarrierReads(newDualLeaderConfig(int(shard)+1)), func(f *fixture) {
+			counter, reader := f.createCounter("counter/", shard, 0), f.addBarrierClient()
+			deposed, successor := f.deposeLeader(shard)
+			f.requireStatus(f.addClientOf(successor).Commit(f.NewTransactionID(shard), kv.Add(counter, 1)), kv.StatusCommitted)
+			staleArms := f.ObserveMessages(simcluster.MatchName("barrier-read-arm-response"), simcluster.MatchFrom(deposed.Address))
+			read := reader.Read(counter)
+			f.waitForMessage(staleArms)
+			f.RunFor(50 * time.Millisecond)
+			f.HealFaults()
+			f.requireCounters(read, 1)
+		})
+	}
 }
 
-// Rule: rows that depend on an abort are answered through the log.
+// Rule: only a current leader answers with rows that depend on an abort.
 //
 // The leader releases a barrier, and is then deposed while the read waits for a committed addition. Its successor
 // acknowledges that decision, so the coordinator forgets it, and answers the deposed leader's query with an abort.
@@ -112,9 +112,9 @@ func TestRuleDeposedLeaderAnswersNoBarrierReadAfterAnAbort(t *testing.T) {
 		f.commitOperations(1, kv.Add(counter, 1))
 		queries := f.DeferMessages(matchQueries, simcluster.MatchFrom(leader.Address))
 		f.waitForMessage(queries)
-		confirmations := f.ObserveMessages(simcluster.MatchName("barrier-release-response"), simcluster.MatchFrom(leader.Address))
+		rowRequests := f.ObserveMessages(simcluster.MatchName("barrier-read-request"))
 		read := reader.Read(counter)
-		f.waitForMessage(confirmations)
+		f.waitForMessage(rowRequests)
 		f.deposeLeader(0)
 		f.waitUntil("the decision is forgotten", func() bool { return simulator.GetEngineStatus(f.FindLeader(1)).DecisionCount == 0 })
 		f.requireTrue(!read.IsDone, "the read ended before the abort")
@@ -137,19 +137,21 @@ func TestRuleNoWriteTiesWithABarrierRead(t *testing.T) {
 // A barrier needs every shard, but a read needs only its own.
 func TestExactReadTakesLocksWhileAnotherShardIsDown(t *testing.T) {
 	for name, stop := range map[string]func(*simcluster.Node){"crashed": (*simcluster.Node).Crash, "paused": (*simcluster.Node).Pause} {
-		t.Run(name, func(t *testing.T) {
-			runScenario(t, withBarrierReads(newConfig(3)), func(f *fixture) {
-				first, second, reader := f.createCounter("counter/", 0, 5), f.createCounter("counter/", 1, 7), f.addBarrierClient()
-				for _, node := range f.GetGroup(2) {
-					stop(node)
-				}
-				reader.Timeout = time.Second
-				f.requireCounters(reader.Read(first, second), 5, 7)
-				arms := f.ObserveMessages(simcluster.MatchName("barrier-read-arm-request"))
-				f.requireCounters(reader.Read(first, second), 5, 7)
-				f.requireTrue(len(arms.Messages) == 0, "the second read sent %d arm requests, expected none", len(arms.Messages))
+		for _, stoppedShard := range []keyspace.ShardID{wire.BarrierShard, 3} {
+			t.Run(fmt.Sprint(name, " shard ", stoppedShard), func(t *testing.T) {
+				runScenario(t, withBarrierReads(newConfig(4)), func(f *fixture) {
+					first, second, reader := f.createCounter("counter/", 1, 5), f.createCounter("counter/", 2, 7), f.addBarrierClient()
+					for _, node := range f.GetGroup(stoppedShard) {
+						stop(node)
+					}
+					reader.Timeout = time.Second
+					f.requireCounters(reader.Read(first, second), 5, 7)
+					arms := f.ObserveMessages(simcluster.MatchName("barrier-read-arm-request"))
+					f.requireCounters(reader.Read(first, second), 5, 7)
+					f.requireTrue(len(arms.Messages) == 0, "the second read sent %d arm requests, expected none", len(arms.Messages))
+				})
 			})
-		})
+		}
 	}
 }
 
@@ -159,15 +161,14 @@ func TestExactReadBehindASlowWriterStopsNoAddition(t *testing.T) {
 	for name, writerDelay := range map[string]time.Duration{"within the timeout": 1300 * time.Millisecond, "beyond the timeout": 2200 * time.Millisecond} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, withBarrierReads(newConfig(3)), func(f *fixture) {
-				counter, otherCounter, reader := f.createCounter("counter/", 0, 5), f.createCounter("counter/", 1, 5), f.addBarrierClient()
-				slowVote := f.DeferMessages(simcluster.MatchName("vote"), matchFromShard(1), matchToShard(2))
-				f.client.Commit(f.NewTransactionID(2), kv.Add(counter, 0), kv.Add(otherCounter, 0))
-				f.waitForMessage(slowVote)
+				counter, reader := f.createCounter("counter/", 0, 5), f.addBarrierClient()
+				slowDecision := f.DeferMessages(matchDecisions, matchFromShard(2))
+				f.commitOperations(2, kv.Add(counter, 0))
 				reader.Timeout = 2 * time.Second
 				read := reader.Read(counter)
 				l := f.startOpenLoop(10*time.Millisecond, func() *call { return f.client.Commit(f.NewTransactionID(0), kv.Add(counter, 0)) })
 				f.RunFor(writerDelay)
-				slowVote.Release()
+				slowDecision.Release()
 				f.AwaitCalls(read)
 				f.RunFor(maxLatency)
 				l.stopCalls()
@@ -178,8 +179,7 @@ func TestExactReadBehindASlowWriterStopsNoAddition(t *testing.T) {
 	}
 }
 
-// Every barrier of a client whose round trip exceeds the deferral timeout fails, after deferring the writers of
-// its keys for that long. Only its first may do so.
+// No decision waits for a client, even if its round trip exceeds the deferral timeout.
 func TestDistantReadersDelayNoCommit(t *testing.T) {
 	const readerCount, roundTrip, maxLatency = 10, 60 * time.Millisecond, 15 * time.Millisecond
 	runOnce(t, withBarrierReads(newConfig(2)), func(f *fixture) {
@@ -191,7 +191,7 @@ func TestDistantReadersDelayNoCommit(t *testing.T) {
 			reads[index] = readers[index].Read(readCounter)
 		}
 		commitCount, slowCount := 0, 0
-		for measurementStart := f.GetTime() + time.Second; f.GetTime() < measurementStart+5*time.Second; {
+		for endTime := f.GetTime() + 5*time.Second; f.GetTime() < endTime; {
 			for index, read := range reads {
 				if read.IsDone {
 					f.requireCounters(read, 5)
@@ -199,14 +199,14 @@ func TestDistantReadersDelayNoCommit(t *testing.T) {
 				}
 			}
 			startTime := f.GetTime()
-			if f.commitOperations(1, kv.Add(readCounter, 0)); startTime < measurementStart {
-				continue
-			}
+			f.commitOperations(1, kv.Add(readCounter, 0))
 			if commitCount++; f.GetTime()-startTime > maxLatency {
 				slowCount++
 			}
 		}
 		f.requireTrue(slowCount == 0, "%d of %d commits took more than %v, expected none", slowCount, commitCount, maxLatency)
+		servedCount := simulator.GetEngineStatus(f.FindLeader(0)).Counters.BarrierReads
+		f.requireTrue(servedCount >= 10*readerCount, "barriers served %d reads, expected at least %d", servedCount, 10*readerCount)
 	})
 }
 
@@ -230,10 +230,15 @@ func TestOversizedExactReadLeavesItsBarrier(t *testing.T) {
 	})
 }
 
+// deferAdvance defers the requests with which a barrier read advances the clock of shard.
+func (f *fixture) deferAdvance(shard keyspace.ShardID) *simcluster.Rule {
+	return f.DeferMessages(simcluster.MatchName("barrier-advance-request", "barrier-read-request"), matchToShard(shard))
+}
+
 // startStalledRead returns a read whose barrier has not reached lateShard's clock, and the rule that delays it.
 func (f *fixture) startStalledRead(lateShard keyspace.ShardID, keys ...string) (*call, *simcluster.Rule) {
 	reader := f.addBarrierClient()
-	lateAdvance := f.DeferMessages(simcluster.MatchName("barrier-advance-request"), simcluster.MatchFrom(reader.Address), matchToShard(lateShard))
+	lateAdvance := f.deferAdvance(lateShard)
 	read := reader.Read(keys...)
 	f.waitForMessage(lateAdvance)
 	f.RunFor(time.Millisecond)
@@ -284,11 +289,16 @@ func TestRuleLaterBarrierIncludesADeferredDecision(t *testing.T) {
 	for _, isDecisionLost := range []bool{false, true} {
 		runScenario(t, withBarrierReads(newConfig(2)), func(f *fixture) {
 			counter, buyer, laterReader := f.createCounter("counter/", 0, 0), f.addBarrierClient(), f.addBarrierClient()
-			_, lateAdvance := f.startStalledRead(1, counter)
+			backupClient := f.addBarrierClient()
+			lateAdvance := f.DeferMessages(simcluster.MatchName("barrier-advance-request"), simcluster.MatchFrom(backupClient.Address), matchToShard(1))
+			backupClient.Backup()
+			f.waitForMessage(lateAdvance)
+			f.RunFor(time.Millisecond)
 			buyer.Commit(f.NewTransactionID(0), kv.Add(counter, 1))
 			f.waitUntil("the commit is deferred", func() bool { return f.getDeferralCount(0) > 0 })
-			releases, read := f.ObserveMessages(simcluster.MatchName("barrier-release-response"), matchFromShard(0)), laterReader.Read(counter)
-			f.waitForMessage(releases)
+			rowRequests, read := f.ObserveMessages(simcluster.MatchName("barrier-read-request")), laterReader.Read(counter)
+			f.waitForMessage(rowRequests)
+			f.RunFor(5 * time.Millisecond)
 			f.requireTrue(!read.IsDone, "the read returned %+v before the decision", read.Rows)
 			if !isDecisionLost {
 				lateAdvance.Release()

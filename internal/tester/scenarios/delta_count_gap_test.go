@@ -37,9 +37,8 @@ func TestAcceptedLossLeavesOneVersionForEachStateOfACounter(t *testing.T) {
 					f.commitOperations(1, kv.Add(counter, -1))
 				}
 				rowRequests := f.DeferMessages(simcluster.MatchName("barrier-read-request"))
-				advances := f.ObserveMessages(simcluster.MatchName("barrier-advance-response"), matchFromShard(0))
 				barrierRead := reader.Read(counter)
-				f.waitForMessage(advances)
+				f.waitForMessage(rowRequests)
 				f.commitOperations(0, kv.Add(counter, -10))
 				decisions.Release()
 				rowRequests.Release()

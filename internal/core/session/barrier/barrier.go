@@ -9,7 +9,6 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/session/exchange"
 	"github.com/puckett-rail/puckett/internal/core/wire"
-	"github.com/puckett-rail/puckett/kv"
 )
 
 const (
@@ -20,39 +19,35 @@ const (
 	barrierTimeoutFactor = 10
 )
 
-// barrierCall runs the three rounds that wire.BarrierArmRequest describes. Every shard must have a known leader.
+// requestTimestamp makes one attempt at a barrier that the leader of wire.BarrierShard runs.
+func requestTimestamp(router *exchange.Router, scope exchange.Scope, request *wire.Request, done func(timestamp uint64, err error)) {
+	handler := exchange.HandlerFunc(func(_ int, response *wire.Response, _ bool) { done(response.Timestamp, exchange.GetError(response)) })
+	router.StartExchange(exchange.Spec{Scope: scope, Shard: wire.BarrierShard, Handler: handler, IsContinuation: true, RerunsConflicts: true}, request)
+}
+
+// RequestRestorePoint makes one attempt at a barrier on all keys. Each of failedAttemptCount earlier failures lengthens the deferral timeout.
+func RequestRestorePoint(router *exchange.Router, scope exchange.Scope, failedAttemptCount int, done func(timestamp uint64, err error)) {
+	body := &wire.RestorePointRequest{DeferralTimeout: minDeferralTimeout * time.Duration(1+failedAttemptCount)}
+	requestTimestamp(router, scope, &wire.Request{Body: body}, done)
+}
+
+// barrierCall runs the three rounds that wire.CutArmRequest describes. Every shard must have a known leader.
 type barrierCall struct {
 	router *exchange.Router
 	scope  exchange.Scope
 	// shardMap has the shards and the epoch of all rounds.
 	shardMap keyspace.Map
-	// armRequest has the Owner. shardKeys has the keys of a wire.BarrierReadArmRequest for each shard.
+	// armRequest has the Owner.
 	armRequest wire.Request
-	shardKeys  [][]string
-	// failsIfSlow ends the call after an arm round that outlasts the shards' deferral timeout. The advance round
-	// would be as slow, and would defer decisions until that timeout before it failed.
-	failsIfSlow bool
-	// releaseDeadline, if it is later, replaces that of scope after the advance round. No decision waits for the later responses.
-	releaseDeadline time.Duration
-	// onAdvanced, unless it is nil, runs once all clocks have passed the timestamp, with the duration of that round.
-	onAdvanced func(roundDuration time.Duration)
 	done       func(timestamp uint64, err error)
 
-	// deferralTimeout is the longest that a shard has reported.
-	deferralTimeout time.Duration
-	hasFailed       bool
+	hasFailed bool
 	// timestamp is 0 until the advance round.
 	timestamp uint64
 }
 
 func (c *barrierCall) armShards() {
-	c.runRound(c.armRequest, func(highestThreshold uint64, roundDuration time.Duration) {
-		if c.failsIfSlow && roundDuration > c.deferralTimeout {
-			c.failBarrier(&exchange.RefusedError{Reason: kv.RefusalTimeout})
-		} else {
-			c.advanceShards((highestThreshold + wire.BarrierAlignment - 1) &^ (wire.BarrierAlignment - 1))
-		}
-	})
+	c.runRound(c.armRequest, func(highestThreshold uint64) { c.advanceShards(wire.AlignBarrier(highestThreshold)) })
 }
 
 func (c *barrierCall) advanceShards(timestamp uint64) {
@@ -61,30 +56,23 @@ func (c *barrierCall) advanceShards(timestamp uint64) {
 	if c.armRequest.GetRequiredRole() == wire.RoleRead {
 		request.MinTimestamp = timestamp
 	}
-	c.runRound(request, func(_ uint64, roundDuration time.Duration) {
-		c.scope.Deadline = max(c.scope.Deadline, c.releaseDeadline)
-		c.runRound(wire.Request{Body: &wire.BarrierReleaseRequest{}}, func(uint64, time.Duration) { c.done(timestamp, nil) })
-		if c.onAdvanced != nil && !c.hasFailed {
-			c.onAdvanced(roundDuration)
-		}
+	c.runRound(request, func(uint64) {
+		c.runRound(wire.Request{Body: &wire.BarrierReleaseRequest{}}, func(uint64) { c.done(timestamp, nil) })
 	})
 }
 
 // runRound sends request to every shard, and calls next if all accept it.
-func (c *barrierCall) runRound(request wire.Request, next func(highestThreshold uint64, roundDuration time.Duration)) {
-	remainingCount, highestThreshold, startTime := c.shardMap.GetShardCount(), uint64(0), c.router.GetTime()
+func (c *barrierCall) runRound(request wire.Request, next func(highestThreshold uint64)) {
+	remainingCount, highestThreshold := c.shardMap.GetShardCount(), uint64(0)
 	for shard := 0; shard < c.shardMap.GetShardCount() && !c.hasFailed; shard++ {
-		if read, isRead := request.Body.(*wire.BarrierReadArmRequest); isRead {
-			read.Keys = c.shardKeys[shard]
-		}
 		c.sendOnce(keyspace.ShardID(shard), &request, func(response *wire.Response) {
-			highestThreshold, c.deferralTimeout = max(highestThreshold, response.Threshold), max(c.deferralTimeout, response.DeferralTimeout)
+			highestThreshold = max(highestThreshold, response.Threshold)
 			switch remainingCount--; {
 			case c.hasFailed:
 			case response.Code != wire.CodeOK:
 				c.failBarrier(fmt.Errorf("shard %d: %w", shard, exchange.GetError(response)))
 			case remainingCount == 0:
-				next(highestThreshold, c.router.GetTime()-startTime)
+				next(highestThreshold)
 			}
 		})
 	}
@@ -105,10 +93,10 @@ func (c *barrierCall) failBarrier(err error) {
 	c.done(c.timestamp, err)
 }
 
-// RunOnAllKeys makes one attempt at a barrier on all keys. A first round finds the leaders, and measures the round
+// RunForCut makes one attempt at the barrier of a cut. A first round finds the leaders, and measures the round
 // trip and the highest clock. Each of failedAttemptCount earlier failures lengthens the deferral timeout.
 // With an error, done receives the timestamp of the advance round, or 0 if that has not begun.
-func RunOnAllKeys(router *exchange.Router, scope exchange.Scope, failedAttemptCount int, newArmRequest func(highestClock uint64, deferralTimeout time.Duration) wire.Request, done func(timestamp uint64, err error)) {
+func RunForCut(router *exchange.Router, scope exchange.Scope, failedAttemptCount int, newArmRequest func(highestClock uint64, deferralTimeout time.Duration) wire.Request, done func(timestamp uint64, err error)) {
 	startTime := router.GetTime()
 	router.ReadClocks(scope, func(highestClock uint64, err error) {
 		if err != nil {

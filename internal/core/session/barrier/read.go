@@ -14,19 +14,14 @@ import (
 )
 
 const (
-	// Barriers start at multiples of an interval on the wall clock, so that those of different clients
-	// defer decisions at the same time. It is minBarrierInterval times a power of two, and at
-	// least advancesPerInterval times the usual duration of the advance round.
-	minBarrierInterval, maxBarrierInterval = 25 * time.Millisecond, 400 * time.Millisecond
-	advancesPerInterval                    = 3
-	// advanceDurationWeight is the inverse weight of a sample in the moving average.
-	advanceDurationWeight = 8
-	// loneBarrierGap is the time since the previous barrier after which one starts at once.
-	loneBarrierGap = 250 * time.Millisecond
+	// groupInterval separates the starts of two groups of reads.
+	groupInterval = 2 * time.Millisecond
+	// barrierDurationWeight is the inverse weight of a sample in the moving average.
+	barrierDurationWeight = 8
 	// A barrier gets a third of the time that its reads have left, which is at least minReadTimeout, and at most usualBarrierTimeout.
-	// On a slow cluster it gets advancesPerTimeout times the usual duration of the advance round instead.
-	minReadTimeout, usualBarrierTimeout = 300 * time.Millisecond, 500 * time.Millisecond
-	advancesPerTimeout                  = 16
+	// On a slow cluster it gets barriersPerTimeout times its usual duration instead.
+	minReadTimeout, usualBarrierTimeout = 300 * time.Millisecond, time.Second
+	barriersPerTimeout                  = 4
 	// maxBarrierAttemptCount failed barriers make a read take locks. As many consecutive ones suspend
 	// barriers for minSuspension, which doubles with each further failure up to maxSuspensionDoublings times.
 	maxBarrierAttemptCount = 3
@@ -40,68 +35,56 @@ const (
 type ReadScheduler struct {
 	router  *exchange.Router
 	waiting []*Read
-	// dueTime is when waiting starts, or Never.
-	dueTime time.Duration
-	// loneTime is loneBarrierGap after the latest start.
-	loneTime time.Duration
-	// advanceDuration is the moving average of the duration of the advance round.
-	advanceDuration time.Duration
-	failureCount    int
-	suspensionEnd   time.Duration
+	// nextStartTime is groupInterval after the latest start.
+	nextStartTime time.Duration
+	// barrierDuration is the moving average of the time until a barrier's timestamp arrives.
+	barrierDuration time.Duration
+	// failureCount counts no group that began before lastFailureTime, because it may have shared the barrier that failed then.
+	failureCount                   int
+	lastFailureTime, suspensionEnd time.Duration
 }
 
 // Read is one read of distinct keys.
 type Read struct {
-	Scope  exchange.Scope
-	Keys   []string
-	Groups []exchange.KeyGroup
+	Scope exchange.Scope
+	Keys  []string
 	// Done receives the rows in the order of Keys. TakeLocks runs instead if no barrier has served the read.
 	Done      func(fetched []lock.FetchedRow, timestamp uint64, err error)
 	TakeLocks func()
 
+	groups       []exchange.KeyGroup
 	attemptCount int
 }
 
 // NewReadScheduler returns an idle ReadScheduler.
-func NewReadScheduler(router *exchange.Router) *ReadScheduler {
-	return &ReadScheduler{router: router, dueTime: exchange.Never}
-}
+func NewReadScheduler(router *exchange.Router) *ReadScheduler { return &ReadScheduler{router: router} }
 
 // GetDueTime returns the time at which StartDueReads must run again, or Never.
-func (c *ReadScheduler) GetDueTime() time.Duration { return c.dueTime }
-
-func (c *ReadScheduler) getInterval() time.Duration {
-	interval := minBarrierInterval
-	for interval < advancesPerInterval*c.advanceDuration && interval < maxBarrierInterval {
-		interval *= 2
+func (c *ReadScheduler) GetDueTime() time.Duration {
+	if len(c.waiting) == 0 {
+		return exchange.Never
 	}
-	return interval
+	return c.nextStartTime
 }
 
 // getSlowTimeout returns the least timeout of a barrier. A read must not take locks because the cluster is slow, since
 // they would stop the additions to its rows, and slow it further.
-func (c *ReadScheduler) getSlowTimeout() time.Duration { return advancesPerTimeout * c.advanceDuration }
+func (c *ReadScheduler) getSlowTimeout() time.Duration { return barriersPerTimeout * c.barrierDuration }
 
-// QueueRead adds read to the next barrier, unless that would probably fail or end too late.
+// QueueRead adds read to the next group, unless its barrier would probably fail or end too late.
 func (c *ReadScheduler) QueueRead(read *Read) {
 	now := c.router.GetTime()
-	dueTime := c.dueTime
-	if dueTime == exchange.Never {
-		if dueTime = now; now < c.loneTime {
-			dueTime += c.router.GetBoundaryDelay(c.getInterval())
-		}
-	}
-	if c.router.IsClosed() || now < c.suspensionEnd || read.attemptCount >= maxBarrierAttemptCount || read.Scope.Deadline-dueTime < minReadTimeout {
+	if c.router.IsClosed() || now < c.suspensionEnd || read.attemptCount >= maxBarrierAttemptCount || read.Scope.Deadline-now < minReadTimeout {
 		read.TakeLocks()
 		return
 	}
 	read.attemptCount++
-	c.waiting, c.dueTime = append(c.waiting, read), dueTime
+	c.waiting, c.nextStartTime = append(c.waiting, read), max(c.nextStartTime, now)
 }
 
 // repeatSlowRead follows a timeout of the wait for the writers of read. Locks would wait for them too, and stop all later ones.
 func (c *ReadScheduler) repeatSlowRead(read *Read) {
-	if read.Scope.Deadline-c.router.GetTime() < c.getInterval()+minReadTimeout {
+	if read.Scope.Deadline-c.router.GetTime() < groupInterval+minReadTimeout {
 		read.Done(nil, 0, &exchange.RefusedError{Reason: kv.RefusalTimeout})
 		return
 	}
@@ -111,17 +94,11 @@ func (c *ReadScheduler) repeatSlowRead(read *Read) {
 
 // StartDueReads starts the waiting reads, in groups of at most kv.MaxOperationCount keys.
 func (c *ReadScheduler) StartDueReads(now time.Duration) {
-	if now < c.dueTime {
+	if len(c.waiting) == 0 || now < c.nextStartTime {
 		return
 	}
 	reads := c.waiting
-	c.waiting, c.dueTime, c.loneTime = nil, exchange.Never, c.router.GetTime()+loneBarrierGap
-	if c.router.IsClosed() || !c.router.DiscoverAllLeaders() {
-		for _, read := range reads {
-			read.TakeLocks()
-		}
-		return
-	}
+	c.waiting, c.nextStartTime = nil, c.router.GetTime()+groupInterval
 	for len(reads) > 0 {
 		group := newReadGroup(c)
 		for keyCount := 0; len(reads) > 0 && (keyCount == 0 || keyCount+len(reads[0].Keys) <= kv.MaxOperationCount); reads = reads[1:] {
@@ -132,101 +109,173 @@ func (c *ReadScheduler) StartDueReads(now time.Duration) {
 	}
 }
 
-func (c *ReadScheduler) recordFailure() {
+func (c *ReadScheduler) recordFailure(startTime time.Duration) {
+	if startTime < c.lastFailureTime {
+		return
+	}
+	c.lastFailureTime = c.router.GetTime()
 	if c.failureCount++; c.failureCount >= maxBarrierAttemptCount {
-		c.suspensionEnd = c.router.GetTime() + minSuspension<<min(c.failureCount-maxBarrierAttemptCount, maxSuspensionDoublings)
+		c.suspensionEnd = c.lastFailureTime + minSuspension<<min(c.failureCount-maxBarrierAttemptCount, maxSuspensionDoublings)
 	}
 }
 
-// readGroup serves reads with one barrier on all their keys.
+// readGroup serves reads at the timestamp of one barrier on all their keys. It arms the shards of those keys, and requests the
+// barrier and its preview. It reads the rows at the first timestamp that arrives.
 type readGroup struct {
 	scheduler *ReadScheduler
-	barrier   barrierCall
-	armBody   wire.BarrierReadArmRequest
-	shards    []readShard
+	owner     lock.Owner
+	// scope applies until timestamp is set, and then has rowDeadline.
+	scope       exchange.Scope
+	rowDeadline time.Duration
+	keyHashes   []uint64
+	// shards are in the order of their first use, and shardIndexes has their indexes.
+	shards       []readShard
+	shardIndexes map[keyspace.ShardID]int
 	// reads are those that have not ended.
 	reads []*Read
-	// timestamp is 0 until all shards have confirmed the release of the barrier.
-	timestamp uint64
+	// A first attempt requests the barrier at once, although that may overtake an arm request. With isRetry, it waits until unarmedCount is 0.
+	isRetry      bool
+	unarmedCount int
+	// timestamp is that of the rows, or 0. isConfirmed is true once the barrier has succeeded there.
+	timestamp   uint64
+	isConfirmed bool
 }
 
 type readShard struct {
+	id   keyspace.ShardID
+	keys []string
 	// positions has the index of each key in fetched, which is nil until isAnswered, and after a refusal.
-	positions   map[string]int
-	fetched     []lock.FetchedRow
-	isAnswered  bool
-	hasTimedOut bool
+	positions           map[string]int
+	fetched             []lock.FetchedRow
+	isArmed, isAnswered bool
+	// refusal is kv.RefusalConflict for every failure that another attempt may avoid.
+	refusal kv.RefusalReason
 }
 
 func newReadGroup(scheduler *ReadScheduler) *readGroup {
 	router := scheduler.router
-	c := &readGroup{scheduler: scheduler, shards: make([]readShard, router.GetShardCount())}
-	c.barrier = barrierCall{
-		router: router, shardMap: router.GetKeyspace(), scope: router.NewScope(exchange.Options{Timeout: max(usualBarrierTimeout, scheduler.getSlowTimeout())}),
-		armRequest: wire.Request{Owner: router.NewOwner(), Body: &c.armBody}, shardKeys: make([][]string, router.GetShardCount()),
-		failsIfSlow: scheduler.failureCount > 0, releaseDeadline: exchange.Never, onAdvanced: c.requestRows, done: c.handleBarrierEnd,
+	return &readGroup{
+		scheduler: scheduler, owner: router.NewOwner(), shardIndexes: map[keyspace.ShardID]int{},
+		scope: router.NewScope(exchange.Options{Timeout: max(usualBarrierTimeout, scheduler.getSlowTimeout())}), rowDeadline: exchange.Never,
 	}
-	return c
 }
 
 func (c *readGroup) addRead(read *Read) {
-	now, scope := c.scheduler.router.GetTime(), &c.barrier.scope
-	scope.Deadline = min(scope.Deadline, read.Scope.Deadline, now+max((read.Scope.Deadline-now)/3, c.scheduler.getSlowTimeout()))
-	scope.MinTimestamp = max(scope.MinTimestamp, read.Scope.MinTimestamp)
+	router, now := c.scheduler.router, c.scheduler.router.GetTime()
 	// The other half of the time is for the next attempt, in case a leader has failed.
-	c.barrier.releaseDeadline = min(c.barrier.releaseDeadline, (now+read.Scope.Deadline)/2)
-	c.reads = append(c.reads, read)
-	if !c.barrier.shardMap.IsInitial() {
-		read.Groups = c.scheduler.router.GroupKeys(nil, len(read.Keys), func(index int) string { return read.Keys[index] })
+	c.rowDeadline, c.scope.MinTimestamp = min(c.rowDeadline, (now+read.Scope.Deadline)/2), max(c.scope.MinTimestamp, read.Scope.MinTimestamp)
+	c.scope.Deadline = min(c.scope.Deadline, c.rowDeadline, now+max((read.Scope.Deadline-now)/3, c.scheduler.getSlowTimeout()))
+	c.reads, c.isRetry = append(c.reads, read), c.isRetry || read.attemptCount > 1
+	read.groups = router.GroupKeys(nil, len(read.Keys), func(index int) string { return read.Keys[index] })
+	for _, group := range read.groups {
+		if _, isKnown := c.shardIndexes[group.Shard]; !isKnown {
+			c.shardIndexes[group.Shard], c.shards = len(c.shards), append(c.shards, readShard{id: group.Shard})
+		}
+		shard := c.getShard(group)
+		shard.keys = exchange.AppendSelected(shard.keys, read.Keys, group.Indexes)
 	}
-	for _, group := range read.Groups {
-		c.barrier.shardKeys[group.Shard] = exchange.AppendSelected(c.barrier.shardKeys[group.Shard], read.Keys, group.Indexes)
-	}
+}
+
+func (c *readGroup) getShard(group exchange.KeyGroup) *readShard {
+	return &c.shards[c.shardIndexes[group.Shard]]
 }
 
 func (c *readGroup) armShards() {
-	for shard, keys := range c.barrier.shardKeys {
-		if len(keys) > 0 {
-			c.barrier.shardKeys[shard], c.shards[shard].positions = exchange.DeduplicateKeys(keys)
-		}
-		for _, key := range c.barrier.shardKeys[shard] {
-			c.armBody.KeyHashes = append(c.armBody.KeyHashes, wire.HashKey(key))
-		}
-	}
-	c.barrier.armShards()
-}
-
-func (c *readGroup) requestRows(advanceDuration time.Duration) {
-	c.scheduler.advanceDuration += (advanceDuration - c.scheduler.advanceDuration) / advanceDurationWeight
 	for index := range c.shards {
 		shard := &c.shards[index]
-		if len(shard.positions) == 0 {
-			continue
+		shard.keys, shard.positions = exchange.DeduplicateKeys(shard.keys)
+		for _, key := range shard.keys {
+			c.keyHashes = append(c.keyHashes, wire.HashKey(key))
 		}
-		c.barrier.sendOnce(keyspace.ShardID(index), &wire.Request{Body: &wire.BarrierReadRequest{}}, func(response *wire.Response) {
-			shard.hasTimedOut = response.Outcome.Refusal == kv.RefusalTimeout
-			if shard.isAnswered = true; response.Code == wire.CodeOK && len(response.Fetched) == len(shard.positions) {
-				shard.fetched = append(shard.fetched, response.Fetched...)
+	}
+	c.unarmedCount = len(c.shards)
+	for index := range c.shards {
+		shard := &c.shards[index]
+		c.callShard(shard, &wire.Request{Body: &wire.BarrierReadArmRequest{Keys: shard.keys}}, func(response *wire.Response) {
+			if shard.isArmed = response.Code == wire.CodeOK; !shard.isArmed {
+				c.finishShard(shard, response)
+			} else if c.timestamp != 0 {
+				c.requestRows(shard)
 			}
-			if c.timestamp != 0 || mutation.IsActive("barrier-read-ends-before-confirmation") {
-				c.finishReads()
+			if c.unarmedCount--; c.unarmedCount == 0 && c.isRetry {
+				c.requestBarrier()
 			}
 		})
 	}
+	if !c.isRetry {
+		c.requestBarrier()
+	}
 }
 
-// handleBarrierEnd moves the reads of a failed barrier to the next group.
-func (c *readGroup) handleBarrierEnd(timestamp uint64, err error) {
-	if err == nil {
-		c.timestamp, c.scheduler.failureCount = timestamp, 0
+// callShard never repeats its request, because only the known leader of shard has the read.
+func (c *readGroup) callShard(shard *readShard, request *wire.Request, done func(*wire.Response)) {
+	request.Owner = c.owner
+	c.scheduler.router.CallLeaderOnce(c.scope, shard.id, request, done)
+}
+
+func (c *readGroup) requestBarrier() {
+	scheduler, startTime := c.scheduler, c.scheduler.router.GetTime()
+	requestTimestamp(scheduler.router, c.scope, &wire.Request{Owner: c.owner, Body: &wire.BarrierRequest{KeyHashes: c.keyHashes}}, func(timestamp uint64, err error) {
+		if err != nil {
+			scheduler.recordFailure(startTime)
+			c.repeatReads()
+			return
+		}
+		scheduler.failureCount = 0
+		scheduler.barrierDuration += (scheduler.router.GetTime() - startTime - scheduler.barrierDuration) / barrierDurationWeight
+		if c.setTimestamp(timestamp); c.timestamp != timestamp && !mutation.IsActive("barrier-read-trusts-its-preview") {
+			c.repeatReads()
+			return
+		}
+		c.isConfirmed = true
 		c.finishReads()
+	})
+	requestTimestamp(scheduler.router, c.scope, &wire.Request{Owner: c.owner, Body: &wire.BarrierRequest{}}, func(timestamp uint64, err error) {
+		if err == nil {
+			c.setTimestamp(timestamp)
+		}
+	})
+}
+
+// setTimestamp requests the rows, unless the group already has a timestamp or has failed.
+func (c *readGroup) setTimestamp(timestamp uint64) {
+	if c.timestamp != 0 || len(c.reads) == 0 {
 		return
 	}
-	if !exchange.IsWrongShard(err) {
-		c.scheduler.recordFailure()
+	c.timestamp, c.scope.Deadline = timestamp, c.rowDeadline
+	for index := range c.shards {
+		if c.shards[index].isArmed {
+			c.requestRows(&c.shards[index])
+		}
 	}
-	for _, read := range c.reads {
+}
+
+// repeatReads moves the reads of a failed barrier to the next group.
+func (c *readGroup) repeatReads() {
+	for index := range c.shards {
+		c.scheduler.router.SendRelease(c.shards[index].id, c.owner)
+	}
+	reads := c.reads
+	c.reads = nil
+	for _, read := range reads {
 		c.scheduler.QueueRead(read)
+	}
+}
+
+func (c *readGroup) requestRows(shard *readShard) {
+	request := &wire.Request{MinTimestamp: c.timestamp, Body: &wire.BarrierReadRequest{Timestamp: c.timestamp}}
+	c.callShard(shard, request, func(response *wire.Response) { c.finishShard(shard, response) })
+}
+
+func (c *readGroup) finishShard(shard *readShard, response *wire.Response) {
+	switch shard.isAnswered, shard.refusal = true, response.Outcome.Refusal; {
+	case response.Code == wire.CodeOK && len(response.Fetched) == len(shard.keys):
+		shard.fetched = slices.Clone(response.Fetched)
+	case response.Code == wire.CodeWrongShard, !shard.isArmed && (shard.refusal == kv.RefusalUnavailable || shard.refusal == kv.RefusalTimeout):
+		shard.refusal = kv.RefusalConflict
+	}
+	if c.isConfirmed || mutation.IsActive("barrier-read-ends-before-confirmation") {
+		c.finishReads()
 	}
 }
 
@@ -234,7 +283,7 @@ func (c *readGroup) handleBarrierEnd(timestamp uint64, err error) {
 func (c *readGroup) finishReads() {
 	var finished, remaining []*Read
 	for _, read := range c.reads {
-		if slices.ContainsFunc(read.Groups, func(group exchange.KeyGroup) bool { return !c.shards[group.Shard].isAnswered }) {
+		if slices.ContainsFunc(read.groups, func(group exchange.KeyGroup) bool { return !c.getShard(group).isAnswered }) {
 			remaining = append(remaining, read)
 		} else {
 			finished = append(finished, read)
@@ -248,21 +297,24 @@ func (c *readGroup) finishReads() {
 
 func (c *readGroup) finishRead(read *Read) {
 	fetched := make([]lock.FetchedRow, len(read.Keys))
-	for _, group := range read.Groups {
-		shard := &c.shards[group.Shard]
-		if shard.hasTimedOut {
+	for _, group := range read.groups {
+		switch shard := c.getShard(group); {
+		case shard.refusal == kv.RefusalTimeout:
 			c.scheduler.repeatSlowRead(read)
 			return
-		}
-		if shard.fetched == nil {
+		case shard.refusal == kv.RefusalConflict:
+			c.scheduler.QueueRead(read)
+			return
+		case shard.fetched == nil:
 			// The rows are too large, or a writer is in doubt. Another barrier would fail too.
 			read.TakeLocks()
 			return
-		}
-		for _, index := range group.Indexes {
-			// Other reads may have the same key, and a caller owns its rows.
-			fetched[index] = shard.fetched[shard.positions[read.Keys[index]]]
-			fetched[index].Row.Value = bytes.Clone(fetched[index].Row.Value)
+		default:
+			for _, index := range group.Indexes {
+				// Other reads may have the same key, and a caller owns its rows.
+				fetched[index] = shard.fetched[shard.positions[read.Keys[index]]]
+				fetched[index].Row.Value = bytes.Clone(fetched[index].Row.Value)
+			}
 		}
 	}
 	read.Done(fetched, c.timestamp, nil)

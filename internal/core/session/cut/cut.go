@@ -98,7 +98,7 @@ func (o *Opener) attemptCut(scope exchange.Scope, isReaderCut bool, failedAttemp
 			})
 		}
 	}
-	barrier.RunOnAllKeys(o.router, scope, failedAttemptCount, newArmRequest, func(timestamp uint64, err error) {
+	barrier.RunForCut(o.router, scope, failedAttemptCount, newArmRequest, func(timestamp uint64, err error) {
 		// The leaders can move a reader's cut. After a failure, the cuts at other timestamps end with their barriers.
 		if cut.Timestamp = max(cut.Timestamp, timestamp); err != nil {
 			finishAttempt(0, err)
@@ -155,12 +155,5 @@ func (c *Cut) ReadPage(options exchange.Options, shard keyspace.ShardID, rowLimi
 // TakeRestorePoint makes one attempt to find a timestamp at which the transactions are a prefix of the strict serial
 // order that has every commit acknowledged before the call. Its role, errors and failedAttemptCount are those of OpenCut.
 func (o *Opener) TakeRestorePoint(options exchange.Options, failedAttemptCount int, done func(timestamp uint64, err error)) {
-	barrier.RunOnAllKeys(o.router, o.router.NewScope(options), failedAttemptCount, func(_ uint64, deferralTimeout time.Duration) wire.Request {
-		return wire.Request{Owner: o.router.NewOwner(), Body: &wire.BarrierArmRequest{DeferralTimeout: deferralTimeout}}
-	}, func(timestamp uint64, err error) {
-		if err != nil {
-			timestamp = 0
-		}
-		done(timestamp, err)
-	})
+	barrier.RequestRestorePoint(o.router, o.router.NewScope(options), failedAttemptCount, done)
 }

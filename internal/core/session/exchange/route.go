@@ -122,18 +122,6 @@ func (r *Router) startDiscovery(route *route) {
 	}
 }
 
-// DiscoverAllLeaders reports whether every shard has a known leader, and starts to probe those without.
-func (r *Router) DiscoverAllLeaders() (areKnown bool) {
-	areKnown = true
-	for _, route := range r.routes[:r.GetShardCount()] {
-		if route.lastUseTime = r.config.Clock(); !route.isServing {
-			areKnown = false
-			r.startDiscovery(route)
-		}
-	}
-	return areKnown
-}
-
 // GetLeader returns the replica that is known or presumed to lead shard.
 func (r *Router) GetLeader(shard keyspace.ShardID) int { return r.routes[shard].leader }
 

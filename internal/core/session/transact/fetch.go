@@ -150,7 +150,7 @@ func (f *fetchRound) joinGroup() {
 func (f *fetchRound) joinBarrierRead() {
 	f.runner.Release(f.reads)
 	f.runner.barrierReads.QueueRead(&barrier.Read{
-		Scope: f.scope, Keys: f.keys, Groups: f.groups, TakeLocks: f.joinGroup,
+		Scope: f.scope, Keys: f.keys, TakeLocks: f.joinGroup,
 		Done: func(fetched []lock.FetchedRow, timestamp uint64, err error) {
 			f.fetched, f.Err, f.reads.highestClock, f.reads.isConfirmed = fetched, err, timestamp, true
 			f.done()

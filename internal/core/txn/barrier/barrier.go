@@ -10,24 +10,20 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/txn/batchlog"
 	"github.com/puckett-rail/puckett/internal/core/txn/commit"
 	"github.com/puckett-rail/puckett/internal/core/txn/env"
+	"github.com/puckett-rail/puckett/internal/core/txn/peer"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/kv"
 )
 
 const (
-	// fullBarrierDistance separates the threshold of wire.MethodBarrierArm from the clock, so that concurrent
-	// barrier reads do not advance the clock past it.
-	fullBarrierDistance = 16 * wire.BarrierAlignment
 	// maxBarrierLifetime limits the time from arming to release, and maxDeferralTimeout the delay of a decision.
 	maxBarrierLifetime, maxDeferralTimeout = 10 * time.Second, time.Second
-	// maxBarrierCount exceeds maxBarrierReadCount, so that readers cannot exclude a restore point.
-	maxBarrierCount = 2 * maxBarrierReadCount
 	// MaxTimestamp leaves a clock headroom to advance.
 	MaxTimestamp = 3 << 61
 )
 
-// Table is a leader's side of the timestamp barrier, which wire.BarrierArmRequest describes. A barrier at
+// Table is a leader's side of the timestamp barrier. A Runner or the client of a cut sends its three rounds. A barrier at
 // timestamp S makes the rows that it covers, as of S, a state of the strict serial order. See journal/barrier.md.
 //
 // Timestamps order conflicting transactions, but not the others. Without a barrier, this could happen:
@@ -40,14 +36,17 @@ const (
 // attempt keeps its locks meanwhile, so no other transaction can reveal it, and all others proceed.
 //
 // A leader that decides such an attempt earlier, after a timeout or because it is new, does not have the
-// barrier, and refuses the release. A client sends each request once, so all its responses come from one term.
+// barrier, and refuses the release. All responses of a shard must come from one term.
 type Table struct {
 	*env.Environment
+	peers   *peer.Table
 	log     *batchlog.Log
 	manager *commit.Manager
 
 	// barriers are neither released nor abandoned.
 	barriers []*Barrier
+	// shared has the latest barriers of Runners, by their sequence modulo its length.
+	shared [maxRunningCount]sharedBarrier
 	// deferrals may include attempts that have been aborted.
 	deferrals []deferral
 	// hasChanged is true if a barrier may have stopped deferring one of them.
@@ -55,8 +54,8 @@ type Table struct {
 }
 
 // NewTable returns a table without barriers.
-func NewTable(e *env.Environment, log *batchlog.Log, manager *commit.Manager) *Table {
-	return &Table{Environment: e, log: log, manager: manager}
+func NewTable(e *env.Environment, peers *peer.Table, log *batchlog.Log, manager *commit.Manager) *Table {
+	return &Table{Environment: e, peers: peers, log: log, manager: manager}
 }
 
 type barrierState uint8
@@ -70,6 +69,7 @@ const (
 
 // Barrier exists only in this leader's memory.
 type Barrier struct {
+	// client and owner are set for the barrier of a cut.
 	client wire.Address
 	owner  lock.Owner
 	state  barrierState
@@ -132,66 +132,58 @@ func (table *Table) findBarrier(request *env.Request) *Barrier {
 	return nil
 }
 
-// ArmBarrier adds the barrier of an arm request at a timestamp above the clock, or refuses the request and returns nil.
-func (table *Table) ArmBarrier(request *env.Request, timestamp uint64, deferralTimeout time.Duration) *Barrier {
-	switch {
-	case table.manager.IsRecovering() && !mutation.IsActive("barrier-is-armed-during-recovery"):
-		// An earlier leader may have answered a commit whose timestamp is above this clock.
-		table.SendRefusal(request.ReplyTo, kv.RefusalUnavailable, 0)
-		return nil
-	case len(table.barriers) >= maxBarrierCount || table.findBarrier(request) != nil:
-		table.SendRefusal(request.ReplyTo, kv.RefusalOverloaded, 0)
-		return nil
-	}
+// mayArmBarrier is false while an earlier leader may have answered a commit whose timestamp is above this clock.
+func (table *Table) mayArmBarrier() bool {
+	return !table.manager.IsRecovering() || mutation.IsActive("barrier-is-armed-during-recovery")
+}
+
+// addBarrier requires a threshold above the clock.
+func (table *Table) addBarrier(threshold uint64, lifetime, deferralTimeout time.Duration) *Barrier {
 	b := &Barrier{
-		client: request.ReplyTo.Client, owner: request.Owner, timestamp: timestamp,
-		coversAllKeys: coversAllKeys(request),
-		isPrivileged:  request.GetRequiredRole() != wire.RoleRead,
-		deadline:      table.Now + min(request.Timeout, maxBarrierLifetime), deferralTimeout: min(deferralTimeout, maxDeferralTimeout), deferralStart: env.Never,
-	}
-	if read, isRead := request.Body.(*wire.BarrierReadArmRequest); isRead {
-		b.keyHashes = slices.Sorted(slices.Values(read.KeyHashes))
+		timestamp: threshold, deadline: table.Now + min(lifetime, maxBarrierLifetime),
+		deferralTimeout: min(deferralTimeout, maxDeferralTimeout), deferralStart: env.Never,
 	}
 	table.barriers = append(table.barriers, b)
 	return b
 }
 
-// coversAllKeys reports whether the barrier of an arm request defers the decisions on every key.
-func coversAllKeys(request *env.Request) bool {
-	switch cut, isCut := request.Body.(*wire.CutArmRequest); {
-	case request.GetMethod() == wire.MethodBarrierReadArm:
-		return false
-	case !isCut:
-		return !mutation.IsActive("restore-point-defers-no-decision")
-	case wire.IsReaderCut(cut.CutTimestamp):
-		return !mutation.IsActive("full-barrier-defers-no-decision")
-	default:
-		return !mutation.IsActive("cut-defers-no-decision")
+// ArmCutBarrier adds the barrier of a cut at a timestamp above the clock, or refuses the request and returns nil.
+func (table *Table) ArmCutBarrier(request *env.Request, arm *wire.CutArmRequest) *Barrier {
+	switch {
+	case !table.mayArmBarrier():
+		table.SendRefusal(request.ReplyTo, kv.RefusalUnavailable, 0)
+		return nil
+	case table.findBarrier(request) != nil:
+		table.SendRefusal(request.ReplyTo, kv.RefusalOverloaded, 0)
+		return nil
 	}
-}
-
-// HandleArm arms a barrier on all keys, for a restore point.
-func (table *Table) HandleArm(request *env.Request, arm *wire.BarrierArmRequest) {
-	if b := table.ArmBarrier(request, table.log.GetClock()+fullBarrierDistance, arm.DeferralTimeout); b != nil {
-		table.SendArmResponse(request.ReplyTo, b)
-	}
+	b := table.addBarrier(arm.CutTimestamp, request.Timeout, arm.DeferralTimeout)
+	b.client, b.owner, b.isPrivileged = request.ReplyTo.Client, request.Owner, !wire.IsReaderCut(arm.CutTimestamp)
+	b.coversAllKeys = b.isPrivileged && !mutation.IsActive("cut-defers-no-decision") || !b.isPrivileged && !mutation.IsActive("full-barrier-defers-no-decision")
+	return b
 }
 
 // SendArmResponse tells the client the threshold of b.
 func (table *Table) SendArmResponse(replyTo env.ReplyAddress, b *Barrier) {
-	table.SendResponse(replyTo, &wire.Response{Threshold: b.timestamp, DeferralTimeout: b.deferralTimeout})
+	table.SendResponse(replyTo, &wire.Response{Threshold: b.timestamp})
 }
 
-// HandleAdvance fixes the timestamp. Unless the barrier is privileged, the request's MinTimestamp has advanced the clock.
+// HandleAdvance fixes the timestamp of a cut's barrier. Unless that is privileged, the request's MinTimestamp has advanced the clock.
 func (table *Table) HandleAdvance(request *env.Request, timestamp uint64) {
-	b := table.findBarrier(request)
-	if b == nil || b.state != barrierArmed || timestamp < b.timestamp || !IsValidTimestamp(timestamp) || !b.isPrivileged && timestamp > table.log.GetClock() {
+	if b := table.findBarrier(request); b == nil || !b.isPrivileged && timestamp > table.log.GetClock() || !table.advanceBarrier(b, timestamp) {
 		table.SendRefusal(request.ReplyTo, kv.RefusalConflict, 0)
-		return
+	} else {
+		table.SendResponse(request.ReplyTo, &wire.Response{})
+	}
+}
+
+func (table *Table) advanceBarrier(b *Barrier, timestamp uint64) (isAccepted bool) {
+	if b.state != barrierArmed || timestamp < b.timestamp || !IsValidTimestamp(timestamp) {
+		return false
 	}
 	table.log.AdvanceClock(timestamp)
 	b.timestamp, b.state, table.hasChanged = timestamp, barrierAdvanced, true
-	table.SendResponse(request.ReplyTo, &wire.Response{})
+	return true
 }
 
 // IsValidTimestamp reports whether a barrier may have timestamp.
@@ -199,20 +191,24 @@ func IsValidTimestamp(timestamp uint64) bool {
 	return timestamp <= MaxTimestamp && timestamp%wire.BarrierAlignment == 0
 }
 
-// HandleRelease resumes the deferred decisions. Its batch makes the clock and this leader's own decisions
-// durable, and proves that no other leader has decided or voted since the barrier was armed.
+// HandleRelease releases the barrier of a cut.
 func (table *Table) HandleRelease(request *env.Request) {
-	b := table.findBarrier(request)
+	b, replyTo := table.findBarrier(request), request.ReplyTo
 	if b == nil || b.state != barrierAdvanced {
-		table.SendRefusal(request.ReplyTo, kv.RefusalConflict, 0)
+		table.SendRefusal(replyTo, kv.RefusalConflict, 0)
 		return
 	}
-	table.endBarrier(b, barrierReleased)
-	if mutation.IsActive("barrier-is-released-without-batch") {
-		table.SendResponse(request.ReplyTo, &wire.Response{})
-		return
+	table.releaseBarrier(b, replyTo, func() { table.SendResponse(replyTo, &wire.Response{}) })
+}
+
+// releaseBarrier resumes the deferred decisions. It calls confirm once it is certain that no other leader has decided
+// or voted since b was armed, and that every later one begins above its timestamp.
+func (table *Table) releaseBarrier(b *Barrier, replyTo env.ReplyAddress, confirm func()) {
+	if table.endBarrier(b, barrierReleased); mutation.IsActive("barrier-is-released-without-confirmation") {
+		confirm()
+	} else {
+		table.log.RunAfterConfirmation(replyTo, 0, confirm)
 	}
-	table.log.RespondAfterBatch(request.ReplyTo, &wire.Response{})
 }
 
 // AbandonOwnedBarrier abandons the barrier of the request's owner, if it has one.
@@ -222,7 +218,7 @@ func (table *Table) AbandonOwnedBarrier(request *env.Request) {
 	}
 }
 
-// AbandonBarrier does nothing if b has already ended.
+// AbandonBarrier does nothing if b is nil or has already ended.
 func (table *Table) AbandonBarrier(b *Barrier) { table.endBarrier(b, barrierAbandoned) }
 
 // endBarrier does nothing if b has already ended.

@@ -11,17 +11,12 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/txn/commit"
 	"github.com/puckett-rail/puckett/internal/core/txn/env"
 	"github.com/puckett-rail/puckett/internal/core/txn/peer"
+	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/kv"
 )
 
 const (
-	// ReadBarrierDistance separates a barrier read's threshold from the clock, so that no decision is deferred
-	// before the client advances the clocks.
-	ReadBarrierDistance = 1 << 13
-	// A barrier read defers a decision by at most readDeferralVoteCount vote delays, or minReadDeferralTimeout. The
-	// timeout grows with the load, because a read whose barriers fail takes locks, which delay the same writers more.
-	readDeferralVoteCount, minReadDeferralTimeout = 4, 20 * time.Millisecond
 	// These limits bound the memory of barrier reads.
 	maxBarrierReadLifetime = 3 * time.Second
 	maxBarrierReadCount    = 512
@@ -35,42 +30,45 @@ const (
 )
 
 // Reader answers barrier reads: reads of a few rows as of the timestamp of a barrier that covers
-// them. It takes no lock, so no writer waits for the writers that a read waits for.
+// them. It takes no lock, so no writer waits for the writers that a read waits for. Its client obtains
+// the timestamp from the Runner.
 type Reader struct {
 	*env.Environment
-	peers    *peer.Table
-	locks    *lock.Table
-	log      *batchlog.Log
-	manager  *commit.Manager
-	barriers *Table
+	peers   *peer.Table
+	locks   *lock.Table
+	log     *batchlog.Log
+	manager *commit.Manager
 
 	reads []*barrierRead
 	// totalBytes is the sum of their byteCount.
 	totalBytes int
+	// writersMessage is reused.
+	writersMessage protocol.WritersMessage
 }
 
 // NewReader returns a reader without reads.
-func NewReader(e *env.Environment, peers *peer.Table, locks *lock.Table, log *batchlog.Log, manager *commit.Manager, barriers *Table) *Reader {
-	return &Reader{Environment: e, peers: peers, locks: locks, log: log, manager: manager, barriers: barriers}
+func NewReader(e *env.Environment, peers *peer.Table, locks *lock.Table, log *batchlog.Log, manager *commit.Manager) *Reader {
+	return &Reader{Environment: e, peers: peers, locks: locks, log: log, manager: manager}
 }
 
 // barrierRead exists only in this leader's memory.
 type barrierRead struct {
-	barrier  *Barrier
+	client   wire.Address
+	owner    lock.Owner
 	deadline time.Duration
+	// startClock is the clock when the read was armed. timestamp is 0 until the request for the rows, which replyTo names.
+	startClock, timestamp uint64
+	replyTo               env.ReplyAddress
 
-	// entries are pinned, in the order of the request's keys. They are nil once the rows are answered or refused.
+	// entries are pinned, in the order of the request's keys. They are nil once the read has exceeded a limit.
 	entries []*lock.Entry
-	// undoLogs has, for each of entries, the writes above the barrier's timestamp in the order of their application.
+	// undoLogs has, for each of entries, the writes since startClock in the order of their application.
 	undoLogs  map[*lock.Entry]*[]undoRecord
 	byteCount int
-	// isReading is true while the request that replyTo names waits for writers.
-	isReading bool
-	replyTo   env.ReplyAddress
 	writers   commit.WriterList
 }
 
-// undoRecord reverses one write.
+// undoRecord reverses one write, or consecutive additions that are on the same side of every barrier.
 type undoRecord struct {
 	timestamp uint64
 	// previousRow is nil if the write only added deltaCount deltas with the sum delta, to a row with previousDeltaCount.
@@ -82,27 +80,24 @@ type undoRecord struct {
 }
 
 func (r *Reader) findRead(request *env.Request) *barrierRead {
-	if index := slices.IndexFunc(r.reads, func(read *barrierRead) bool { return read.barrier.IsOwnedBy(request) }); index >= 0 {
+	isOwned := func(read *barrierRead) bool {
+		return read.owner == request.Owner && read.client == request.ReplyTo.Client
+	}
+	if index := slices.IndexFunc(r.reads, isOwned); index >= 0 {
 		return r.reads[index]
 	}
 	return nil
 }
 
-// HandleArm requires the rows of keys to be in memory. If it lacks a large value, or they
-// exceed MaxBarrierReadBytes, the read has no rows on this shard.
+// HandleArm requires the rows of keys to be in memory. It refuses the read if it lacks a large value, or they exceed MaxBarrierReadBytes.
 func (r *Reader) HandleArm(request *env.Request, keys []string) {
 	if r.Options.DisableBarrierReads || len(r.reads) >= maxBarrierReadCount || r.findRead(request) != nil {
 		r.SendRefusal(request.ReplyTo, kv.RefusalOverloaded, 0)
 		return
 	}
-	deferralTimeout := max(readDeferralVoteCount*r.peers.GetVoteDelay(), minReadDeferralTimeout)
-	b := r.barriers.ArmBarrier(request, r.log.GetClock()+ReadBarrierDistance, deferralTimeout)
-	if b == nil {
-		return
-	}
-	read := &barrierRead{barrier: b, deadline: r.Now + min(request.Timeout, maxBarrierReadLifetime)}
-	if len(keys) > 0 {
-		read.undoLogs = make(map[*lock.Entry]*[]undoRecord, len(keys))
+	read := &barrierRead{
+		client: request.ReplyTo.Client, owner: request.Owner, deadline: r.Now + maxBarrierReadLifetime,
+		startClock: r.log.GetClock(), undoLogs: make(map[*lock.Entry]*[]undoRecord, len(keys)),
 	}
 	for _, key := range keys {
 		entry := r.locks.PinKey(key)
@@ -111,12 +106,13 @@ func (r *Reader) HandleArm(request *env.Request, keys []string) {
 		isInMemory := r.locks.KeepFullRow(entry)
 		if r.addBytes(read, rowOverheadBytes+len(r.locks.GetRow(entry).Value)); read.byteCount > MaxBarrierReadBytes || !isInMemory {
 			r.releaseRows(read)
-			break
+			r.SendRefusal(request.ReplyTo, kv.RefusalOverloaded, 0)
+			return
 		}
 	}
 	r.reads = append(r.reads, read)
 	r.enforceTotalBytes()
-	r.barriers.SendArmResponse(request.ReplyTo, b)
+	r.SendResponse(request.ReplyTo, &wire.Response{})
 }
 
 func (r *Reader) addBytes(read *barrierRead, byteCount int) {
@@ -131,16 +127,34 @@ func (r *Reader) enforceTotalBytes() {
 	}
 }
 
-// HandleRead waits for the attempts that may commit at or below the timestamp. Every later vote
-// of this shard, and every other decision, is above it.
-func (r *Reader) HandleRead(request *env.Request) {
+// HandleRead waits for the attempts that may commit at or below timestamp. Every later vote of this shard, and every other
+// decision, is above it. A read that was armed after the barrier may lack the undo record of a write above it.
+func (r *Reader) HandleRead(request *env.Request, timestamp uint64) {
 	read := r.findRead(request)
-	if read == nil || read.barrier.state == barrierArmed || read.isReading || read.entries == nil {
+	switch {
+	case read == nil || read.timestamp != 0:
 		r.SendRefusal(request.ReplyTo, kv.RefusalConflict, 0)
-		return
+	case read.entries == nil:
+		r.SendRefusal(request.ReplyTo, kv.RefusalOverloaded, 0)
+		r.removeRead(read, kv.RefusalOverloaded)
+	case timestamp == 0 || !IsValidTimestamp(timestamp) || timestamp > r.log.GetClock() ||
+		timestamp < read.startClock && !mutation.IsActive("barrier-read-is-armed-late"):
+		r.SendRefusal(request.ReplyTo, kv.RefusalConflict, 0)
+		r.removeRead(read, kv.RefusalConflict)
+	default:
+		read.timestamp, read.replyTo, read.deadline = timestamp, request.ReplyTo, r.Now+min(request.Timeout, maxBarrierReadLifetime)
+		read.writers = r.manager.ListRowWriters(read.entries, timestamp)
+		r.queryWriters(read)
 	}
-	read.isReading, read.replyTo, read.deadline = true, request.ReplyTo, r.Now+min(request.Timeout, maxBarrierReadLifetime)
-	read.writers = r.manager.ListRowWriters(read.entries, read.barrier.timestamp)
+}
+
+// RefuseFrozenRows ends the reads that would delay the release of a frozen slot.
+func (r *Reader) RefuseFrozenRows() {
+	for _, read := range slices.Backward(r.reads) {
+		if slices.ContainsFunc(read.entries, func(entry *lock.Entry) bool { return !r.IsOwnKey(entry.Key) }) {
+			r.removeRead(read, kv.RefusalConflict)
+		}
+	}
 }
 
 // DiscardOwnedRead discards the read of the request's owner, if it has one.
@@ -155,7 +169,7 @@ func (r *Reader) ObserveWrite(entry *lock.Entry, write lock.Write, timestamp uin
 	var record undoRecord
 	byteCount := undoRecordBytes
 	for _, read := range r.reads {
-		if timestamp <= read.barrier.timestamp {
+		if timestamp <= max(read.startClock, read.timestamp) {
 			continue
 		}
 		undoLog := read.undoLogs[entry]
@@ -169,6 +183,9 @@ func (r *Reader) ObserveWrite(entry *lock.Entry, write lock.Write, timestamp uin
 			for index := range record.bitOperations {
 				byteCount += operationOverheadBytes + len(record.bitOperations[index].Value)
 			}
+		}
+		if last := len(*undoLog) - 1; last >= 0 && (*undoLog)[last].mergeRecord(&record) {
+			continue
 		}
 		*undoLog = append(*undoLog, record)
 		if r.addBytes(read, byteCount); read.byteCount > MaxBarrierReadBytes {
@@ -190,13 +207,26 @@ func newUndoRecord(row *kv.Row, write lock.Write, timestamp uint64) undoRecord {
 	return undoRecord{timestamp: timestamp, previousRow: &previousRow}
 }
 
+func (record *undoRecord) isAddition() bool {
+	return record.previousRow == nil && record.bitOperations == nil
+}
+
+// mergeRecord makes record reverse the write of next too, if it can.
+func (record *undoRecord) mergeRecord(next *undoRecord) (isMerged bool) {
+	isSameSide := record.timestamp/wire.BarrierAlignment == next.timestamp/wire.BarrierAlignment || mutation.IsActive("undo-record-spans-a-barrier")
+	if isMerged = isSameSide && record.isAddition() && next.isAddition(); isMerged {
+		record.delta, record.deltaCount = record.delta+next.delta, record.deltaCount+next.deltaCount
+	}
+	return isMerged
+}
+
 // rewindRow reverses the writes above the timestamp. Only deltas are applied out of timestamp order,
 // and they commute.
 func (read *barrierRead) rewindRow(entry *lock.Entry, row kv.Row) kv.Row {
 	isValueShared := true
 	for _, record := range slices.Backward(*read.undoLogs[entry]) {
 		switch {
-		case record.timestamp <= read.barrier.timestamp:
+		case record.timestamp <= read.timestamp:
 		case record.previousRow != nil:
 			if !mutation.IsActive("barrier-read-keeps-later-put") {
 				row, isValueShared = *record.previousRow, true
@@ -231,28 +261,34 @@ func (r *Reader) sendRows(read *barrierRead) {
 		return
 	}
 	r.Counters.BarrierReads++
-	areDecisionsDurable := r.log.IsApplied(lastDecisionBatch) || mutation.IsActive("barrier-read-reveals-an-unlogged-decision")
-	if areDecisionsDurable && (r.manager.AreAbortsDurable() || mutation.IsActive("barrier-read-trusts-an-abort")) {
+	if mutation.IsActive("barrier-read-reveals-an-unlogged-decision") {
+		lastDecisionBatch = 0
+	}
+	// A deposed leader's rows are correct too, up to the timestamp at which its successors have begun.
+	isReserved := r.log.IsReserved(read.timestamp) || mutation.IsActive("barrier-read-exceeds-the-reserved-timestamps")
+	if isReserved && r.log.IsApplied(lastDecisionBatch) && (r.manager.AreAbortsDurable() || mutation.IsActive("barrier-read-trusts-an-abort")) {
 		r.SendResponse(read.replyTo, &response)
 	} else {
-		// An own decision can follow the batch of the release, if another barrier has deferred it.
-		// An abort, too, is certain only once its batch is applied:
+		// An abort is certain only on the current leader:
 		//  1. A branch is prepared here, and the barrier is released. This leader is then deposed.
 		//  2. The next leader applies the branch's commit, and the coordinator forgets it.
 		//  3. This leader asks, and is told to abort. Its rows lack the commit.
 		client, payload := read.replyTo.Client, bytes.Clone(r.EncodeResponse(read.replyTo, &response))
-		r.log.RunAfterBatch(read.replyTo, func() { r.Sender.Send(client, payload) })
+		r.log.RunAfterConfirmation(read.replyTo, lastDecisionBatch, func() { r.Sender.Send(client, payload) })
 	}
 	r.releaseRows(read)
 }
 
-// refuseRows ends the read of this shard's rows. The barrier stays valid for the other shards.
+// refuseRows leaves a read that has no request for its rows yet in reads, so that this request is refused too.
 func (r *Reader) refuseRows(read *barrierRead, reason kv.RefusalReason) {
-	if read.isReading {
+	if read.isWaiting() {
 		r.SendRefusal(read.replyTo, reason, 0)
 	}
 	r.releaseRows(read)
 }
+
+// isWaiting reports whether the request that replyTo names waits for writers.
+func (read *barrierRead) isWaiting() bool { return read.timestamp != 0 && read.entries != nil }
 
 func (r *Reader) releaseRows(read *barrierRead) {
 	for _, entry := range read.entries {
@@ -260,13 +296,12 @@ func (r *Reader) releaseRows(read *barrierRead) {
 		r.locks.UnpinEntry(entry)
 	}
 	r.addBytes(read, -read.byteCount)
-	read.entries, read.undoLogs, read.writers, read.isReading = nil, nil, nil, false
+	read.entries, read.undoLogs, read.writers = nil, nil, nil
 }
 
 func (r *Reader) removeRead(read *barrierRead, reason kv.RefusalReason) {
 	r.refuseRows(read, reason)
 	r.reads = slices.DeleteFunc(r.reads, func(other *barrierRead) bool { return other == read })
-	r.barriers.AbandonBarrier(read.barrier)
 }
 
 // AdvanceReads answers the reads whose writers have finished, and removes those that are complete or have timed out.
@@ -274,10 +309,10 @@ func (r *Reader) AdvanceReads() {
 	for _, read := range slices.Backward(r.reads) {
 		if refusal := r.manager.RemoveFinished(&read.writers); refusal != kv.RefusalNone {
 			r.refuseRows(read, refusal)
-		} else if read.isReading && len(read.writers) == 0 {
+		} else if read.isWaiting() && len(read.writers) == 0 {
 			r.sendRows(read)
 		}
-		if state := read.barrier.state; state == barrierReleased && read.entries == nil || state == barrierAbandoned || r.Now >= read.deadline {
+		if read.timestamp != 0 && read.entries == nil || r.Now >= read.deadline {
 			r.removeRead(read, kv.RefusalTimeout)
 		}
 	}
@@ -295,7 +330,7 @@ func (r *Reader) GetNextDeadline() time.Duration {
 // StepDown sends the clients of waiting reads to the next leader.
 func (r *Reader) StepDown() {
 	for _, read := range r.reads {
-		if read.isReading {
+		if read.isWaiting() {
 			r.SendNotLeader(read.replyTo)
 		}
 	}

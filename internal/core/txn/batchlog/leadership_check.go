@@ -3,6 +3,8 @@ package batchlog
 import (
 	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/base/mutation"
+	"github.com/puckett-rail/puckett/internal/base/pool"
+	"github.com/puckett-rail/puckett/internal/core/txn/env"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
@@ -15,17 +17,37 @@ const maxUnconfirmedBytes = 256 << 10
 type checkQueue struct {
 	// unconfirmed has the sequence of the awaited check, the address and the payload of each message, oldest first.
 	unconfirmed []byte
+	// callbacks are in the order of their checks.
+	callbacks []checkCallback
 	// lastSequence is that of the last check of this term. needsCheck is true if a message waits for the next.
 	lastSequence uint64
 	needsCheck   bool
+}
+
+type checkCallback struct {
+	sequence uint64
+	batchCallback
+}
+
+// IsReserved reports whether every later leader's clock begins at or above timestamp.
+func (log *Log) IsReserved(timestamp uint64) bool {
+	return timestamp <= log.state.GetReservedClock() || mutation.IsActive("bounds-exceed-the-reserved-timestamps")
+}
+
+// RunAfterConfirmation is RunAfterBatch, but uses a leadership check if AllowsLeadershipCheck(lastDecisionBatch). replyTo may be zero.
+func (log *Log) RunAfterConfirmation(replyTo env.ReplyAddress, lastDecisionBatch uint64, run func()) {
+	if queue := &log.checks; log.AllowsLeadershipCheck(lastDecisionBatch) {
+		queue.callbacks, queue.needsCheck = append(queue.callbacks, checkCallback{queue.lastSequence + 1, batchCallback{replyTo, run}}), true
+	} else {
+		log.RunAfterBatch(replyTo, run)
+	}
 }
 
 // AllowsLeadershipCheck reports whether a message may use SendAfterLeadershipCheck. lastDecisionBatch is the highest
 // lock.Entry.DecisionBatch of its rows. The leader executes ahead of its log, so the message must wait for the open
 // batch instead if a crash could undo one of its rows or timestamps.
 func (log *Log) AllowsLeadershipCheck(lastDecisionBatch uint64) bool {
-	isReserved := log.clock <= log.state.GetReservedClock() || mutation.IsActive("bounds-exceed-the-reserved-timestamps")
-	return log.IsApplied(lastDecisionBatch) && isReserved && len(log.checks.unconfirmed) < maxUnconfirmedBytes
+	return log.IsApplied(lastDecisionBatch) && log.IsReserved(log.clock) && len(log.checks.unconfirmed) < maxUnconfirmedBytes
 }
 
 // SendAfterLeadershipCheck sends payload once the next check has succeeded.
@@ -57,7 +79,10 @@ func (log *Log) BeginLeadershipCheck() (sequence uint64) {
 	return log.checks.lastSequence
 }
 
-// ConfirmLeadership sends the messages that wait for a check up to sequence.
+// ConfirmLeadership sends the messages and runs the callbacks that wait for a check up to sequence.
 func (log *Log) ConfirmLeadership(sequence uint64) {
-	log.checks.removeMessages(sequence, log.Sender.Send)
+	queue := &log.checks
+	for queue.removeMessages(sequence, log.Sender.Send); len(queue.callbacks) > 0 && queue.callbacks[0].sequence <= sequence; {
+		pool.TakeFirst(&queue.callbacks).run()
+	}
 }

@@ -16,7 +16,7 @@ func (p *participant) appendMemberWriters(writers WriterList, timestamp uint64, 
 	for _, g := range p.groups.Select(func(g *memberGroup) bool { return g.timestamp <= timestamp }) {
 		for index, reservations := range g.listUndecided() {
 			if slices.ContainsFunc(reservations, func(r lock.Reservation) bool { return isSelected(r.GetEntry()) }) {
-				writers = append(writers, writer{address: protocol.MemberAddress{Group: g.timestamp, Index: uint8(index)}})
+				writers = append(writers, writer{id: g.getAttemptID(index), address: protocol.MemberAddress{Group: g.timestamp, Index: uint8(index)}})
 			}
 		}
 	}

@@ -16,10 +16,32 @@ import (
 // WriterList is a set of prepared branches, members and own attempts that a request waits for.
 type WriterList []writer
 
-// writer has an address if it is a member, and otherwise an ID.
+// writer has an address if it is a member.
 type writer struct {
 	id      protocol.AttemptID
 	address protocol.MemberAddress
+}
+
+// AppendAttempts appends the ID of each writer.
+func (writers *WriterList) AppendAttempts(ids []protocol.AttemptID) []protocol.AttemptID {
+	for _, w := range *writers {
+		ids = append(ids, w.id)
+	}
+	return ids
+}
+
+// RemoveAttempts removes the writers with one of ids.
+func (writers *WriterList) RemoveAttempts(ids []protocol.AttemptID) {
+	*writers = slices.DeleteFunc(*writers, func(w writer) bool { return slices.Contains(ids, w.id) })
+}
+
+// CommitsOnlyAbove reports whether this leader runs the attempt, and no leader can commit it at or below timestamp, which
+// the clock must have reached. An attempt that it does not run may have committed.
+func (m *Manager) CommitsOnlyAbove(id protocol.AttemptID, timestamp uint64) bool {
+	if t := m.coordinator.findTransaction(id); t != nil {
+		return !t.mayCommitBy(timestamp) || mutation.IsActive("running-attempt-commits-above-the-clock")
+	}
+	return mutation.IsActive("decided-attempt-commits-above-the-clock")
 }
 
 func (p *participant) listWriters(isSelected func(*branch) bool) (writers WriterList) {

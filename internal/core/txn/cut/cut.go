@@ -186,7 +186,7 @@ func (t *Table) countCuts(isReaderCut bool) (count int) {
 
 // armCut makes every transaction load the rows that it overwrites, which the cut may have to preserve.
 func (t *Table) armCut(request *env.Request, arm *wire.CutArmRequest) {
-	b := t.barriers.ArmBarrier(request, arm.CutTimestamp, arm.DeferralTimeout)
+	b := t.barriers.ArmCutBarrier(request, arm)
 	if b == nil {
 		return
 	}

@@ -235,11 +235,16 @@ var messageNames = map[wire.Kind]string{
 	KindPing: "shard-ping", KindPong: "shard-pong", KindPrepare: "prepare", KindVote: "vote", KindDecision: "decision",
 	KindAbort: "abort", KindAcknowledge: "acknowledge", KindQuery: "query", KindWound: "wound", KindInquiry: "inquiry", KindAnnouncement: "announcement",
 	KindEarlyCommit: "early-commit", KindAnnouncementRequest: "announcement-request", KindAnnouncementEnd: "announcement-end",
-	KindShardMap: "shard-map", KindFeedExpiry: "feed-expiry", KindFeedExpiryAcknowledge: "feed-expiry-acknowledge", KindSlotPull: "slot-pull", KindSlotData: "slot-data",
+	KindWriters: "writers", KindShardMap: "shard-map", KindFeedExpiry: "feed-expiry", KindFeedExpiryAcknowledge: "feed-expiry-acknowledge", KindSlotPull: "slot-pull", KindSlotData: "slot-data",
 	KindSlotOffer: "slot-offer", KindOwnership: "ownership",
 	// The messages of members have the names of those that they replace, so that a test which selects one selects both.
 	KindMemberPrepares: "prepare", KindGroupVote: "vote", KindGroupQuery: "vote", KindGroupCommits: "decision", KindGroupAborts: "abort",
 }
 
 // GetMessageName names a message between shards, for traces and scripted tests.
-func GetMessageName(payload []byte) string { return messageNames[wire.Kind(payload[0])] }
+func GetMessageName(payload []byte) string {
+	if wire.Kind(payload[0]) == KindBarrier {
+		return getBarrierMessageName(payload)
+	}
+	return messageNames[wire.Kind(payload[0])]
+}
