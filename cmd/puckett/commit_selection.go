@@ -22,6 +22,7 @@ KEYS and UNITS are separated by commas, as in CSV. MASK is decimal, or begins wi
 
 // parseModifiers applies the leading tokens that modify operation, and returns the others.
 func parseModifiers(operation *kv.Operation, tokens []string) ([]string, error) {
+	hasBound := map[string]bool{}
 	for len(tokens) > 0 {
 		switch name := tokens[0]; {
 		case name == "held" && operation.Kind == kv.OperationPut:
@@ -36,7 +37,10 @@ func parseModifiers(operation *kv.Operation, tokens []string) ([]string, error) 
 			return nil, fmt.Errorf("%s follows %v, expected add or add_or_create", name, operation.Kind)
 		case len(tokens) == 1:
 			return nil, fmt.Errorf("%s has no argument, expected '%[1]s N'", name)
+		case hasBound[name]:
+			return nil, fmt.Errorf("%s occurs twice, expected it once", name)
 		default:
+			hasBound[name] = true
 			bound, err := parseInteger(name, tokens[1])
 			if tokens = tokens[2:]; err != nil {
 				return nil, err

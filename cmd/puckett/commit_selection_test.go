@@ -23,14 +23,16 @@ func TestParseSelectionOperations(t *testing.T) {
 		}
 	}
 	for text, expected := range map[string]string{
-		`claim_bits k 8 0110 1 0`: `MASK is "0110"`,
-		`claim_bits k 8 -1 1 0`:   `MASK is "-1"`,
-		`claim_bits k" 8 1 1 0`:   `KEYS is`,
-		`claim_units k 8 1 1-4`:   `UNITS is "1-4"`,
-		`put_zeros k -1`:          `BYTE_COUNT is "-1"`,
-		`add k 1 held`:            `held follows add`,
-		`put k v result_max 1`:    `result_max follows put`,
-		`add k 1 result_min`:      `result_min has no argument`,
+		`claim_bits k 8 0110 1 0`:           `MASK is "0110"`,
+		`claim_bits k 8 -1 1 0`:             `MASK is "-1"`,
+		`claim_bits k" 8 1 1 0`:             `KEYS is`,
+		`claim_units k 8 1 1-4`:             `UNITS is "1-4"`,
+		`put_zeros k -1`:                    `BYTE_COUNT is "-1"`,
+		`add k 1 held`:                      `held follows add`,
+		`put k v result_max 1`:              `result_max follows put`,
+		`add k 1 result_min 1 result_min 2`: `result_min occurs twice`,
+		`delete k with_selections`:          `with_selections follows delete`,
+		`add k 1 result_min`:                `result_min has no argument`,
 	} {
 		if _, err := parseOperations(strings.Fields(text)); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%s gives the error %v, expected %s", text, err, expected)

@@ -68,6 +68,7 @@ def test_async_watch_does_not_block_its_event_loop(prefix: str) -> None:
         (lambda: puckett.claim_units("k", unit_bits=8, mask=1, units=[]), r"units is \[\]"),
         (lambda: puckett.release_bits("k", unit_bits=8, mask=1, units=[1, 1]), "listed twice"),
         (lambda: puckett.add_first(["a", "b"], 1), "hash tag"),
+        (lambda: puckett.add_first({"{t}a", "{t}b"}, 1), "in order of preference"),
     ],
 )
 def test_malformed_operation(client: Client, prefix: str, build: Callable[[], Operation], message: str) -> None:

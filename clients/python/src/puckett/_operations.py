@@ -81,9 +81,17 @@ def add(
     return Operation(message)
 
 
+def _check_candidates(keys: Iterable[str]) -> list[str]:
+    # The order of a set differs between processes, so it would sell any fare, and a retry would be another request.
+    if isinstance(keys, set | frozenset):
+        raise_invalid("keys", keys, "a list in order of preference")
+    return check_keys(keys)
+
+
 def add_first(keys: Iterable[str], delta: int) -> Operation:
     """Adds to the first counter whose bounds permit it, or rejects as no_candidate. The keys need a common {tag}."""
-    return Operation(api.Operation(add_first=api.AddFirst(keys=check_keys(keys), delta=check_int64("delta", delta))))
+    addition = api.AddFirst(keys=_check_candidates(keys), delta=check_int64("delta", delta))
+    return Operation(api.Operation(add_first=addition))
 
 
 def claim_bits(keys: Iterable[str], *, unit_bits: int, mask: int, count: int, group_size: int = 0) -> Operation:
@@ -92,7 +100,7 @@ def claim_bits(keys: Iterable[str], *, unit_bits: int, mask: int, count: int, gr
     A row is an array of little-endian units of 8, 16, 32 or 64 bits. With `group_size`, the units cross no multiple
     of it. Earlier keys, which need a common {tag}, and lower units are preferred.
     """
-    claim = api.ClaimBits(keys=check_keys(keys))
+    claim = api.ClaimBits(keys=_check_candidates(keys))
     claim.count, claim.group_size = check_unsigned("count", count, 32), check_unsigned("group_size", group_size, 32)
     _assign_bits(claim, unit_bits, mask)
     return Operation(api.Operation(claim_bits=claim))
