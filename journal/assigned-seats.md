@@ -42,8 +42,7 @@ Rules that I had not expected:
 - **A preference must not cause a rejection.** A transaction claims any seat, and then seat 1. If seat 0 is reserved, the first claim prefers seat 1, and the second fails because of an undecided transaction.
   After such a failure the table resolves again without passing over anything, and the request waits if that is uncertain. So every rejection is one of the exact search, which is also what a checker can verify.
 - **Younger claims pass a waiter.** Behind an addition that waits for units, all younger ones wait. For bits that would stop a coach for each contested exact seat. They stop only once a drain is strict, and the waiter has lasted through it.
-- **Bots cause no wait.** A counter becomes scarce when someone waits for its units. Claims pass over reserved seats, so bots with empty wallets kept the best ones without that signal. A row therefore also becomes
-  scarce after four more aborts than commits. It ends after 500 ms, since the free units of a row depend on the mask. The mutation `aborted-claims-cause-no-scarcity` is the design without this rule.
+- **Bots cause no wait.** A counter becomes scarce when someone waits for its units. Claims pass over reserved seats, so bots with empty wallets kept the best ones without that signal. See [failing claims](#failing-claims).
 - **A claim is in doubt only if all that it waits for is.** Otherwise one unreachable coordinator would refuse buyers whom another coach could still serve.
 
 ## Conditions
@@ -74,9 +73,27 @@ A purchase with 1.5 legs of 13 coaches, at 40,000 a second on 6 shards of a busy
 | Claims, as members, alternating with those | 64, 75 | 32, 37 | 17, 18 | 929, 965 |
 
 `BenchmarkClaim` takes 2.1 to 2.8 us there without an allocation, also for a sold-out train. Two fifths of it pin the 13 candidates, which a member avoids. The search tests 8 bytes of units at once, and skips those without a free one.
-The keys are most of the additional bytes. Front coding would remove most of them, but a node could no longer use a key in place. It is untried.
 
-The row cache admits a coach only once it has been read from the disk, and only up to 228 bytes with its key. A branch loads all candidates. With 2,500 trains, those reads were 5% of a leader's time.
+| Later change | What it gained |
+|---|---|
+| A choice has the common prefix of its keys once, and the rest of each. A node joins them only for the coaches that it visits. | 13 coaches take 27 bytes after the first, instead of about 170. Validation checks the tag and the encoding of the prefix once. |
+| The row cache admits a row of bits when it is written, up to 228 bytes with its key. A new coach is known by its zeros. | Before, a claim that missed its coach became a branch and read all 13. At 350,000 a second that was 1.5% of the prepares, and 7% of the hottest leader's time. |
+| A reservation keeps its decoded arguments, and units change as whole words. | Decoding was 5% of the hottest leader's time. |
+
+`BenchmarkSeatPurchase` then took 18.4 us for all leaders together on a busy machine, and `BenchmarkPurchase` 12.0. The difference has no large part: the search is 1.5 us, and validation, compression and the selections about 0.6 each.
+
+## Failing claims
+
+`seat-bots` left 1.7% of the paying buyers unanswered. A row then became scarce after four more aborts than commits, and a claim on it was a branch that voted twice. That had two faults.
+The hottest leader evaluated 13 coaches for each bot, and twice for each buyer. And its departures sold out in 8 ms, before the first abort had arrived, so the bots reserved each new one.
+
+| Option | Result |
+|---|---|
+| A member can vote for a deferral, and the second prepare can be a member. | Not built. It halves the cost, but each bot still reaches the hottest leader, and each row must still learn. |
+| **The coordinator scores the slot of a train, and sends its prepares after the other guards' votes** (`txn/commit/failing_claims.go`) | Chosen. It replaced the count of aborts. |
+
+A coordinator sees every failure anyway, also while it postpones, so the protection does not lapse every 500 ms. All coaches and departures of a train share the score. A claim that fails on its own shard resets it, so a sold-out train is asked first.
+With 40,000 buyers and 25,000 bots a second on three trains of a busy machine, the hottest leader fell from 53% to 33% of a core, and members rose from 77% to 100% of the prepares. Buyers of such a train pay one more round.
 
 ## Long queues
 

@@ -78,3 +78,6 @@ so 250,000 exceed 192 MiB unless the cluster answers while they are submitted. T
 
 A postponed return counts toward its coordinator's limits of 8,192 waiters and 8 MiB, which stop all admission. So 9,000 refunds of one busy train stopped every other buyer of that shard until the boundary.
 Returns may now take half of each limit, and the others are refused as overloaded. Expiries have their own limit, and 2,500 at once all ended in successive groups.
+
+Two later guesses were wrong. Without redirects, so that choices wait as branches, three bursts on an overloaded machine took 7.8 s or more, and two of them left half of the buyers unanswered. Without the client's memory of redirects they took 7 s or more.
+The unchanged code took 1.2, 9.2 and over 10 s, alternating with those. In the last run a replication took 340 ms at the 99th percentile, and the hottest leader used a quarter of a core: a pause of four commits then exceeds the longest interval.

@@ -40,6 +40,12 @@ These are gRPC watchers of 300 trains on one gateway with 4 cores, beside 9,000 
 With 500 streams on a connection, 31% of the gateway's CPU time was the write scheduler of `net/http`, which visits every open stream to find the next frame. Fewer streams on each connection gained nothing in total.
 The remaining cost, about 60 us an update on that machine, is in HTTP/2 and its system calls. One stream for many prefixes would remove most of it.
 
+## Copies of the rows
+
+Each update copied all rows of its prefix, for the reset that a slow reader might need. A train of `seat-maps` has 700 coaches in its departures, so four clients allocated about 800 MB a second. The collector's work delayed the buyers of the same process.
+The rows are now immutable chunks of up to 32, of which an update copies only those that change, and the first reader that needs a reset builds it. In a smaller run on a busy machine, the process fell from 2.1 to 1.2 cores.
+What remains is the tester's own check of each update, and waking 10,000 goroutines.
+
 ## Tests
 
 The simulator records the rows at each log index, and requires each state of a watch to equal them. The mutation that lets a lagging replica answer survived at first:

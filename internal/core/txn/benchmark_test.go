@@ -18,10 +18,10 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-// counterRows is a store in which every client key is a large counter, and every hold is active. It discards writes.
+// counterRows is a store in which every client key is an empty coach or a large counter, and every hold is active. It discards writes.
 type counterRows struct {
 	rowstore.Rows
-	counter, activeHold []byte
+	counter, coach, activeHold []byte
 }
 
 func (r counterRows) GetCached(key string) ([]byte, rowstore.Presence) {
@@ -30,6 +30,9 @@ func (r counterRows) GetCached(key string) ([]byte, rowstore.Presence) {
 	}
 	if keyspace.GetKeyClass(key) != keyspace.ClientKey {
 		return nil, rowstore.Absent
+	}
+	if key[0] == 'c' {
+		return r.coach, rowstore.Present
 	}
 	return r.counter, rowstore.Present
 }
@@ -75,13 +78,25 @@ func (l *benchmarkLeader) runIteration(now time.Duration, mayPropose bool) {
 	}
 }
 
+// claimsPerDeparture sell about a third of a departure.
+const claimsPerDeparture = 330
+
+func drawClaim(random *rand.Rand, train uint64, departure int) kv.Operation {
+	coaches, segmentCount := make([]string, 13), 1+random.IntN(10)
+	for index := range coaches {
+		coaches[index] = fmt.Sprintf("c/{%d}/%d/%d", train, departure, index)
+	}
+	return kv.ClaimBits(coaches, 16, (1<<segmentCount-1)<<random.IntN(11-segmentCount), 1+random.IntN(3), 0)
+}
+
 // encodePurchases returns commit requests with one or two stock rows, a wallet, an order and a route.
-// With usesHolds, holds on the stock alternate with the confirmations of earlier holds.
-func encodePurchases(count int, shards keyspace.Map, usesHolds bool) (payloads [][]byte, coordinators []keyspace.ShardID) {
+// With usesHolds, holds on the stock alternate with the confirmations of earlier holds. With usesSeats, claims replace the stock rows.
+func encodePurchases(count int, shards keyspace.Map, usesHolds, usesSeats bool) (payloads [][]byte, coordinators []keyspace.ShardID) {
 	random := rand.New(rand.NewPCG(1, 2))
 	trains, order := rand.NewZipf(random, 1.01, 1, 300), make([]byte, 96)
 	const confirmationDistance = 10_001
 	var ids []string
+	claimCounts := map[uint64]int{}
 	for index := range count {
 		id := fmt.Sprintf("019b9d2a-%04x-7%03x-%04x-%012x", index/500, random.IntN(1<<12), 1<<15|random.IntN(1<<14), random.Int64N(1<<48))
 		for offset := len(order) / 3; offset < len(order); offset++ {
@@ -91,10 +106,16 @@ func encodePurchases(count int, shards keyspace.Map, usesHolds bool) (payloads [
 		request := wire.Request{ID: uint64(index), Timeout: time.Minute, Body: &body}
 		request.Owner = lock.Owner{Priority: 1<<50 + 2*int64(index), Nonce: 1<<27 + uint64(index)}
 		for range 1 + index/2%2 {
-			body.Operations = append(body.Operations, kv.Add("s/"+strconv.FormatUint(trains.Uint64(), 10)+"/"+strconv.Itoa(random.IntN(4)), -1))
+			train := trains.Uint64()
+			leg := kv.Add("s/"+strconv.FormatUint(train, 10)+"/"+strconv.Itoa(random.IntN(4)), -1)
+			if claimCounts[train]++; usesSeats {
+				leg = drawClaim(random, train, claimCounts[train]/claimsPerDeparture)
+			}
+			body.Operations = append(body.Operations, leg)
 		}
 		body.Operations = append(body.Operations, kv.Add("w/"+strconv.Itoa(random.IntN(30e6)), -100),
 			kv.Put("order/{"+id+"}", order), kv.Add("r/"+strconv.FormatUint(trains.Uint64(), 10), 1))
+		body.Operations[len(body.Operations)-2].StoresSelections = usesSeats
 		switch stockCount := len(body.Operations) - 3; {
 		case usesHolds && index%2 == 0:
 			body.Operations = append(body.Operations[:stockCount], kv.Hold(time.Hour))
@@ -109,15 +130,19 @@ func encodePurchases(count int, shards keyspace.Map, usesHolds bool) (payloads [
 
 // BenchmarkPurchase measures the CPU time that all leaders together spend on one purchase, without
 // network, log or store. The leaders take turns on one core, with the batch sizes of 500,000 a second.
-func BenchmarkPurchase(b *testing.B) { runCommitBenchmark(b, false) }
+func BenchmarkPurchase(b *testing.B) { runCommitBenchmark(b, false, false) }
+
+// BenchmarkSeatPurchase is BenchmarkPurchase with assigned seats. Run it with -benchtime 130000x, or it repeats the purchases of full trains.
+func BenchmarkSeatPurchase(b *testing.B) { runCommitBenchmark(b, false, true) }
 
 // BenchmarkCheckout is BenchmarkPurchase for the mean of a hold and a confirmation.
-func BenchmarkCheckout(b *testing.B) { runCommitBenchmark(b, true) }
+func BenchmarkCheckout(b *testing.B) { runCommitBenchmark(b, true, false) }
 
-func runCommitBenchmark(b *testing.B, usesHolds bool) {
+func runCommitBenchmark(b *testing.B, usesHolds, usesSeats bool) {
 	const pace, pacesPerProposal, purchasesPerPace = 5 * time.Millisecond, 2, 2500
 	shards := keyspace.NewInitialMap(48)
 	rows := counterRows{counter: format.AppendRow(nil, &kv.Row{Kind: kv.RowCounter, Counter: 1 << 40, Max: 1 << 50})}
+	rows.coach = format.AppendRow(nil, &kv.Row{Kind: kv.RowBytes, Value: make([]byte, 160)})
 	rows.activeHold = format.AppendRow(nil, &kv.Row{Kind: kv.RowBytes, Value: format.AppendActiveHold(nil, &format.ActiveHold{Timeout: time.Hour})})
 	leaders, now := make([]*benchmarkLeader, shards.GetShardCount()), time.Second
 	for index := range leaders {
@@ -130,7 +155,7 @@ func runCommitBenchmark(b *testing.B, usesHolds bool) {
 		leaders[index].SetSupportedFormat(format.LatestVersion)
 		leaders[index].SetLeader(now, 1, self.GetReplica(), true)
 	}
-	payloads, coordinators := encodePurchases(min(b.N+purchasesPerPace, 1<<17), shards, usesHolds)
+	payloads, coordinators := encodePurchases(min(b.N+purchasesPerPace, 1<<17), shards, usesHolds, usesSeats)
 	b.ReportAllocs()
 	b.ResetTimer()
 	for number, step := 0, 0; number < b.N; step++ {
