@@ -19,6 +19,7 @@ func (n *node) runMaintenance(ctx context.Context) {
 	defer ticker.Stop()
 	cluster, hasReportedFailure, hasFormatError := n.configured, false, false
 	var populator hostmemory.HeapPopulator
+	var slotMap slotMapFeeder
 	for {
 		select {
 		case <-ctx.Done():
@@ -33,6 +34,7 @@ func (n *node) runMaintenance(ctx context.Context) {
 			n.locations.MergeConfigured(cluster.GetLocations())
 			n.Logger.Info("reloaded the peer addresses", "file", n.Cluster.Path)
 		}
+		slotMap.passSlotMap(loop, cluster)
 		err = n.syncFormatFile()
 		if err != nil && !hasFormatError {
 			n.Logger.Error("cannot activate the cluster's format", "error", err)

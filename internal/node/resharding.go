@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/node/admin"
 )
 
@@ -18,6 +19,26 @@ func (l *eventLoop) describeSharding(now time.Duration, status *admin.Status) {
 	if l.Engine.GetFormatVersion().Supports(format.FeatureMigrations) {
 		loads := l.Engine.ListSlotLoads(now)
 		status.Shard, status.SlotLoads = l.Engine.GetShardReport(), loads[:min(len(loads), maxReportedSlotCount)]
+	}
+}
+
+// slotMapFeeder gives the engine the slot map of the cluster file. After an accepted loss, no shard may have its epoch.
+type slotMapFeeder struct {
+	// loop has received the map of cluster.
+	loop    *eventLoop
+	cluster *clusterfile.Config
+}
+
+// passSlotMap does not wait for loop, which may be nil. If its queue is full, the next call tries again.
+func (f *slotMapFeeder) passSlotMap(loop *eventLoop, cluster *clusterfile.Config) {
+	if loop == nil || cluster.GetSharding() == nil || *f == (slotMapFeeder{loop, cluster}) {
+		return
+	}
+	select {
+	case loop.tasks <- func() { loop.Engine.MergeShardMap(cluster.GetKeyspace()) }:
+		*f = slotMapFeeder{loop, cluster}
+		loop.transport.Wake()
+	default:
 	}
 }
 
