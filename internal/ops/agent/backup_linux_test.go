@@ -1,6 +1,7 @@
 package agent_test
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -43,6 +44,53 @@ func (c *testCluster) waitForBackupWriter() (writer *machine) {
 	return writer
 }
 
+// requireRestoredRows runs `puckett restore` with restoreArguments, which begin with the location.
+func (c *testCluster) requireRestoredRows(environment []string, shardCount, rowCount int, restoreArguments ...string) {
+	t := c.t
+	restored := filepath.Join(t.TempDir(), "restored")
+	ports, err := cluster.ReservePorts(3 * shardCount * clusterfile.PortsPerNode)
+	requireNoError(t, err)
+	t.Cleanup(ports.Release)
+	restore := exec.CommandContext(t.Context(), cmp.Or(c.executable, clustertest.GetExecutable(t)), slices.Concat([]string{"restore"}, restoreArguments, []string{restored, "--base-port", fmt.Sprint(ports.BasePort)})...)
+	restore.Env = environment
+	if output, err := restore.CombinedOutput(); err != nil {
+		t.Fatalf("restore has error %v and output %q", err, output)
+	}
+	config, err := clusterfile.Load(restored)
+	requireNoError(t, err)
+	clustertest.WatchDirectory(t, restored)
+	restoredCluster := &testCluster{t: t, directory: restored, executable: c.executable}
+	defer restoredCluster.requireCommand("down")
+	restoredCluster.requireCommand("up")
+	page, err := clienttest.Open(t, config.Path).Scan(t.Context(), client.ScanRequest{Limit: 2 * rowCount})
+	if err != nil || len(page.Entries) != rowCount || config.ShardCount != shardCount {
+		t.Errorf("the restored cluster has %d rows on %d shards with error %v, expected %d on %d", len(page.Entries), config.ShardCount, err, rowCount, shardCount)
+	}
+}
+
+// The short backup_copy_interval makes full copies overlap the migrations.
+func testBackupOfAgentsFollowsTheShardCount(t *testing.T, executable string) {
+	const location, rowsPerStep = "s3://" + s3test.Bucket + "/prod", 20
+	c, server := startClusterWithExecutable(t, executable, 2, 3), s3test.StartMock(t)
+	for _, m := range c.machines {
+		m.environment = server.GetEnvironment()
+	}
+	c.adoptCluster()
+	store := clienttest.Open(t, c.directory)
+	for _, setting := range []string{"backup_encryption_key_file=none", "backup_copy_interval=1s", "backup_location=" + location} {
+		c.requireCommand("set", setting)
+	}
+	c.waitForBackupWriter()
+	for step, shardCount := range []int{4, 1} {
+		c.requireCommand("reshard", "--shards", fmt.Sprint(shardCount))
+		for index := range rowsPerStep {
+			clienttest.Commit(t, store, kv.Put(fmt.Sprint(step, "/", index), nil))
+		}
+		c.waitForBackupWriter()
+		c.requireRestoredRows(server.GetEnvironment(), shardCount, (step+1)*rowsPerStep, location, "--no-encryption")
+	}
+}
+
 func TestAgentsShareTheBackupAndMoveIt(t *testing.T) {
 	const location, shardCount = "s3://" + s3test.Bucket + "/prod", 3
 	c, server := startUnmanagedCluster(t, shardCount, 3, "--tls"), s3test.StartMock(t)
@@ -81,19 +129,7 @@ func TestAgentsShareTheBackupAndMoveIt(t *testing.T) {
 		t.Fatalf("the dead host %s still writes the backup", first.address)
 	}
 
-	restored := filepath.Join(t.TempDir(), "restored")
-	ports, err := cluster.ReservePorts(3 * shardCount * clusterfile.PortsPerNode)
-	requireNoError(t, err)
-	t.Cleanup(ports.Release)
-	restore := exec.CommandContext(t.Context(), clustertest.GetExecutable(t), "restore", location, restored, "--encryption-key-file", keyPath, "--base-port", fmt.Sprint(ports.BasePort))
-	restore.Env = server.GetEnvironment()
-	if output, err := restore.CombinedOutput(); err != nil {
-		t.Fatalf("restore has error %v and output %q", err, output)
-	}
-	page, err := clienttest.Open(t, clustertest.StartExisting(t, restored).GetConfig().Path).Scan(t.Context(), client.ScanRequest{Limit: 100})
-	if err != nil || len(page.Entries) != 60 {
-		t.Errorf("the restored cluster has %d rows with error %v, expected 60", len(page.Entries), err)
-	}
+	c.requireRestoredRows(server.GetEnvironment(), shardCount, 60, location, "--encryption-key-file", keyPath)
 
 	c.requireCommand("set", "backup_location=")
 	c.waitUntil(func() error {

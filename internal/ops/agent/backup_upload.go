@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -36,7 +37,11 @@ func (d *partDispatcher) delegatePart(ctx context.Context, task backup.PartTask)
 	current := d.current.Load()
 	// A cut's reader prefers the replica before the leader.
 	replica := (keyspace.GetPreferredLeader(task.Shard) + keyspace.ReplicaCount - 1) % keyspace.ReplicaCount
-	host := current.FindHost(current.GetReplica(catalog.ReplicaID{Group: catalog.DataGroup, Address: wire.GetNodeAddress(task.Shard, replica)}).Instance.HostID)
+	id := catalog.ReplicaID{Group: catalog.DataGroup, Address: wire.GetNodeAddress(task.Shard, replica)}
+	if !current.HasReplica(id) {
+		return result, fmt.Errorf("the agent's document has no shard %d", task.Shard)
+	}
+	host := current.FindHost(current.GetReplica(id).Instance.HostID)
 	if failureTime, hasFailed := d.failureTimes.Load(host.ID); hasFailed && time.Since(failureTime.(time.Time)) < uploaderSuspension {
 		return result, errors.New("the host has failed recently")
 	}

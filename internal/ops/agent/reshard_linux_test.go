@@ -20,6 +20,7 @@ func TestResharding(t *testing.T) {
 	executable := clustertest.GetReshardingExecutable(t)
 	for name, runTest := range map[string]func(*testing.T, string){
 		"with agents": testReshardingWithAgents, "without agents": testReshardingWithoutAgents, "in a workload": testReshardingInWorkload,
+		"with the agents' backup": testBackupOfAgentsFollowsTheShardCount,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
