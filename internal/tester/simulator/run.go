@@ -162,7 +162,7 @@ func drawConfig(seed uint64, random *rand.Rand) Config {
 			DisableBarrierReads:   random.IntN(8) == 0,
 			DeferAllReads:         random.IntN(3) == 0,
 			StagedChunkBytes:      simcluster.DrawOne(random, 0, 0, 0, 32),
-			CommitRounds:          simcluster.DrawOne(random, 1, 1, 2, 2),
+			CommitRounds:          simcluster.DrawOne(random, 1, 2, 2),
 		},
 		History:    history.Config{Name: fmt.Sprint("simulation ", seed), ListPrefix: listPrefix, GetAssets: getAssets},
 		CrossCheck: random.IntN(6) == 0,
@@ -199,6 +199,9 @@ func (r *run) executePhases() error {
 	duration := simcluster.DrawOne(r.random, 200*time.Millisecond, time.Second, 3*time.Second)
 	if r.workload.stockScale > 1 && !r.config.CrossCheck && r.shards.GetShardCount() > 1 {
 		r.scheduleAdditions(duration)
+	}
+	if r.config.Transaction.CommitRounds != 1 && !r.config.CrossCheck && r.shards.GetShardCount() > 1 {
+		r.scheduleWaves(duration)
 	}
 	for range burstCount {
 		r.ScheduleAction(r.drawDuration(duration), func() { r.startBurst(maxBurstSize) })
@@ -326,14 +329,16 @@ func (r *run) startUnevenRead() {
 	}
 }
 
-// startUnevenBarrier starts a call that may take the rounds of a barrier, among calls of kinds.
+// startUnevenBarrier starts a call that may need a barrier, among calls of kinds. While it runs, the clocks advance at different times.
 func (r *run) startUnevenBarrier(startObserver func(*Client) *Call, kinds ...callKind) {
-	client := r.addUnevenClient(simcluster.MatchName("barrier-advance-request", "barrier-read-request"))
+	client := r.addUnevenClient(simcluster.MatchName("barrier-read-arm-request", "barrier-read-request"))
 	// The first call discovers the leaders.
 	startObserver(client).onDone = func() {
 		r.ScheduleAction(r.drawDuration(maxBurstSpread), func() {
 			if !r.isHealing {
-				r.continueSequence(r.addSkewedClient(), startObserver(client), maxSequenceLength, kinds...)
+				observer := startObserver(client)
+				r.delayUnevenly(func(*simcluster.Message) bool { return !observer.IsDone }, simcluster.MatchName("barrier-advance-request"))
+				r.continueSequence(r.addSkewedClient(), observer, maxSequenceLength, kinds...)
 			}
 		})
 	}
@@ -342,14 +347,19 @@ func (r *run) startUnevenBarrier(startObserver func(*Client) *Call, kinds ...cal
 // addUnevenClient returns a client for one call, whose requests that pass filters reach some shards late.
 func (r *run) addUnevenClient(filters ...simcluster.Filter) *Client {
 	client := r.addSkewedClient()
+	r.delayUnevenly(append(filters, simcluster.MatchFrom(client.Address))...)
+	r.totals.CallCount++
+	return client
+}
+
+// delayUnevenly makes the messages that pass filters reach some shards late.
+func (r *run) delayUnevenly(filters ...simcluster.Filter) {
 	for shard := range keyspace.ShardID(r.shards.GetShardCount()) {
 		if delay := simcluster.DrawOne(r.random, 0, 0, 10*time.Millisecond, 80*time.Millisecond, 400*time.Millisecond); delay > 0 {
-			isToShard := func(m *simcluster.Message) bool { return m.From == client.Address && m.To.GetShard() == shard }
+			isToShard := func(m *simcluster.Message) bool { return !m.To.IsClient() && m.To.GetShard() == shard }
 			r.DelayMessages(delay, append([]simcluster.Filter{isToShard}, filters...)...)
 		}
 	}
-	r.totals.CallCount++
-	return client
 }
 
 func (r *run) continueSequence(client *Client, observer *Call, remainingCount int, kinds ...callKind) {

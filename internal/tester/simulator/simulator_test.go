@@ -26,8 +26,8 @@ func TestSeedsPass(t *testing.T) {
 	if h := totals.Holds; min(h.ExtendedCount, h.ConfirmedCount, h.ReleasedCount, h.ExpiredCount, h.FailedReversalCount) < runCount/20 {
 		t.Errorf("hold totals are %+v, expected %d runs to reach each end often", h, runCount)
 	}
-	if totals.MemberCount < 5*runCount {
-		t.Errorf("%d runs had %d members of groups, expected at least 5 in a run", runCount, totals.MemberCount)
+	if totals.MemberCount < 20*runCount {
+		t.Errorf("%d runs had %d members of groups, expected at least 20 in a run", runCount, totals.MemberCount)
 	}
 	if totals.EarlyCommitCount < runCount/2 {
 		t.Errorf("%d runs had %d early commits, expected at least one in two runs", runCount, totals.EarlyCommitCount)
