@@ -130,7 +130,9 @@ func (l *leader) advanceTime() time.Duration {
 	l.feeds.EnforceRetention()
 	l.feeds.SendExpiryNotices()
 	l.cuts.AdvanceCuts()
-	l.scheduleErasureBatch()
+	if l.scheduleErasureBatch(); l.loader.TakeStall() {
+		l.log.ScheduleBatch(0)
+	}
 	l.sweeper.AdvanceRetention()
 	l.peers.SampleWallClocks()
 	l.barrierReader.AdvanceReads()
@@ -163,7 +165,7 @@ func (l *leader) getNextDeadline() time.Duration {
 	case l.locks.HasContention() || l.cuts.HasOpenCuts():
 		next = l.Now + lock.DecayInterval
 	}
-	next = min(next, l.getErasureDeadline(), l.sweeper.GetNextDeadline(), l.feeds.GetNextDeadline())
+	next = min(next, l.getErasureDeadline(), l.loader.GetStallTime(), l.sweeper.GetNextDeadline(), l.feeds.GetNextDeadline())
 	// A batch that is already due waits for the log, whose progress causes the next call.
 	if dueTime := l.log.GetDueTime(); dueTime > l.Now {
 		next = min(next, dueTime)
