@@ -33,3 +33,7 @@ The simulator's fault `retireReplica` is a controller that acts on reports of an
 `CanLoseData` used to count an empty new instance and a running former one as lost disks, which would have excluded exactly the dangerous schedules. It counts neither after a retirement.
 
 1,000 seeds of 20 s, with 1,615 replacements, passed. They are weak against broken rules: 300 of them found only two of six mutations, once each. The scripted tests find all.
+
+A later seed showed a limit. A new instance restarted during its first handshake, so a peer knew an incarnation that its disk lacked, and it gave up its loss bound, as it must after a reinstallation.
+One survivor then lost its disk and rejoined without the exclusion, and the other lost its disk too. The shard waited for an operator, although the first had every commit. Storing the incarnation before the request
+would not help, because a copy of that disk makes the same claim later. So `CanLoseData` now counts such an instance as a lost disk, but only while a survivor lacks the exclusion.

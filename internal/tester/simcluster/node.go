@@ -59,6 +59,8 @@ type Node struct {
 	// followsRetirement and peerGenerations are those of replica.Recovered.
 	followsRetirement bool
 	peerGenerations   replica.GenerationSet
+	// retirementStartCount is startCount at the last ReplaceRetiredInstance.
+	retirementStartCount int
 	// isRetiredByPeers is set on a former instance by ReplaceRetiredInstance.
 	isRetiredByPeers bool
 
@@ -233,7 +235,7 @@ func (n *Node) WipeDisk() {
 // have caught up since theirs last changed. The empty disk that follows a retirement is no such change.
 func (n *Node) CanLoseData() bool {
 	for _, peer := range n.cluster.GetGroup(n.Address.GetShard()) {
-		if peer != n && (peer.hasLostData || peer.isFormerInstanceLoss() || peer.mayDiscardDisk()) {
+		if peer != n && (peer.hasLostData || peer.isFormerInstanceLoss() || peer.isRestartedSuccessor() || peer.mayDiscardDisk()) {
 			return false
 		}
 	}

@@ -2,6 +2,7 @@ package simcluster
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/puckett-rail/puckett/internal/core/replica"
 )
@@ -36,6 +37,17 @@ func (n *Node) setGeneration(generation replica.Generation) {
 	n.generation, n.record.acceptedEpoch = generation, 0
 }
 
+// isRestartedSuccessor reports whether a new instance may count as a lost disk. After a restart in its first handshake, a peer can know an
+// incarnation that its disk lacks, as after a reinstallation. That matters only once a survivor has no confirmed exclusion.
+func (n *Node) isRestartedSuccessor() bool {
+	if !n.followsRetirement || n.hasRejoined || n.startCount <= n.retirementStartCount+1 {
+		return false
+	}
+	return slices.ContainsFunc(n.cluster.GetGroup(n.Address.GetShard()), func(survivor *Node) bool {
+		return survivor != n && !survivor.describeState(survivor.log.durable.state).IsExclusionConfirmed()
+	})
+}
+
 // ReplaceRetiredInstance is the commit point of a retirement. It leaves n stopped on a new machine, with generation, and returns
 // the former instance as MoveReplica does. It fails the run unless each survivor that has its data makes that replacement safe.
 func (n *Node) ReplaceRetiredInstance(generation replica.Generation, isForFormer Filter) (former *Node) {
@@ -56,7 +68,7 @@ func (n *Node) ReplaceRetiredInstance(generation replica.Generation, isForFormer
 	n.setGeneration(generation)
 	n.ReinstallMachine()
 	n.CopyClusterFile()
-	n.followsRetirement, n.appliedEpoch = true, monitor.recoveryEpoch
+	n.followsRetirement, n.appliedEpoch, n.retirementStartCount = true, monitor.recoveryEpoch, n.startCount
 	n.hasLostData, n.isRollbackUndetected, n.hasRejoined = false, false, false
 	return former
 }
