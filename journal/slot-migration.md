@@ -119,4 +119,6 @@ Other work kept the machine's load average above 60, so these are single runs, a
 | That of a client's large write: 5 times its latency, up to 50 ms | 24.8 s | 57.8 s |
 | A fifth of that while no transaction is queued (chosen) | 21.2 s | 24.3 s |
 
+A source may begin its next export once it has deleted its outbox, and one purge then follows the last. That saves one of the two scans of each further migration.
+
 A new shard has no transactions, and never pauses. In the first run, the eight handovers took 9 to 189 ms from the freeze to the applied adoption.

@@ -129,14 +129,15 @@ func (p *planner) describeMigrations() string {
 	return "waiting for the deletion of migrated rows"
 }
 
-// addExport does nothing unless both shards are idle, and another migration is allowed.
+// addExport does nothing unless the source may export, the target is idle, and another migration is allowed.
 func (p *planner) addExport(source, target int, slots *keyspace.SlotSet) {
-	isIdle := func(report *txn.ShardReport) bool { return report != nil && report.Phase == protocol.MigrationIdle }
-	if !isIdle(p.reports[source]) || !isIdle(p.reports[target]) || p.goal.MaxMigrationCount > 0 && p.MigrationCount+len(p.Commands) >= p.goal.MaxMigrationCount {
+	from, to := p.reports[source], p.reports[target]
+	if from == nil || to == nil || from.Phase != protocol.MigrationIdle && !from.MayExport || to.Phase != protocol.MigrationIdle ||
+		p.goal.MaxMigrationCount > 0 && p.MigrationCount+len(p.Commands) >= p.goal.MaxMigrationCount {
 		return
 	}
 	// Pairs may share an ID: it need only rise for each shard and for each slot.
-	lastID := max(p.reports[source].LastID, p.reports[target].LastID)
+	lastID := max(from.LastID, to.LastID)
 	for slot := range slots.IterateSlots() {
 		lastID = max(lastID, p.Map.GetSlotVersion(slot))
 	}

@@ -25,6 +25,7 @@ var migrationMutations = []definition{
 	{name: "checkpoint-omits-ownership", promise: 1, test: "HandoverContinuesAfterARestart"},
 	{name: "cancel-after-release", promise: 1, test: "HandoverIsNotCanceled"},
 	{name: "ended-import-begins-again", promise: 6, test: "HandoverIsAdoptedOnce"},
+	{name: "export-over-old-outbox", promise: 1, test: "HandoverOfFurtherSlots"},
 	{name: "import-over-old-rows", promise: 1, test: "HandoverBackWaits"},
 	{name: "handover-omits-clock", promise: 1, test: "HandoverRaisesTheClock"},
 	{name: "handover-omits-min-id-time", promise: 4, test: "HandoverKeepsASweptID"},

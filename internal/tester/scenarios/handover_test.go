@@ -318,3 +318,23 @@ func TestHandoverKeepsEachRowInEveryScan(t *testing.T) {
 		}
 	})
 }
+
+// The first migration leaves an outbox, and rows that take long to purge.
+func TestHandoverOfFurtherSlotsInterruptsThePurge(t *testing.T) {
+	runSeeds(t, newHandoverConfig(3), 2, func(f *fixture) {
+		tag, counter := "{"+f.NewKey("tag", 0)+"}", f.createCounter("counter/", 0, 1000)
+		for number := range 120 {
+			f.commitOperations(1, kv.Put(fmt.Sprint(tag, number), nil))
+		}
+		firstDebits := f.startDebits(4*time.Millisecond, f.createCounter(tag, 0, 1000))
+		f.handOverKeys(1, tag)
+		firstDebits.stopCalls()
+		debits, resharder := f.startDebits(4*time.Millisecond, counter), f.startHandover(2, counter)
+		f.waitForPhase(0, protocol.MigrationExporting)
+		source := f.FindLeader(0)
+		oldRows, outbox := source.CollectRows(getKeySlots(tag).ContainsKey), source.CollectRows(func(key string) bool { return strings.HasPrefix(key, migration.OutboxPrefix) })
+		f.requireTrue(len(oldRows) > 0 && len(outbox) == 0, "the second export begins with %d old rows and %d chunks, expected only rows", len(oldRows), len(outbox))
+		f.reachGoal(resharder)
+		f.requireCounter(counter, 1000-debits.finishDebits())
+	})
+}

@@ -56,6 +56,8 @@ type Report struct {
 	LastID    keyspace.MigrationID    `json:"last_id"`
 	Phase     protocol.MigrationPhase `json:"phase"`
 	Migration protocol.Migration      `json:"migration,omitzero"`
+	// MayExport is true if the leader would accept an ActionExport, even in protocol.MigrationPurging.
+	MayExport bool `json:"may_export,omitempty"`
 
 	Watermarks protocol.Watermarks `json:"watermarks"`
 	Feeds      []feed.ShardFeed    `json:"feeds,omitempty"`
@@ -68,7 +70,7 @@ func (m *Migrator) GetReport() *Report {
 	applied, o := m.Applied, m.Applied.Ownership
 	report := &Report{
 		Term: m.Term, Map: o.Map, Slots: o.Slots, Role: o.Role, RemainingShardCount: o.RemainingShardCount, RemovedTerm: o.RemovedTerm,
-		LastID: applied.LastID, Phase: applied.Phase, Migration: applied.Migration, Feeds: m.AppliedFeeds.ListFeeds(m.Shard),
+		LastID: applied.LastID, Phase: applied.Phase, Migration: applied.Migration, MayExport: m.mayExport(), Feeds: m.AppliedFeeds.ListFeeds(m.Shard),
 		Watermarks: protocol.Watermarks{Clock: m.AppliedLog.GetClock(), MinIDTime: m.AppliedLog.GetMinIDTime(), HighestCutoff: m.AppliedLog.GetHighestCutoff()},
 	}
 	if err := m.checkReadiness(); err != nil {

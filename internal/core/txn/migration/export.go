@@ -51,7 +51,7 @@ func (m *Migrator) beginExport(migration protocol.Migration) error {
 		return nil
 	case migration.ID <= m.current.LastID && !mutation.IsActive("canceled-migration-begins"):
 		return fmt.Errorf("migration ID is %d, expected more than %d", migration.ID, m.current.LastID)
-	case m.current.Phase != protocol.MigrationIdle:
+	case !m.mayExport():
 		return fmt.Errorf("shard %d has another migration, with ID %d", m.Shard, current.ID)
 	case !m.ownership.Slots.ContainsSlots(migration.Slots):
 		return fmt.Errorf("shard %d does not own the slots %v", m.Shard, migration.Slots.ExcludeSlots(m.ownership.Slots))
@@ -60,8 +60,8 @@ func (m *Migrator) beginExport(migration protocol.Migration) error {
 		return err
 	}
 	m.unfreezeSlots()
-	migration.SourceEpoch, m.exportState = format.GetRecoveryEpoch(m.Term), exportState{}
-	m.logStep(protocol.MigrationRecord{LastID: migration.ID, Phase: protocol.MigrationExporting, Migration: migration})
+	migration.SourceEpoch, m.exportState, m.purgeState = format.GetRecoveryEpoch(m.Term), exportState{}, purgeState{}
+	m.logStep(protocol.MigrationRecord{LastID: migration.ID, Phase: protocol.MigrationExporting, Migration: migration, HasForeignRows: m.current.HasForeignRows})
 	return nil
 }
 

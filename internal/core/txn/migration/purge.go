@@ -17,6 +17,13 @@ type purgeState struct {
 	remainingRanges []rowstore.Range
 }
 
+// mayExport reports whether the shard is idle, or has only rows of other shards left to purge. The next purge then deletes
+// those too, so a busy shard that gives slots to several others scans its rows once less for each.
+func (m *Migrator) mayExport() bool {
+	return m.current.Phase == protocol.MigrationIdle ||
+		m.current.Phase == protocol.MigrationPurging && len(m.remainingRanges) > 0 && (m.remainingRanges[0].Slots != nil || mutation.IsActive("export-over-old-outbox"))
+}
+
 func (m *Migrator) beginPurge() {
 	record := m.current
 	record.HasForeignRows = record.HasForeignRows || record.Phase == protocol.MigrationImporting
@@ -47,8 +54,9 @@ func (m *Migrator) purgePage() {
 	selection := m.remainingRanges[0]
 	// A step has only the keys of its page.
 	selection.RowLimit, selection.ByteLimit, m.nextStepTime = min(max(m.getStepBytes()/usualKeyBytes, minPurgedRowCount), pageRowCount), env.MaxPageBytes, env.Never
+	id := m.current.Migration.ID
 	m.Rows.BeginScan(selection, func(page rowstore.Page) {
-		if m.current.Phase != protocol.MigrationPurging {
+		if m.current.Phase != protocol.MigrationPurging || m.current.Migration.ID != id {
 			return
 		}
 		var records []byte

@@ -52,7 +52,8 @@ func (s *State) ApplyRecord(kind protocol.RecordKind, r *codec.Reader) {
 	case protocol.RecordOwnership:
 		s.Ownership, s.isOwnershipLogged = new(protocol.ReadOwnership(r)), true
 	default:
-		if s.MigrationRecord = protocol.ReadMigrationRecord(r); s.Phase == protocol.MigrationIdle {
+		previousID := s.Migration.ID
+		if s.MigrationRecord = protocol.ReadMigrationRecord(r); s.Migration.ID != previousID {
 			s.OutboxBytes = 0
 		}
 	}
