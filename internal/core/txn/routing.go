@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/txn/env"
@@ -65,7 +66,7 @@ func (l *leader) spreadShardMap() {
 	if !l.peers.IsProbing() || l.Now < s.nextRequestTime || !l.log.GetFormatVersion().Supports(format.FeatureMigrations) {
 		return
 	}
-	if len(l.peers.GetUnreachableShards()) == 0 {
+	if len(l.peers.GetUnreachableShards()) == 0 || mutation.IsActive("leader-asks-for-no-map") {
 		return
 	}
 	s.nextRequestTime = l.Now + mapRequestInterval
@@ -82,13 +83,15 @@ func (l *leader) spreadShardMap() {
 // hasStaleEpoch reports whether request is part of a call that may omit a shard. Every round of such a call is checked: a
 // new shard begins above the clocks that the others had when they learned of it, and knows nothing of later rounds.
 func (l *leader) hasStaleEpoch(request *env.Request) bool {
-	return request.Epoch < l.Shards.GetEpoch() && request.NeedsEpoch()
+	return request.Epoch < l.Shards.GetEpoch() && request.NeedsEpoch() && !mutation.IsActive("call-on-all-shards-ignores-epoch")
 }
 
 // RefuseFrozenRequests follows env.Environment.SetFrozenSlots. It ends what would delay the drain of those slots, and may be repeated.
 func (l *leader) RefuseFrozenRequests() {
 	l.reader.RefuseFrozenRequests()
-	l.barrierReader.RefuseFrozenRows()
+	if !mutation.IsActive("barrier-read-survives-freeze") {
+		l.barrierReader.RefuseFrozenRows()
+	}
 	l.commits.RefuseFrozenRequests()
 	l.locks.DispatchEvents()
 }

@@ -24,6 +24,10 @@ var routingMutations = []definition{
 	{name: "watch-ignores-ownership", promise: 1, test: "RoutingMovesAWatch"},
 	{name: "watch-position-omits-slot-version", promise: 1, test: "RoutingMovesAWatch"},
 	{name: "client-asks-for-no-map", promise: 6, test: "RoutingPassesAFormerOwner"},
+	{name: "leader-asks-for-no-map", promise: 6, test: "RoutingPassesAFormerOwner"},
+	{name: "call-on-all-shards-ignores-epoch", promise: 1, test: "RoutingWakesClients"},
+	{name: "barrier-read-survives-freeze", promise: 6, test: "RoutingEndsABarrierRead"},
+	{name: "barrier-checks-epoch-only-at-arm", promise: 1, detectors: barrierUnitDetectors},
 	{name: "removed-shard-is-awaited", promise: 6, test: "RoutingEndsTheWork"},
 	{name: "feed-reader-keeps-its-shards", promise: 1, test: "RoutingWakesClients"},
 }

@@ -422,6 +422,24 @@ func TestRoutingEndsTheWorkOfARemovedShard(t *testing.T) {
 	})
 }
 
+// Rule: a freeze ends the barrier reads of its slots, which would delay the release or miss the target's commits.
+func TestRoutingEndsABarrierReadOfAFrozenKey(t *testing.T) {
+	c := withBarrierReads(newConfig(3))
+	c.Cluster.HasMigrations = true
+	runSeeds(t, c, 2, func(f *fixture) {
+		migrating, staying, reader := f.createCounter("counter/", 1, 0), f.createCounter("counter/", 0, 0), f.addBarrierClient()
+		lateBarrier := f.DeferMessages(simcluster.MatchName("barrier-request"))
+		read := reader.Read(migrating, staying)
+		f.waitForMessage(lateBarrier)
+		startTime := f.GetTime()
+		f.migrateWithoutPurge(2, migrating)()
+		f.requireTrue(f.GetTime()-startTime < 400*time.Millisecond && !read.IsDone, "the migration took %v, expected it to end before the read", f.GetTime()-startTime)
+		f.commitOperations(0, kv.Add(migrating, 1), kv.Add(staying, 1))
+		lateBarrier.Release()
+		f.requireCounters(read, 1, 1)
+	})
+}
+
 // Rule: a feed's reader that has slept through changes of the shard count continues with the present shards.
 func TestRoutingWakesClientsAfterSeveralShardCounts(t *testing.T) {
 	runRoutingScenario(t, 4, func(f *fixture) {

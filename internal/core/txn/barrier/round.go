@@ -45,7 +45,8 @@ func (table *Table) handleRound(request *protocol.BarrierMessage, sendReply func
 		table.AbandonBarrier(b)
 		return
 	// A new shard begins above the clocks that the others had when they learned of it, and knows nothing of later rounds.
-	case request.Epoch < table.Shards.GetEpoch() && !mutation.IsActive("shared-barrier-omits-a-new-shard"):
+	case request.Epoch < table.Shards.GetEpoch() && !mutation.IsActive("shared-barrier-omits-a-new-shard") &&
+		(request.Round == protocol.RoundArm || !mutation.IsActive("barrier-checks-epoch-only-at-arm")):
 		reply.IsRefusal, reply.ShardMap = true, table.EncodeShards()
 	case b == nil || b.state == barrierAbandoned:
 		reply.IsRefusal = true
