@@ -90,6 +90,7 @@ The [manual](../docs/architecture.md) describes the present.
 | [scrub](scrub.md) | Verifying files, and comparing the rows of the replicas |
 | [erasure](erasure.md) | Removing deleted data from the files |
 | [slot-migration](slot-migration.md) | Migrating slots and changing the shard count: the copy, the handover, the planner, accepted losses |
+| [resharding-operations](resharding-operations.md) | How groups are added and deleted, with and without agents |
 | [rerouting](rerouting.md) | Ownership checks, and clients, scans, cuts and feeds with a stale slot map |
 
 ## Network and overload

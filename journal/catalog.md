@@ -50,5 +50,8 @@ Each catalog has a directory named by its own ID, so a recovery can prepare the 
 - With 8 shards on loopback at 3,000 purchases a second, 6 hosts grew to 12 in 23 s and shrank in 9.5 s, and a revocation reached every node in 0.7 to 0.8 s. No purchase was refused,
   also during 75 s without agents and catalog. Separate machines are not measured.
 - `cancel-moves` without agents keeps its own orchestration. It also releases reservations that other copies of the cluster file have made, which the document cannot represent.
-- One run of `host-loss` at 250,000 purchases a second on 12 hosts, with 6.8 of 32 cores stolen, reached full redundancy within 49 s, refused 6,664 of 25 million and had a p99 of 692 ms.
-  Its verdict was `fail`, with the log of a node that a rebalancing had moved, so its history was not fully checked. The cause is open.
+- `host-loss` at 250,000 purchases a second on 12 loopback hosts first failed, with 6.8 of 32 cores stolen and 6,664 refusals ([the bug](bugs/agent-restarts-moved-source.md)). Two causes of needless work showed in its logs.
+  A replacement with a low address took over its host's relay while it copied, and replacements that ignored preferred leaders were followed by moves. Both were fixed together, so their separate gains are unknown.
+- The next run, with 1.1 cores stolen, passed and refused nothing. Full redundancy took at most 42 s from the kill, of which 18 s are the exclusion and `replace_after`. The p99 of each second was 56 to 80 ms
+  during the second copy. During the first it exceeded 100 ms in 10 of 20 seconds, with up to 244 ms. Each kill cost one second of about 250 ms.
+- Killing the agent and the catalog in the middle of `crush` at 250,000 a second changed nothing: a p99 of 95 to 229 ms a second before and 81 to 169 after, with 6 cores stolen.

@@ -39,4 +39,4 @@ A quarter of the simulations compare rows. Five mutations of the comparison are 
 - The comparison needs all three replicas.
 - Rows that a diverged leader has computed and logged are equal on all replicas.
 - Pebble's manifest is verified only at a start.
-- The effect on latency is not measured. A pass reads 4 MiB/s on a node.
+- A pass reads 4 MiB/s on a node. With `scrub_interval=20s`, at which all 144 nodes scrub most of the time, one run of `crush` at 250,000 a second had a p99 of 69 ms.

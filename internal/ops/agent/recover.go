@@ -81,6 +81,9 @@ func hasConflictingCatalogs(documents []*catalog.Document) bool {
 // advanceGenerations adds what the nodes know to document, which may be outdated, and skips each generation that may have been
 // assigned since. The controller itself replaces an instance that a peer has retired.
 func advanceGenerations(document *catalog.Document, locations []placement.Location) error {
+	if document.Sharding != nil {
+		document.Sharding.NextGeneration += recoveryGenerationStep
+	}
 	for _, id := range document.ListReplicas() {
 		if id.Group == catalog.CatalogGroup {
 			continue
