@@ -292,10 +292,24 @@ func (c *testCluster) joinMachine(flags ...string) (invitation string) {
 	m.startAgent("--join", words[len(words)-1])
 	c.machines = append(c.machines, m)
 	c.waitUntil(func() error {
-		_, err := c.loadDocument().GetHostByAddress(m.address)
+		// The catalog lists the host before its agent has saved its files and opened its port.
+		host, err := c.loadDocument().GetHostByAddress(m.address)
+		if err == nil {
+			err = checkAgentAnswers(c.t, c.directory, host.ID)
+		}
 		return err
 	})
 	return words[len(words)-1]
+}
+
+func checkAgentAnswers(t *testing.T, directory string, id catalog.HostID) error {
+	managed, err := agent.OpenCluster(directory)
+	requireNoError(t, err)
+	overview, err := managed.GetOverview(t.Context())
+	if err == nil && !slices.ContainsFunc(overview.Hosts, func(host agent.HostOverview) bool { return host.ID == id && host.Status != nil }) {
+		err = fmt.Errorf("the agent of host %s does not answer", id)
+	}
+	return err
 }
 
 // startWriter puts one key after another, with a client that has only today's cluster file. The returned function stops

@@ -112,7 +112,9 @@ func testReshardingWithoutAgents(t *testing.T, executable string) {
 	outdated.expectFailure("copy the one with which", "reshard", "--shards", "3")
 
 	// A file in place of a data directory keeps one new node from starting.
-	obstacle := filepath.Join(c.directory, "data", "1.1-g1")
+	config, err := clusterfile.Load(c.directory)
+	requireNoError(t, err)
+	obstacle := filepath.Join(c.directory, "data", fmt.Sprint("1.1-g", config.GetSharding().NextGeneration))
 	requireNoError(t, os.WriteFile(obstacle, nil, 0o600))
 	c.expectFailure("repeat 'cluster reshard --shards 2'", "reshard", "--shards", "2")
 	c.expectFailure("is unfinished", "migrate", "--slots", "7", "--to", "0")

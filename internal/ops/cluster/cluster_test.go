@@ -252,8 +252,14 @@ func TestRollingRestartFailsNoTransaction(t *testing.T) {
 	options := cluster.RestartOptions{BatchSize: 8, Timeout: testTimeout, OnProgress: func(count int) { progress = append(progress, count) }}
 	commitCount := runUnderLoad(t, store, "restart-", func() error { return temporary.RestartRolling(t.Context(), nodes, options) })
 	expectCounters(t, store, commitCount)
-	if expected := []int{2, 4, 6}; !slices.Equal(progress, expected) {
-		t.Errorf("progress is %v, expected one zone at a time: %v", progress, expected)
+	// A batch omits a shard whose leader changes just then. TestRestartBatchHasOneNodeOfEachReadyShard has the exact batches.
+	for index, count := range progress {
+		if batchSize := count - append([]int{0}, progress...)[index]; batchSize < 1 || batchSize > 2 {
+			t.Errorf("progress is %v, expected batches with one node of one or both shards", progress)
+		}
+	}
+	if !slices.Contains(progress, len(nodes)) {
+		t.Errorf("progress is %v, expected %d at the end", progress, len(nodes))
 	}
 }
 

@@ -321,3 +321,33 @@ func TestAcceptedLossOfADataShardIsRecorded(t *testing.T) {
 		t.Errorf("the document is %+v, expected the recovery epoch 7 for shard 1", next)
 	}
 }
+
+func TestRestartBatchHasOneNodeOfEachReadyShard(t *testing.T) {
+	for _, c := range []struct{ unreadyNode, expected string }{
+		{"", "[[0.0 1.0] [0.1 1.1] [0.2 1.2]]"},
+		// Only the node that is not ready may restart, which can be what repairs it.
+		{"1.1", "[[0.0 1.1] [0.1 1.0] [0.2 1.2]]"},
+	} {
+		m := newModel(t, 2, 1)
+		document := m.loadDocument()
+		var observations Observations
+		observations.Snapshot = m.pollCluster(document)
+		host := observations.Agents[getHostID(0)]
+		for _, id := range document.ListReplicas()[len(document.Catalog.Replicas):] {
+			host.OutdatedInstances = append(host.OutdatedInstances, document.GetInstanceID(id))
+			observations.Nodes[document.GetInstanceID(id)].IsReady = id.String() != c.unreadyNode
+		}
+		var batches [][]catalog.ReplicaID
+		for range 3 {
+			var batch []catalog.ReplicaID
+			for _, call := range NewRestartPlanner(restartBatchSize)(document, &observations, 0).Calls {
+				batch, observations.Nodes[call.Target].IsReady = append(batch, call.Target.ReplicaID), true
+				host.OutdatedInstances = slices.DeleteFunc(host.OutdatedInstances, func(id catalog.InstanceID) bool { return id == call.Target })
+			}
+			batches = append(batches, batch)
+		}
+		if actual := fmt.Sprint(batches); actual != c.expected {
+			t.Errorf("with the unready node %q, the batches are %s, expected %s", c.unreadyNode, actual, c.expected)
+		}
+	}
+}
