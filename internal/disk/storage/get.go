@@ -44,7 +44,7 @@ func (s *DiskStore) PrefetchRows(keys []string) {
 func (s *DiskStore) findInMemory(hash uint64, key string) (value []byte, presence rowstore.Presence) {
 	s.drainWrites()
 	if !isOutcomeKey(key) {
-		s.cache.prefetchBucket(hash, true)
+		s.cache.prefetchBucket(hash)
 		if value, found := s.cache.getValue(hash, key); found {
 			return value, rowstore.Present
 		}

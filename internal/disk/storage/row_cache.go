@@ -115,14 +115,10 @@ func (c *rowCache) getBucket(hash uint64) *cacheBucket {
 	return &c.buckets.elements[index]
 }
 
-// prefetchBucket starts to load the header of a bucket, and if withRows is true, most of its rows.
-func (c *rowCache) prefetchBucket(hash uint64, withRows bool) {
+// prefetchBucket starts to load the header of a bucket together with most of its rows, for a single lookup.
+func (c *rowCache) prefetchBucket(hash uint64) {
 	const typicalLineCount = 5
-	lineCount := 1
-	if withRows {
-		lineCount = typicalLineCount
-	}
-	prefetch.LoadLines(unsafe.Pointer(c.getBucket(hash)), lineCount)
+	prefetch.LoadLines(unsafe.Pointer(c.getBucket(hash)), typicalLineCount)
 }
 
 // prefetchRow reads the header of a bucket, and adds the row that hash probably has, or else the memory of a new row.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/base/prefetch"
 	"github.com/puckett-rail/puckett/internal/core/flow"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/wire"
@@ -173,8 +174,18 @@ func (r *Router) sendQueued(route *route) {
 		case e.isNewCommit() && !route.window.HasCapacity():
 			return
 		default:
+			e.prefetchSuccessors()
 			route.dequeueExchange(now, e, true)
 			r.resendExchange(route, e)
+		}
+	}
+}
+
+// prefetchSuccessors starts to load the payload of the next exchange in a queue, and the exchange after that.
+func (e *exchange) prefetchSuccessors() {
+	if next := e.next; next != nil {
+		if prefetch.LoadSlice(next.payload[:min(len(next.payload), maxRetainedPayloadBytes)]); next.next != nil {
+			prefetch.LoadObject(next.next)
 		}
 	}
 }

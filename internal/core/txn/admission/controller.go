@@ -39,6 +39,9 @@ const (
 	maxQueuedBatchCount = 3
 )
 
+// PrefetchedCount is the number of transactions at the head of a queue that are prefetched whenever it advances.
+const PrefetchedCount = 3
+
 // timeoutWindow is the period over which a leader remembers the longest timeout of its clients.
 const timeoutWindow = 2 * time.Second
 
@@ -274,6 +277,9 @@ func (a *Controller) takeTransaction(queue *transactionQueue, hasCapacity bool) 
 		queue.waiting[0], queue.waiting = nil, queue.waiting[1:]
 		queue.backlog.RemoveItem(a.Now, !isExpired)
 		a.queuedCount, a.queuedBytes = a.queuedCount-1, a.queuedBytes-int(ticket.payloadBytes)
+		for aheadCount, next := range queue.waiting[:min(len(queue.waiting), PrefetchedCount)] {
+			next.PrefetchMemory(aheadCount)
+		}
 		if !isExpired {
 			return t
 		}

@@ -23,6 +23,8 @@ type Candidate interface {
 	HandleAdmission()
 	// HandleRefusal follows the response that has refused the transaction.
 	HandleRefusal()
+	// PrefetchMemory starts to load a queued transaction, which has aheadCount others before it, into the CPU cache.
+	PrefetchMemory(aheadCount int)
 }
 
 // Ticket is what admission knows of a transaction.

@@ -3,6 +3,7 @@ package commit
 import (
 	"github.com/puckett-rail/puckett/internal/base/pool"
 	"github.com/puckett-rail/puckett/internal/base/prefetch"
+	"github.com/puckett-rail/puckett/internal/core/txn/admission"
 	"github.com/puckett-rail/puckett/internal/core/txn/env"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
 )
@@ -27,9 +28,36 @@ func (s *services) prefetchKey(key string) {
 	p.keys, p.hashes = append(p.keys, key), append(p.hashes, s.locks.PrefetchKey(&p.Batch, key))
 }
 
-// prefetchStart loads what the first attempt of a new transaction needs, and the buffers of the transaction after it.
+const typicalOperationCount, typicalPayloadBytes = 5, 256
+
+// prefetchStart loads what the first attempt of a new transaction needs, and the buffers of the next transaction. That
+// gives them to the request after it.
 func (t *transaction) prefetchStart() {
-	const typicalOperationCount, typicalPayloadBytes = 4, 256
+	if next := t.coordinator.pool.PeekNext(); next != nil {
+		next.prefetchBuffers()
+	}
+	t.prefetchOwnKeys()
+}
+
+// PrefetchMemory implements admission.Candidate. Each position in the queue follows one more level of pointers.
+func (t *transaction) PrefetchMemory(aheadCount int) {
+	switch aheadCount {
+	case admission.PrefetchedCount - 1:
+		prefetch.LoadObject(t)
+	case 0:
+		t.prefetchOwnKeys()
+	default:
+		t.prefetchBuffers()
+	}
+}
+
+func (t *transaction) prefetchBuffers() {
+	prefetch.LoadSpareCapacity(t.payload[:0], typicalPayloadBytes)
+	prefetch.LoadSpareCapacity(t.operations[:0], typicalOperationCount)
+	prefetch.LoadSpareCapacity(t.keyShards[:0], 1)
+}
+
+func (t *transaction) prefetchOwnKeys() {
 	c := t.coordinator
 	p, batch := c.prefetcher, &c.prefetcher.Batch
 	c.locks.PrefetchKey(batch, t.outcomeKey)
@@ -40,12 +68,6 @@ func (t *transaction) prefetchStart() {
 	}
 	c.transactions.PrefetchSlot(batch, protocol.NewAttemptID(c.Shard, c.Term, c.lastSequence+1).GetHash())
 	t.locks.PrefetchClaims()
-	// The next transaction gives these buffers to the request after it.
-	if next := c.pool.PeekNext(); next != nil {
-		prefetch.LoadSlice(next.payload[:min(cap(next.payload), typicalPayloadBytes)])
-		prefetch.LoadSlice(next.operations[:min(cap(next.operations), typicalOperationCount+1)])
-		prefetch.LoadSlice(next.keyShards[:min(cap(next.keyShards), 1)])
-	}
 	batch.Flush()
 	p.rowKeys = append(p.rowKeys[:0], t.outcomeKey)
 	c.rows.PrefetchRows(p.rowKeys)
