@@ -104,3 +104,16 @@ the shared machine, and nothing was changed.
 There, two more runs with empty disks on 20 cores had worst seconds of 86% and 67%. In the second I sampled commits, run queue, steal time and disk every 20 ms. Its
 8 s above 700 ms coincided with 2 to 4.5 cores of steal time, and a run queue of about 140. The returning nodes took an estimated 15% of the CPU time, of which 6% were page faults.
 Pausing their warm-up while the scheduling delay is high might shorten such a phase; it was not tried.
+
+## A lone start
+
+The rate is a 144th of the host's, because a whole zone may return. So one killed follower needed 8.5 s under load on an otherwise undisturbed host.
+
+| Option | Why not |
+|---|---|
+| Full speed while the host has idle CPU time | The nodes of a zone would all see an idle host for the 400 ms of one measurement, which is the burst that the pace prevents. |
+| Dividing the rate by the number of starting nodes | Each would have to ask 143 others repeatedly. |
+| **Two slots for each cluster and machine, whose holders get eight times the rate until they are ready** | Kept. A slot is an abstract socket's name, so it ends with its process. Nobody waits for one, which was the objection to a lock. |
+
+A zone's return then takes 62 shares instead of 48, for its first seconds. That was not measured. Together with the [smaller segments](long-peak.md), a follower that was killed for 1 s at 400,000 purchases a second
+on 144 nodes had opened its files 1.1 s after its start, and was ready after 3.8 s (one run, on a quiet machine).

@@ -86,3 +86,50 @@ So 500,000/s has no margin for a wave of checkpoints or page faults, and no pace
 - **One write in an epoch is enough at any load.** It is for prepares and votes, which wait for the entry anyway. But a client's request waits for the next wake-up, which cost 3 ms while cores were idle.
 - **A shorter epoch would give 25 ms at 40,000/s.** A purchase waits for up to two epochs and two replications. Below 7 ms the replication grows as fast as the epoch shrinks: this disk serves the data, the inode and the flush
   of every sync from one queue. ext4 writes that inode only because it has no journal here. What is left is fewer syncs for each entry, such as one log for all replicas of a host.
+
+## Low load again
+
+After the epochs and the health model, `crush` at 40,000/s took 12 to 13 cores instead of 8.4, and its p99 had not improved. A system-wide profile had 12.7 cores:
+
+| Work | Cores |
+|---|--:|
+| Transactions, Raft and applying, with cold CPU caches after each wake-up | 3.6 |
+| Sockets and `epoll` in the event loops | 2.7 |
+| Submitting 17,000 syncs a second, and the kernel's workers for them | 1.4 |
+| Relays | 0.8 |
+| Checkpoints of the load, first use of memory, zeros in new segments | 0.8 |
+| Compressing and decompressing entries of about 2 KiB | 0.6 |
+| The runtime's monitor and scheduler | 0.6 |
+| The generator | 0.5 |
+| The machine record after each sync, of which 0.13 in reflection | 0.4 |
+| Parsing `/proc/stat` | 0.2 |
+
+A batch that fits in one block of the disk is no longer compressed, the record is encoded without reflection, and the monitor thread has a timer slack. Then nine variants alternated each second
+within one run of 74 s, without the checker. A cell is the median second, from eight. The mean cores are uncertain by about 0.2.
+
+| Variant | p50 / p99 ms | Busy cores | Stolen | Syncs a second | ms a sync |
+|---|---|--:|--:|--:|--:|
+| Defaults: 6.8 ms, three writes | 21.7 / 30.7 | 10.8 | 0.6 | 15,000 | 1.7 |
+| Small batches are compressed, as before | 21.6 / 29.4 | 11.3 | 0.2 | 15,300 | 1.4 |
+| A follower applies before it starts its sync, as before | 21.4 / 29.0 | 10.7 | 0.2 | 15,300 | 1.6 |
+| No latency probes | 21.1 / 29.3 | 10.8 | 0.2 | 15,700 | 1.4 |
+| Two writes in an epoch | 21.6 / 30.3 | 10.3 | 0.2 | 15,000 | 1.4 |
+| The lazy follower every 150 ms instead of 47 | 21.2 / 30.2 | 10.5 | 0.2 | 14,800 | 1.3 |
+| Rounds of 0.5 ms, and a client's pause of 0.6 | 22.5 / 30.3 | 11.6 | 0.2 | 15,300 | 1.4 |
+| Epochs of 7.8 ms | 22.7 / 30.7 | 10.1 | 0.5 | 13,200 | 1.3 |
+| Epochs of 9 ms | 24.3 / 32.5 | 9.3 | 0.1 | 11,300 | 0.9 |
+| Format 4 (ac32cf6), its own run of 20 s on that machine | 25.6 (whole run) / 33.3 | 8.6 | 0.0 | | |
+
+**The extra cores are the shorter epoch:** 1.5 of the remaining 2.2. They buy about 3 ms, and are idle otherwise, so the epoch stays. I had suspected the probes, which cost at most 0.2.
+Starting a follower's sync before it applies gained nothing, and was removed again. Two writes, or a lazier follower, would each save 3 to 4% of the CPU time, for later requests or later feeds.
+
+**25 ms stays out of reach.** The mean is 5.2 ms for the slowest participant's epoch, 3.4 for the decision's, 3 for each replication, 2 for four injected hops and about 5 for the waits of relays, clients and the generator.
+A p99 of 25 needs epochs of about 4.5 ms with no slower syncs. But the disk already serves 44,000 requests a second, 2.9 for each sync, and a sync takes 60% longer than at 9 ms. These were considered and not built:
+
+| Idea | Why not |
+|---|---|
+| Entries without a sync of their own | At this rate every epoch has about 18 prepares and 6 decisions, which all need one. |
+| A leader that proposes at once when it is idle | An unused permit already does that. No leader is idle at this rate. |
+| An early proposal for a decision that is already late, instead of the next epoch's | By calculation almost half of the epochs have one, and the longer gap after it delays the prepares as much. |
+| Syncs without the inode | A write changes the file's time, and ext4 without a journal then writes the inode. Only the mount option `lazytime`, or a journal, avoids that. |
+| One log for the replicas of a host | It would remove most syncs. But a data directory would no longer hold its replica's commits, on which moves, copies and the rules for lost disks rest. |

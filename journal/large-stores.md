@@ -32,7 +32,17 @@ With random IDs nothing can be skipped. A refresh then gives up at half of the f
 | Random | 20M | 10M | 14.8 | 0.7% | 167 | 0.01; 18 |
 | Random | 60M | 4M | 54.7 | 39% | 118 | 0.02; 65 |
 
-So 60M random IDs need about three times this memory. The filter makes that worse than necessary: its first segments keep 18 bits for each key, and the last gets 3. One segment, or the row cache's unused share, would help. Neither was built.
+With 60M random IDs the last segment of the outcome filter had 3 bits for each key, while the row cache used a seventh of its share. The warm-up also read all orders before the counters that follow them.
+
+| Option | Result |
+|---|---|
+| One segment for a large store | By calculation 5.7 bits a key, and still more than a tenth of the IDs on the disk. Not built. |
+| A larger fixed share | It would take memory from stores with UUIDv7 and many counters, the usual case. |
+| **The memory of the cache's last doubling goes to whichever needs it first** | Kept. The filter claims it only if omitting old IDs has not sufficed, and keeps it until the next start. |
+| **A warm-up skips a run of UUID keys that would fill half of the other filter** | Kept. Purchases never read their new order. A lookup of an absent key in such a run now reads the tables. |
+
+Together, at 60M and 4M purchases: 5.9 us instead of 54.7, 0.29% of new IDs on the disk instead of 39%, warm after 27 s instead of 65, and 397 MiB. The first change gives the share of IDs, and the second the time.
+That run postpones most of its compactions.
 
 ## Memory
 
@@ -57,7 +67,7 @@ A follower of a busy leader took rows at the [pace of a catch-up](catch-up.md): 
 An emptied replica with 20M orders then installed its state after 62 s, was current after 69 s and warm after 81 s, for 52 s of CPU time. Three times that would take about 135 s at the highest rate, by calculation.
 A whole zone of such replicas cannot share one disk in that time: its tables have 100 GB.
 
-A killed follower was ready after 8.5 s under load. That is the paced scan of its log at these settings, and does not depend on the store.
+A killed follower was ready after 8.5 s under load, whatever the store's size. With [a faster lone start](catch-up.md#a-lone-start) and 20M random IDs, it was ready after 4.5 s, and an emptied one after 100 s.
 
 ## Random IDs
 
