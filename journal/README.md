@@ -82,6 +82,7 @@ The [manual](../docs/architecture.md) describes the present.
 | [table-boundaries](table-boundaries.md) | Keeping appended rows out of compactions |
 | [table-compression](table-compression.md) | Columns below Pebble, in place of binary keys and a migration |
 | [large-stores](large-stores.md) | Filters, state transfers and compactions with 20M to 60M orders a shard |
+| [long-peak](long-peak.md) | Checkpoints, the page cache and log segments in a peak of five minutes |
 | [table-shipping](table-shipping.md) | A follower that installs its leader's tables, which lost |
 | [asynchronous-reads](asynchronous-reads.md) | Disk reads outside the event loop |
 | [cold-reads](cold-reads.md) | Data that exceeds memory |
