@@ -156,13 +156,14 @@ func TestBarrierRequestsBeyondTheQueueAreRefused(t *testing.T) {
 
 func TestBarrierFailsUnlessAllRoundsHaveOneTermAndEpoch(t *testing.T) {
 	grownShards, _ := testShards.WithShardCount(testShardCount + 1)
+	// Each function runs at the reply of shard 1 with its name.
 	for name, changeShard := range map[string]func(h *harness, reply *protocol.BarrierMessage){
-		"term":  func(_ *harness, reply *protocol.BarrierMessage) { reply.Term++ },
-		"epoch": func(h *harness, _ *protocol.BarrierMessage) { h.engines[1].MergeShardMap(grownShards) },
+		"barrier-release-response": func(_ *harness, reply *protocol.BarrierMessage) { reply.Term++ },
+		"barrier-advance-response": func(h *harness, _ *protocol.BarrierMessage) { h.engines[1].MergeShardMap(grownShards) },
 	} {
 		h := newHarness(t)
 		h.isDropped = func(message envelope) bool {
-			if protocol.GetMessageName(message.payload) == "barrier-advance-response" && message.from.GetShard() == 1 {
+			if protocol.GetMessageName(message.payload) == name && message.from.GetShard() == 1 {
 				reply, _ := protocol.DecodeBarrierMessage(message.payload)
 				changeShard(h, &reply)
 				h.engines[wire.BarrierShard].HandleMessage(h.now, message.from, reply.AppendTo(nil))
