@@ -38,6 +38,7 @@ The [manual](../docs/architecture.md) describes the present.
 | Entry | Subject |
 |---|---|
 | [barrier](barrier.md) | The timestamp barrier, with its correctness argument. It replaced parts of the next three. |
+| [shared-barriers](shared-barriers.md) | A leader runs the barriers of all clients |
 | [return-groups](return-groups.md) | Refunds and expiries that share one pause, and long queues of choices |
 | [read-groups](read-groups.md) | Exact reads of hot rows that share one pause |
 | [snapshot-reads](snapshot-reads.md) | The first exact reads without locks, now called barrier reads |

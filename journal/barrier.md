@@ -1,5 +1,7 @@
 # The timestamp barrier: one mechanism, and only for conflicting transactions
 
+[A leader](shared-barriers.md) now runs the rounds of reads and restore points. The argument is unchanged.
+
 ## Problem
 
 [Cuts](cuts.md) and [snapshot reads](snapshot-reads.md) each had their own arm, advance and release, on the leader and in the client. Both

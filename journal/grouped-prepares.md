@@ -123,7 +123,9 @@ The model has no deferral at a barrier, hold, second coordinator, accepted loss 
 The store has 38 mutations of groups, each with a scripted test. The model missed one rule: a repeated vote must not count as a reply in the failure detector, or a one-way partition would never be detected. So it has a kind of its own.
 
 Nearly all scenarios ran with `commit_rounds=1`, and seven eighths of the simulator's seeds with that or with escrow blocks, so the default path had little coverage. Each such scenario now also runs with the default, and half of the seeds do.
-The random workload is so contended that it had only 5 members in a run. Sequences of additions that fit doubled that, which is still few.
+The random workload is so contended that it had only 5 members in a run. Sequences of additions that fit doubled that.
+
+Later the default became the path of every scenario that needs no intent, and of two thirds of the seeds. Waves of additions with one coordinator brought a run to 30 members, in groups of up to 64. Neither found a defect in groups.
 
 ## What each change gained
 

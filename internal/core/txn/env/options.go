@@ -36,7 +36,7 @@ type Options struct {
 	DisableReadGroups bool `yaml:"disable_read_groups"`
 	// DisableBarrierReads makes exact reads of hot rows take locks, in groups. That saves three requests
 	// to every shard for each barrier, but each group stops the deltas for a whole commit. Turn it on
-	// only if clients cannot reach all shards quickly (journal/barrier.md).
+	// only if the leaders cannot all reach each other quickly (journal/barrier.md).
 	DisableBarrierReads bool `yaml:"disable_snapshot_reads"`
 	// CommitRounds is 1 if attempts may log an intent, and otherwise 0 or 2. One round saves a commit a sync and a round trip,
 	// but gives up promise 6: after a leader change, rows of healthy shards can stay in doubt until a participant returns.
