@@ -163,5 +163,9 @@ func printSlotShares(output io.Writer, slotMap keyspace.Map) {
 	for slot := range keyspace.Slot(keyspace.SlotCount) {
 		slotCounts[slotMap.GetSlotShard(slot)]++
 	}
-	fmt.Fprintf(output, "The cluster has %d shards, with %d to %d slots each.\n", len(slotCounts), slices.Min(slotCounts), slices.Max(slotCounts))
+	share := fmt.Sprint(slices.Min(slotCounts))
+	if slices.Max(slotCounts) > slices.Min(slotCounts) {
+		share += fmt.Sprint(" to ", slices.Max(slotCounts))
+	}
+	fmt.Fprintf(output, "The cluster has %d shards, with %s slots each.\n", len(slotCounts), share)
 }
