@@ -7,7 +7,6 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/replica"
-	"github.com/puckett-rail/puckett/internal/tester/simcluster"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -33,7 +32,7 @@ func (f *fixture) requireOnlyCommits(l *load, duration time.Duration) {
 	f.requireTrue(commitCount > 0 && len(failureCounts) == 0, "%d commits and the failures %v, expected only commits", commitCount, failureCounts)
 }
 
-// The prepares of the other shards keep all proposals of the slow leader in flight.
+// The prepares of the other shards keep all proposals of the slow leader in flight. Its followers are as slow, so it keeps its role.
 func TestLeaderWithSlowLinkAdmitsItsClients(t *testing.T) {
 	const shardCount = 3
 	for _, proposalCount := range []int{1, 8, 32} {
@@ -45,7 +44,7 @@ func TestLeaderWithSlowLinkAdmitsItsClients(t *testing.T) {
 				f.client.Timeout = 2 * time.Second
 				l := f.startUncontendedCommits(shardCount, 600)
 				f.requireOnlyCommits(l, time.Second)
-				delay := f.DelayMessages(40*time.Millisecond, simcluster.MatchFrom(f.FindLeader(1).Address))
+				delay := f.DelayMessages(40*time.Millisecond, matchFromShard(1))
 				f.requireOnlyCommits(l, 4*time.Second)
 				l.stopCalls()
 				delay.Remove()
