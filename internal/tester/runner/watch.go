@@ -59,7 +59,8 @@ type watchedTrain struct {
 	samples           []lagSample
 	nextRecordingTime time.Duration
 	// digests has the state of the first watcher that reached each position.
-	digests map[string]uint64
+	digests    map[string]uint64
+	rowIndexes map[string]int
 }
 
 // lagSample is a claim whose buyer was answered at answerTime.
@@ -70,9 +71,8 @@ type lagSample struct {
 	bits       kv.Bits
 }
 
-func (s *lagSample) isVisible(rows map[string]*kv.Row) bool {
-	row := rows[s.key]
-	return row != nil && s.seat < s.bits.CountUnits(row.Value) && s.bits.GetMaskedUnit(row.Value, s.seat) == s.bits.Mask
+func (s *lagSample) isVisible(coach []byte) bool {
+	return s.seat < s.bits.CountUnits(coach) && s.bits.GetMaskedUnit(coach, s.seat) == s.bits.Mask
 }
 
 // newWatchGroup returns nil without a watch stream. stopWatchers must follow.

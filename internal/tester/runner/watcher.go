@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/puckett-rail/puckett/client"
@@ -18,20 +19,27 @@ type watcher struct {
 	streamIndex int
 	prefix      string
 	train       *watchedTrain
-	// rows point into the updates, which are immutable. It is nil before the first.
-	rows     map[string]*kv.Row
-	position string
-	// digest is the XOR of hashRow over rows. sharedDigest is a copy under the mutex of train.
+	// rows is indexed by watchedTrain.rowIndexes. It has no pointers, or the collection of all watchers' rows would delay the buyers.
+	rows []watchedRow
+	// changedValues has the rows that have changed since the first update, and is nil before that.
+	changedValues map[string][]byte
+	// lastEntries are those of the last update.
+	lastEntries []kv.Entry
+	position    string
+	// digest is the XOR of the hashes of rows. sharedDigest is a copy under the mutex of train.
 	digest, sharedDigest uint64
 	// nextSample is the index of the first sample of train that the watcher has not seen.
 	nextSample int
 }
 
+// watchedRow is zero for an absent row.
+type watchedRow struct{ hash, deltaCount uint64 }
+
 var rowSeed = maphash.MakeSeed()
 
 // hashRow returns 0 for an absent row.
 func hashRow(key string, row *kv.Row) uint64 {
-	if row == nil || !row.Exists() {
+	if !row.Exists() {
 		return 0
 	}
 	return maphash.Comparable(rowSeed, [...]uint64{maphash.String(rowSeed, key), maphash.Bytes(rowSeed, row.Value), row.Version.Timestamp, row.Version.DeltaCount})
@@ -42,7 +50,7 @@ func (w *watcher) reportViolation(format string, arguments ...any) {
 }
 
 func (w *watcher) applyUpdate(update *client.WatchUpdate) {
-	now, isFirst := w.clock.getElapsed(), w.rows == nil
+	now, isFirst := w.clock.getElapsed(), w.changedValues == nil
 	w.train.mutex.Lock()
 	samples := w.train.samples
 	w.train.mutex.Unlock()
@@ -55,9 +63,6 @@ func (w *watcher) applyUpdate(update *client.WatchUpdate) {
 	w.measureLags(samples, now)
 
 	w.train.mutex.Lock()
-	if w.train.digests == nil {
-		w.train.digests = map[string]uint64{}
-	}
 	expected, isKnown := w.train.digests[w.position]
 	if w.sharedDigest = w.digest; !isKnown {
 		w.train.digests[w.position] = w.digest
@@ -78,31 +83,64 @@ func (w *watcher) applyUpdate(update *client.WatchUpdate) {
 }
 
 func (w *watcher) applyRows(update *client.WatchUpdate) {
-	previousRows := w.rows
+	previousRows, isFirst := w.rows, w.changedValues == nil
 	switch {
 	case update.Position < w.position:
 		w.reportViolation("has position %s after %s", update.Position, w.position)
-	case previousRows == nil && !update.IsReset:
+	case isFirst && !update.IsReset:
 		w.reportViolation("began without a reset")
 	}
-	if w.position = update.Position; update.IsReset || previousRows == nil {
-		w.rows, w.digest = make(map[string]*kv.Row, len(update.Entries)), 0
+	if isFirst {
+		w.changedValues = map[string][]byte{}
 	}
-	for index := range update.Entries {
-		key, row := update.Entries[index].Key, &update.Entries[index].Row
-		// No stream puts or deletes a coach.
-		if previous := previousRows[key]; previous != nil && row.Version.DeltaCount < previous.Version.DeltaCount {
-			w.reportViolation("has version %+v of key %q after %+v", row.Version, key, previous.Version)
+	if w.position, w.lastEntries = update.Position, update.Entries; update.IsReset {
+		w.rows, w.digest = make([]watchedRow, len(update.Entries)), 0
+	}
+	w.train.mutex.Lock()
+	defer w.train.mutex.Unlock()
+	if w.train.rowIndexes == nil {
+		w.train.digests, w.train.rowIndexes = map[string]uint64{}, map[string]int{}
+	}
+	for position := range update.Entries {
+		key, row := update.Entries[position].Key, &update.Entries[position].Row
+		index, previous := w.train.getRowIndex(key), watchedRow{}
+		if index < len(previousRows) {
+			previous = previousRows[index]
 		}
-		w.digest ^= hashRow(key, w.rows[key]) ^ hashRow(key, row)
-		w.rows[key] = row
+		// No stream puts or deletes a coach.
+		if row.Version.DeltaCount < previous.deltaCount {
+			w.reportViolation("has version %+v of key %q after the delta count %d", row.Version, key, previous.deltaCount)
+		}
+		w.rows = append(w.rows, make([]watchedRow, max(index+1-len(w.rows), 0))...)
+		next := watchedRow{hashRow(key, row), row.Version.DeltaCount}
+		if w.digest, w.rows[index] = w.digest^w.rows[index].hash^next.hash, next; !isFirst && next != previous {
+			w.changedValues[key] = row.Value
+		}
 	}
 }
 
-// measureLags counts the samples up to the last visible one as seen at seenTime. A release may have hidden an earlier one.
+// findValue returns nil for a row that has not changed since the first update, unless that was the last.
+func (w *watcher) findValue(key string) []byte {
+	if index, found := slices.BinarySearchFunc(w.lastEntries, key, func(entry kv.Entry, key string) int { return strings.Compare(entry.Key, key) }); found {
+		return w.lastEntries[index].Row.Value
+	}
+	return w.changedValues[key]
+}
+
+// getRowIndex requires the mutex.
+func (t *watchedTrain) getRowIndex(key string) int {
+	index, found := t.rowIndexes[key]
+	if !found {
+		index = len(t.rowIndexes)
+		t.rowIndexes[key] = index
+	}
+	return index
+}
+
+// measureLags counts the samples up to the last visible one as seen at seenTime. A release or the first update may have hidden an earlier one.
 func (w *watcher) measureLags(samples []lagSample, seenTime time.Duration) {
 	for index, sample := range slices.Backward(samples[w.nextSample:]) {
-		if !sample.isVisible(w.rows) {
+		if !sample.isVisible(w.findValue(sample.key)) {
 			continue
 		}
 		w.mutex.Lock()

@@ -43,10 +43,13 @@ type Rows struct {
 // ListEntries returns all rows in new memory.
 func (r Rows) ListEntries() []kv.Entry { return slices.Concat(r.chunks...) }
 
-// applyChanges is mergeRows.
+// applyChanges is mergeRows, and takes ownership of received.
 func (r Rows) applyChanges(received []kv.Entry, hasAllRows bool) (merged Rows, changes []kv.Entry) {
 	switch {
-	case hasAllRows || len(r.chunks) == 0:
+	case len(r.chunks) == 0:
+		entries := slices.DeleteFunc(received, func(entry kv.Entry) bool { return !entry.Row.Exists() })
+		return Rows{appendChunks(nil, entries)}, entries
+	case hasAllRows:
 		entries, changes := mergeRows(r.ListEntries(), received, hasAllRows, nil)
 		return Rows{appendChunks(nil, entries)}, changes
 	case len(received) == 0:
