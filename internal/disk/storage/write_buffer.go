@@ -50,6 +50,7 @@ func newWriteBuffer(capacityBytes, maxCapacityBytes int) *writeBuffer {
 		recordRegion: newSharedRegion(maxCapacityBytes + bufferHeadroomBytes),
 		slotRegion:   allocateRegion[uint64](maxCapacityBytes / bufferBytesPerSlot),
 	}
+	buffer.slots = buffer.slotRegion.elements[:capacityBytes/bufferBytesPerSlot]
 	buffer.removeAllRecords(capacityBytes)
 	return buffer
 }
@@ -90,26 +91,19 @@ func (b *writeBuffer) removeAllRecords(minCapacityBytes int) {
 		b.recordRegion, b.populatedBytes, b.order.offsets = next, 0, nil
 	}
 	if b.keyCount > 0 {
-		clear(b.slotRegion.elements[:b.capacityBytes/bufferBytesPerSlot])
+		clear(b.slots)
 	}
-	b.capacityBytes = max(b.capacityBytes, minCapacityBytes)
-	b.records, b.slots, b.keyCount = b.recordRegion.elements[:0], b.slotRegion.elements[:b.capacityBytes/bufferBytesPerSlot], 0
+	// An index for a new capacity is not resident yet.
+	slotCount := min(max(len(b.slots), b.populatedSlotCount), len(b.slotRegion.elements))
+	b.records, b.slots, b.keyCount = b.recordRegion.elements[:0], b.slotRegion.elements[:slotCount], 0
 	b.order.removeAllOffsets()
+	b.extendCapacity(minCapacityBytes)
 }
 
-// extendCapacity raises the capacity to minCapacityBytes, and keeps the records.
+// extendCapacity raises the capacity to minCapacityBytes. The index follows once the buffer is emptied, or its keys need that.
+// The event loop would otherwise rehash them, and wait for several milliseconds for each new huge page.
 func (b *writeBuffer) extendCapacity(minCapacityBytes int) {
-	slotCount := minCapacityBytes / bufferBytesPerSlot
-	if slotCount <= len(b.slots) {
-		return
-	}
-	var previous []uint64
-	if b.keyCount > 0 {
-		previous = slices.Clone(b.slots)
-		clear(b.slotRegion.elements[:b.capacityBytes/bufferBytesPerSlot])
-	}
-	b.capacityBytes = minCapacityBytes
-	b.replaceIndex(b.slotRegion.elements[:slotCount], previous)
+	b.capacityBytes = max(b.capacityBytes, minCapacityBytes)
 }
 
 // getFillPercent returns how close the records or the index are to their bound. It may exceed 100.
@@ -159,8 +153,8 @@ func (b *writeBuffer) findRecord(hash uint64, key string) (offset uint32, found 
 
 // putRecord records a row, or a tombstone with a nil value.
 func (b *writeBuffer) putRecord(hash uint64, key string, value []byte, isDeleted bool) {
-	if b.keyCount >= len(b.slots)*7/8 {
-		b.replaceIndex(make([]uint64, 2*len(b.slots)), b.slots)
+	if b.keyCount >= len(b.slots)*3/4 {
+		b.growIndex()
 	}
 	slot := b.findSlot(hash, key)
 	if *slot == 0 {
@@ -178,8 +172,19 @@ func (b *writeBuffer) replaceValue(offset uint32, value []byte, isDeleted bool) 
 	return !isShared && b.records.replaceValue(offset, value, isDeleted)
 }
 
-// replaceIndex inserts the used slots of previous into empty, which becomes the index. It reads no record.
-func (b *writeBuffer) replaceIndex(empty, previous []uint64) {
+// growIndex gives the index its size for the capacity. Beyond that, it doubles an index that is nearly full on the Go heap.
+func (b *writeBuffer) growIndex() {
+	var empty []uint64
+	switch slotCount := b.capacityBytes / bufferBytesPerSlot; {
+	case len(b.slots) < slotCount:
+		empty = b.slotRegion.elements[:slotCount]
+	case b.keyCount >= len(b.slots)*7/8:
+		empty = make([]uint64, 2*len(b.slots))
+	default:
+		return
+	}
+	previous := slices.Clone(b.slots)
+	clear(b.slots)
 	b.slots = empty
 	for _, slot := range previous {
 		if slot == 0 {
