@@ -174,6 +174,7 @@ func drawConfig(seed uint64, random *rand.Rand) Config {
 		config.Transaction.GroupingWaiterCount = 1
 	}
 	config.Cluster.StartsOnPreviousBuild = seed%4 == 3
+	config.Cluster.HasMigrations = seed%13 < 3
 	return config
 }
 
