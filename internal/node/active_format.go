@@ -74,7 +74,11 @@ func (n *node) syncFormatFile() error {
 	if err != nil || n.formatGate.getVersion() < datadir.BaseFormat {
 		return err
 	}
-	return n.raiseFormat(version)
+	// A read-only cluster directory cannot have the file, and the peers still refuse an earlier build.
+	if err = n.raiseFormat(version); datadir.IsReadOnlyError(err) && n.formatGate.getVersion() >= version {
+		return nil
+	}
+	return err
 }
 
 // raiseFormat activates at least version, and saves the active format in the cluster directory. That file refuses an

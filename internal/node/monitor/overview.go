@@ -190,6 +190,10 @@ func (o *Overview) addShard(config *clusterfile.Config, id keyspace.ShardID, cur
 		}
 		return
 	}
+	if leader.Shard != nil && leader.Shard.Obstacle != "" {
+		shard.State, shard.Reason = ShardUnavailable, leader.Shard.Obstacle
+		return
+	}
 	o.addLeader(shard, &leader.Txn)
 	o.addFeeds(leader)
 	for _, load := range leader.SlotLoads {

@@ -158,6 +158,15 @@ func TestIdleShardWithFullDisksDoesNotCountAsServing(t *testing.T) {
 	}
 }
 
+func TestShardThatVerifiesItsSlotsDoesNotCountAsServing(t *testing.T) {
+	samples := newHealthySamples(time.Second, 0)
+	samples[0].status.Shard, samples[3].status.Shard = &txn.ShardReport{Obstacle: "it needs all maps"}, &txn.ShardReport{}
+	overview := buildTestOverview(t, samples, samples)
+	if requireShardStates(t, overview, "unavailable: it needs all maps", "healthy: ", "healthy: ", "healthy: "); overview.ServingShardCount != 3 {
+		t.Errorf("%d shards serve, expected 3", overview.ServingShardCount)
+	}
+}
+
 func TestFeedIsNotActiveWhileAShardIsUnavailable(t *testing.T) {
 	samples := newHealthySamples(time.Second, 0)
 	for node := range samples {

@@ -142,9 +142,9 @@ func (f *lossFixture) loseWholeHistories(wrongClockCount int, clockOffsets ...ti
 	f.RunFor(time.Second)
 	group := f.GetGroup(0)
 	disk := group[0].CopyDisk()
-	// Shard 1 would learn the abandoned timestamps, and pass them on.
+	// Shard 1 would learn the abandoned timestamps, and pass them on. A query for the slots advances no clock.
 	f.DropMessages(func(m *simcluster.Message) bool {
-		return !m.From.IsClient() && !m.To.IsClient() && m.From.GetShard() != m.To.GetShard()
+		return !m.From.IsClient() && !m.To.IsClient() && m.From.GetShard() != m.To.GetShard() && m.GetName() != "ownership"
 	})
 	var abandonedTimestamp uint64
 	for _, offset := range clockOffsets {

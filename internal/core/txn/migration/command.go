@@ -102,7 +102,7 @@ func (m *Migrator) checkReadiness() error {
 		return fmt.Errorf("shard %d has format %d, and a migration needs format %d; finalize the upgrade first", m.Shard, version, format.FeatureMigrations)
 	}
 	if m.verification != nil {
-		return fmt.Errorf("shard %d continues after a loss, and needs the slot maps of all other shards", m.Shard)
+		return fmt.Errorf("shard %d continues after a loss, and serves once the leaders of all other shards have confirmed its slots", m.Shard)
 	}
 	return nil
 }

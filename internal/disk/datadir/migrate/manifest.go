@@ -54,9 +54,7 @@ func (Reader) ReadManifest(directory string) (datadir.Manifest, error) {
 		manifest.ReceivedGeneration = replica.Generation(generation)
 	}
 	hasStore := datadir.HasEntry(directory, datadir.StoreDirectoryName)
-	identity, _, err := wal.ReadIdentity(filepath.Join(directory, datadir.LogDirectoryName))
-	// Each format up to the base extended the identity after a comma.
-	switch version := format.Version(1 + strings.Count(identity, ",")); {
+	switch version, err := readLogFormat(directory); {
 	case manifest.FormatVersion > datadir.BaseFormat: // The directory keeps its format even if an earlier log is restored.
 	case err == nil && version < datadir.BaseFormat:
 		manifest.FormatVersion = version
@@ -69,6 +67,12 @@ func (Reader) ReadManifest(directory string) (datadir.Manifest, error) {
 		manifest.FormatVersion = max(manifest.FormatVersion, datadir.BaseFormat)
 	}
 	return manifest, nil
+}
+
+// readLogFormat returns at most datadir.BaseFormat. Each format up to that extended the log's identity after a comma.
+func readLogFormat(directory string) (format.Version, error) {
+	identity, _, err := wal.ReadIdentity(filepath.Join(directory, datadir.LogDirectoryName))
+	return format.Version(1 + strings.Count(identity, ",")), err
 }
 
 // GetEarlierMarkerPath implements datadir.Reader. The marker of format 1 was a file with a fixed name.

@@ -68,6 +68,10 @@ func (c *Config) applyMigrations(ctx context.Context, steps []migration) error {
 		return err
 	}
 	version := converted.FormatVersion
+	// An earlier log that was restored in a directory of a later format needs the same steps.
+	if logVersion, err := readLogFormat(c.Directory.GetPath()); err == nil {
+		version = min(version, logVersion)
+	}
 	// A lost disk or a crash can leave these beside a directory of the current format.
 	if len(c.listEarlierFiles()) > 0 {
 		version = min(version, format.Version4)
