@@ -6,7 +6,7 @@ var feedMutations = []definition{
 	{name: "feed-resolves-past-intent", promise: 1, detectors: []*detector{simulatorDetector}},
 	{name: "feed-resolves-past-recovery", promise: 1, detectors: []*detector{simulatorDetector}},
 	{name: "feed-omits-recovered-commit", promise: 1, detectors: []*detector{simulatorDetector}},
-	{name: "feed-starts-below-earlier-intent", promise: 1, detectors: []*detector{simulatorDetector, oneRoundDetector}},
+	{name: "feed-starts-below-earlier-intent", promise: 1, detectors: []*detector{oneRoundDetector, simulatorDetector}},
 	{name: "feed-present-ignores-recovery", promise: 1, detectors: []*detector{oneRoundDetector, simulatorDetector}},
 	{name: "feed-trims-to-fastest-consumer", promise: 1, detectors: []*detector{simulatorDetector}},
 	{name: "expired-feed-has-gap", promise: 1, detectors: []*detector{simulatorDetector}},

@@ -17,7 +17,7 @@ var moveMutations = []definition{
 	{name: "new-holder-trusts-marker", promise: 1, detectors: []*detector{simulatorDetector, rejoinDetector}},
 	{name: "partial-catch-up-counts-as-data", promise: 1, test: "OldDiskWithoutEvidenceIsMissingDataBelowItsMinLogPosition", detectors: []*detector{rejoinDetector, simulatorDetector}},
 	{name: "holder-ignores-later-disk", promise: 1, detectors: []*detector{rejoinDetector, simulatorDetector}},
-	{name: "former-holder-proposes-again", promise: 1, detectors: []*detector{simulatorDetector, rejoinDetector}},
+	{name: "former-holder-proposes-again", promise: 1, detectors: []*detector{rejoinDetector, simulatorDetector}},
 	{name: "retired-holder-answers", promise: 1, detectors: []*detector{rejoinDetector, simulatorDetector}},
 	{name: "retired-holder-requests", promise: 1, detectors: []*detector{rejoinDetector, simulatorDetector}},
 	{name: "override-revives-retired-holder", promise: 1, detectors: []*detector{rejoinDetector, simulatorDetector}},

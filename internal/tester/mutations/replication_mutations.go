@@ -13,7 +13,7 @@ var replicationMutations = []definition{
 	{name: "stalled-state-transfer-continues", promise: 1, test: "StalledStateTransferRetainsNoOldEntries", detectors: []*detector{rejoinDetector, simulatorDetector}},
 	{name: "late-installation-keeps-stall-timeout", promise: 1, test: "InstallationThatOutlastsTheStallTimeoutIsNotRepeatedIndefinitely", detectors: []*detector{rejoinDetector, simulatorDetector}},
 	{name: "ready-behind-leader", promise: 1, detectors: []*detector{rejoinDetector, simulatorDetector}},
-	{name: "replica-accepts-inactive-format", promise: 1, detectors: []*detector{simulatorDetector, upgradeDetector}},
+	{name: "replica-accepts-inactive-format", promise: 1, detectors: []*detector{upgradeDetector, simulatorDetector}},
 	{name: "format-is-raised-by-followers-alone", promise: 1, detectors: []*detector{upgradeDetector}},
 	{name: "serve-before-catching-up", promise: 1},
 }
