@@ -49,6 +49,17 @@ func TestClaimRuleRetryAfterAStallGetsTheBestSeats(t *testing.T) {
 	}
 }
 
+func TestClaimRuleAbortPrecedesTheMembersVote(t *testing.T) {
+	runGroupScenario(t, newDefaultConfig(3), func(f *groupFixture) {
+		rows := f.createBitRows(make([]byte, 4))
+		appends := f.deferAppends(1)
+		f.requireStatus(f.startMember(kv.ClaimBits(rows, 8, 1, 2, 0), kv.Add(f.remote, -6)), kv.StatusRejected)
+		purchase := f.startMember(kv.ClaimBits(rows, 8, 1, 2, 0))
+		appends.Release()
+		f.requireSelection(purchase, 0, rows[0], 0, 1)
+	})
+}
+
 func TestClaimRuleRepeatedPrepareKeepsItsSeats(t *testing.T) {
 	runGroupScenario(t, newDefaultConfig(3), func(f *groupFixture) {
 		rows, votes := f.createBitRows(make([]byte, 4)), f.DeferMessages(matchKind(protocol.KindGroupVote), matchFromShard(1))
