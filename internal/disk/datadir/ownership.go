@@ -69,6 +69,9 @@ func checkNoForeignFiles(instance *Instance) error {
 // as if the shard had never been written. The evidence is a directory on this machine that was used
 // on another host than the file now gives it.
 func (m *Machine) checkHostsAreNotSwapped(own *Instance) error {
+	if own.Generation > 0 {
+		return nil // The node of an added shard has created its directory itself.
+	}
 	for _, other := range m.Instances {
 		if other.Host == own.Host {
 			continue

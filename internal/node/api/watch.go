@@ -3,12 +3,12 @@ package api
 import (
 	"cmp"
 	"context"
-	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"regexp"
 	"strings"
 	"time"
 
@@ -26,9 +26,11 @@ import (
 const (
 	// maxWatchRequestBytes holds a prefix of kv.MaxKeyBytes in which JSON escapes every byte.
 	maxWatchRequestBytes = 8 * kv.MaxKeyBytes
-	// A position has positionLength hexadecimal digits. The first clusterIDLength are the cluster's ID.
-	positionLength, clusterIDLength = 40, 16
+	clusterIDLength      = 16
 )
+
+// positionPattern matches a client.WatchUpdate.Position: the cluster's ID, the version of a migrated slot, and the state of its shard.
+var positionPattern = regexp.MustCompile(`^(?i:[0-9a-f]{16}(v[0-9a-f]{8})?[0-9a-f]{24})$`)
 
 // newWatchHandler serves Watch as a stream of gRPC or Connect, and for plain JSON as one update on each line.
 func newWatchHandler(s *Service, procedure string) http.Handler {
@@ -115,7 +117,7 @@ func (s *Service) serveWatch(callContext context.Context, request *puckettv1.Wat
 // forwardUpdates passes send the updates from the first reset that has reached request.MinPosition, until either fails.
 func (s *Service) forwardUpdates(ctx context.Context, request *puckettv1.WatchRequest, send func(*client.WatchUpdate) error) error {
 	minPosition := request.MinPosition
-	if _, err := hex.DecodeString(minPosition); err != nil || minPosition != "" && len(minPosition) != positionLength {
+	if minPosition != "" && !positionPattern.MatchString(minPosition) {
 		return fmt.Errorf("%w: min_position %.50q is malformed, expected the position of an update", kv.ErrInvalid, minPosition)
 	}
 	store, err := s.getCallClient(ctx, 0)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"maps"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,6 +15,8 @@ import (
 	"testing"
 	"time"
 
+	puckettv1 "github.com/puckett-rail/puckett/api/puckett/v1"
+	"github.com/puckett-rail/puckett/api/puckett/v1/puckettv1connect"
 	"github.com/puckett-rail/puckett/client"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
@@ -40,7 +43,7 @@ type reshardingFixture struct {
 type idleCall func(f *reshardingFixture, c *client.Client) (resume func())
 
 var idleCalls = []idleCall{
-	beginScan, beginSnapshot, beginConditionalWrite, beginHold, beginDeletion, beginWatch, beginFeed, beginImport,
+	beginScan, beginSnapshot, beginConditionalWrite, beginHold, beginDeletion, beginWatch, beginAPIWatch, beginFeed, beginImport,
 }
 
 // TestIdleClientsFollowTheShardCount covers the SDK and the commands of the old build, after a real upgrade.
@@ -300,6 +303,28 @@ func beginWatch(f *reshardingFixture, c *client.Client) func() {
 				readers[key]().ApplyTo(rows)
 			}
 		}
+	}
+}
+
+// beginAPIWatch resumes each watch from its position before the change, and then from the one after it.
+func beginAPIWatch(f *reshardingFixture, _ *client.Client) func() {
+	api, positions := puckettv1connect.NewStoreServiceClient(http.DefaultClient, f.operator.GetConfig().GetURL(0)), map[string]string{}
+	resumeWatches := func() {
+		for _, key := range f.keys[:20] {
+			ctx, cancel := context.WithTimeout(f.Context(), waitTimeout)
+			stream, err := api.Watch(ctx, &puckettv1.WatchRequest{Prefix: key, MinPosition: positions[key]})
+			if f.requireSuccess(err); !stream.Receive() || stream.Msg().GetPosition() < positions[key] {
+				f.Fatalf("the watch of %s from %q begins with %v and the error %v", key, positions[key], stream.Msg(), stream.Err())
+			}
+			positions[key] = stream.Msg().GetPosition()
+			cancel()
+			_ = stream.Close() // It has been canceled.
+		}
+	}
+	resumeWatches()
+	return func() {
+		resumeWatches()
+		resumeWatches()
 	}
 }
 
