@@ -128,7 +128,7 @@ func testReshardingWithoutAgents(t *testing.T, executable string) {
 	}, "reshard", "--shards", "2")
 	c.requireCommand("down")
 	c.requireCommand("up")
-	c.expectOutput("2 shards, with 2048 to 2048 slots", "reshard", "--shards", "2")
+	c.expectOutput("2 shards, with 2048 slots each", "reshard", "--shards", "2")
 	for _, key := range keys {
 		requireValue(key)
 	}
