@@ -98,3 +98,15 @@ rest could go, by leaving out indexes and rows, which followers would then have 
 
 A batch above 256 KiB used to stay uncompressed. So an overloaded cluster, whose batches grow, logged 230 to 274 bytes a purchase on each replica instead of 196, just when its disk was the limit.
 Such a batch is now compressed too, unless it would shrink below a quarter.
+
+## The rows of two rounds
+
+The columns were designed for intents. With two rounds, a coordinator logs the outcome and the order as plain rows, so each purchase had its ID and timestamp twice, and the batch's commit time once more.
+Two further codes omit those. For 500 real batches of one leader, with 86 purchases each:
+
+| Bytes a purchase | Codes | Keys | Values | Numbers | Entry | Encode, decode in ns |
+|---|--:|--:|--:|--:|--:|---|
+| Before | 19.4 | 50.9 | 77.6 | 27.1 | 176.9 | 452, 460 |
+| After | 18.4 | 35.8 | 70.2 | 18.6 | 143.7 | 461, 428 |
+
+Batches below 3.5 KiB are no longer compressed, because they take one block of the disk either way. See [low load](epochs.md#low-load-again).

@@ -21,6 +21,7 @@ A host merges overwrites of blocks that are still dirty. But each log cycled thr
 |---|---|
 | A buffer doubles, up to the memory budget, while its checkpoint has yielded | A buffer of 16 MiB bridged only 4 s. The lag is now made up at 1.25 times the rate of the writes. The size that begins a checkpoint stays. |
 | Checkpoints bypass the page cache while few lookups read the tables | A disk read costs about as much as copying 256 rows. Followers never read their new tables, and neither does a leader without refunds. In a scale model the writes then took 0.1 cores instead of 0.9. |
+| [Two codes for outcomes and orders](log-compression.md#the-rows-of-two-rounds) in the log | A fifth fewer log bytes, which were two thirds of all. |
 | A new segment has an eighth of the log's size, instead of all of it up to 8 MiB; the last freed are reused first | The partly used and spare segments were half of the cycle, and those of one backlog stayed in it for good. |
 
 Dropping a follower's pages after their sync had been [tried before](one-machine.md#where-the-bytes-go). It still pays for the copy, and ignores the role that matters, which is whether anything reads.

@@ -14,6 +14,8 @@ type Joiner struct {
 	codes, keys, values, numbers codec.Reader
 	// maxBytes bounds the output for malformed columns.
 	maxBytes int
+	// outcomeKey is the memory of outcome.transactionID.
+	outcomeKey []byte
 }
 
 // AppendRecords appends the recordBytes from which a Splitter made columns.
@@ -54,6 +56,10 @@ func (j *Joiner) appendRecord(buffer []byte) []byte {
 		return j.appendGroup(buffer, code)
 	case code == codeGroupCommits:
 		return j.appendGroupCommits(buffer)
+	case code == codeOutcomeRow, code == codeOutcomeRowWithSameTail:
+		return j.appendOutcomeRow(buffer, code)
+	case code == codeOwnRow, code == codeOwnRowWithSamePattern:
+		return j.appendOwnRow(buffer, code)
 	case code == codePutRow:
 		buffer = j.appendKey(append(buffer, byte(RecordPutRow)))
 		return codec.AppendBytes(buffer, j.readSpan())
@@ -182,13 +188,18 @@ func (j *Joiner) appendStep(buffer []byte, code byte, transactionID []byte) []by
 	case codeStep:
 		buffer = j.appendKey(append(buffer, j.codes.ReadUint8()))
 	case codeNewKeyPattern, codeSameKeyPattern:
-		if buffer = append(buffer, j.codes.ReadUint8()); code&codeSameKeyPattern != codeSameKeyPattern {
-			j.keyPrefix, j.keySuffix = j.readSpan(), j.readSpan()
-		}
-		buffer = codec.AppendCount(buffer, len(j.keyPrefix)+len(transactionID)+len(j.keySuffix))
-		buffer = append(append(append(buffer, j.keyPrefix...), transactionID...), j.keySuffix...)
+		buffer = j.appendPatternKey(append(buffer, j.codes.ReadUint8()), transactionID, code&codeSameKeyPattern != codeSameKeyPattern)
 	default:
 		j.codes.Fail()
 	}
 	return append(buffer, j.readSpan()...)
+}
+
+// appendPatternKey appends a key around transactionID, with its length prefix.
+func (j *Joiner) appendPatternKey(buffer, transactionID []byte, isNewPattern bool) []byte {
+	if isNewPattern {
+		j.keyPrefix, j.keySuffix = j.readSpan(), j.readSpan()
+	}
+	buffer = codec.AppendCount(buffer, len(j.keyPrefix)+len(transactionID)+len(j.keySuffix))
+	return append(append(append(buffer, j.keyPrefix...), transactionID...), j.keySuffix...)
 }

@@ -130,6 +130,9 @@ func (s *Splitter) addRow(key, value []byte) {
 		s.numbers = append(s.numbers, value[1:1+fieldBytes]...)
 		return
 	}
+	if s.splitOutcomeRow(key, value) || s.splitOwnRow(key, value) {
+		return
+	}
 	s.codes = append(s.codes, codePutRow)
 	s.addKey(key)
 	s.addSpan(value)
@@ -299,11 +302,20 @@ func (s *Splitter) addStepKey(key, transactionID []byte) (code byte) {
 	case !hasID || len(transactionID) == 0:
 		s.addKey(key)
 		return codeStep
-	case bytes.Equal(prefix, s.keyPrefix) && bytes.Equal(suffix, s.keySuffix):
+	case s.addKeyPattern(prefix, suffix):
+		return codeNewKeyPattern
+	default:
 		return codeSameKeyPattern
+	}
+}
+
+// addKeyPattern adds the spans around a transaction ID, unless they are the previous ones.
+func (s *Splitter) addKeyPattern(prefix, suffix []byte) (isNew bool) {
+	if bytes.Equal(prefix, s.keyPrefix) && bytes.Equal(suffix, s.keySuffix) {
+		return false
 	}
 	s.addSpan(prefix)
 	s.addSpan(suffix)
 	s.keyPrefix, s.keySuffix = prefix, suffix
-	return codeNewKeyPattern
+	return true
 }

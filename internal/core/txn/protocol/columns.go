@@ -35,6 +35,14 @@ const (
 	codePutRow
 	// codeGroupCommits has a record index, and a length-prefixed body in ColumnCodes.
 	codeGroupCommits
+	// codeOutcomeRow is the put of an outcome. It has the tag, the timestamp's difference from the previous such row's, the
+	// request hash, the key, and a span with the rest. codeOutcomeRowWithSameTail repeats the previous span.
+	codeOutcomeRow
+	codeOutcomeRowWithSameTail
+	// codeOwnRow is a put of bytes by the transaction of the previous outcome row. It has the two spans around that ID
+	// in its key, and a span. codeOwnRowWithSamePattern repeats the previous two.
+	codeOwnRow
+	codeOwnRowWithSamePattern
 
 	// The codes from codeCounterRow on have a parameter in these bits.
 	parameterMask = 0x1f
@@ -109,6 +117,7 @@ type batchRecoveryEpoch struct {
 	longKeys                       [keyClassCount][]byte
 	// keyPrefix and keySuffix surround the transaction ID in the last key that contained it.
 	keyPrefix, keySuffix []byte
+	outcome              outcomeRowFields
 	// freedIndexes is a stack of the indexes of forget records.
 	freedIndexes []uint64
 }

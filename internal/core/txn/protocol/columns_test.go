@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/core/format"
@@ -40,9 +41,18 @@ func appendPurchaseRecords(records []byte, number uint64, feedOperations []byte)
 	return codec.AppendBytes(codec.AppendBytes(append(records, byte(RecordPutRow)), wallet.Key), format.AppendRow(nil, &row))
 }
 
+// appendDecidedRows appends the rows that the coordinator of a purchase writes after two rounds.
+func appendDecidedRows(records []byte, id string, timestamp uint64, orderBytes int) []byte {
+	outcome := kv.Outcome{Status: kv.StatusCommitted, Timestamp: timestamp, RequestHash: timestamp << 40, CommitTime: time.UnixMilli(1 << 40)}
+	records = codec.AppendBytes(codec.AppendBytes(append(records, byte(RecordPutRow)), keyspace.OutcomePrefix+id), format.AppendOutcome(nil, &outcome))
+	order := kv.Row{Kind: kv.RowBytes, Version: kv.Version{Timestamp: timestamp}, Value: make([]byte, orderBytes)}
+	return codec.AppendBytes(codec.AppendBytes(append(records, byte(RecordPutRow)), "order/{"+id+"}"), format.AppendRow(nil, &order))
+}
+
 // encodeMixedRecords returns records that take every path of a Splitter.
 func encodeMixedRecords() []byte {
-	records := appendPurchaseRecords(appendPurchaseRecords(nil, 1, nil), 2, bytes.Repeat([]byte("operations"), 9))
+	records := appendPurchaseRecords(appendPurchaseRecords(appendDecidedRows(nil, "first", 7, 20), 1, nil), 2, bytes.Repeat([]byte("operations"), 9))
+	records = appendDecidedRows(appendDecidedRows(records, "01a2f5ac-d1aa-72cd-a78e-000000000003", 1<<20, 130), "short", 9, 0)
 	request := encodeTestBranch("\xffhold-1", 14,
 		kv.Operation{Kind: kv.OperationHold, Key: "\xfdahold-1", Number: 9, Value: []byte("reversal")},
 		kv.Operation{Kind: kv.OperationAdd, Key: "tenant/accounts/1", Number: 1, Create: true},
@@ -82,6 +92,20 @@ func TestColumnsOmitPredictableFields(t *testing.T) {
 	}
 }
 
+// TestColumnsOmitTheIDAndTimestampOfAnOrder fails if a row's encoding changes so that the Splitter no longer parses it.
+func TestColumnsOmitTheIDAndTimestampOfAnOrder(t *testing.T) {
+	const purchaseCount, orderBytes, maxOtherBytes = 100, 96, 18
+	var records []byte
+	for number := range uint64(purchaseCount) {
+		records = appendDecidedRows(records, fmt.Sprintf("01a2f5ac-d1aa-72cd-a78e-%012x", number), 1<<20+number, orderBytes)
+	}
+	columns := requireColumnRoundTrip(t, new(Splitter), new(Joiner), records)
+	otherBytes := (len(columns[ColumnCodes]) + len(columns[ColumnKeys]) + len(columns[ColumnNumbers])) / purchaseCount
+	if len(columns[ColumnValues]) != purchaseCount*orderBytes || otherBytes > maxOtherBytes {
+		t.Errorf("a purchase has %d value bytes and %d others, expected %d and at most %d", len(columns[ColumnValues])/purchaseCount, otherBytes, orderBytes, maxOtherBytes)
+	}
+}
+
 func TestColumnsRestoreDamagedRecords(t *testing.T) {
 	random, records, splitter, joiner := rand.New(rand.NewPCG(1, 2)), encodeMixedRecords(), new(Splitter), new(Joiner)
 	for offset := range records {
@@ -115,4 +139,15 @@ func FuzzColumns(f *testing.F) {
 			t.Errorf("the join of arbitrary columns returned %d bytes, expected %d", len(joined), 4*len(data))
 		}
 	})
+}
+
+func TestStoredColumnsOfRowsAreJoined(t *testing.T) {
+	columns := Columns{
+		ColumnCodes: {5, 0x11, 14, 1, 7, 2, 0, 3, 6, 0x11, 2, 8, 1},
+		ColumnKeys:  []byte("\x03\xffab\x03\xffcd"), ColumnNumbers: []byte("hashhashTo/oneHASHHASH2"),
+	}
+	const expected = "\x01\x03\xffab\x0b\x11\x07hashhashT" + "\x01\x04o/ab\x06\x01\x07\x03one" + "\x01\x03\xffcd\x0b\x11\x08HASHHASHT" + "\x01\x04o/cd\x04\x01\x08\x012"
+	if actual, err := new(Joiner).AppendRecords(nil, &columns, len(expected)); err != nil || string(actual) != expected {
+		t.Errorf("the join returned %q and %v, expected %q", actual, err, expected)
+	}
 }
