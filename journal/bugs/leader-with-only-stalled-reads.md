@@ -4,4 +4,4 @@
 
 A replica measures its disk by its syncs. If the disk stalled while no entry was pending, and every later request needed a row from it, the leader proposed nothing. Its shard then answered none of those requests until some write found all its rows in memory.
 
-A leader now proposes an empty batch after 250 ms without a finished load, so that the usual transfer follows. `TestLeaderWithOnlyStalledReadsIsReplaced` has the schedule.
+A leader now proposes an empty batch after 250 ms without a finished load or scan, so that the usual transfer follows. `TestLeaderWithOnlyStalledReadsIsReplaced` has the schedule.

@@ -14,7 +14,7 @@ const (
 	severeDelay = 20 * time.Millisecond
 	// A leader moves at lateVoteFactor times the usual share of late votes, plus lateVoteMarginPermille. Beside a
 	// slow zone, the shares of healthy leaders differ by a factor of three.
-	lateVoteFactor, lateVoteMarginPermille = 4, 15
+	lateVoteFactor, lateVoteMarginPermille = 4, 12
 	busyClusterJitter                      = 6 * time.Millisecond
 	// A disk is slow if its syncs take slowSyncLatency, and slowSyncFactor times as long as the alternative's.
 	slowSyncLatency = 50 * time.Millisecond
@@ -167,8 +167,10 @@ func (g *Group) hasHigherLatency(target int) bool {
 // A leader stays in a leader zone, because elsewhere all its votes would be slow. While most leaders wait for a CPU, votes are late at random.
 func (g *Group) hasMoreLateVotes(target int) bool {
 	isClusterBusy := g.Usual.Jitter >= busyClusterJitter && !mutation.IsActive("overload-counts-as-late-votes")
+	isOutlier := g.Own.LateVotePermille >= lateVoteFactor*g.Usual.LateVotePermille+lateVoteMarginPermille ||
+		g.Own.LeastLateVotePermille >= lateVoteFactor*g.Usual.LeastLateVotePermille+lateVoteMarginPermille
 	return g.HasOtherLeaders && g.HasLateVotesFromManyShards && !isClusterBusy && !g.Members[target].hasMoreSteal(g.Members[g.Leader].Standing) &&
-		g.Own.LateVotePermille >= lateVoteFactor*g.Usual.LateVotePermille+lateVoteMarginPermille && !g.Members[target].IsBackingOff &&
+		isOutlier && !g.Members[target].IsBackingOff &&
 		g.Load.UsedCores < busyLeaderCores && !g.HasLeaderZone
 }
 

@@ -39,11 +39,12 @@ func TestLateVotesMoveNoLeaderOfABusyCluster(t *testing.T) {
 func TestFirstVotesOfATermAreNotLate(t *testing.T) {
 	meter := NewVoteMeter(4)
 	for now := millisecond; now < 2000*millisecond; now += millisecond {
-		if meter.RecordVote(now, int(now/millisecond%4), 90*millisecond); now%(100*millisecond) != 0 {
+		if meter.RecordVote(now, int(now/millisecond%4), 1, 90*millisecond); now%(100*millisecond) != 0 {
 			continue
 		}
-		if permille, _ := meter.UpdateShare(now); permille > 0 {
-			t.Fatalf("share at %v is %d permille, expected 0", now, permille)
+		var report LeaderReport
+		if meter.UpdateShares(now, 0, &report); report.LateVotePermille > 0 {
+			t.Fatalf("share at %v is %d permille, expected 0", now, report.LateVotePermille)
 		}
 	}
 }

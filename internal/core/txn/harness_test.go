@@ -147,10 +147,10 @@ func (h *harness) deliverMessage(message envelope) {
 		if err := response.Decode(message.payload); err != nil {
 			h.t.Fatal(err)
 		}
-		if response.Code == wire.CodeLoading {
-			h.loadingIDs = append(h.loadingIDs, response.ID)
-		} else {
+		if response.Code != wire.CodeLoading {
 			h.responses[response.ID] = response
+		} else if response.BlockingKeyHash != wire.UndecidedKeyHash {
+			h.loadingIDs = append(h.loadingIDs, response.ID)
 		}
 	} else if engine := h.engines[message.to.GetShard()]; engine.env.Self == message.to && !h.isDropped(message) {
 		engine.HandleMessage(h.now, message.from, message.payload)

@@ -28,6 +28,7 @@ type leader struct {
 	*env.Environment
 	peers *peer.Table
 
+	reads     *readMonitor
 	loader    *batchlog.RowLoader
 	locks     *lock.Table
 	log       *batchlog.Log
@@ -55,8 +56,8 @@ type leader struct {
 // newLeader builds each component from earlier ones. The only calls in the other direction go through
 // commit.Features, commit.Manager.SetWriteObserver, batchlog.Sealer and batchlog.Trailer.
 func newLeader(engine *Engine) *leader {
-	e, peers, rows, state := &engine.env, engine.peers, engine.rows, &engine.state
-	l := &leader{Environment: e, peers: peers, loader: batchlog.NewRowLoader(e, rows)}
+	e, peers, rows, state := &engine.env, engine.peers, &readMonitor{Rows: engine.rows}, &engine.state
+	l := &leader{Environment: e, peers: peers, reads: rows, loader: batchlog.NewRowLoader(e, rows)}
 	l.locks = lock.NewTable(e.Term, l.loader, hold.GetRowTraits)
 	l.locks.SetGroupingWaiterCount(e.Options.GroupingWaiterCount)
 	l.locks.SetSlotMap(&e.AppliedMap)
@@ -130,7 +131,7 @@ func (l *leader) advanceTime() time.Duration {
 	l.feeds.EnforceRetention()
 	l.feeds.SendExpiryNotices()
 	l.cuts.AdvanceCuts()
-	if l.scheduleErasureBatch(); l.loader.TakeStall() {
+	if l.scheduleErasureBatch(); l.reads.takeStall(l.Now) {
 		l.log.ScheduleBatch(0)
 	}
 	l.sweeper.AdvanceRetention()
@@ -165,7 +166,7 @@ func (l *leader) getNextDeadline() time.Duration {
 	case l.locks.HasContention() || l.cuts.HasOpenCuts():
 		next = l.Now + lock.DecayInterval
 	}
-	next = min(next, l.getErasureDeadline(), l.loader.GetStallTime(), l.sweeper.GetNextDeadline(), l.feeds.GetNextDeadline())
+	next = min(next, l.getErasureDeadline(), l.sweeper.GetNextDeadline(), l.feeds.GetNextDeadline())
 	// A batch that is already due waits for the log, whose progress causes the next call.
 	if dueTime := l.log.GetDueTime(); dueTime > l.Now {
 		next = min(next, dueTime)

@@ -43,7 +43,8 @@ const (
 	// at the next multiple of GroupInterval on its wall clock. A read-only caller may take a barrier read instead.
 	CodeDefer Code = 9
 	// CodeLoading is not final. It tells the caller that its commit waits in a long queue for the disk, or for units.
-	// A bulk commit also gets it when it waits for a lock, with BlockingKeyHash.
+	// A bulk commit also gets it when it waits for a lock, with BlockingKeyHash. Any other gets it with
+	// UndecidedKeyHash after a quarter of its timeout, which says only that the request has arrived.
 	CodeLoading Code = 10
 	// CodeCutClosed means that a reader's cut has been closed or has expired.
 	CodeCutClosed Code = 11
@@ -52,6 +53,9 @@ const (
 	// CodeWrongShard sets ShardMap. A slot of the request is elsewhere or is migrating, or Request.Epoch is out of date.
 	CodeWrongShard Code = 13
 )
+
+// UndecidedKeyHash is a Response.BlockingKeyHash that names no key. See CodeLoading.
+const UndecidedKeyHash = 1
 
 // StoredRow is a key and value in the stored format. format.DecodeRow decodes the value of a client key,
 // and format.DecodeOutcome that of a key with keyspace.OutcomePrefix.

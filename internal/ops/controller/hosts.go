@@ -83,9 +83,18 @@ func (p *planner) restartNodes(maxBatchSize int) (isRestarting bool) {
 			p.reportWait(id, "a peer of the next batch does not serve; "+reason)
 			continue
 		}
+		if p.isWarm(id) && !slices.ContainsFunc(id.ListPeers(), p.isWarm) {
+			p.reportWait(id, "its peers are loading their caches, without which a leader reads most rows from its disk")
+			continue
+		}
 		host, batchSize = p.GetReplica(id).Instance.HostID, batchSize+1
 		p.reportWait(id, "it restarts")
 		p.addCall(Call{Kind: CallRestartNode, Target: p.GetInstanceID(id)})
 	}
 	return true
+}
+
+func (p *planner) isWarm(id catalog.ReplicaID) bool {
+	status := p.getStatus(id)
+	return status != nil && status.Storage.IsWarm
 }

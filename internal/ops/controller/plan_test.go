@@ -293,6 +293,26 @@ func TestRollingRestartWaitsForANodeThatDoesNotBecomeReady(t *testing.T) {
 	m.expectReport("the rolling restart is waiting for node")
 }
 
+func TestRollingRestartKeepsOneWarmReplicaOfEachShard(t *testing.T) {
+	m := newModel(t, 1, 3)
+	m.updateDocument(func(d *catalog.Document) error { d.RequestRestart(); return nil })
+	m.advanceCluster(func() bool { return true })
+	document := m.loadDocument()
+	snapshot := m.pollCluster(document)
+	for _, status := range snapshot.Agents {
+		status.OutdatedInstances = nil
+	}
+	lastInstance := document.GetInstanceID(getDataID(2))
+	snapshot.Agents[document.GetReplica(getDataID(2)).Instance.HostID].OutdatedInstances = []catalog.InstanceID{lastInstance}
+	snapshot.Nodes[lastInstance].Storage.IsWarm = true
+	for expected, isPeerWarm := range []bool{false, true} {
+		snapshot.Nodes[document.GetInstanceID(getDataID(0))].Storage.IsWarm = isPeerWarm
+		if calls := NewRestartPlanner(1)(document, &Observations{Snapshot: snapshot}, 0).Calls; len(calls) != expected {
+			t.Errorf("with isPeerWarm %t the calls are %+v, expected %d", isPeerWarm, calls, expected)
+		}
+	}
+}
+
 func TestControllerStopsIfTheCatalogMayHaveLostAChange(t *testing.T) {
 	dataInstance, catalogInstance := catalog.InstanceID{ReplicaID: getDataID(1)}, catalog.InstanceID{ReplicaID: catalog.ReplicaID{Group: catalog.CatalogGroup}}
 	for name, change := range map[string]func(Snapshot){

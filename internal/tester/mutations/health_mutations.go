@@ -9,6 +9,9 @@ var peakDetector = newTestDetector("peak scenarios", scenarioPackage, "-test.run
 var modelDetector = newTestDetector("health model tests", "./internal/core/health")
 
 var healthMutations = []definition{
+	{name: "stalled-reads-go-unnoticed", promise: 6, test: "SlowMachineWhoseScanStallsLosesItsLeader", detectors: []*detector{machineDetector}},
+	{name: "late-zone-raises-every-share", promise: 6, test: "SlowMachinesOfAZoneThatLosesPacketsLoseTheirLeaders", detectors: []*detector{machineDetector}},
+	{name: "lost-commit-waits-beyond-its-timeout", promise: 3, test: "LeaderChangeIsNotNeededAfterAVeryShortPartition", detectors: []*detector{machineDetector}},
 	{name: "first-votes-are-late", promise: 6, detectors: []*detector{modelDetector}},
 	{name: "overload-counts-as-late-votes", promise: 6, detectors: []*detector{modelDetector}},
 	{name: "leader-forgets-steal-time", promise: 6, test: "HealthReturnsLeaderLateToHostWithSteal", detectors: []*detector{healthDetector}},

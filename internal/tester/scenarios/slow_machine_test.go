@@ -7,6 +7,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/health"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/replica"
+	"github.com/puckett-rail/puckett/internal/core/session"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/tester/simcluster"
 	"github.com/puckett-rail/puckett/kv"
@@ -114,6 +115,19 @@ func TestSlowMachineWithMostLeadersLosesThem(t *testing.T) {
 	})
 }
 
+// The leader has no sync in progress, by which its replica would notice the stall.
+func TestSlowMachineWhoseScanStallsLosesItsLeader(t *testing.T) {
+	runOnce(t, newConfig(1), func(f *fixture) {
+		f.commitOperations(0, kv.Put("row/1", nil))
+		f.RunFor(2 * time.Second)
+		f.FindLeader(0).SetDiskStalled(true)
+		f.client.Timeout = 3 * time.Second
+		scan := f.client.Scan(session.ScanRequest{Prefix: "row/"})
+		f.AwaitCalls(scan)
+		f.requireTrue(scan.Err == nil && len(scan.Page.Entries) == 1, "page is %+v with error %v, expected one row", scan.Page, scan.Err)
+	})
+}
+
 // A saturated host explains the latency of a leader only if the other leaders have it too.
 func TestSlowMachineAmongSaturatedOnesLosesItsLeaders(t *testing.T) {
 	runOnMachines(t, simcluster.Config{}, func(f *fixture, _ *load) {
@@ -179,6 +193,28 @@ func TestLeaderChangeOrShortOneWayPartitionLeavesNoBuyerUnknown(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The leader answers the later requests, so the client sends no probe. It repeats its commits after half of their timeout.
+func TestLeaderChangeIsNotNeededAfterAVeryShortPartition(t *testing.T) {
+	runOnMachines(t, simcluster.Config{}, func(f *fixture, l *load) {
+		for index, matchSide := range []func(...wire.Address) simcluster.Filter{simcluster.MatchTo, simcluster.MatchFrom} {
+			partition := f.DropMessages(matchSide(f.FindLeader(keyspace.ShardID(index)).Address))
+			f.ScheduleAction(50*time.Millisecond, partition.Remove)
+			l.requireLatency(2200*time.Millisecond, 1100*time.Millisecond)
+		}
+	})
+}
+
+// Every coordinator has late votes from that zone.
+func TestSlowMachinesOfAZoneThatLosesPacketsLoseTheirLeaders(t *testing.T) {
+	p := startPeakLoad(t)
+	for _, node := range p.ListZone(0) {
+		node.SetRetransmissionFraction(0.001)
+	}
+	startTime := p.GetTime()
+	p.finishLoad(3 * time.Second)
+	p.expectLatency(startTime+2500*time.Millisecond, 40*time.Millisecond)
 }
 
 func TestLeaderZoneCommitsInTwoLongRoundTripsAndSurvivesItsRegion(t *testing.T) {

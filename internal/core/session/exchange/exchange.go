@@ -20,6 +20,8 @@ const (
 	minBackoff          = 8 * time.Millisecond
 	maxBackoffDoublings = 5
 	maxBackoff          = minBackoff << maxBackoffDoublings
+	// The resend delay of a commit is at least minResendDelay, and resendLatencyFactor times the latency of its leader.
+	minResendDelay, resendLatencyFactor = 500 * time.Millisecond, 8
 	// Each exchange adds 1 to the retry budget, and each retry takes retryCost. Without budget a retry
 	// has the longest backoff, so quick retries add at most a tenth to the load.
 	retryCost, maxRetryBudget = 10, 10_000
@@ -256,9 +258,18 @@ func (r *Router) sendPayload(route *route, e *exchange, payload []byte) {
 	if route.takeWindow(e); e.holdsWindow {
 		route.backlog.Throughput.AddEvent(now)
 	}
-	r.exchanges.setDueTime(e, now+r.config.ResendDelay<<e.resendCount)
+	r.exchanges.setDueTime(e, now+r.getResendDelay(route, e)<<e.resendCount)
 	r.expectResponse(route, now)
 	r.config.Sender.Send(wire.GetNodeAddress(route.shard, route.leader), payload)
+}
+
+// getResendDelay lets a commit be repeated within its timeout, unless its leader confirms that it has arrived. After a short
+// loss of messages the leader answers later requests, so no probe reveals that. Its latency may also explain the wait.
+func (r *Router) getResendDelay(route *route, e *exchange) time.Duration {
+	if e.method != wire.MethodCommit || e.isBulk() || mutation.IsActive("lost-commit-waits-beyond-its-timeout") {
+		return r.config.ResendDelay
+	}
+	return min(r.config.ResendDelay, max(e.timeout/2, resendLatencyFactor*route.window.GetLatency(), minResendDelay))
 }
 
 func (r *Router) handleDueExchange(e *exchange) {
@@ -290,7 +301,10 @@ func (r *Router) handleResponse(route *route, replica int, response *wire.Respon
 		if isLatestCopy && e.isBulk() {
 			route.beginBulkWait(e, response.BlockingKeyHash)
 		} else if isLatestCopy {
-			r.releaseWindow(e)
+			r.exchanges.setDueTime(e, e.sendTime+r.config.ResendDelay<<e.resendCount)
+			if response.BlockingKeyHash != wire.UndecidedKeyHash {
+				r.releaseWindow(e)
+			}
 		}
 		return
 	}

@@ -63,7 +63,7 @@ type Config struct {
 	// kv.RefusalOverloaded. 0 means DefaultMaxQueuedBytes.
 	MaxQueuedBytes int
 	// ResendDelay is the time after which a request is sent again to a leader that answers other
-	// requests. It doubles with each resend. 0 means DefaultResendDelay.
+	// requests. An unconfirmed commit waits half of its timeout if that is less. It doubles with each resend. 0 means DefaultResendDelay.
 	ResendDelay time.Duration
 	// WrapFailedCommit, if set, is called just before a commit ends without a final status. The other
 	// commits, which are nearly all, thus need no state besides their exchange.

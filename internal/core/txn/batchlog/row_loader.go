@@ -16,8 +16,6 @@ const (
 	MaxLoadCount = 6144
 	// LongLoadCount is the number of loads from which a new one is a wait rather than work.
 	LongLoadCount = 64
-	// loadStallTimeout is the time without a finished load after which the disk may have stalled.
-	loadStallTimeout = 250 * time.Millisecond
 )
 
 // RowLoader is the lock table's source of rows. When the disk is the bottleneck, it refuses the
@@ -27,8 +25,6 @@ type RowLoader struct {
 	rows rowstore.Rows
 	// backlog counts the rows that are being read.
 	backlog flow.Backlog
-	// progressTime is the latest of the start of the backlog, the end of a load and the report of a stall.
-	progressTime time.Duration
 }
 
 // AcceptsLoad reports whether a request with this timeout should wait for the disk.
@@ -51,32 +47,11 @@ func (l *RowLoader) GetCachedRow(key string) (row kv.Row, isCached bool) {
 
 // BeginLoad reads the row of key off the event loop.
 func (l *RowLoader) BeginLoad(key string, onDone func(kv.Row)) {
-	if l.backlog.GetCount() == 0 {
-		l.progressTime = l.Now
-	}
 	l.backlog.AddItem(l.Now)
 	l.rows.BeginGet(key, func(value []byte, found bool) {
 		l.backlog.RemoveItem(l.Now, true)
-		l.progressTime = l.Now
 		onDone(protocol.DecodeFoundValue(key, value, found))
 	})
-}
-
-// GetStallTime returns the time from which TakeStall is true, or env.Never.
-func (l *RowLoader) GetStallTime() time.Duration {
-	if l.backlog.GetCount() == 0 {
-		return env.Never
-	}
-	return l.progressTime + loadStallTimeout
-}
-
-// TakeStall reports, once in each loadStallTimeout, that loads wait and none finishes. The leader must then propose
-// a batch: its replica measures the disk only by syncs, and all its requests may be waiting for rows.
-func (l *RowLoader) TakeStall() (isStalled bool) {
-	if isStalled = l.Now >= l.GetStallTime(); isStalled {
-		l.progressTime = l.Now
-	}
-	return isStalled
 }
 
 // GetRow reads the row of key on the event loop.

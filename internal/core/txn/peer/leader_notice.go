@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"slices"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/mutation"
@@ -100,38 +99,33 @@ func (t *Table) CompareWithOtherLeaders(ownJitter time.Duration) health.Comparis
 		return health.Comparison{}
 	}
 	n := &t.notices
-	permille, areManyShardsAffected := n.votes.UpdateShare(t.Now)
-	n.ownReport = health.LeaderReport{Jitter: ownJitter, LateVotePermille: permille}
+	n.ownReport.Jitter = ownJitter
+	areManyShardsAffected := n.votes.UpdateShares(t.Now, t.Self.GetReplica(), &n.ownReport)
 	for range reportsPerExchange {
 		n.lastOffset = n.lastOffset%(t.Shards.GetShardCount()-1) + 1
 		t.sendPong(t.peers[(int(t.Shard)+n.lastOffset)%t.Shards.GetShardCount()].leader, 0, 0, false)
 	}
 	// A slow zone can have half of the leaders, which would then be the usual ones.
-	jitters, shares := n.listReports(t.Now, t.Self.GetReplica())
-	if len(jitters) < minReportCount || mutation.IsActive("slow-zone-compares-with-itself") {
-		jitters, shares = n.listReports(t.Now, wire.NoLeader)
+	reports := n.listReports(t.Now, t.Self.GetReplica())
+	if len(reports) < minReportCount || mutation.IsActive("slow-zone-compares-with-itself") {
+		reports = n.listReports(t.Now, wire.NoLeader)
 	}
-	if len(jitters) < minReportCount {
+	if len(reports) < minReportCount {
 		return health.Comparison{}
 	}
-	slices.Sort(jitters)
-	slices.Sort(shares)
-	return health.Comparison{
-		HasOtherLeaders: true, HasLateVotesFromManyShards: areManyShardsAffected,
-		Own: n.ownReport, Usual: health.LeaderReport{Jitter: jitters[len(jitters)/2], LateVotePermille: shares[len(shares)/2]},
-	}
+	return health.Comparison{HasOtherLeaders: true, HasLateVotesFromManyShards: areManyShardsAffected, Own: n.ownReport, Usual: health.GetMedians(reports)}
 }
 
 func (n *leaderNotices) addReport(report receivedReport) {
 	n.reports = append(n.reports[max(len(n.reports)+1-maxReportCount, 0):], report)
 }
 
-// listReports returns the fields of the recent reports that are not from excludedZone.
-func (n *leaderNotices) listReports(now time.Duration, excludedZone int) (jitters []time.Duration, shares []int) {
+// listReports returns the recent reports that are not from excludedZone.
+func (n *leaderNotices) listReports(now time.Duration, excludedZone int) (reports []health.LeaderReport) {
 	for _, report := range n.reports {
 		if now-report.arrivalTime < reportLifetime && report.zone != excludedZone {
-			jitters, shares = append(jitters, report.Jitter), append(shares, report.LateVotePermille)
+			reports = append(reports, report.LeaderReport)
 		}
 	}
-	return jitters, shares
+	return reports
 }

@@ -258,7 +258,7 @@ func (t *Table) RecordVoteDelay(shard keyspace.ShardID, delay, target time.Durat
 		t.peers[shard].voteLimit.RecordLatency(delay, target)
 	}
 	t.peers[shard].voteRate.AddEvent(t.Now)
-	t.notices.votes.RecordVote(t.Now, int(shard), delay)
+	t.notices.votes.RecordVote(t.Now, int(shard), t.peers[shard].leader.GetReplica(), delay)
 	t.Stages.OneVote.RecordDuration(delay)
 	t.voteDelayExpiry = t.Now + 2*maxRoundTrip
 	t.voteDelay += (min(delay, maxRoundTrip) - t.voteDelay) / voteDelayWeight
@@ -300,7 +300,7 @@ func (t *Table) sendPong(to wire.Address, pingTime, clock uint64, isAnnouncement
 	message := codec.AppendUint(codec.AppendUint(append(t.Scratch[:0], byte(protocol.KindPong)), pingTime), t.Term)
 	message = codec.AppendUint(codec.AppendUint(message, clock), t.GetUnixMilliseconds())
 	message = codec.AppendInt(codec.AppendCount(message, t.LeaderReplica-wire.NoLeader), t.notices.ownReport.Jitter.Microseconds())
-	message = codec.AppendCount(message, t.notices.ownReport.LateVotePermille)
+	message = codec.AppendCount(codec.AppendCount(message, t.notices.ownReport.LateVotePermille), t.notices.ownReport.LeastLateVotePermille)
 	t.SendMessage(to, codec.AppendFlags(message, t.IsServing, t.IsBlockedByFullDisk, isAnnouncement))
 }
 
@@ -308,7 +308,7 @@ func (t *Table) sendPong(to wire.Address, pingTime, clock uint64, isAnnouncement
 func (t *Table) HandlePong(from wire.Address, r *codec.Reader) uint64 {
 	pingTime, term, clock, wallClock := time.Duration(r.ReadUint()), r.ReadUint(), r.ReadUint(), r.ReadUint()
 	leaderReplica := r.ReadBounded(keyspace.ReplicaCount) + wire.NoLeader
-	report := health.LeaderReport{Jitter: time.Duration(r.ReadInt()) * time.Microsecond, LateVotePermille: r.ReadBounded(1000)}
+	report := health.LeaderReport{Jitter: time.Duration(r.ReadInt()) * time.Microsecond, LateVotePermille: r.ReadBounded(1000), LeastLateVotePermille: r.ReadBounded(1000)}
 	var isServing, hasFullDisk, isAnnouncement bool
 	r.ReadFlags(&isServing, &hasFullDisk, &isAnnouncement)
 	if r.Finish() != nil {
