@@ -19,7 +19,19 @@ func (n *node) applyDefaultBatching() {
 	}
 }
 
-// getWakeInterval returns flow.GetWakeInterval for this machine.
+// getWakeInterval returns flow.GetWakeInterval for this machine. With a leader zone, all nodes of one of several machines may lead.
 func (n *node) getWakeInterval() time.Duration {
-	return flow.GetWakeInterval(max(CountHostNodes(n.Cluster, n.Self)/keyspace.ReplicaCount, 1), runtime.NumCPU())
+	leaderCount := CountHostNodes(n.Cluster, n.Self)
+	if n.getLeaderZone() == nil || leaderCount >= len(n.Cluster.Nodes) {
+		leaderCount /= keyspace.ReplicaCount
+	}
+	return flow.GetWakeInterval(max(leaderCount, 1), runtime.NumCPU())
+}
+
+// getLeaderZone returns nil unless leader_zone names a zone.
+func (n *node) getLeaderZone() *int {
+	if zone, isSet := n.tuning.Replica.LeaderZone.GetZone(); isSet {
+		return &zone
+	}
+	return nil
 }

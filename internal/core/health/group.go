@@ -12,10 +12,10 @@ const (
 	leaderMargin, followerMargin = 4 * time.Millisecond, 2 * time.Millisecond
 	// severeDelay is the added round trip from which a leader moves at once. Relays multiply it, and the windows fill within a second.
 	severeDelay = 20 * time.Millisecond
-	// A leader moves at lateVoteFactor times the usual share of late votes, plus lateVoteMarginPermille. Beside a
+	// A leader moves at lateVoteFactor times the usual share of late votes, and minLateVotePermille. Beside a
 	// slow zone, the shares of healthy leaders differ by a factor of three.
-	lateVoteFactor, lateVoteMarginPermille = 4, 12
-	busyClusterJitter                      = 6 * time.Millisecond
+	lateVoteFactor, minLateVotePermille = 4, 12
+	busyClusterJitter                   = 6 * time.Millisecond
 	// A disk is slow if its syncs take slowSyncLatency, and slowSyncFactor times as long as the alternative's.
 	slowSyncLatency = 50 * time.Millisecond
 	slowSyncFactor  = 4
@@ -167,8 +167,8 @@ func (g *Group) hasHigherLatency(target int) bool {
 // A leader stays in a leader zone, because elsewhere all its votes would be slow. While most leaders wait for a CPU, votes are late at random.
 func (g *Group) hasMoreLateVotes(target int) bool {
 	isClusterBusy := g.Usual.Jitter >= busyClusterJitter && !mutation.IsActive("overload-counts-as-late-votes")
-	isOutlier := g.Own.LateVotePermille >= lateVoteFactor*g.Usual.LateVotePermille+lateVoteMarginPermille ||
-		g.Own.LeastLateVotePermille >= lateVoteFactor*g.Usual.LeastLateVotePermille+lateVoteMarginPermille
+	isOutlier := g.Own.LateVotePermille >= max(lateVoteFactor*g.Usual.LateVotePermille, minLateVotePermille) ||
+		g.Own.LeastLateVotePermille >= max(lateVoteFactor*g.Usual.LeastLateVotePermille, minLateVotePermille)
 	return g.HasOtherLeaders && g.HasLateVotesFromManyShards && !isClusterBusy && !g.Members[target].hasMoreSteal(g.Members[g.Leader].Standing) &&
 		isOutlier && !g.Members[target].IsBackingOff &&
 		g.Load.UsedCores < busyLeaderCores && !g.HasLeaderZone

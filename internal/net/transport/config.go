@@ -71,6 +71,8 @@ type Config struct {
 	Authenticate func(token string) *tokens.Identity
 	// WakeInterval is flow.GetWakeInterval for the machine of a node, with the shards that Placement has at the start.
 	WakeInterval time.Duration
+	// LeaderZone is the zone of the switch leader_zone, or nil. Nodes that differ in it only merge fewer frames.
+	LeaderZone *int
 	// EnableFaultInjection permits SetFaults and ResetConnections on a node.
 	EnableFaultInjection bool
 	// Logger receives refused connections and corrupt frames. Nil discards them.

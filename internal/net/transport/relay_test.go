@@ -404,7 +404,7 @@ func TestRelayPublishesItsPace(t *testing.T) {
 func TestTopologyChoosesFollowersInAllZones(t *testing.T) {
 	addresses := slices.Repeat([]string{"127.0.0.1:1"}, 48*keyspace.ReplicaCount)
 	preferredRelays := map[wire.Address]bool{}
-	for index, group := range newTopology(parseLocations(addresses), len(addresses)/keyspace.ReplicaCount, 0).groups {
+	for index, group := range newTopology(parseLocations(addresses), len(addresses)/keyspace.ReplicaCount, 0, nil).groups {
 		preferredRelays[group.relays[0]] = true
 		zones := map[int]bool{}
 		for _, relay := range group.relays {
@@ -417,7 +417,7 @@ func TestTopologyChoosesFollowersInAllZones(t *testing.T) {
 	if len(preferredRelays) != 3 {
 		t.Errorf("the preferred relays are %v, expected three", preferredRelays)
 	}
-	if small := newTopology(parseLocations(addresses[:8*keyspace.ReplicaCount]), 8, 0); small.groups != nil {
+	if small := newTopology(parseLocations(addresses[:8*keyspace.ReplicaCount]), 8, 0, nil); small.groups != nil {
 		t.Errorf("8 shards have the groups %v, expected none", small.groups)
 	}
 }
@@ -443,7 +443,7 @@ func TestAcknowledgementStopsAtGap(t *testing.T) {
 
 func TestSegmentTimeoutFollowsDelays(t *testing.T) {
 	addresses := slices.Repeat([]string{"127.0.0.1:1"}, 48*keyspace.ReplicaCount)
-	table := newRouteTable(newTopology(parseLocations(addresses), len(addresses)/keyspace.ReplicaCount, 0), 0, minRelayInterval, nil)
+	table := newRouteTable(newTopology(parseLocations(addresses), len(addresses)/keyspace.ReplicaCount, 0, nil), 0, minRelayInterval, nil)
 	group := table.getGroup(4)
 	for _, step := range []struct{ delay, expected time.Duration }{
 		{time.Millisecond, minSegmentTimeout}, {minSegmentTimeout, 2 * minSegmentTimeout}, {time.Hour, maxSegmentTimeout},
@@ -462,7 +462,7 @@ func TestSegmentTimeoutFollowsDelays(t *testing.T) {
 
 func TestSegmentTimeoutBetweenHostsOutlastsTCPRetransmission(t *testing.T) {
 	addresses := slices.Repeat([]string{"127.0.0.1:1", "127.0.0.2:1", "127.0.0.3:1"}, 48)
-	table := newRouteTable(newTopology(parseLocations(addresses), len(addresses)/keyspace.ReplicaCount, 0), 0, minRelayInterval, nil)
+	table := newRouteTable(newTopology(parseLocations(addresses), len(addresses)/keyspace.ReplicaCount, 0, nil), 0, minRelayInterval, nil)
 	if timeout := table.getGroup(4).getTimeout(); timeout != minRemoteSegmentTimeout {
 		t.Errorf("timeout %v, expected %v", timeout, minRemoteSegmentTimeout)
 	}

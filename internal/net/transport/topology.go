@@ -50,8 +50,8 @@ type relayGroup struct {
 }
 
 // newTopology derives the number of groups on each host if relaysPerHost is 0. The nodes of the shards from shardCount on
-// join the first group of their host, or else of the cluster, and change nothing else.
-func newTopology(locations []placement.Location, shardCount, relaysPerHost int) topology {
+// join the first group of their host, or else of the cluster, and change nothing else. leaderZone is Config.LeaderZone.
+func newTopology(locations []placement.Location, shardCount, relaysPerHost int, leaderZone *int) topology {
 	if relaysPerHost == 0 && shardCount < minRelayShardCount {
 		return topology{}
 	}
@@ -64,14 +64,25 @@ func newTopology(locations []placement.Location, shardCount, relaysPerHost int) 
 	layout := topology{groupByNode: make([]int, len(locations))}
 	for _, host := range slices.Sorted(maps.Keys(nodesByHost)) {
 		nodes, firstGroup := nodesByHost[host], len(layout.groups)
-		groupCount := cmp.Or(relaysPerHost, min((len(nodes)+nodesPerRelay-1)/nodesPerRelay, maxRelaysPerHost))
+		isLeader, weightedCount := isPreferredLeader, len(nodes)
+		if leaderZone != nil {
+			// Any zone may get all leaders, and a relay carries those of nodesPerRelay nodes of an ordinary host.
+			zone := nodes[0].GetReplica()
+			if slices.ContainsFunc(nodes, func(node wire.Address) bool { return node.GetReplica() != zone }) {
+				zone = *leaderZone
+			} else {
+				weightedCount *= keyspace.ReplicaCount
+			}
+			isLeader = func(node wire.Address) bool { return node.GetReplica() == zone }
+		}
+		groupCount := cmp.Or(relaysPerHost, min((weightedCount+nodesPerRelay-1)/nodesPerRelay, maxRelaysPerHost))
 		byArrival := slices.SortedStableFunc(slices.Values(nodes), func(a, b wire.Address) int { return getArrivalRank(locations[a]) - getArrivalRank(locations[b]) })
 		for index := range groupCount {
-			layout.groups = append(layout.groups, relayGroup{host: host, relays: chooseRelays(byArrival, index)})
+			layout.groups = append(layout.groups, relayGroup{host: host, relays: chooseRelays(byArrival, index, isLeader)})
 		}
 		for index, node := range nodes {
 			group := firstGroup + index*groupCount/len(nodes)
-			if layout.groupByNode[node] = group; isPreferredLeader(node) {
+			if layout.groupByNode[node] = group; isLeader(node) {
 				layout.groups[group].leaderCount++
 			}
 		}
@@ -107,8 +118,8 @@ func isPreferredLeader(node wire.Address) bool {
 
 // chooseRelays returns the relayIndex-th relay among the nodes of one host, and its substitutes. It
 // takes followers where it can, and alternates zones so that a zone failure leaves a substitute.
-func chooseRelays(nodes []wire.Address, relayIndex int) []wire.Address {
-	if followers := slices.DeleteFunc(slices.Clone(nodes), isPreferredLeader); len(followers) > 0 {
+func chooseRelays(nodes []wire.Address, relayIndex int, isLeader func(wire.Address) bool) []wire.Address {
+	if followers := slices.DeleteFunc(slices.Clone(nodes), isLeader); len(followers) > 0 {
 		nodes = followers
 	}
 	zones := make([][]wire.Address, keyspace.ReplicaCount)

@@ -291,6 +291,18 @@ func (r *Router) handleDueExchange(e *exchange) {
 	r.sendQueued(route)
 }
 
+// handleWaitNotice handles wire.CodeLoading for the latest copy of e.
+func (r *Router) handleWaitNotice(route *route, e *exchange, blockingKeyHash uint64) {
+	if e.isBulk() {
+		route.beginBulkWait(e, blockingKeyHash)
+		return
+	}
+	r.exchanges.setDueTime(e, e.sendTime+r.config.ResendDelay<<e.resendCount)
+	if blockingKeyHash != wire.UndecidedKeyHash {
+		r.releaseWindow(e)
+	}
+}
+
 func (r *Router) handleResponse(route *route, replica int, response *wire.Response) {
 	e, sendNumber := r.exchanges.findExchange(response.ID)
 	if e == nil || e.method != response.Method {
@@ -298,13 +310,8 @@ func (r *Router) handleResponse(route *route, replica int, response *wire.Respon
 	}
 	isLatestCopy := e.state == stateInFlight && sendNumber == e.sendNumber
 	if response.Code == wire.CodeLoading {
-		if isLatestCopy && e.isBulk() {
-			route.beginBulkWait(e, response.BlockingKeyHash)
-		} else if isLatestCopy {
-			r.exchanges.setDueTime(e, e.sendTime+r.config.ResendDelay<<e.resendCount)
-			if response.BlockingKeyHash != wire.UndecidedKeyHash {
-				r.releaseWindow(e)
-			}
+		if isLatestCopy {
+			r.handleWaitNotice(route, e, response.BlockingKeyHash)
 		}
 		return
 	}
