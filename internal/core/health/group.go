@@ -163,15 +163,24 @@ func (g *Group) hasHigherLatency(target int) bool {
 	return (g.hasSlowerLink(target) || g.hasSlowerProcess(target)) && !isTargetStarved && g.improvesOnLastTerm(target)
 }
 
-// hasMoreLateVotes cannot be known of target, so only a replica that has not recently failed as leader is tried.
+// canBlameLeaderForVotes allows a trial of target, whose votes cannot be known, unless it has recently failed as leader.
 // A leader stays in a leader zone, because elsewhere all its votes would be slow. While most leaders wait for a CPU, votes are late at random.
+func (g *Group) canBlameLeaderForVotes(target int) bool {
+	member, isClusterBusy := &g.Members[target], g.Usual.Jitter >= busyClusterJitter && !mutation.IsActive("overload-counts-as-late-votes")
+	return g.HasOtherLeaders && !isClusterBusy && !g.HasLeaderZone && g.Load.UsedCores < busyLeaderCores &&
+		!member.IsBackingOff && !member.hasMoreSteal(g.Members[g.Leader].Standing)
+}
+
 func (g *Group) hasMoreLateVotes(target int) bool {
-	isClusterBusy := g.Usual.Jitter >= busyClusterJitter && !mutation.IsActive("overload-counts-as-late-votes")
 	isOutlier := g.Own.LateVotePermille >= max(lateVoteFactor*g.Usual.LateVotePermille, minLateVotePermille) ||
 		g.Own.LeastLateVotePermille >= max(lateVoteFactor*g.Usual.LeastLateVotePermille, minLateVotePermille)
-	return g.HasOtherLeaders && g.HasLateVotesFromManyShards && !isClusterBusy && !g.Members[target].hasMoreSteal(g.Members[g.Leader].Standing) &&
-		isOutlier && !g.Members[target].IsBackingOff &&
-		g.Load.UsedCores < busyLeaderCores && !g.HasLeaderZone
+	return isOutlier && g.HasLateVotesFromManyShards && g.canBlameLeaderForVotes(target)
+}
+
+// hasSlowerVotes finds a throttled host whose leaders have too little jitter for hasSlowerProcess. A vote waits there several times.
+func (g *Group) hasSlowerVotes(target int) bool {
+	return g.Usual.LeastVoteDelay > 0 && g.Own.LeastVoteDelay >= g.Usual.LeastVoteDelay*3/2+leaderMargin/2 && g.Own.Jitter >= g.Usual.Jitter*3/2+leaderMargin/4 &&
+		g.canBlameLeaderForVotes(target) && !mutation.IsActive("leader-ignores-slow-votes")
 }
 
 // improvesOnLastTerm ends the moves of a leader that is equally slow on every replica.

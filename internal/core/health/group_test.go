@@ -43,7 +43,7 @@ func TestFirstVotesOfATermAreNotLate(t *testing.T) {
 			continue
 		}
 		var report LeaderReport
-		if meter.UpdateShares(now, 0, &report); report.LateVotePermille > 0 {
+		if meter.UpdateReport(now, 0, &report); report.LateVotePermille > 0 {
 			t.Fatalf("share at %v is %d permille, expected 0", now, report.LateVotePermille)
 		}
 	}

@@ -73,6 +73,7 @@ var rules = [...]rule{
 	{ReasonHighLatency, (*Judge).getHighLatencyDelay, (*Group).hasHigherLatency, func(g *Group, follower int) bool {
 		return g.isSuitable(follower) && (g.hasSlowerLink(follower) || g.isNoWorse(follower))
 	}},
+	{ReasonLateVotes, (*Judge).getHighLatencyDelay, (*Group).hasSlowerVotes, (*Group).isNoWorse},
 	{ReasonLateVotes, (*Judge).getLateVoteDelay, (*Group).hasMoreLateVotes, (*Group).isNoWorse},
 	{ReasonSlowDisk, (*Judge).getSlowDiskDelay, (*Group).hasSlowerDisk, func(g *Group, follower int) bool {
 		return !g.isSlowerReplica(follower, g.Leader, g.getMargin(follower))

@@ -28,6 +28,8 @@ type LeaderReport struct {
 	// LateVotePermille is the share of all votes, and LeastLateVotePermille that of the best other zone. If a whole zone is
 	// late, every leader has many late votes, but only that zone's leaders have them from both other zones.
 	LateVotePermille, LeastLateVotePermille int
+	// LeastVoteDelay is the mean delay of the votes from the best other zone, or 0. It includes the leader's relay.
+	LeastVoteDelay time.Duration
 }
 
 // GetMedians returns the median of each field of reports, which must not be empty. It reorders them.
@@ -36,6 +38,7 @@ func GetMedians(reports []LeaderReport) LeaderReport {
 		Jitter:                getMedian(reports, func(r LeaderReport) time.Duration { return r.Jitter }),
 		LateVotePermille:      getMedian(reports, func(r LeaderReport) int { return r.LateVotePermille }),
 		LeastLateVotePermille: getMedian(reports, func(r LeaderReport) int { return r.LeastLateVotePermille }),
+		LeastVoteDelay:        getMedian(reports, func(r LeaderReport) time.Duration { return r.LeastVoteDelay }),
 	}
 }
 
@@ -49,11 +52,18 @@ func getMedian[T cmp.Ordered](reports []LeaderReport, getField func(LeaderReport
 type VoteMeter struct {
 	// lateTimes has the time of each shard's last late vote.
 	lateTimes []time.Duration
-	// usualDelay follows the average of intervalSum over intervalCount, which UpdateShares resets.
-	usualDelay, intervalSum, updateTime time.Duration
-	intervalCount, updateCount          int
-	// voteCounts and lateCounts are by the zone of the voter.
-	voteCounts, lateCounts [keyspace.ReplicaCount]float64
+	// usualDelay follows the mean delay of each interval between two calls of UpdateReport. updateCount counts those with votes.
+	usualDelay, updateTime time.Duration
+	updateCount            int
+	// zones is by the zone of the voter.
+	zones [keyspace.ReplicaCount]zoneVotes
+}
+
+type zoneVotes struct {
+	voteCount, lateCount float64
+	// delay follows intervalSum over intervalCount more closely than VoteMeter.usualDelay.
+	delay, intervalSum time.Duration
+	intervalCount      int
 }
 
 // NewVoteMeter returns a meter without votes.
@@ -70,37 +80,23 @@ func (m *VoteMeter) SetShardCount(shardCount int) {
 
 // RecordVote records the time from a prepare to the vote of shard, whose leader is in zone.
 func (m *VoteMeter) RecordVote(now time.Duration, shard, zone int, delay time.Duration) {
+	votes := &m.zones[zone]
 	if limit := 2*m.usualDelay + lateVoteMargin; delay > limit && !m.isWarmingUp() {
-		m.lateTimes[shard], delay = now, limit
-		m.lateCounts[zone]++
+		m.lateTimes[shard], votes.lateCount, delay = now, votes.lateCount+1, limit
 	}
-	m.voteCounts[zone]++
-	m.intervalSum, m.intervalCount = m.intervalSum+delay, m.intervalCount+1
+	votes.voteCount, votes.intervalSum, votes.intervalCount = votes.voteCount+1, votes.intervalSum+delay, votes.intervalCount+1
 }
 
 func (m *VoteMeter) isWarmingUp() bool {
 	return m.updateCount < warmUpIntervalCount && !mutation.IsActive("first-votes-are-late")
 }
 
-// UpdateShares sets the shares of report, and returns whether late votes still arrive and come from many shards.
+// UpdateReport sets all fields of report but Jitter, and returns whether late votes still arrive and come from many shards.
 // The caller repeats it about every 100 ms.
-func (m *VoteMeter) UpdateShares(now time.Duration, ownZone int, report *LeaderReport) (areManyShardsAffected bool) {
-	if m.intervalCount > 0 {
-		weight := time.Duration(8)
-		if m.isWarmingUp() {
-			weight = 1
-		}
-		m.usualDelay += (m.intervalSum/time.Duration(m.intervalCount) - m.usualDelay) / weight
-		m.updateCount++
-	}
-	decay := float64(countTime) / float64(countTime+now-m.updateTime)
-	var voteCount, lateCount float64
-	for zone := range m.voteCounts {
-		m.voteCounts[zone], m.lateCounts[zone] = m.voteCounts[zone]*decay, m.lateCounts[zone]*decay
-		voteCount, lateCount = voteCount+m.voteCounts[zone], lateCount+m.lateCounts[zone]
-	}
-	report.LateVotePermille, report.LeastLateVotePermille = int(1000*lateCount/max(voteCount, keyspace.ReplicaCount*minVoteCount)), m.getLeastShare(ownZone)
-	m.intervalSum, m.intervalCount, m.updateTime = 0, 0, now
+func (m *VoteMeter) UpdateReport(now time.Duration, ownZone int, report *LeaderReport) (areManyShardsAffected bool) {
+	total := m.finishInterval(now)
+	report.LateVotePermille = int(1000 * total.lateCount / max(total.voteCount, keyspace.ReplicaCount*minVoteCount))
+	report.LeastLateVotePermille, report.LeastVoteDelay = m.describeBestZones(ownZone)
 	affectedCount := 0
 	for _, lateTime := range m.lateTimes {
 		if lateTime > 0 && now-lateTime < affectedTime {
@@ -110,20 +106,44 @@ func (m *VoteMeter) UpdateShares(now time.Duration, ownZone int, report *LeaderR
 	return affectedCount*affectedShardDivisor >= len(m.lateTimes) && now-slices.Max(m.lateTimes) < lateVoteTime
 }
 
-// getLeastShare counts ownZone, in which some votes pass no network, only if another zone has no leaders.
-func (m *VoteMeter) getLeastShare(ownZone int) (permille int) {
+// finishInterval updates the averages, and returns the sums over all zones.
+func (m *VoteMeter) finishInterval(now time.Duration) (total zoneVotes) {
+	decay := float64(countTime) / float64(countTime+now-m.updateTime)
+	for zone := range m.zones {
+		votes := &m.zones[zone]
+		if votes.intervalCount > 0 {
+			votes.delay += (votes.intervalSum/time.Duration(votes.intervalCount) - votes.delay) / 2
+		}
+		total.intervalSum, total.intervalCount = total.intervalSum+votes.intervalSum, total.intervalCount+votes.intervalCount
+		*votes = zoneVotes{voteCount: votes.voteCount * decay, lateCount: votes.lateCount * decay, delay: votes.delay}
+		total.voteCount, total.lateCount = total.voteCount+votes.voteCount, total.lateCount+votes.lateCount
+	}
+	if m.updateTime = now; total.intervalCount > 0 {
+		weight := time.Duration(8)
+		if m.isWarmingUp() {
+			weight = 1
+		}
+		m.usualDelay += (total.intervalSum/time.Duration(total.intervalCount) - m.usualDelay) / weight
+		m.updateCount++
+	}
+	return total
+}
+
+// describeBestZones counts ownZone, in which some votes pass no network, only if another zone has no leaders.
+func (m *VoteMeter) describeBestZones(ownZone int) (latePermille int, delay time.Duration) {
 	var shares []int
+	var delays []time.Duration
 	for offset := 1; offset <= keyspace.ReplicaCount && len(shares) < 2; offset++ {
-		if zone := (ownZone + offset) % keyspace.ReplicaCount; m.voteCounts[zone] >= minVoteCount {
-			shares = append(shares, int(1000*m.lateCounts[zone]/m.voteCounts[zone]))
+		if votes := &m.zones[(ownZone+offset)%keyspace.ReplicaCount]; votes.voteCount >= minVoteCount {
+			shares, delays = append(shares, int(1000*votes.lateCount/votes.voteCount)), append(delays, votes.delay)
 		}
 	}
 	switch {
 	case len(shares) == 0:
-		return 0
+		return 0, 0
 	case mutation.IsActive("late-zone-raises-every-share"):
-		return slices.Max(shares)
+		return slices.Max(shares), slices.Max(delays)
 	default:
-		return slices.Min(shares)
+		return slices.Min(shares), slices.Min(delays)
 	}
 }

@@ -61,3 +61,14 @@ func TestPeakHardlyNoticesAHandOver(t *testing.T) {
 	p.finishLoad(time.Second)
 	p.expectLatency(startTime-100*time.Millisecond, 45*time.Millisecond)
 }
+
+// Each process runs for a quarter of every 10 ms, which adds only 3 ms to a probe's round trip.
+func TestPeakLeavesAThrottledZone(t *testing.T) {
+	p := startPeakLoad(t)
+	startTime := p.GetTime()
+	for _, node := range p.ListZone(1) {
+		node.StartStalls(2500*time.Microsecond, 7500*time.Microsecond)
+	}
+	p.finishLoad(3 * time.Second)
+	p.expectLatency(startTime+2700*time.Millisecond, 40*time.Millisecond)
+}

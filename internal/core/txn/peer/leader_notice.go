@@ -100,7 +100,7 @@ func (t *Table) CompareWithOtherLeaders(ownJitter time.Duration) health.Comparis
 	}
 	n := &t.notices
 	n.ownReport.Jitter = ownJitter
-	areManyShardsAffected := n.votes.UpdateShares(t.Now, t.Self.GetReplica(), &n.ownReport)
+	areManyShardsAffected := n.votes.UpdateReport(t.Now, t.Self.GetReplica(), &n.ownReport)
 	for range reportsPerExchange {
 		n.lastOffset = n.lastOffset%(t.Shards.GetShardCount()-1) + 1
 		t.sendPong(t.peers[(int(t.Shard)+n.lastOffset)%t.Shards.GetShardCount()].leader, 0, 0, false)

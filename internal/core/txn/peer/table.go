@@ -301,6 +301,7 @@ func (t *Table) sendPong(to wire.Address, pingTime, clock uint64, isAnnouncement
 	message = codec.AppendUint(codec.AppendUint(message, clock), t.GetUnixMilliseconds())
 	message = codec.AppendInt(codec.AppendCount(message, t.LeaderReplica-wire.NoLeader), t.notices.ownReport.Jitter.Microseconds())
 	message = codec.AppendCount(codec.AppendCount(message, t.notices.ownReport.LateVotePermille), t.notices.ownReport.LeastLateVotePermille)
+	message = codec.AppendInt(message, t.notices.ownReport.LeastVoteDelay.Microseconds())
 	t.SendMessage(to, codec.AppendFlags(message, t.IsServing, t.IsBlockedByFullDisk, isAnnouncement))
 }
 
@@ -309,6 +310,7 @@ func (t *Table) HandlePong(from wire.Address, r *codec.Reader) uint64 {
 	pingTime, term, clock, wallClock := time.Duration(r.ReadUint()), r.ReadUint(), r.ReadUint(), r.ReadUint()
 	leaderReplica := r.ReadBounded(keyspace.ReplicaCount) + wire.NoLeader
 	report := health.LeaderReport{Jitter: time.Duration(r.ReadInt()) * time.Microsecond, LateVotePermille: r.ReadBounded(1000), LeastLateVotePermille: r.ReadBounded(1000)}
+	report.LeastVoteDelay = time.Duration(r.ReadInt()) * time.Microsecond
 	var isServing, hasFullDisk, isAnnouncement bool
 	r.ReadFlags(&isServing, &hasFullDisk, &isAnnouncement)
 	if r.Finish() != nil {
