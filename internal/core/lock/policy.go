@@ -29,6 +29,8 @@ type Policy struct {
 	// AllowsHandoff lets the request read the result of an undecided exclusive holder, and pass on
 	// its own. Only requests that this leader decides may set it.
 	AllowsHandoff bool
+	// HasAdvisoryLocks says that the owner may have some on any shard. Its priority identifies them, so it joins no return group.
+	HasAdvisoryLocks bool
 	// MayRedirect says that the owner releases the request at once if it is Waiting and NeedsHotKey.
 	MayRedirect bool
 	// DecidesAtOnce says that the owner has all its votes, and so commits as soon as the request is granted.

@@ -19,6 +19,8 @@ type CommitRequest struct {
 	Reads         []lock.ReadStamp
 	// IsInteractive marks a commit from Transact, whose reruns may have other operations.
 	IsInteractive bool
+	// IsOptimistic says that the Reads have left no advisory locks, so the coordinator may change the priority of the Owner.
+	IsOptimistic bool
 	// IsPinned makes the receiver the coordinator, and prevents CodeRedirect.
 	IsPinned bool
 	// NeedsStages asks for Response.Stages, however fast the commit is.
@@ -62,7 +64,7 @@ func (q *EncodedCommit) codeFields(c *coder) {
 
 func (q *CommitRequest) appendFields(buffer []byte, clusterID uint64) []byte {
 	hasTraceparent := q.Traceparent != ""
-	buffer = codec.AppendBytes(codec.AppendFlags(buffer, q.IsInteractive, q.IsPinned, q.NeedsStages, hasTraceparent), q.TransactionID)
+	buffer = codec.AppendBytes(codec.AppendFlags(buffer, q.IsInteractive, q.IsPinned, q.NeedsStages, hasTraceparent, q.IsOptimistic), q.TransactionID)
 	if hasTraceparent {
 		buffer = codec.AppendBytes(buffer, q.Traceparent)
 	}
@@ -83,7 +85,7 @@ func (q *CommitRequest) appendFields(buffer []byte, clusterID uint64) []byte {
 // readFields overwrites the body, and reuses the capacity of its slices.
 func (q *CommitRequest) readFields(r *codec.Reader) {
 	var hasTraceparent bool
-	r.ReadFlags(&q.IsInteractive, &q.IsPinned, &q.NeedsStages, &hasTraceparent)
+	r.ReadFlags(&q.IsInteractive, &q.IsPinned, &q.NeedsStages, &hasTraceparent, &q.IsOptimistic)
 	if q.TransactionID, q.Traceparent = r.ReadString(), ""; hasTraceparent {
 		q.Traceparent = r.ReadString()
 	}

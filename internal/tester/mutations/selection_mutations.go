@@ -41,6 +41,7 @@ var selectionMutations = []definition{
 	{name: "repeated-prepare-selects-again", promise: 6, test: "ClaimRuleRepeatedPrepareKeepsItsSeats"},
 	{name: "abort-waits-for-the-member-vote", promise: 6, test: "ClaimRuleAbortPrecedesTheMembersVote"},
 	{name: "returns-fill-admission", promise: 6, test: "FareRuleManyGroupedReturnsDelayNoBystander"},
+	{name: "grouped-return-loses-its-advisory-locks", promise: 6, test: "FareRuleLockingTransactIsNotGrouped"},
 	{name: "put-omits-selections", promise: 1, test: "ClaimRuleRowStoresItsSelections"},
 	{name: "derived-row-omits-selections", promise: 1, test: "ClaimRuleRowStoresItsSelections"},
 	{name: "handoff-omits-selections", promise: 1, test: "ClaimRuleRowWithSelectionsIsNotHandedOff"},

@@ -5,11 +5,13 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/flow"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/txn/env"
 	"github.com/puckett-rail/puckett/internal/tester/simcluster"
 	"github.com/puckett-rail/puckett/internal/tester/simulator"
 	"github.com/puckett-rail/puckett/kv"
@@ -26,6 +28,8 @@ type seatSale struct {
 	// purchases has the operations of the calls of startPurchase, and refunds the inverse of those that have committed.
 	purchases map[*call][]kv.Operation
 	refunds   [][]kv.Operation
+	// readsOrders makes a refund a Transact, as that of package rail is.
+	readsOrders bool
 }
 
 func (f *fixture) newSeatSale(shardCount, trainCount int, fareValues ...int64) *seatSale {
@@ -98,9 +102,12 @@ func (s *seatSale) startRefund() *call {
 		return s.startPurchase()
 	}
 	index := s.random.IntN(len(s.refunds))
-	c := s.startCommit(s.refunds[index]...)
-	s.refunds = slices.Delete(s.refunds, index, index+1)
-	return c
+	refund := s.refunds[index]
+	if s.refunds = slices.Delete(s.refunds, index, index+1); !s.readsOrders {
+		return s.startCommit(refund...)
+	}
+	id := s.f.NewTransactionID(keyspace.ShardID(s.random.IntN(s.shardCount)))
+	return s.f.client.Transact(id, simulator.Transaction{Rounds: [][]string{{"order/" + id}}, Decide: func([]kv.Row) []kv.Operation { return refund }})
 }
 
 // Rule: returns to trains with long queues share one pause. A commit takes about 35 ms here. Without return groups, each return pauses all
@@ -111,12 +118,12 @@ func TestClaimBurstBesideHoldsAndRefundsFormsNoConvoy(t *testing.T) {
 	c := newDefaultConfig(shardCount)
 	c.Cluster.SyncLatency, c.Cluster.NetworkLatency, c.Cluster.WakeInterval = 5*time.Millisecond, time.Millisecond, time.Millisecond
 	c.Cluster.InvariantInterval = 20 * time.Millisecond
-	for name, fareValues := range map[string][]int64{"without fares": nil, "with fares": {50, 50, 1_000_000}} {
+	for name, fareValues := range map[string][]int64{"without fares": nil, "with fares": {50, 50, 1_000_000}, "with fares and reads": {50, 50, 1_000_000}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			runOnce(t, c, func(f *fixture) {
 				sale := f.newSeatSale(shardCount, trainCount, fareValues...)
-				f.client.Timeout = waitTimeout
+				f.client.Timeout, sale.readsOrders = waitTimeout, strings.HasSuffix(name, "reads")
 				buyers, holds := f.startOpenLoop(500*time.Microsecond, sale.startPurchase), f.startOpenLoop(750*time.Microsecond, sale.startHold)
 				buyers.onEnd = sale.recordPurchase
 				f.RunFor(200 * time.Millisecond)
@@ -239,4 +246,41 @@ func TestFareRuleGroupedExpiriesAllEnd(t *testing.T) {
 		f.requireTrue(f.getStatus(1).Counters.GroupedReturns >= holdCount/2, "the counters are %+v, expected grouped returns", f.getStatus(1).Counters)
 		f.requireCounter(fares[0], holdCount)
 	})
+}
+
+// Rule: a grouped Transact validates its reads when its group begins.
+func TestFareRuleGroupedTransactSeesALaterWrite(t *testing.T) {
+	for coordinator := range keyspace.ShardID(2) {
+		runScenario(t, newDefaultConfig(3), func(f *fixture) {
+			order := f.createCounter("order/", 2, 1)
+			first, _, fares := f.startGroupedRefund(coordinator, 8*flow.MinGroupInterval)
+			refund := f.client.Transact(f.NewTransactionID(coordinator), simulator.Transaction{Rounds: [][]string{{order}}, Decide: func(rows []kv.Row) []kv.Operation {
+				return []kv.Operation{kv.Add(fares[0], rows[0].Counter)}
+			}})
+			f.waitUntil("the Transact waits for its group", func() bool { return f.getStatus(coordinator).Counters.GroupedReturns > 1 })
+			f.commitOperations(2, kv.Add(order, 1))
+			f.requireTrue(f.countStatus([]*call{first, refund}, kv.StatusCommitted) == 2, "the outcomes are %+v and %+v", first.Outcome, refund.Outcome)
+			f.requireCounter(fares[0], 1+2)
+		})
+	}
+}
+
+// Rule: a Transact with advisory locks joins no group, because it would keep its rows from the others, and then wait for its own locks.
+func TestFareRuleLockingTransactIsNotGrouped(t *testing.T) {
+	c := newDefaultConfig(3)
+	c.Transaction.Concurrency = env.ConcurrencyLocking
+	for coordinator := range keyspace.ShardID(2) {
+		runScenario(t, c, func(f *fixture) {
+			first, _, fares := f.startGroupedRefund(coordinator, 8*flow.MinGroupInterval)
+			f.requireStatus(f.client.Transact(f.NewTransactionID(coordinator), simulator.Transaction{
+				Rounds: [][]string{{f.NewKey("order/", 2)}}, Decide: func([]kv.Row) []kv.Operation { return []kv.Operation{kv.Add(fares[0], 1)} },
+			}), kv.StatusCommitted)
+			f.requireStatus(first, kv.StatusCommitted)
+			var groupedCount uint64
+			for shard := range keyspace.ShardID(3) {
+				groupedCount += f.getStatus(shard).Counters.GroupedReturns
+			}
+			f.requireTrue(groupedCount == 1, "%d returns have waited for a group, expected only the first", groupedCount)
+		})
+	}
 }

@@ -86,6 +86,7 @@ func (r *Runner) commitAttempt(scope exchange.Scope, reads *ReadSet, transaction
 	body := &wire.CommitRequest{
 		TransactionID: transactionID, Traceparent: reads.traceparent,
 		Operations: operations, Reads: reads.stamps, IsInteractive: true, Fingerprint: identity.fingerprint, IsPinned: reads.contentionScore > 0,
+		IsOptimistic: len(reads.lockedShards) == 0,
 	}
 	scope.WasUnknown = reads.wasUnknown
 	spec := exchange.Spec{Scope: scope, Shard: reads.contendedShard, IsContinuation: len(reads.stamps) > 0, RerunsConflicts: true}

@@ -44,7 +44,7 @@ func (t *transaction) planAttempt(number int32) attemptPlan {
 	plan.allowsMembers = t.canUseMembers(&plan)
 	locks.Purpose = plan.purpose
 	locks.Policy = lock.Policy{OnFailure: plan.onFailure, Deferral: t.selectDeferral(number), AllowsHandoff: !c.Options.DisableEarlyHandoff && !prefersDryRun}
-	locks.Policy.DecidesAtOnce = len(t.voters) == 0
+	locks.Policy.DecidesAtOnce, locks.Policy.HasAdvisoryLocks = len(t.voters) == 0, t.hasAdvisoryLocks
 	return plan
 }
 

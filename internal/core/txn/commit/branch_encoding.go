@@ -10,7 +10,9 @@ import (
 )
 
 func (t *transaction) getBranchHeader(owner lock.Owner) protocol.BranchHeader {
-	return protocol.BranchHeader{Owner: owner, Purpose: t.purpose, OnFailure: t.onFailure, AllowsDeferral: t.deferral != deferralOff, IsPinned: t.isPinned}
+	return protocol.BranchHeader{
+		Owner: owner, Purpose: t.purpose, OnFailure: t.onFailure, AllowsDeferral: t.deferral != deferralOff, IsPinned: t.isPinned, HasAdvisoryLocks: t.hasAdvisoryLocks,
+	}
 }
 
 // appendBranchRequest appends what shard must lock: the owner, flags, and a list of elements that runs to

@@ -2,7 +2,6 @@ package commit
 
 import (
 	"github.com/puckett-rail/puckett/internal/base/mutation"
-	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/txn/env"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/kv"
@@ -13,16 +12,16 @@ import (
 // whereas the first waits for its turn. The client would then rerun the transaction without the result of the first,
 // and could no longer report a refusal. So a resent copy does not run, and is refused after the first has been answered.
 
-// commitIdentity is equal for all copies of one commit request.
+// commitIdentity is equal for all copies of one commit request. It omits the priority, which a return group changes.
 type commitIdentity struct {
 	client      wire.Address
-	owner       lock.Owner
+	ownerNonce  uint64
 	outcomeKey  string
 	requestHash uint64
 }
 
 func (t *transaction) getIdentity() commitIdentity {
-	return commitIdentity{t.replyTo.Client, t.owner, t.outcomeKey, t.requestHash}
+	return commitIdentity{t.replyTo.Client, t.owner.Nonce, t.outcomeKey, t.requestHash}
 }
 
 // attachToFirstCopy returns true if an earlier copy of t is running, which then answers t. Otherwise it registers t as the first copy.

@@ -33,11 +33,11 @@ type postponedAttempt struct {
 }
 
 // checkReturnGroup returns 0 if a built request with timeout left may run now, and otherwise the interval of the groups that it must
-// join. The priority of a transaction with reads cannot change, because it identifies the advisory locks.
+// join. A transaction whose reads become stale meanwhile is rerun with advisory locks, and then joins none.
 //
 // A shard with a longer interval postpones the transaction again. Each such interval is at least twice the last, which bounds the total.
 func (s *services) checkReturnGroup(locks *lock.Request, timeout time.Duration) (interval time.Duration) {
-	if locks.Policy.OnFailure == lock.FailureKeepsLocks || !locks.HasGroupedReturn() {
+	if locks.Policy.HasAdvisoryLocks && !mutation.IsActive("grouped-return-loses-its-advisory-locks") || !locks.HasGroupedReturn() {
 		return 0
 	}
 	interval = flow.RoundGroupInterval(voteDelaysPerReturnGroup*s.peers.GetVoteDelay(), min(lock.MaxReturnInterval, timeout/4))

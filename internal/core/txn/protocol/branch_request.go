@@ -37,19 +37,21 @@ type BranchHeader struct {
 	AllowsDeferral bool
 	// IsPinned is true if the transaction needs a hot key of its coordinator's shard, so that no participant redirects it.
 	IsPinned bool
+	// HasAdvisoryLocks is lock.Policy.HasAdvisoryLocks.
+	HasAdvisoryLocks bool
 }
 
 // AppendTo appends the header.
 func (h BranchHeader) AppendTo(buffer []byte) []byte {
 	return codec.AppendFlags(format.AppendOwner(buffer, h.Owner), h.OnFailure == lock.FailureKeepsLocks, h.IsPinned, h.AllowsDeferral,
-		h.OnFailure == lock.FailureListsAll, h.Purpose == lock.PurposeDryRun, h.Purpose == lock.PurposeLookup)
+		h.OnFailure == lock.FailureListsAll, h.Purpose == lock.PurposeDryRun, h.Purpose == lock.PurposeLookup, h.HasAdvisoryLocks)
 }
 
 // readBranchHeader sets the owner, purpose and policy of locks, and returns BranchHeader.IsPinned.
 func readBranchHeader(r *codec.Reader, locks *lock.Request) (isPinned bool) {
 	var keepsLocks, allowsDeferral, listsFailures, isDryRun, isLookup bool
 	locks.Owner, locks.Purpose, locks.Policy = format.ReadOwner(r), lock.PurposeCommit, lock.Policy{}
-	r.ReadFlags(&keepsLocks, &isPinned, &allowsDeferral, &listsFailures, &isDryRun, &isLookup)
+	r.ReadFlags(&keepsLocks, &isPinned, &allowsDeferral, &listsFailures, &isDryRun, &isLookup, &locks.Policy.HasAdvisoryLocks)
 	if isLookup {
 		locks.Purpose = lock.PurposeLookup
 	} else if isDryRun {
