@@ -33,3 +33,8 @@ I expected the client to repeat its lost requests after a switch, because a gap 
 
 The probes also moved the random draws of the scenario with a jump of the round-trip time, which then failed. It failed for three of eight seeds without them too. A vote that answered the first copy of a resent
 prepare looked like a delay of 600 ms, the vote limit took that for its base, and the true 1,200 ms for queueing. It then fell from 120 to 12. Without such samples, the last refusal is at most 11.5 s after the jump on all eight seeds, instead of 23.5 s.
+
+## Under a peak
+
+At 4,000 commits a second for each of 12 simulated shards, these faults caused no refusal: a client cut off from one zone in either direction, or from two; two zones cut off from each other, also one way;
+a link that fails for 300 of each 600 ms; and the loss of the forwarders' zone. The slowest purchase took 350 to 550 ms at each switch. A client's link that is only slow is kept, whatever its delay.

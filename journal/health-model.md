@@ -43,7 +43,7 @@ Wrong guesses:
 A silent leader under load is replaced after 225 ms instead of 300, which still outlasts one TCP retransmission. On a host without spare CPU time the leader asks for 100 ms more.
 
 Coordinators found a successor at their next probe, up to 100 ms later. A successor's own table still named the dead zone's leaders. It now announces itself to all replicas of the other shards, and answers
-the probes that it has just refused again. Draining the running attempts before a planned transfer was not built: it would lengthen the pause for all other requests, and an aborted attempt is repeated at once.
+the probes that it has just refused again.
 
 A leader that received nothing stepped down after 500 ms, so a jump of the round trip to 600 ms deposed every leader. I first let it flag its messages instead. Then a leader behind a narrow link needed the same remedy,
 because its queue grew faster than its transfer finished. One rule now covers both: followers replace a leader that leaves a probe unanswered for 200 ms, while they answer each other. The leader itself waits 1 s.
@@ -52,3 +52,41 @@ because its queue grew faster than its transfer finished. One rule now covers bo
 
 With leaders in three regions, a purchase takes five long round trips: the request, the prepare, its replication, the decision's replication, and on average one more for the slowest of several participants.
 `leader_zone` leaves the two replications. Leaving that zone costs two more, so they are added to the margin of its leaders. Followers campaign in a fixed order, so after the loss of that region the successors are again together.
+
+## Under a peak
+
+The first scenarios had 1,000 commits a second, at which no window or limit matters. `peak_load_test.go` gives each of 12 simulated shards 4,000 a second and records no history, so a run takes 3 s.
+It reproduced the first two misses of the real cluster. The simulator has no CPU time, so its latencies are lower bounds. Each row is one change, turned off and on alone.
+
+| Fault | Cause | Change | Slowest purchase in the simulator |
+|---|---|---|---|
+| 25 ms at a zone | The delay acts on each hop through a relay, so a vote took up to 360 ms for the 1.1 s until the leaders left. | A leader leaves after 280 ms of evidence if the last two probes of both followers exceed 20 ms, and no scheduling delay explains that. | 1,260 to 787 ms |
+| The same, or a delay of all links for 1.5 s | The queues of the client and the leader predicted their waits from the reduced rate, and refused. | Refusals begin only if the wait is too long at the peak throughput of the last 3 s as well. A surge never exceeds that. | 24 shards refused 5,232 before both changes, and now none |
+| A silent zone, on busy hosts | Coordinators refused for a retry just before the successors served. So many retries exhaust the client's budget, and each then waits 128 to 256 ms. | Attempts wait 250 ms longer. Participants still mark their holders as in doubt at the old time. | 594 (the real cluster had 586) to 405 ms |
+| A zone throttled to 25% of each 10 ms | It adds 3 ms to a probe. Real leaders had 10 to 18 ms of jitter, which is near the thresholds under steal time. | A leader compares the mean delay of its votes from the best other zone with the other leaders'. | 60 to 88 ms throughout, now 28 from 2.5 s |
+| The same, after another zone has lost its leaders | The slow zone had half of the leaders, and so the median. | Only the leaders of other zones count. | Leaders stayed, and now none does |
+| Packet loss in a whole zone | Every coordinator had late votes, a third as many as those of that zone. | The share of the best other zone is compared too. | 470 to 650 ms throughout, now 26 from 2 s |
+| A partition of 50 ms | The leader answers later requests, so the client sends no probe, and repeated after 3 s. | It repeats after half of the timeout, unless the leader has confirmed the arrival, which it does after a quarter. | `unknown` at 2 s, now a commit after 1 s |
+
+Wrong guesses:
+
+- **A window that follows the round trip.** It does not, but it need not: the leaders are gone after one round of slow samples, and the queue is what refused.
+- **Repeating every slow commit after half of its timeout.** The second copy of a commit that waits for a lock outlasted the deadline, so a refusal became `unknown`.
+- **Draining attempts before a transfer** was not built. A hand-over of a whole zone loses no purchase, and raises the slowest from 18 to 34 ms: that of one whole repeated attempt.
+  A drain takes as long as an attempt, and new arrivals would wait for it instead, so by reasoning the slowest would be no faster.
+
+A host that pauses for 150 ms each second has 5 ms of jitter, and half of its leaders stayed in the simulator. Judging by `PastJitter` would move them, but also more leaders under steal time.
+
+## Twelve servers
+
+At 400,000 a second without a fault, 69 transfers began in 106 s. Seven servers had phases with half of their CPU time stolen, and 26 departures from those were right. The others were not:
+
+| Count | Cause | Change |
+|--:|---|---|
+| 18 for late votes, some of them right | A new leader's usual delay began at 0, so its first votes were late, and it left again. Shares below a threshold were reported as 0, so the median was 0. | Half a second of warm-up, true shares in the reports, and no such transfer while the usual jitter is 6 ms. |
+| 25 returns | The hypervisor withheld time only from a busy server, so one without leaders looked healthy. | A replica reports the peak of its host's steal time, which decays in 3 minutes. No leader returns to 15 points more. |
+
+## Rolling restarts
+
+Two restarts of an earlier release with 7M orders had stalled for 5 s. Four of this one, with 7M orders on four shards and 4,000 purchases a second, had a longest shard stall of 73 and 270 ms.
+But the restart reached the third zone 5 s after the first, whatever the state of its caches, so a large store would have had only cold replicas. It now keeps one warm. That this caused the 5 s is unproven.

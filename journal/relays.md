@@ -116,3 +116,14 @@ A relay is now suspended only if no acknowledgement at all has come through it f
 
 Twelve loopback hosts at 30,000 purchases a second, with 1.5 MB/s at one host for 9 s, on a busy machine, one run each. Before, every second of the fault had timeouts, the leaders' transfers timed out too, and 25,000
 purchases were refused. Afterwards the leaders left, the p99 was back at 50 ms after 2 s, and 450 were refused.
+
+## A cold start
+
+A relay whose process did not listen yet, or whose handshakes took 300 ms, was suspended for 2 s. Until it has delivered a segment, that time now doubles from 125 ms.
+A longer first timeout was rejected: a new leader has used no relay either, and cannot tell a paused one from a slow handshake.
+
+## A leader zone
+
+Three regions 30 ms apart, 100,000 purchases a second, 0.03 cores stolen. A coordinator took 93 ms on average, of which 63 are the two replications. An epoch lasted 22 ms instead of 7, so each of the two entries waited 7.4 ms,
+and each hop through a relay about 5 ms. The machine's budget of writes was divided among three hosts with 16 leaders each, but one host had all 48. Three relays instead of one gave a p99 of 114 instead of 119 ms by themselves.
+With `leader_zone`, a host now expects all its nodes to lead, for its pace and for its number of relays.

@@ -29,7 +29,7 @@ var linkFailures = map[string]func(a, b wire.Address) []simcluster.Filter{
 }
 
 // runLinkFailure cuts the link from the address that getSource returns to the leader of shard 1, under load.
-func runLinkFailure(t *testing.T, getSource func(*fixture) wire.Address) {
+func runLinkFailure(t *testing.T, maxLatency time.Duration, getSource func(*fixture) wire.Address) {
 	for name, getFilters := range linkFailures {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -39,6 +39,7 @@ func runLinkFailure(t *testing.T, getSource func(*fixture) wire.Address) {
 				f.requireOnlyCommits(l, 500*time.Millisecond)
 				cut := f.DropMessages(getFilters(getSource(f), f.FindLeader(1).Address)...)
 				f.requireOnlyCommits(l, 3*time.Second)
+				f.requireTrue(l.maxLatency <= maxLatency, "a commit took %v, expected at most %v", l.maxLatency, maxLatency)
 				cut.Remove()
 				f.requireOnlyCommits(l, 2*time.Second)
 				forwarded := f.ObserveMessages(matchEnvelopes)
@@ -51,11 +52,11 @@ func runLinkFailure(t *testing.T, getSource func(*fixture) wire.Address) {
 }
 
 func TestForwardingForClientThatCannotReachLeader(t *testing.T) {
-	runLinkFailure(t, func(f *fixture) wire.Address { return f.client.Address })
+	runLinkFailure(t, 400*time.Millisecond, func(f *fixture) wire.Address { return f.client.Address })
 }
 
 func TestForwardingForCoordinatorThatCannotReachParticipant(t *testing.T) {
-	runLinkFailure(t, func(f *fixture) wire.Address { return f.FindLeader(0).Address })
+	runLinkFailure(t, 400*time.Millisecond, func(f *fixture) wire.Address { return f.FindLeader(0).Address })
 }
 
 func TestForwardingForNewClient(t *testing.T) {

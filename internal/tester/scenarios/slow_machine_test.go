@@ -110,7 +110,7 @@ func TestSlowMachineWithMostLeadersLosesThem(t *testing.T) {
 		for _, node := range f.ListZone(1) {
 			node.StartStalls(10*time.Millisecond, 30*time.Millisecond)
 		}
-		f.RunFor(2500 * time.Millisecond)
+		f.RunFor(1800 * time.Millisecond)
 		f.requireTrue(f.countLeaders(1) == 0, "the slow zone has %d leaders, expected none", f.countLeaders(1))
 	})
 }
@@ -120,9 +120,14 @@ func TestSlowMachineWhoseScanStallsLosesItsLeader(t *testing.T) {
 	runOnce(t, newConfig(1), func(f *fixture) {
 		f.commitOperations(0, kv.Put("row/1", nil))
 		f.RunFor(2 * time.Second)
-		f.FindLeader(0).SetDiskStalled(true)
+		leader := f.FindLeader(0)
+		// The leader reads the page only once the followers have answered.
+		responses := f.DeferMessages(simcluster.MatchTo(leader.Address), simcluster.MatchFrom(leader.Address.ListPeers()...))
 		f.client.Timeout = 3 * time.Second
 		scan := f.client.Scan(session.ScanRequest{Prefix: "row/"})
+		f.RunFor(30 * time.Millisecond)
+		leader.SetDiskStalled(true)
+		responses.Release()
 		f.AwaitCalls(scan)
 		f.requireTrue(scan.Err == nil && len(scan.Page.Entries) == 1, "page is %+v with error %v, expected one row", scan.Page, scan.Err)
 	})
