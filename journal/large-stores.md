@@ -54,6 +54,16 @@ Anonymous resident memory of a leader, while one shard committed 36M orders with
 
 The steps are the filters' segments, which reach their bound at 16M and are replaced at 20M. From 28M it rises by 0.5 bytes an order. *Inferred:* those are Pebble's metadata and the indexes of open tables.
 
+With a quarter of that budget, 135 MB, 28M orders fill every bound as 112M would. The same measure of one node, at full speed on a busy machine:
+
+| Orders, millions | 1.5 | 5 | 11 | 17 | 22 | 28 |
+|---|--:|--:|--:|--:|--:|--:|
+| UUIDv7, MiB | 166 | 184 | 209 | 223 | 225 | 232 |
+| Random IDs, MiB | 201 | 242 | 290 | 295 | 305 | 302 |
+
+In a heap profile at 18M, the last part to grow was Pebble's block cache, which counts twice because it is in the collected heap. The indexes of open tables had 1 MB. With random IDs, 0.9% of new ones reached the disk at the end.
+That load of 76,000 orders a second outran the compactions. The replicas then stopped at 48 sublevels for seconds at a time, and leadership moved among them.
+
 ## State transfers
 
 A follower of a busy leader took rows at the [pace of a catch-up](catch-up.md): 76 MB of tables in 40 s, of 2,060. The pace ends only once the entries since the transfer's start have 256 MiB.
