@@ -207,7 +207,12 @@ func (m *Marker) DiscardIfRestored(vmGeneration uint64) error {
 	if !errors.Is(err, fs.ErrNotExist) {
 		m.Store(nil)
 	}
-	return os.WriteFile(path, origin, FileMode)
+	if err := os.WriteFile(path, origin, FileMode); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	// Another process has deleted the directory, so the origin is unknown, and no later start finds this marker.
+	m.Store(nil)
+	return nil
 }
 
 // LoadRecord returns a copy of the last stored record.

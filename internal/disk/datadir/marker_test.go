@@ -145,3 +145,25 @@ func TestMarkerOfAnotherVMGenerationIsDiscarded(t *testing.T) {
 		}
 	}
 }
+
+func TestDeletionOfAnOpenMarkerErasesItsRecord(t *testing.T) {
+	location := newMarkerLocation(t)
+	exchangeRecord(t, location, "before the deletion")
+	opened, err := OpenMarker(location, 0, slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := errors.Join(location.Remove(), opened.DiscardIfRestored(0)); err != nil {
+		t.Fatal(err)
+	}
+	if actual := opened.LoadRecord(); len(actual) != 0 {
+		t.Errorf("loaded record %q, expected none", actual)
+	}
+	opened.Store([]byte("after the deletion"))
+	if err := opened.Close(); err != nil {
+		t.Fatal(err)
+	}
+	if actual := exchangeRecord(t, location, ""); actual != "" {
+		t.Errorf("the next start loaded record %q, expected none", actual)
+	}
+}
