@@ -15,6 +15,13 @@ func computeBreakdown(nodes []clusterfile.Node, before, after []admin.Status) (b
 	stages := listStages(&increase)
 	for index := range after {
 		first, last := &before[index], &after[index]
+		if first.Process.PID != last.Process.PID {
+			continue
+		}
+		address := nodes[index].Host
+		if last.Process.HostCPU.CoreCount > 0 && !slices.ContainsFunc(breakdown.Hosts, func(host report.Host) bool { return host.Address == address }) {
+			breakdown.Hosts = append(breakdown.Hosts, computeHostUse(address, &first.Process, &last.Process))
+		}
 		if !first.HasOpenedFiles || !last.HasOpenedFiles || !isSameEngine(first, last) {
 			continue
 		}
@@ -26,10 +33,6 @@ func computeBreakdown(nodes []clusterfile.Node, before, after []admin.Status) (b
 		increase.Counters.OneRoundCommits += last.Txn.Counters.OneRoundCommits - first.Txn.Counters.OneRoundCommits
 		increase.Counters.Members += last.Txn.Counters.Members - first.Txn.Counters.Members
 		increase.Counters.Prepares += last.Txn.Counters.Prepares - first.Txn.Counters.Prepares
-		address := nodes[index].Host
-		if last.Process.HostCPU.CoreCount > 0 && !slices.ContainsFunc(breakdown.Hosts, func(host report.Host) bool { return host.Address == address }) {
-			breakdown.Hosts = append(breakdown.Hosts, computeHostUse(address, &first.Process, &last.Process))
-		}
 	}
 	breakdown.OneRoundFraction = computeRatio(float64(increase.Counters.OneRoundCommits), float64(increase.Counters.Committed))
 	breakdown.MemberFraction = computeRatio(float64(increase.Counters.Members), float64(increase.Counters.Prepares))

@@ -21,12 +21,14 @@ func TestBreakdownOmitsRestartedNodes(t *testing.T) {
 		status.Txn.CommitLatency.RecordDurations(8*time.Millisecond, commitCount)
 		return status
 	}
-	nodes := make([]clusterfile.Node, 3)
-	nodes[0].Host, nodes[1].Host, nodes[2].Host = "a", "a", "b"
+	nodes := make([]clusterfile.Node, 4)
+	nodes[0].Host, nodes[1].Host, nodes[2].Host, nodes[3].Host = "a", "a", "b", "c"
 	before := []admin.Status{newStatus(1, time.Second, 10), newStatus(2, time.Second, 10), newStatus(3, time.Second, 10)}
 	after := []admin.Status{newStatus(1, time.Minute, 30), newStatus(2, time.Minute, 15), newStatus(4, time.Second, 1)}
+	before, after = append(before, newStatus(5, time.Second, 10)), append(after, newStatus(5, time.Minute, 40))
+	after[3].SharingNodeCount++ // The process has reopened its engine.
 	breakdown := computeBreakdown(nodes, before, after)
-	if expected := []report.Host{{Address: "a", CoreCount: 8, BusyCores: 3, StolenCores: 0.5}}; !slices.Equal(breakdown.Hosts, expected) {
+	if expected := []report.Host{{Address: "a", CoreCount: 8, BusyCores: 3, StolenCores: 0.5}, {Address: "c", CoreCount: 8, BusyCores: 3, StolenCores: 0.5}}; !slices.Equal(breakdown.Hosts, expected) {
 		t.Errorf("hosts are %+v, expected %+v", breakdown.Hosts, expected)
 	}
 	if stages := breakdown.Stages; len(stages) != 1 || stages[0].Name != "coordinator" || stages[0].Count != 25 || stages[0].MeanMS != 8 {
