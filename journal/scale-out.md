@@ -186,3 +186,6 @@ The smallest cluster is the twelve servers, a generator for each 200,000 a secon
   By the relays' rule about 2 ms of a hop is their own wait, and [shorter intervals had gained nothing](#without-gain). So steal time sets the p99, and the tunnels the median.
 - The check of 40M purchases took 45 and 52 s on 8 cores.
 - A mistake cost eight minutes of the cluster: a second run reused the cluster's ID with empty disks, and its replicas waited for their lost data, as they must.
+
+**Second question.** Does a narrow link still cause refusals after the changes to the health model, and do agents replace a host behind a real partition, and a destroyed one, while the first returns?
+A loopback host can only be paused or killed: it has no kernel of its own that keeps its connections open behind a partition, and no TCP queue that fills. The smallest cluster is the twelve servers and two generators.
