@@ -121,6 +121,8 @@ func (c *check) runChecks(options Options) *Result {
 	// Without every outcome there is no serial order to compare anything with.
 	if unresolvedCount := c.sumTotals().unresolvedCount; unresolvedCount > 0 {
 		c.addInconclusiveReason("%d transaction IDs ended unknown and were never resolved, so the history cannot be replayed", unresolvedCount)
+	} else if c.mayLackExpiries() {
+		c.addInconclusiveReason("the run ended before it had looked up the expiries of its holds, so the history cannot be replayed")
 	} else {
 		c.checkSerialOrder(options)
 	}

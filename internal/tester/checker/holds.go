@@ -2,6 +2,7 @@ package checker
 
 import (
 	"iter"
+	"slices"
 	"strings"
 	"sync"
 
@@ -92,6 +93,12 @@ func (w *worker) recordCommittedHold(request *history.Request, timestamp uint64)
 			w.committedHolds = append(w.committedHolds, committedHold{strings.Clone(operation.Key), timestamp})
 		}
 	}
+}
+
+// mayLackExpiries reports whether a hold can have expired without a record. No client sends an expiry, and a run
+// has looked up all of them only once it reads the final state. It must follow checkOutcomes.
+func (c *check) mayLackExpiries() bool {
+	return !c.metadata.HasFinalState && slices.ContainsFunc(c.workers, func(w *worker) bool { return len(w.committedHolds) > 0 })
 }
 
 // holdIndex has the timestamp of each committed hold. It is built only for a history with a reversal.

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"testing"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/tester/history"
@@ -65,4 +66,36 @@ var holdAnomalies = []anomaly{
 		b.addExpiry(kv.FailedReversal{Key: "wallet/0", Delta: 30, Reason: kv.FailureAboveMaximum, Timestamp: 15})
 		b.setFinalRows(reversedWallets[1])
 	}},
+}
+
+func TestMissingExpiryIsNoViolationWithoutAFinalState(t *testing.T) {
+	evidenceOfExpiry := map[string]func(*builder){
+		"rejected confirmation": func(b *builder) {
+			b.addCommit(70, 80, "c", newRejected(30, kv.FailureHoldExpired, 0, "t"), kv.ConfirmHold("t"))
+		},
+		"purchase with the returned units": func(b *builder) {
+			b.addCommit(70, 80, "p", newCommitted(30), kv.Add("wallet/0", -100), kv.Add("wallet/1", 100))
+		},
+	}
+	for name, addEvidence := range evidenceOfExpiry {
+		t.Run(name, func(t *testing.T) {
+			b := newBuilder()
+			b.addHold()
+			addEvidence(b)
+			if result := Check(b.History, Options{CrossCheck: true}); result.Verdict != VerdictInconclusive {
+				t.Errorf("result without a final state is %v, expected inconclusive", result.Err())
+			}
+			if result := Check(b.finishHistory(), Options{CrossCheck: true}); result.Verdict != VerdictFail {
+				t.Errorf("result with a final state is %v, expected a violation", result.Err())
+			}
+		})
+	}
+}
+
+func TestHistoryWithoutHoldsIsReplayedWithoutAFinalState(t *testing.T) {
+	b := newBuilder()
+	b.addCommit(10, 20, "t", newCommitted(10), kv.Add("seat", -2))
+	if result := Check(b.History, Options{}); result.Verdict != VerdictFail {
+		t.Errorf("result is %v, expected a violation of the counter's bounds", result.Err())
+	}
 }
