@@ -54,11 +54,18 @@ func (r Reader) ReadMachineRecord(machine *datadir.Machine, instance *datadir.In
 		_ = datadir.ReadJSONRecord(prefix+destinationsSuffix, instance, &record.DestinationPaths) // Only an erasure needs them.
 	}
 	// Without its history, a valid write record means that the operator has overridden the evidence.
-	isUpgrade := len(history) > 0 || len(record.Locations) == 0 && machine.FindManifest(directory).FormatVersion < datadir.BaseFormat
+	isUpgrade := len(history) > 0 || len(record.Locations) == 0 && hasEarlierFormat(machine, directory)
 	if isUpgrade && record.Writes.LastWrite == (rejoin.LogWrite{}) && readLastWrite(prefix+lastWriteSuffix) == (rejoin.LogWrite{}) {
 		record.Writes.LastWrite = readLoggedElection(machine, instance)
 	}
 	return record, nil
+}
+
+// hasEarlierFormat reports whether directory or its log precedes datadir.BaseFormat. The manifest of a later
+// format does not show that an earlier log was restored.
+func hasEarlierFormat(machine *datadir.Machine, directory string) bool {
+	logVersion, err := readLogFormat(directory)
+	return err == nil && logVersion < datadir.BaseFormat || machine.FindManifest(directory).FormatVersion < datadir.BaseFormat
 }
 
 func convertHistory(machine *datadir.Machine, instance *datadir.Instance, history []historyEntry, directory string) datadir.MachineRecord {
