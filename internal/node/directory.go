@@ -37,6 +37,9 @@ func newMachine(cluster *clusterfile.Config) *datadir.Machine {
 			Directory: instance.DataDirectory, DataPath: instance.DataPath,
 		})
 	}
+	for _, removed := range cluster.GetSharding().GetRemovedNodes() {
+		machine.RemovedPaths = append(machine.RemovedPaths, removed.DataPath)
+	}
 	return machine
 }
 

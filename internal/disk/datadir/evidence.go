@@ -105,8 +105,11 @@ func (i *Inspection) findOtherData(role Role) {
 		if nodeID, _, _ := strings.Cut(entry.Name(), "-g"); nodeID != i.instance.Address.String() {
 			continue
 		}
-		// The other roles may start beside the files of an earlier generation.
 		path := filepath.Join(i.machine.DataPath, entry.Name())
+		if slices.Contains(i.machine.RemovedPaths, path) {
+			continue // Its log is that of another Raft group.
+		}
+		// The other roles may start beside the files of an earlier generation.
 		if role == RoleReplica || i.machine.FindManifest(i.machine.ResolvePath(path)).ReceivedGeneration == i.instance.Generation {
 			paths = append(paths, path)
 		}

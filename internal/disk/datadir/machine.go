@@ -46,6 +46,8 @@ type Machine struct {
 	DataPath string
 	// Instances has the current instance of each address.
 	Instances []Instance
+	// RemovedPaths has the Instance.DataPath of each node of a deleted group. A later group can have the same addresses.
+	RemovedPaths []string
 	// ResolvePath returns the absolute form of a path of the cluster file.
 	ResolvePath func(path string) string
 	// IsLocalHost reports whether host is an address of this machine.
