@@ -54,4 +54,5 @@ Each catalog has a directory named by its own ID, so a recovery can prepare the 
   A replacement with a low address took over its host's relay while it copied, and replacements that ignored preferred leaders were followed by moves. Both were fixed together, so their separate gains are unknown.
 - The next run, with 1.1 cores stolen, passed and refused nothing. Full redundancy took at most 42 s from the kill, of which 18 s are the exclusion and `replace_after`. The p99 of each second was 56 to 80 ms
   during the second copy. During the first it exceeded 100 ms in 10 of 20 seconds, with up to 244 ms. Each kill cost one second of about 250 ms.
+  A later run with one destroyed host and 0.02 stolen cores had a p99 of 51 ms, and 70 in the worst second of the copy. It was redundant 39 s after the kill.
 - Killing the agent and the catalog in the middle of `crush` at 250,000 a second changed nothing: a p99 of 95 to 229 ms a second before and 81 to 169 after, with 6 cores stolen.
