@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"time"
@@ -50,7 +51,9 @@ func (r *run) startConsumers(feed *Feed) {
 
 // continueConsumer takes random steps until the healing, and then quick ones while the removal of a shard may wait for them.
 func (r *run) continueConsumer(c *Consumer, maxPause time.Duration) {
-	if r.isHealing && !r.isResharding || c.feed.IsExpired {
+	// The other partitions of an expired feed still record, and a retired shard waits for their acknowledgements.
+	isNeededByRemoval := r.isResharding && !errors.Is(c.Err, kv.ErrFeedExpired)
+	if (r.isHealing || c.feed.IsExpired) && !isNeededByRemoval {
 		c.feed.runningCount--
 		return
 	}
