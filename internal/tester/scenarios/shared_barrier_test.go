@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/tester/simcluster"
 	"github.com/puckett-rail/puckett/kv"
@@ -178,5 +179,30 @@ func TestRuleRestorePointKeepsTheOrderOfOneClient(t *testing.T) {
 		f.AwaitCalls(point)
 		f.requireTrue(point.Err == nil && point.Outcome.Timestamp < min(earlier.Timestamp, later.Timestamp),
 			"the restore point is at %d with error %v, expected below the commits at %d and %d", point.Outcome.Timestamp, point.Err, earlier.Timestamp, later.Timestamp)
+	})
+}
+
+// A query for all the writers of a very hot row would saturate its leader.
+func TestBarrierReadAsksForFewOfManyWriters(t *testing.T) {
+	const writerCount, maxQueriedCount = 200, 64
+	runOnce(t, withBarrierReads(newConfig(2)), func(f *fixture) {
+		counter, reader := f.createCounter("counter/", 1, 0), f.addBarrierClient()
+		decisions, queries := f.DeferMessages(matchDecisions), f.ObserveMessages(simcluster.MatchName("writers"), matchFromShard(1))
+		var writers []*call
+		for range writerCount {
+			writers = append(writers, f.client.Commit(f.NewTransactionID(0), kv.Add(counter, 1)))
+		}
+		f.AwaitCalls(writers...)
+		read := reader.Read(counter)
+		f.requirePending(read)
+		decisions.Release()
+		f.requireCounters(read, writerCount)
+		queriedCount := 0
+		for _, message := range queries.Messages {
+			var query protocol.WritersMessage
+			f.requireTrue(query.Decode(message.Payload) == nil, "the query %x is malformed", message.Payload)
+			queriedCount += len(query.Attempts)
+		}
+		f.requireTrue(queriedCount <= maxQueriedCount, "the read asked for %d writers, expected at most %d", queriedCount, maxQueriedCount)
 	})
 }

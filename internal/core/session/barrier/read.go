@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	// groupInterval separates the starts of two groups of reads.
-	groupInterval = 2 * time.Millisecond
+	// groupInterval separates the starts of two groups of reads, unless groupsPerBarrier of them would start in the time of a
+	// barrier. Each group lists the writers of its rows, and records their writes.
+	groupInterval, groupsPerBarrier = 2 * time.Millisecond, 8
 	// barrierDurationWeight is the inverse weight of a sample in the moving average.
 	barrierDurationWeight = 8
 	// A barrier gets a third of the time that its reads have left, which is at least minReadTimeout, and at most usualBarrierTimeout.
@@ -35,7 +36,7 @@ const (
 type ReadScheduler struct {
 	router  *exchange.Router
 	waiting []*Read
-	// nextStartTime is groupInterval after the latest start.
+	// nextStartTime is the earliest start of the next group.
 	nextStartTime time.Duration
 	// barrierDuration is the moving average of the time until a barrier's timestamp arrives.
 	barrierDuration time.Duration
@@ -98,7 +99,7 @@ func (c *ReadScheduler) StartDueReads(now time.Duration) {
 		return
 	}
 	reads := c.waiting
-	c.waiting, c.nextStartTime = nil, c.router.GetTime()+groupInterval
+	c.waiting, c.nextStartTime = nil, c.router.GetTime()+max(groupInterval, c.barrierDuration/groupsPerBarrier)
 	for len(reads) > 0 {
 		group := newReadGroup(c)
 		for keyCount := 0; len(reads) > 0 && (keyCount == 0 || keyCount+len(reads[0].Keys) <= kv.MaxOperationCount); reads = reads[1:] {

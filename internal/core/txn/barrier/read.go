@@ -63,9 +63,10 @@ type barrierRead struct {
 	// entries are pinned, in the order of the request's keys. They are nil once the read has exceeded a limit.
 	entries []*lock.Entry
 	// undoLogs has, for each of entries, the writes since startClock in the order of their application.
-	undoLogs  map[*lock.Entry]*[]undoRecord
-	byteCount int
-	writers   commit.WriterList
+	undoLogs   map[*lock.Entry]*[]undoRecord
+	byteCount  int
+	hasQueried bool
+	writers    commit.WriterList
 }
 
 // undoRecord reverses one write, or consecutive additions that are on the same side of every barrier.
@@ -144,7 +145,6 @@ func (r *Reader) HandleRead(request *env.Request, timestamp uint64) {
 	default:
 		read.timestamp, read.replyTo, read.deadline = timestamp, request.ReplyTo, r.Now+min(request.Timeout, maxBarrierReadLifetime)
 		read.writers = r.manager.ListRowWriters(read.entries, timestamp)
-		r.queryWriters(read)
 	}
 }
 
@@ -311,6 +311,8 @@ func (r *Reader) AdvanceReads() {
 			r.refuseRows(read, refusal)
 		} else if read.isWaiting() && len(read.writers) == 0 {
 			r.sendRows(read)
+		} else if read.isWaiting() {
+			r.queryWriters(read)
 		}
 		if read.timestamp != 0 && read.entries == nil || r.Now >= read.deadline {
 			r.removeRead(read, kv.RefusalTimeout)

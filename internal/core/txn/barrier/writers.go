@@ -12,8 +12,15 @@ import (
 // A writer that has voted below a read's timestamp is usually still undecided when its coordinator's clock passes that, and so
 // commits above it. The read asks the coordinators, so that it waits for no such writer. A lost message only makes it wait.
 
-// queryWriters sends one message to each other shard that coordinates a writer of read.
+// maxQueriedWriterCount bounds the work of a query and of its replies. The hottest rows have thousands of writers.
+const maxQueriedWriterCount = 64
+
+// queryWriters sends one message to each other shard that coordinates a writer of read, once few enough of them remain.
 func (r *Reader) queryWriters(read *barrierRead) {
+	if read.hasQueried || len(read.writers) > maxQueriedWriterCount {
+		return
+	}
+	read.hasQueried = true
 	ids := read.writers.AppendAttempts(r.writersMessage.Attempts[:0])
 	r.writersMessage.Attempts = ids
 	slices.SortFunc(ids, func(a, b protocol.AttemptID) int { return cmp.Compare(a.GetShard(), b.GetShard()) })
@@ -36,7 +43,7 @@ func (r *Reader) HandleWritersMessage(from wire.Address, payload []byte) {
 		r.Counters.MalformedMessages++
 	case message.IsReply:
 		for _, read := range r.reads {
-			if read.timestamp <= message.Timestamp || mutation.IsActive("barrier-read-trusts-an-earlier-reply") {
+			if read.hasQueried && (read.timestamp == message.Timestamp || mutation.IsActive("barrier-read-trusts-an-earlier-reply")) {
 				read.writers.RemoveAttempts(message.Attempts)
 			}
 		}
