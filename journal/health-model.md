@@ -66,11 +66,13 @@ It reproduced the first two misses of the real cluster. The simulator has no CPU
 | A zone throttled to 25% of each 10 ms | It adds 3 ms to a probe. Real leaders had 10 to 18 ms of jitter, which is near the thresholds under steal time. | A leader compares the mean delay of its votes from the best other zone with the other leaders'. | 60 to 88 ms throughout, now 28 from 2.5 s |
 | The same, after another zone has lost its leaders | The slow zone had half of the leaders, and so the median. | Only the leaders of other zones count. | Leaders stayed, and now none does |
 | Packet loss in a whole zone | Every coordinator had late votes, a third as many as those of that zone. | The share of the best other zone is compared too. | 470 to 650 ms throughout, now 26 from 2 s |
+| A lasting round trip of 150 ms between all machines | The limits measure their base latency at a low use, which a peak never has. So they took the delay for queueing. | Their base is at least two or three round trips of the shard's best link. | A third was refused for as long as it lasted, and now for about 5 s |
 | A partition of 50 ms | The leader answers later requests, so the client sends no probe, and repeated after 3 s. | It repeats after half of the timeout, unless the leader has confirmed the arrival, which it does after a quarter. | `unknown` at 2 s, now a commit after 1 s |
 
 Wrong guesses:
 
-- **A window that follows the round trip.** It does not, but it need not: the leaders are gone after one round of slow samples, and the queue is what refused.
+- **The client's window as the cause of a zone's refusals.** The leaders are gone after one round of slow samples, and the queue is what refused. The window does delay the recovery from a lasting delay:
+  tripling it at any latency cut the refusals at 200 ms from 209,000 to 89,000. But [overload](overload.md) needs its bound on that growth.
 - **Repeating every slow commit after half of its timeout.** The second copy of a commit that waits for a lock outlasted the deadline, so a refusal became `unknown`.
 - **Draining attempts before a transfer** was not built. A hand-over of a whole zone loses no purchase, and raises the slowest from 18 to 34 ms: that of one whole repeated attempt.
   A drain takes as long as an attempt, and new arrivals would wait for it instead, so by reasoning the slowest would be no faster.

@@ -51,6 +51,9 @@ func GetTarget(timeout time.Duration) time.Duration {
 // Limit bounds the work in progress so that its latency stays near a target. Latency is work in
 // progress over throughput, so the limit follows the throughput. The zero value is ready for use.
 type Limit struct {
+	// MinBaseLatency is the part of a latency that the network is known to take. Without it, a jump of the round
+	// trip at a high use counts as queueing for as long as the load lasts.
+	MinBaseLatency time.Duration
 	// count is the work in progress. The limit is spareLimit>>shift + offset.
 	count  int
 	offset float64
@@ -134,7 +137,7 @@ func (l *Limit) RecordLatency(latency, target time.Duration) {
 	l.updateLatencies(latency, usedCount)
 	target = l.scaleTarget(target, usedCount)
 	// Far below the target, one round covers half of the distance to it.
-	ratio := float64(max(latency, 1)) / max(float64(target), baseLatencyFactor*float64(l.baseLatency))
+	ratio := float64(max(latency, 1)) / max(float64(target), baseLatencyFactor*float64(max(l.baseLatency, l.MinBaseLatency)))
 	step := 1 - ratio
 	if ratio < 0.5 {
 		step /= 2 * ratio

@@ -71,8 +71,8 @@ func (g *Group) getLatency(observer, subject int) Latency {
 	return g.Members[observer].Observed[subject]
 }
 
-// getLeastFloor returns the round trip of the group's best link, or 0 if none is known.
-func (g *Group) getLeastFloor() (floor time.Duration) {
+// GetLeastFloor returns the round trip of the group's best link, or 0 if none is known.
+func (g *Group) GetLeastFloor() (floor time.Duration) {
 	for index := range g.Members {
 		for _, latency := range g.Members[index].Observed {
 			if latency.IsKnown && (floor == 0 || latency.Floor < floor) {

@@ -138,14 +138,14 @@ func (*Judge) getNoDelay(*Group) time.Duration { return 0 }
 func (*Judge) getFullStoreDelay(*Group) time.Duration { return fullStoreDelay }
 
 func (*Judge) getSevereLatencyDelay(g *Group) time.Duration {
-	return severeLatencyDelay + roundTripsPerDelay*g.getLeastFloor()
+	return severeLatencyDelay + roundTripsPerDelay*g.GetLeastFloor()
 }
 
 func (j *Judge) getHighLatencyDelay(g *Group) time.Duration {
 	if mutation.IsActive("one-pause-moves-a-leader") {
 		return 0
 	}
-	return highLatencyDelay + roundTripsPerDelay*g.getLeastFloor() + scaleDuration(slowSpread, j.position)
+	return highLatencyDelay + roundTripsPerDelay*g.GetLeastFloor() + scaleDuration(slowSpread, j.position)
 }
 
 func (j *Judge) getLateVoteDelay(*Group) time.Duration {
@@ -164,7 +164,7 @@ func (j *Judge) getSaturationDelay(g *Group) time.Duration {
 }
 
 func (j *Judge) getReturnDelay(g *Group) time.Duration {
-	return returnDelay + 2*roundTripsPerDelay*g.getLeastFloor() + j.getSlotDelay(returnSpacing)
+	return returnDelay + 2*roundTripsPerDelay*g.GetLeastFloor() + j.getSlotDelay(returnSpacing)
 }
 
 // getSlotDelay returns a multiple of spacing that differs between the preferred leaders of a zone.

@@ -31,6 +31,7 @@ type Engine interface {
 	ConfirmLeadership(sequence uint64)
 	GetUnreachableShards() []keyspace.ShardID
 	CompareWithOtherLeaders(ownJitter time.Duration) health.Comparison
+	SetNetworkRoundTrip(roundTrip time.Duration)
 	SetSupportedFormat(version format.Version)
 }
 

@@ -68,7 +68,8 @@ func (*keyEngine) Advance(time.Duration) time.Duration               { return ma
 func (*keyEngine) CompareWithOtherLeaders(time.Duration) health.Comparison {
 	return health.Comparison{}
 }
-func (*keyEngine) CheckInvariants() error { return nil }
+func (*keyEngine) SetNetworkRoundTrip(time.Duration) {}
+func (*keyEngine) CheckInvariants() error            { return nil }
 
 // group controls shard 0 of a simulated cluster. Its preferred leader is nodes[0], whose eager
 // follower is nodes[1].

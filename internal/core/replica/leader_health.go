@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/health"
 )
 
@@ -46,6 +47,9 @@ func (l *leadership) applyHealthModel() {
 	group := l.describeGroup()
 	if jitter, isKnown := group.GetLeaderJitter(); isKnown {
 		group.Comparison = l.engine.CompareWithOtherLeaders(jitter)
+	}
+	if !mutation.IsActive("limits-ignore-the-round-trip") {
+		l.engine.SetNetworkRoundTrip(group.GetLeastFloor())
 	}
 	l.appends.avoidSlowFollower(&group)
 	decision := l.judge.FindTransfer(l.now, &group)

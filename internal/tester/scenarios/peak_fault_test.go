@@ -72,3 +72,12 @@ func TestPeakLeavesAThrottledZone(t *testing.T) {
 	p.finishLoad(3 * time.Second)
 	p.expectLatency(startTime+2700*time.Millisecond, 40*time.Millisecond)
 }
+
+// The limits must grow to twenty times their use, which takes seconds. Their first slow samples look like queueing.
+func TestPeakRecoversFromALastingDelayOfAllLinks(t *testing.T) {
+	p := startPeakLoad(t)
+	p.DelayMessages(75 * time.Millisecond)
+	p.RunFor(6500 * time.Millisecond)
+	p.firstCheckedIndex = len(p.purchases)
+	p.finishLoad(500 * time.Millisecond)
+}

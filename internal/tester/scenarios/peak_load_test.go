@@ -35,6 +35,8 @@ type peakLoad struct {
 	counters  []string
 	purchases []peakPurchase
 	isStopped bool
+	// firstCheckedIndex is that of the first purchase which must commit.
+	firstCheckedIndex int
 }
 
 type peakPurchase struct {
@@ -92,7 +94,7 @@ func (p *peakLoad) finishLoad(duration time.Duration) {
 	p.isStopped = true
 	p.RunFor(peakTimeout)
 	failureCounts := map[string]int{}
-	for index := range p.purchases {
+	for index := p.firstCheckedIndex; index < len(p.purchases); index++ {
 		if outcome := &p.purchases[index].outcome; outcome.Status != kv.StatusCommitted {
 			failureCounts[fmt.Sprint(outcome.Status, " ", outcome.Refusal)]++
 		}

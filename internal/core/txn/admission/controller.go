@@ -369,6 +369,8 @@ func (a *Controller) ReturnTicket(ticket *Ticket, isDecided bool) {
 		a.bulkPacer.EndWork(a.Now, int(ticket.bulkBytes), latency, ticket.isStaged)
 	case ticket.class != ClassRunning:
 	case isSample:
+		// The decision's replication follows the two round trips of a vote.
+		a.limit.MinBaseLatency = 3 * a.peers.GetNetworkRoundTrip()
 		a.limit.RecordLatency(latency, a.GetTarget())
 		fallthrough
 	default:

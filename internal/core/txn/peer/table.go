@@ -56,6 +56,7 @@ type Table struct {
 	// voteDelay is the moving average of the time from a prepare to its vote, over all shards.
 	// It is forgotten at voteDelayExpiry.
 	voteDelay, voteDelayExpiry, minVoteDelay time.Duration
+	networkRoundTrip                         time.Duration
 	// nextPingAllTime limits the rate of PingAllLeaders.
 	nextPingAllTime time.Duration
 	notices         leaderNotices
@@ -191,6 +192,12 @@ func (t *Table) TakeChange() (hasChanged bool) {
 // GetVoteDelay returns the recent average of the time from a prepare to its vote, or 0.
 func (t *Table) GetVoteDelay() time.Duration { return t.voteDelay }
 
+// SetNetworkRoundTrip sets the round trip of the best link between this shard's replicas, which no load affects.
+func (t *Table) SetNetworkRoundTrip(roundTrip time.Duration) { t.networkRoundTrip = roundTrip }
+
+// GetNetworkRoundTrip returns the last argument of SetNetworkRoundTrip.
+func (t *Table) GetNetworkRoundTrip() time.Duration { return t.networkRoundTrip }
+
 // SetMinVoteDelay sets the least vote delay that timeouts allow for.
 func (t *Table) SetMinVoteDelay(delay time.Duration) { t.minVoteDelay = delay }
 
@@ -255,6 +262,8 @@ func (t *Table) getAllowance(p *peer) time.Duration {
 // The vote on a resent prepare may answer an earlier copy, so delay is only a lower bound. The limit would take it for the delay without queueing.
 func (t *Table) RecordVoteDelay(shard keyspace.ShardID, delay, target time.Duration, isResent bool) {
 	if !isResent {
+		// A vote needs the prepare's round trip and that of its replication.
+		t.peers[shard].voteLimit.MinBaseLatency = 2 * t.networkRoundTrip
 		t.peers[shard].voteLimit.RecordLatency(delay, target)
 	}
 	t.peers[shard].voteRate.AddEvent(t.Now)
