@@ -189,3 +189,9 @@ The smallest cluster is the twelve servers, a generator for each 200,000 a secon
 
 **Second question.** Does a narrow link still cause refusals after the changes to the health model, and do agents replace a host behind a real partition, and a destroyed one, while the first returns?
 A loopback host can only be paused or killed: it has no kernel of its own that keeps its connections open behind a partition, and no TCP queue that fills. The smallest cluster is the twelve servers and two generators.
+
+At 9445eb40, both with the verdict `pass`, and up to 2.2 vCPUs of a server stolen:
+
+- The four faults at 400,000 a second had a p99 of 146 ms and 39 changes of leader. The narrow link still gave three seconds of 1.5 to 5 s, and 12,785 refusals. Its later seconds had 54 to 169 ms.
+- At 250,000 a second with agents and `replace_after=10s`, the controller's host was cut off, and 70 s later a host of another zone was destroyed. All shards had three current replicas after at most 52 and 55 s,
+  and none of 45M purchases was refused. The first host then returned, and got 12 new replicas in place of its old ones. The p99 was 121 ms; the seconds of the copies had 41 to 285, and the destruction's 1,835.
