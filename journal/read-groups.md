@@ -82,3 +82,17 @@ A fetch could also return at once the value that the row has if all pending addi
 one of them to be wounded or overtaken in most pauses, each of which would then be repeated.
 
 A stopped purchase could log its prepare during the pause, which would save it a sync. But its vote would then be below the timestamp of the reader that it must follow.
+
+## With two rounds and epochs
+
+Simulated time, 16 shards and 15,000 purchases a second, whose p50 is 23 ms. A cell has the p99 of the purchases, and the p50/p99 of the rewrites, in ms.
+
+| Interval | 100 rewrites a second | 300 |
+|---|---|---|
+| 25 ms | 76; 57/119 | 222; 126/873 |
+| 50 ms | 60; 64/122 | 111; 87/242 |
+| 1.5 pauses | 60; 64/122 | 97; 81/166 |
+| Three pauses, which is 100 ms (kept) | 55; 72/153 | 80; 91/160 |
+
+On real nodes, two pauses instead of three took the rewrites of `mixed-modes` from 172 to 155 ms, and its purchases from 61 to 67, in one run each. So the interval only moves latency between the two.
+Only a shorter pause would help both, such as the projected value above.

@@ -27,7 +27,7 @@ Cuts keep their client as the driver. They are rare, have a budget, and need the
 - For the same reason a deposed leader may return rows up to that clock.
 - The client arms its rows while the barrier starts. A shard refuses the read if its clock had already passed the timestamp, and the next attempt arms first.
 - A *preview* tells the client the timestamp after the first round, so the rows are read during the other two.
-- A shard asks the coordinators of its pending writers. One that still runs the attempt will commit it above the timestamp, so the read does not wait for it.
+- A shard asks the coordinators of its pending writers. One that still runs the attempt will commit it above the timestamp, so the read does not wait for it. It asks only once 64 or fewer remain.
 - The next barrier begins once the previous one is armed, and at most every 8 ms.
 
 ## What each change gained
@@ -40,9 +40,19 @@ Simulated time, 16 shards with epochs, 15,000 purchases and 300 reads of hot row
 | The leader runs one at a time, and shards ask the coordinators | 48 | 65 |
 | With the preview, and a client that groups its reads for 2 ms instead of 5 | 38 | 51 |
 | With the pipeline | 33 | 45 |
+| With a query of at most 64 writers, and longer groups on a slow cluster (kept) | 34 | 55 |
+
+On 144 real nodes, in single short runs. The host stole at most 0.5 cores. The last row is from another host.
+
+| Exact reads, p50/p99 ms | `back-office` | `full-release` |
+|---|--:|--:|
+| ac32cf6 | 71/145 | 58/100 |
+| With the preview | 68/103 | 62/124 |
+| With the pipeline | 47/73 | 43/67 |
 
 ## Wrong guesses
 
 - **Rounds between leaders would be faster than a client's.** Both wait for the relays, and the slowest of 48 shards takes about 10 ms at 200,000 purchases a second. Moving the driver gained nothing by itself. Overlapping the rounds did.
-- **A slow barrier should fail early, so that its reads take locks.** The client had that rule, and I kept it. `distant-zones` then collapsed in its one run, with half of the purchases unanswered. A lock waits for the same slow shard, with all writers behind it.
-  The deferral timeout now follows the duration of the last barrier, and doubles after a failure. I did not prove that this rule was the cause.
+- **`distant-zones` collapsed because slow barriers failed, and its reads took locks.** Half of its purchases were unanswered. I made the deferral timeout follow the last barrier's duration, which is right for a slow shard, and it collapsed again.
+  The cause was the query. The hottest route has 2,000 pending writers, and each of 47 replies was compared with all writers of all reads. The simulator has no CPU time, so it showed nothing.
+  One row on six real shards reproduces it: the leaders took 114 us a commit, and take 29 with the bound.
