@@ -127,6 +127,8 @@ func TestRelayThatHasNeverDeliveredIsSuspendedBriefly(t *testing.T) {
 	candidates[0].progressTime, candidates[2].progressTime = now, 0
 	for index, expected := range map[int]time.Duration{0: relayProbeInterval, 2: firstRelayProbeInterval} {
 		relay := candidates[index]
+		// The start of this test's own cluster may have suspended it.
+		relay.suspendTime, relay.probeInterval = 0, 0
 		r.source.router.suspendRelay(now, relay)
 		if actual := relay.nextProbeTime - now; actual != expected {
 			t.Errorf("candidate %d is probed after %v, expected %v", index, actual, expected)
