@@ -44,6 +44,24 @@ With 60M random IDs the last segment of the outcome filter had 3 bits for each k
 Together, at 60M and 4M purchases: 5.9 us instead of 54.7, 0.29% of new IDs on the disk instead of 39%, warm after 27 s instead of 65, and 397 MiB. The first change gives the share of IDs, and the second the time.
 That run postpones most of its compactions.
 
+## Purchases beside an empty store's
+
+Four clusters of two shards ran together on 32 otherwise idle cores, with a round trip of 1 ms: empty or with 20M orders on each shard, and with each kind of ID. The rates followed each other, for 30, 25 and 8 s.
+The last offered 150,000 purchases a second to each shard, one cluster at a time. The large stores also answered 200 retries and 200 reads of old orders a second. One run, with no stolen cores.
+
+| Store | p50 / p99 ms at 8,333 a shard | At 25,000 | Committed a second, overloaded | The nodes' CPU us |
+|---|---|---|--:|--:|
+| UUIDv7, empty | 11.7 / 18.7 | 14.5 / 28.6 | 156,000 | 34 |
+| UUIDv7, 20M | 11.9 / 19.3 | 15.7 / 30.9 | 173,000 | 38 |
+| Random, empty | 11.9 / 19.1 | 14.3 / 28.9 | 180,000 | 32 |
+| Random, 20M | 12.1 / 19.7 | 16.0 / 32.3 | 152,000 | 76 |
+
+The p99 is within 15%. The two empty stores differ by that much in their highest rate, so that column shows no more than this. But random IDs take more than twice the CPU time, part of it for the compactions that the load had left.
+A machine without spare cores would lose rate accordingly.
+
+Only the empty stores' verdict was `pass`. The other two were `inconclusive`, and the reason was not printed. *Inferred* from their duration: the digests of 45M rows exceeded the tester's minute, as one of 27M takes 29 s on a faster
+machine. That timeout now grows with the past orders.
+
 ## Memory
 
 Anonymous resident memory of a leader, while one shard committed 36M orders with UUIDv7 IDs:

@@ -31,6 +31,8 @@ const (
 	unreachableTimeout = 15 * time.Second
 	// finalReadTimeout limits one page, bounds read or digest with all its retries.
 	finalReadTimeout = time.Minute
+	// A digest reads all rows of its shard, so it gets digestTimePerPastOrder more for each. It needs about a quarter of that.
+	digestTimePerPastOrder = 10 * time.Microsecond
 	// coldBoundsCount is the number of loaded rows, besides the hot ones, whose idle bounds are read.
 	coldBoundsCount  = 20_000
 	boundsBatchCount = 1000
@@ -198,7 +200,10 @@ func (r *run) auditShard(ctx context.Context, statuses []admin.Status) error {
 		nodes = append(nodes, statuses[index].Address)
 	}
 	var digests []admin.Digest
-	err := retryFinalRead(ctx, func(ctx context.Context) (err error) {
+	pastOrderCount := r.plan.Dataset.PastOrderCount / int64(r.plan.Keyspace.GetShardCount())
+	ctx, cancel := context.WithTimeout(ctx, finalReadTimeout+time.Duration(pastOrderCount)*digestTimePerPastOrder)
+	defer cancel()
+	err := retry.RunUntilSuccess(ctx, idlePollInterval, func() (err error) {
 		digests, err = collectFromNodes(nodes, func(node wire.Address) (admin.Digest, error) { return r.supervisor.GetClient(node).GetDigest(ctx) })
 		if err != nil {
 			r.supervisor.RefreshPlacement(ctx)
