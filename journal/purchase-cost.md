@@ -83,6 +83,25 @@ or when its keys need that. The profile then had no fault in a write.
 | Is there a better load signal than the relay's wake delay? | The leaders' delay from the relay's write to their read is 0.9 ms near saturation and 4 to 10 ms beyond, while the relay's goes from 0.4 to 0.65. It was not built, because nothing would gain from it. |
 | What else happens? | Leaders moved for late votes, although all replicas shared the starved host. |
 
+## Whole runs
+
+**The target of 500,000 a second at a p99 of 50 ms was not met.** These are single runs on Zen 3 hosts, none of which was free of steal. They ran without the checker, so they are diagnoses, not figures.
+All but the first had a renewed compiler profile and memory that the host had already supplied.
+
+| Run | Stolen cores | p50 / p99, ms | Unanswered | Nodes + generator, us |
+|---|--:|--:|--:|--:|
+| `crush`, 500,000, with the build of the cost table | 1.1 | p99 1,003; 53 to 62 in its good seconds | | 41 + 8.1 |
+| The same | 3 | | 6% | |
+| `crush`, 500,000, 62 s | 4 | 184 / 958 | 0 | 40.2 + 7.3 |
+| `crush`, 500,000, 50 s, the last build | 4, from 0.1 to 10.8 | p99 1,217; 61 to 65 in seconds with less than 1 stolen | 2,006 (0.008%) | 40.4 + 7.1 |
+| `crush`, 450,000, 32 s | 4 | 81 / 406 | 0 | 45.9 + 6.2 |
+| `crush`, 600,000 | 10 | Collapse | | |
+| `sold-out-crush`, 22 s | 1.4 | 41 / 97 | 0 | |
+| `crush --protocol grpc-stream`, 350,000 | 1.3 | 51 / 109 | | 9.5 in the gateways |
+
+The cluster drained a backlog at up to 585,000 a second. Epochs of 7.5, 9 and 11 ms, one or two writes of a relay in each, and a longer pause in the SDK could not be told apart under this steal, so the pace is unchanged.
+Recovery from a deliberate stall was not measured.
+
 ## What failed
 
 | Idea | Result |
