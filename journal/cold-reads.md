@@ -107,3 +107,16 @@ A count that follows the log's sync latency, or the gradient of the lookups' lat
 |---|---|---|
 | 16 workers | 31, 44 | 17,500, 15,200 |
 | 8 or 16 (kept) | 23, 26, 24 | 12,600, 12,800, 13,600 |
+
+## Pauses that outlasted a small buffer
+
+With compressed tables and longer pauses of checkpoints, `cold-rows` had a p99 of 44 ms instead of format 4's 15, and its leaders moved with `full_store`. We suspected the compactions' pace and the decoding of blocks.
+But a checkpoint of counters now had only three chunks, each followed by up to 400 ms, while the next buffer of 2 MB filled sooner. Each tenth of the checkpoint that becomes due now ends the current pause.
+
+| One run of 20 s each, on a busy machine | Load, s | p99 ms: cached, cold | The leader's CPU us |
+|---|--:|---|--:|
+| Format 4 | 18.4 | 19, 24 | 167 |
+| Before | 28.8 | 40, 157 | 232 |
+| After | 8.8 | 18, 24 | 244 |
+
+The CPU time is the price of [the columns](table-compression.md), of which a cold lookup decodes a whole block.

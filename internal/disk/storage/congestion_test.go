@@ -104,18 +104,36 @@ func TestCompactionsYieldUnlessTheyAreUrgent(t *testing.T) {
 	}
 }
 
-func TestBufferIsExtendedWhileACheckpointYields(t *testing.T) {
+// beginBlockedCheckpoint returns a store whose checkpoint writes nothing until resume is closed.
+func beginBlockedCheckpoint(t *testing.T, memoryBytes int) (store *DiskStore, resume chan struct{}) {
 	config, resume := getTestConfig(nil), make(chan struct{})
-	config.Options.MemoryBytes = 512 << 20
+	config.Options.MemoryBytes = memoryBytes
 	config.FS = errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpCreate && strings.Contains(operation.Path, "staging") {
 			<-resume
 		}
 		return nil
 	}))
-	store := openStore(t, config)
-	defer func() { requireNoError(t, store.Close()) }()
+	store = openStore(t, config)
+	t.Cleanup(func() { requireNoError(t, store.Close()) })
 	store.BeginCheckpoint(rowstore.Checkpoint{Index: 1, Term: 1})
+	return store, resume
+}
+
+func TestFillingBufferEndsThePauseOfACheckpoint(t *testing.T) {
+	store, resume := beginBlockedCheckpoint(t, 16<<20)
+	defer close(resume)
+	pacer, isEnded := store.newCheckpointPacer(t.Context(), time.Now(), func() int { return 0 }), make(chan error, 1)
+	go func() { isEnded <- pacer.waitAfterChunk(time.Hour) }()
+	for index := 0; store.active.getFillPercent() < unpacedFillPercent/2; index++ {
+		store.Put(getTestKey(index), make([]byte, 1000))
+		store.Poll()
+	}
+	waitUntil(t, "the end of the pause", func() bool { return len(isEnded) > 0 })
+}
+
+func TestBufferIsExtendedWhileACheckpointYields(t *testing.T) {
+	store, resume := beginBlockedCheckpoint(t, 512<<20)
 	store.congestion.excusedPercent.Store(1)
 	const rowCount = 1500
 	value := strings.Repeat("v", initialBufferBytes/1000)

@@ -68,6 +68,7 @@ type DiskStore struct {
 	tableMetrics          atomic.Pointer[tableMetrics]
 	tableMetricsRequests  chan struct{}
 	compactionCredits     chan struct{}
+	checkpointCredits     chan struct{}
 	consolidationRequests chan struct{}
 	tableOptions          sstable.WriterOptions
 	tableWriterCount      atomic.Uint64
@@ -109,7 +110,7 @@ func Open(config Config) (*DiskStore, error) {
 	}
 	store := &DiskStore{config: config.applyDefaults(), memory: memory, checkpointPercent: drawCheckpointPercent()}
 	store.tableMetricsRequests, store.compactionCredits = make(chan struct{}, 1), make(chan struct{}, 1)
-	store.consolidationRequests = make(chan struct{}, 1)
+	store.consolidationRequests, store.checkpointCredits = make(chan struct{}, 1), make(chan struct{}, 1)
 	store.ctx, store.cancel = context.WithCancel(context.Background())
 	if err := store.openDatabase(); err != nil {
 		store.cancel()
