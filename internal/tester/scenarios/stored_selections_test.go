@@ -2,8 +2,11 @@ package scenarios
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/tester/simcluster"
 	"github.com/puckett-rail/puckett/internal/tester/simulator"
@@ -48,5 +51,38 @@ func TestClaimRuleRowWithSelectionsIsNotHandedOff(t *testing.T) {
 		votes.Release()
 		f.requireTrue(f.countStatus([]*call{purchase, update}, kv.StatusCommitted) == 2, "the outcomes are %+v and %+v", purchase.Outcome, update.Outcome)
 		f.requireBytes(ticket, fmt.Appendf(nil, "ann\n"+`[{"key":%q,"units":[0]}]`, coaches[0])...)
+	})
+}
+
+// The selections lengthen a transaction that already has almost kv.MaxTransactionBytes. The shard of its large values coordinates it, so
+// the ID, the coach and the row are on other shards. The end of the scenario checks the feed and the backup.
+func TestLargestTransactionStoresItsLargestSelections(t *testing.T) {
+	runOnce(t, newDefaultConfig(4), func(f *fixture) {
+		feed := f.CreateFeed(kv.Feed{Name: "all"}, true, nil)
+		f.waitUntil("the feed exists", func() bool { return len(feed.Consumers) > 0 })
+		// JSON escapes each of these characters.
+		coach, ticket := "{"+f.NewKey("train", 1)+"}", f.NewKey("ticket/", 2)
+		coach += strings.Repeat("\"", kv.MaxKeyBytes-len(coach))
+		f.commitOperations(1, kv.Put(coach, make([]byte, kv.MaxSelectionCount*kv.MaxUnitCount)))
+		operations := slices.Repeat([]kv.Operation{claimAdjacentSeats([]string{coach}, kv.MaxUnitCount)}, kv.MaxSelectionCount)
+		operations = append(operations, kv.PutWithSelections(ticket, make([]byte, kv.MaxValueBytesWithSelections)))
+		for valueBytes := kv.MaxValueBytes; valueBytes > 0; {
+			if longer := append(slices.Clip(operations), kv.Put(f.NewKey("large/", 3), make([]byte, valueBytes))); kv.ValidateOperations(longer) == nil {
+				operations = longer
+			} else {
+				valueBytes /= 2
+			}
+		}
+		decisions := f.DropMessages(matchDecisions, matchToShard(2))
+		outcome := f.requireStatus(f.startCommit(0, operations...), kv.StatusCommitted)
+		f.crashLeader(2)
+		f.crashLeader(3)
+		decisions.Remove()
+		expected := operations[kv.MaxSelectionCount]
+		format.ResolvePut(nil, &expected, format.AppendOutcome(nil, &outcome))
+		f.requireBytes(ticket, expected.Value...)
+		backup := f.client.Backup()
+		f.AwaitCalls(backup)
+		f.requireTrue(backup.Err == nil, "the backup failed: %v", backup.Err)
 	})
 }
