@@ -346,26 +346,42 @@ func TestHealthKeepsDistantFollowerLazyDuringShortPausesOfTheOther(t *testing.T)
 	}
 }
 
+// Its acknowledgements are never late enough to send an entry early to the other follower.
+func TestHealthKeepsSlightlySlowFollowerLazy(t *testing.T) {
+	g := startGroupOnHosts(t, simcluster.Config{})
+	g.nodes[1].StartStalls(2*time.Millisecond, 8*time.Millisecond)
+	g.RunFor(2 * time.Second)
+	if slowCount, healthyCount := g.countAppends(g.nodes[1], time.Second), g.countAppends(g.nodes[2], time.Second); slowCount > healthyCount/4 {
+		t.Errorf("the slow follower got %d appends and the other %d, expected the slow one to be lazy", slowCount, healthyCount)
+	}
+	g.nodes[2].LosePower()
+	g.RunFor(time.Second)
+	if count := g.countAppends(g.nodes[1], time.Second); count < 90 {
+		t.Errorf("the only follower got %d appends in a second, expected it to be eager", count)
+	}
+}
+
+func (g *group) countAppends(node *simcluster.Node, duration time.Duration) int {
+	appends := g.ObserveMessages(matchTo(node), matchAppend)
+	defer appends.Remove()
+	g.RunFor(duration)
+	return len(appends.Messages)
+}
+
 func TestHealthKeepsSlowFollowerLazy(t *testing.T) {
 	for _, slowReplica := range []int{1, 2} {
 		g := startGroupOnHosts(t, simcluster.Config{})
 		slow, healthy := g.nodes[slowReplica], g.nodes[3-slowReplica]
 		stopStalls := slow.StartStalls(70*time.Millisecond, 50*time.Millisecond)
 		g.RunFor(2 * time.Second)
-		countAppends := func(node *simcluster.Node, duration time.Duration) int {
-			appends := g.ObserveMessages(matchTo(node), matchAppend)
-			defer appends.Remove()
-			g.RunFor(duration)
-			return len(appends.Messages)
-		}
-		if slowCount, healthyCount := countAppends(slow, 5*time.Second), countAppends(healthy, 5*time.Second); slowCount > healthyCount/4 {
+		if slowCount, healthyCount := g.countAppends(slow, 5*time.Second), g.countAppends(healthy, 5*time.Second); slowCount > healthyCount/4 {
 			t.Errorf("the slow follower got %d appends and the other %d, expected the slow one to be lazy", slowCount, healthyCount)
 		}
 		// Its pauses would limit the rate of entries. The leader's judgement of it outlasts them.
 		stopStalls()
 		g.RunFor(50 * time.Millisecond)
 		healthy.LosePower()
-		if count := countAppends(slow, time.Second); count < 200 {
+		if count := g.countAppends(slow, time.Second); count < 200 {
 			t.Errorf("the only follower got %d appends in a second, expected it to be eager", count)
 		}
 	}

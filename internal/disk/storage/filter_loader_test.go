@@ -134,16 +134,19 @@ func TestFullFilterIsRefreshed(t *testing.T) {
 	// Without a refresh, these purchases leave 3 and 4 bits for each key.
 	const purchaseCount = 300000
 	for version, expectsFilter := range map[int]bool{7: true, 4: false} {
-		w, refreshCount := newPurchaseWriter(t, version), 0
+		w, refreshCount, hasFailed := newPurchaseWriter(t, version), 0, map[int]bool{}
 		w.writePurchases(purchaseCount, func() {
-			if w.store.refresh != nil {
+			if refresh := w.store.refresh; refresh != nil {
 				// Only the replacement gets a key that is written after the checkpoint and read before the next.
 				w.writePurchase(fmt.Sprint("during refresh ", len(w.ids)))
 				w.store.drainWrites()
-				if w.store.refresh.filterIndex == outcomeFilter {
+				if refresh.filterIndex == outcomeFilter {
 					refreshCount++
 				}
-				w.waitForRefresh()
+				if w.waitForRefresh(); !expectsFilter && hasFailed[refresh.filterIndex] {
+					t.Errorf("filter %d was refreshed again, expected no refresh after one that left it full", refresh.filterIndex)
+				}
+				hasFailed[refresh.filterIndex] = !refresh.loaded.isComplete
 			}
 		})
 		w.checkLookups(expectsFilter)

@@ -258,8 +258,8 @@ func TestRollingRestartFailsNoTransaction(t *testing.T) {
 			t.Errorf("progress is %v, expected batches with one node of one or both shards", progress)
 		}
 	}
-	if !slices.Contains(progress, len(nodes)) {
-		t.Errorf("progress is %v, expected %d at the end", progress, len(nodes))
+	if !slices.Contains(progress, len(nodes)) || len(progress) >= len(nodes) {
+		t.Errorf("progress is %v, expected a batch of both shards, and %d at the end", progress, len(nodes))
 	}
 }
 

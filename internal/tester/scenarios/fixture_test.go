@@ -76,7 +76,7 @@ func runSeeds(t *testing.T, c config, count uint64, script func(f *fixture)) {
 			t.Parallel()
 			seeded := c
 			seeded.Cluster.Seed = seed
-			runOnce(t, seeded, script)
+			runScript(t, seeded, script)
 		})
 	}
 }
@@ -93,7 +93,14 @@ func newFixture(t *testing.T, c config) *fixture {
 	return f
 }
 
+// runOnce runs script with the seed of c. If c is from newConfig, it repeats it with intents, except with -short.
 func runOnce(t *testing.T, c config, script func(f *fixture)) {
+	if runScript(t, c, script); c.Transaction.CommitRounds == 2 && !testing.Short() {
+		t.Run("commit_rounds=1", func(t *testing.T) { runScript(t, withIntents(c), script) })
+	}
+}
+
+func runScript(t *testing.T, c config, script func(f *fixture)) {
 	f := newFixture(t, c)
 	script(f)
 	f.isFinishing = true

@@ -111,8 +111,8 @@ func TestRuleMinTimestampNeverAffectsExecution(t *testing.T) {
 		counters     []int64
 	}
 	const shardCount = 3
-	getResults := func(sendsMinTimestamp bool) (results []result, highestTimestamp uint64) {
-		runOnce(t, newConfig(shardCount), func(f *fixture) {
+	getResults := func(c config, sendsMinTimestamp bool) (results []result, highestTimestamp uint64) {
+		runScript(t, c, func(f *fixture) {
 			keys := []string{f.createCounter("counter/", 0, 20), f.createCounter("counter/", 1, 20), f.createCounter("counter/", 2, 20)}
 			for round := range 30 {
 				first, second := keys[round%shardCount], keys[(round+1)%shardCount]
@@ -140,13 +140,15 @@ func TestRuleMinTimestampNeverAffectsExecution(t *testing.T) {
 		})
 		return results, highestTimestamp
 	}
-	hinted, hintedTimestamp := getResults(true)
-	plain, plainTimestamp := getResults(false)
-	if !reflect.DeepEqual(hinted, plain) {
-		t.Errorf("results with min_timestamp are\n%+v\nand without it\n%+v", hinted, plain)
-	}
-	if hintedTimestamp <= plainTimestamp {
-		t.Errorf("the highest timestamp is %d with min_timestamp and %d without, so the hint was not exercised", hintedTimestamp, plainTimestamp)
+	for _, c := range []config{newConfig(shardCount), withIntents(newConfig(shardCount))} {
+		hinted, hintedTimestamp := getResults(c, true)
+		plain, plainTimestamp := getResults(c, false)
+		if !reflect.DeepEqual(hinted, plain) {
+			t.Errorf("results with min_timestamp are\n%+v\nand without it\n%+v", hinted, plain)
+		}
+		if hintedTimestamp <= plainTimestamp {
+			t.Errorf("the highest timestamp is %d with min_timestamp and %d without, so the hint was not exercised", hintedTimestamp, plainTimestamp)
+		}
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/replica"
+	"github.com/puckett-rail/puckett/internal/tester/simcluster"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -32,25 +33,30 @@ func (f *fixture) requireOnlyCommits(l *load, duration time.Duration) {
 	f.requireTrue(commitCount > 0 && len(failureCounts) == 0, "%d commits and the failures %v, expected only commits", commitCount, failureCounts)
 }
 
-// The prepares of the other shards keep all proposals of the slow leader in flight. Its followers are as slow, so it keeps its role.
+// The prepares of the other shards keep all proposals of the slow leader in flight. If its followers are as slow, it keeps its role.
 func TestLeaderWithSlowLinkAdmitsItsClients(t *testing.T) {
 	const shardCount = 3
-	for _, proposalCount := range []int{1, 8, 32} {
-		t.Run(fmt.Sprint("max_proposals_in_flight=", proposalCount), func(t *testing.T) {
-			t.Parallel()
-			c := newDefaultConfig(shardCount)
-			c.Cluster.Options.MaxProposalsInFlight = proposalCount
-			runOnce(t, c, func(f *fixture) {
-				f.client.Timeout = 2 * time.Second
-				l := f.startUncontendedCommits(shardCount, 600)
-				f.requireOnlyCommits(l, time.Second)
-				delay := f.DelayMessages(40*time.Millisecond, matchFromShard(1))
-				f.requireOnlyCommits(l, 4*time.Second)
-				l.stopCalls()
-				delay.Remove()
-				f.AwaitDelayedMessages()
+	for name, matchSlowSenders := range map[string]func(*fixture) simcluster.Filter{
+		"slow leader": func(f *fixture) simcluster.Filter { return simcluster.MatchFrom(f.FindLeader(1).Address) },
+		"slow shard":  func(*fixture) simcluster.Filter { return matchFromShard(1) },
+	} {
+		for _, proposalCount := range []int{1, 8, 32} {
+			t.Run(fmt.Sprint(name, " with max_proposals_in_flight=", proposalCount), func(t *testing.T) {
+				t.Parallel()
+				c := newDefaultConfig(shardCount)
+				c.Cluster.Options.MaxProposalsInFlight = proposalCount
+				runOnce(t, c, func(f *fixture) {
+					f.client.Timeout = 2 * time.Second
+					l := f.startUncontendedCommits(shardCount, 600)
+					f.requireOnlyCommits(l, time.Second)
+					delay := f.DelayMessages(40*time.Millisecond, matchSlowSenders(f))
+					f.requireOnlyCommits(l, 4*time.Second)
+					l.stopCalls()
+					delay.Remove()
+					f.AwaitDelayedMessages()
+				})
 			})
-		})
+		}
 	}
 }
 
