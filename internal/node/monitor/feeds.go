@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
 	"github.com/puckett-rail/puckett/internal/node/admin"
 )
 
@@ -52,6 +53,11 @@ type Feed struct {
 }
 
 func (o *Overview) addFeeds(leader *admin.Status) {
+	// A new shard gets the feeds at its activation.
+	if leader.Shard != nil && leader.Shard.Role == protocol.RoleJoining {
+		return
+	}
+	o.feedShardCount++
 	for _, status := range leader.Txn.Feeds {
 		index, isKnown := slices.BinarySearchFunc(o.Feeds, status.Name, func(feed Feed, name string) int { return cmp.Compare(feed.Name, name) })
 		if !isKnown {
@@ -95,7 +101,7 @@ func (o *Overview) classifyFeeds() {
 			feed.State, problem = FeedBehind, fmt.Sprintf("has used %d%% of its size limit, and expires unless its consumer catches up", feed.UsedPercent)
 		case backlogAge >= maxBacklogAge:
 			feed.State, problem = FeedBehind, fmt.Sprintf("has an unacknowledged transaction from %v ago; start or speed up its consumer", backlogAge.Round(time.Second))
-		case feed.startedShardCount < o.ServingShardCount:
+		case feed.startedShardCount < o.feedShardCount:
 			feed.State, problem = FeedIncomplete, "is on only some shards; repeat its creation or deletion, and delete it first if a shard has lost commits"
 		case o.ServingShardCount < len(o.Shards):
 			feed.State = FeedUnknown

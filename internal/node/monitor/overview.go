@@ -68,6 +68,8 @@ type Overview struct {
 	Warnings []string `json:"warnings,omitempty"`
 
 	inDoubtIDs map[string]bool
+	// feedShardCount shards serve, and must have each feed.
+	feedShardCount int
 }
 
 // Shard is the state of one Raft group.

@@ -10,6 +10,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/txn"
+	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/node/admin"
@@ -175,5 +176,18 @@ func TestFeedIsNotActiveWhileAShardIsUnavailable(t *testing.T) {
 	samples[0] = nodeSample{err: errors.New("connection refused")}
 	if feeds := buildTestOverview(t, samples, samples).Feeds; len(feeds) != 1 || feeds[0].State != FeedUnknown {
 		t.Errorf("feeds are %+v, expected one in the state %s", feeds, FeedUnknown)
+	}
+}
+
+func TestOnlyAShardThatHasJoinedMustHaveEachFeed(t *testing.T) {
+	samples := newHealthySamples(time.Second, 0)
+	for node := range 9 {
+		samples[node].status.Txn.Feeds = []txn.FeedStatus{{Name: "mail", IsStarted: true}}
+	}
+	for role, expected := range map[protocol.ShardRole]FeedState{protocol.RoleJoining: FeedActive, protocol.RoleActive: FeedIncomplete} {
+		samples[9].status.Shard = &txn.ShardReport{Role: role}
+		if feeds := buildTestOverview(t, samples, samples).Feeds; len(feeds) != 1 || feeds[0].State != expected {
+			t.Errorf("with role %v, feeds are %+v, expected one in the state %s", role, feeds, expected)
+		}
 	}
 }
