@@ -72,7 +72,7 @@ func (r *router) judgeRelays(now time.Duration, group *groupState) {
 		state := &relay.health
 		latency := state.meter.GetLatency(now)
 		isSlow := slices.ContainsFunc(group.candidates[index+1:], func(substitute *relayState) bool {
-			return latency.IsSlowerThan(substitute.health.meter.GetLatency(now), slowRelayMargin)
+			return isBetterSubstitute(substitute.health.meter.GetLatency(now), latency)
 		})
 		if state.evidence.RecordCondition(now, isSlow, slowRelayDuration) && !state.backoff.IsActive(now) {
 			r.endpoint.config.Logger.Info("avoiding slow relay", "relay", getNode(relay.address).String(), "round_trip", latency.GetMean())
@@ -82,6 +82,13 @@ func (r *router) judgeRelays(now time.Duration, group *groupState) {
 		}
 	}
 	group.recordSlowReports(now, r.getSlowRelayFlags(now))
+}
+
+// isBetterSubstitute allows for a new delay of both. That counts as jitter of the current relay for two seconds, and a substitute,
+// which is measured only since then or with gaps, has it as its floor or not at all. So the substitute's last samples must be better too.
+func isBetterSubstitute(substitute, current health.Latency) bool {
+	hasSameDelay := substitute.RecentFloor >= 4*slowRelayMargin && 3*substitute.RecentFloor >= 2*current.RecentFloor
+	return current.IsSlowerThan(substitute, slowRelayMargin) && !hasSameDelay
 }
 
 // getSlowRelayFlags returns this node's reports.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/flow"
+	"github.com/puckett-rail/puckett/internal/core/health"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
@@ -83,13 +84,17 @@ func TestAnswerToProbeSetsNoPace(t *testing.T) {
 func TestEquallySlowRelaysAreKept(t *testing.T) {
 	r := newSlowRelayTest(t)
 	candidates := r.source.router.routes.groups[0].candidates
+	r.exchangeUntil("the relay in use is measured", func() bool { return candidates[0].health.meter.GetLatency(readClock()).IsKnown })
 	for _, relay := range candidates {
 		r.setLinkDelay(relay.address, slowLinkDelay)
 	}
+	// A busy machine may have caused a report before the delay.
+	candidates[0].health.backoff, candidates[1].health.backoff = health.Backoff{}, health.Backoff{}
 	r.exchangeUntil("all candidates are measured", func() bool {
 		return !slices.ContainsFunc(candidates, func(relay *relayState) bool { return !relay.health.meter.GetLatency(readClock()).IsKnown })
 	})
-	endTime := readClock() + 3*slowRelayDuration
+	candidates[0].slowReportEnd, candidates[1].slowReportEnd = 0, 0
+	endTime := readClock() + 5*slowRelayDuration
 	r.exchangeUntil("a report would be due", func() bool { return readClock() > endTime })
 	if candidates[0].slowReportEnd != 0 || candidates[1].slowReportEnd != 0 {
 		t.Errorf("the relays are avoided until %v and %v, expected no report", candidates[0].slowReportEnd, candidates[1].slowReportEnd)

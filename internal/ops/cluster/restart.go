@@ -82,16 +82,22 @@ func (a *localAgent) runController(ctx context.Context, options RestartOptions) 
 	restarter := controller.New(catalog.NewFileStore(s.GetConfig(), catalog.DefaultSettings), s.credentials, a)
 	defer restarter.Close()
 	restarter.Planner = controller.NewRestartPlanner(options.BatchSize)
+	var waitReason error
 	runBatch := func(ctx context.Context) error {
 		round, err := restarter.RunRound(ctx)
+		// A timeout within a round must not hide what the earlier rounds have waited for.
+		if err != nil && ctx.Err() != nil && a.err == nil && waitReason != nil {
+			return waitReason
+		}
 		if err = cmp.Or(a.err, err); err == nil && len(a.batch) == 0 {
 			if err = s.findExitedChild(s.config.GetAllNodes()); err == nil {
-				return errors.Join(append(listWaits(round.Progress), errors.New("no node can restart"))...)
+				waitReason = errors.Join(append(listWaits(round.Progress), errors.New("no node can restart"))...)
+				return waitReason
 			}
 		}
 		return retry.MarkPermanent(err)
 	}
-	for ; len(a.outdated) > 0; a.batch = nil {
+	for ; len(a.outdated) > 0; a.batch, waitReason = nil, nil {
 		err := runWithTimeout(ctx, options.Timeout, func(ctx context.Context) error {
 			return retry.RunUntilSuccess(ctx, movePollInterval, func() error { return runBatch(ctx) })
 		})
