@@ -79,6 +79,23 @@ Wrong guesses:
 
 A host that pauses for 150 ms each second has 5 ms of jitter, and half of its leaders stayed in the simulator. Judging by `PastJitter` would move them, but also more leaders under steal time.
 
+## Whole runs
+
+144 nodes on 32 cores at 200,000 purchases a second, with all those changes. One run each, with the verdict `pass` and no refusal. A cell is the p99 of one second, in ms.
+
+| `gray-failures` | Stolen cores | | Four leaders' delay | 24 slow nodes | Slow disks | A zone's delay | A zone's CPU |
+|---|--:|---|--:|--:|--:|--:|--:|
+| One host | 0.40 | Worst second | 244 | 136 | 47 | 684 | 175 |
+| | | From 3 s into the fault | 47 | 46 | 47 | 54 | **108**, then at most 53 |
+| `--hosts 12` | 0.33 | Worst second | 241 | 203 | 66 | 877 | 309 |
+| | | From 3 s into the fault | 50 | 66 | 64 | 57 | 69 |
+
+On one host the throttled zone's leaders left for their jitter, the last in the fourth second. Probably their votes are no outliers there, because all leaders share the relays.
+With 4 stolen cores and an earlier commit, `--hosts 12` refused nothing either, but many seconds with and without a fault were above 100 ms.
+
+A paused zone with `--hosts 12` had a worst second of 336 ms (0.05 stolen), and 614 on that earlier commit (5.5 stolen). Its resumption costs 289 ms and a few elections, which is not explained.
+With 5.4 stolen, 3% loss at a host gave 274 ms and then 106 from the fourth second. A limit of 10 MB/s gave 987 ms and then at most 103. Neither caused a refusal.
+
 ## Twelve servers
 
 At 400,000 a second without a fault, 69 transfers began in 106 s. Seven servers had phases with half of their CPU time stolen, and 26 departures from those were right. The others were not:

@@ -120,10 +120,12 @@ purchases were refused. Afterwards the leaders left, the p99 was back at 50 ms a
 ## A cold start
 
 A relay whose process did not listen yet, or whose handshakes took 300 ms, was suspended for 2 s. Until it has delivered a segment, that time now doubles from 125 ms.
-A longer first timeout was rejected: a new leader has used no relay either, and cannot tell a paused one from a slow handshake.
+A longer first timeout was rejected: a new leader has used no relay either, and cannot tell a paused one from a slow handshake. So the first load still logs several hundred short suspensions.
 
 ## A leader zone
 
 Three regions 30 ms apart, 100,000 purchases a second, 0.03 cores stolen. A coordinator took 93 ms on average, of which 63 are the two replications. An epoch lasted 22 ms instead of 7, so each of the two entries waited 7.4 ms,
 and each hop through a relay about 5 ms. The machine's budget of writes was divided among three hosts with 16 leaders each, but one host had all 48. Three relays instead of one gave a p99 of 114 instead of 119 ms by themselves.
 With `leader_zone`, a host now expects all its nodes to lead, for its pace and for its number of relays.
+
+The p99 then fell from 119 to 91 ms, and an entry waited 2.4 ms (0.01 stolen; up to 103 ms in a run with 1.0). The shorter epochs and the relays cost 149 instead of 84 us of CPU time a purchase, on a machine that is still half idle.
