@@ -131,3 +131,21 @@ A purchase in one request encodes its order before the store chooses, so only th
 
 Its shard completes the value when it applies the decision, as it does a hold's reversal. So the decision carries the outcome to that shard, no follower derives the row from the prepare record, and no transaction reads it by hand-off.
 The line is JSON, which every client's language can parse. The checker keeps only a hash of most values, which is now two CRCs, because those can be extended by the line.
+
+## The workloads on a quiet machine
+
+These are default settings on 32 vCPUs, with the verdict `pass`. The crushes ran for 15 s. Cells are p50 and p99 in ms, with the stolen cores in brackets. Each is one run unless it lists several.
+
+| Workload | At c1bf8be3 | At 139e3b7a |
+|---|---|---|
+| `seat-storm --shards 4`, p99 against unassigned seats | 36, 38, 47 against 25, 30, 27 | 36, 40, 39 against 27, 29, 27 (at c6c0daaa) |
+| `seat-release`, the last answer | 1,019 | 805 (0.05) |
+| `seat-crush` at 280,000 a second | 2.6% unanswered (1.8) | 38, 73 (0.8) |
+| `seat-crush` at 350,000 a second | | 42, 74 (0.38), at 62 us in the nodes and 9 in the generator |
+| `crush` at 400,000 a second | | 30, 45 (0.35), at 51 and 6 us |
+| `seat-bots`, 200,000 buyers and 50,000 bots a second | 1.7% unanswered (0.2) | All commit, at 36, 76 (0.61) |
+| `seat-maps`, the buyers' p99 without and with watchers | 45, 105 (2.3) | 37, 46 (0.38), and a lag of 156 |
+| `seat-returns --shards 8`, the last answer of the burst | A collapse | 1,546, and at c6c0daaa 941 and 1,011 |
+
+Two goals are missed. The crush answers everybody at 350,000 a second, but not within 50 ms, and 280,000 is no faster. Its log is as fast as that of `crush`, and a vote takes 21 ms instead of 14. My guess is the hottest leader, which has half a core of work, or longer epochs; neither is proven.
+The buyers' p99 of 46 beside watchers comes from the two seconds in which all join and get 135 KB each: those had 109 and 57 ms, and the other seconds 29 to 47, against 32 to 43 without watchers.
