@@ -76,7 +76,8 @@ var rules = [...]rule{
 	{ReasonLateVotes, (*Judge).getHighLatencyDelay, (*Group).hasSlowerVotes, (*Group).isNoWorse},
 	{ReasonLateVotes, (*Judge).getLateVoteDelay, (*Group).hasMoreLateVotes, (*Group).isNoWorse},
 	{ReasonSlowDisk, (*Judge).getSlowDiskDelay, (*Group).hasSlowerDisk, func(g *Group, follower int) bool {
-		return !g.isSlowerReplica(follower, g.Leader, g.getMargin(follower))
+		// Without the third replica, every commit still needs the slow disk.
+		return g.Members[g.getThirdReplica(follower)].CanLead && !g.isSlowerReplica(follower, g.Leader, g.getMargin(follower))
 	}},
 	{ReasonSaturatedHost, (*Judge).getSaturationDelay, (*Group).hasMoreSaturatedHost, (*Group).isNoWorse},
 	// A new leader would take seconds to find the unreachable shards again, and refuse nothing meanwhile.
