@@ -42,13 +42,17 @@ Simulated time, 16 shards with epochs, 15,000 purchases and 300 reads of hot row
 | With the pipeline | 33 | 45 |
 | With a query of at most 64 writers, and longer groups on a slow cluster (kept) | 34 | 55 |
 
-On 144 real nodes, in single short runs. The host stole at most 0.5 cores. The last row is from another host.
+On 144 real nodes, in single short runs. The host stole at most 0.5 cores. The last two rows are each from another host.
 
 | Exact reads, p50/p99 ms | `back-office` | `full-release` |
 |---|--:|--:|
 | ac32cf6 | 71/145 | 58/100 |
 | With the preview | 68/103 | 62/124 |
 | With the pipeline | 47/73 | 43/67 |
+| With the bounded query (kept), beside 73/148 for ac32cf6 | 60/128 | |
+
+So the bound gave back most of the gain in the tail. A read of a row with more than 64 writers waits for its slowest one again, because only finished writers at the head of its list are removed.
+A query for all writers could be cheap if the reads of one timestamp shared it, and kept their writers by coordinator. I did not build that.
 
 ## Wrong guesses
 
