@@ -1,12 +1,15 @@
 package datadir
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/puckett-rail/puckett/internal/base/fileutil"
 	"github.com/puckett-rail/puckett/internal/core/format"
@@ -46,6 +49,10 @@ func ReadManifest(directory string) (manifest Manifest, _ error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return Manifest{}, err
 	}
+	// A flipped bit can leave valid JSON with another host or format.
+	if index := bytes.LastIndex(content, []byte(checksumPrefix)); index >= 0 && !bytes.Equal(content, appendChecksum(content[:index:index])) {
+		return Manifest{}, nil
+	}
 	// If a later format has changed the type of a field, this still decodes FormatVersion.
 	_ = json.Unmarshal(content, &manifest)
 	return manifest, nil
@@ -57,7 +64,14 @@ func WriteManifest(directory string, manifest Manifest) error {
 	if err != nil {
 		return fmt.Errorf("encode manifest %+v: %w", manifest, err)
 	}
-	return fileutil.WriteFile(filepath.Join(directory, ManifestFileName), append(content, '\n'), FileMode)
+	return fileutil.WriteFile(filepath.Join(directory, ManifestFileName), appendChecksum(bytes.TrimSuffix(content, []byte("}"))), FileMode)
+}
+
+// checksumPrefix begins the last field of a manifest, which covers the bytes before it, so that any format can verify it.
+const checksumPrefix = `,"checksum":`
+
+func appendChecksum(fields []byte) []byte {
+	return fmt.Appendf(fields, "%s\"%016x\"}\n", checksumPrefix, xxhash.Sum64(fields))
 }
 
 // UpdateManifest durably applies update to the manifest. It needs no free space if that changes nothing.
