@@ -47,9 +47,12 @@ func startMachines(machines []*installation) {
 func (i *installation) renameHosts() {
 	paths, err := filepath.Glob(filepath.Join(i.directory, "data", "*", datadir.ManifestFileName))
 	requireNoError(i.t, err)
-	for _, path := range append(paths, i.config.Path) {
-		i.editFile(strings.TrimPrefix(path, i.directory), foreignHosts...)
+	for _, path := range paths {
+		manifest, err := datadir.ReadManifest(filepath.Dir(path))
+		manifest.Host = strings.NewReplacer(foreignHosts...).Replace(manifest.Host)
+		requireNoError(i.t, errors.Join(err, datadir.WriteManifest(filepath.Dir(path), manifest)))
 	}
+	i.editFile(strings.TrimPrefix(i.config.Path, i.directory), foreignHosts...)
 }
 
 func (i *installation) commitRow() {
