@@ -114,3 +114,8 @@ Recovery from a deliberate stall was not measured.
 I expected the timer slack to gain 1 us. It only slows the 60 short sleeps that follow each retaken processor, and a busy process still makes all of them. `sysmon` remains a third of the context switches.
 
 Not built: a reused buffer for decoded batches (0.4 us, but records refer to it), table blocks written without Pebble's writer (1 us), and the idle scheduling class for checkpoints, which would hold up a garbage collection on a saturated machine.
+
+## Checked runs
+
+At b161c5f, with a renewed profile, 25 s each on a Zen 3 host, all with the verdict `pass` and every purchase answered. 400,000 a second, the machine's first run, had a p99 of 81 ms with 3.0 cores stolen.
+500,000 had 185, 78 and 60 ms with 4.9, 2.5 and 0.9 stolen, at 38 to 41 us on the nodes and 5.7 in the generator.
