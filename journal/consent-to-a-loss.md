@@ -49,8 +49,24 @@ A leader that lacks a committed entry of its own epoch records `diverged` and le
 | Drop the loss bound at every reboot | Not built. A copy from a catch-up would wait, but a complete copy without evidence passes in the same schedule, and every reboot during a catch-up would cost a proof. |
 | Delay the discarding of abandoned files until the other follower has caught up | Built, and wrong: both followers can have abandoned entries, and then neither catches up. 7 of 100 seeds failed. The fourth bound replaced it. |
 
+## Log tails
+
+A test with a flipped byte in a cold table of two replicas failed once in CI. The comparison of rows reads the same range on all replicas at once, so both
+discarded their stores within 100 ms. Both kept their logs, and the third replica was intact, so nothing was lost. But the third was the lazy follower, which lacks the last 30 ms of entries.
+No bound was covered, and the shard waited for an operator, whose only command would have abandoned those commits.
+
+| Option | Result |
+|---|---|
+| Make the comparison's read errors wait their turn, as those of the file scrub do | Not built. A compaction or a client's read can meet two damaged tables at once too. |
+| Copy the third replica's checkpoint outside Raft, and continue the own log from it | Not built. It needs a state transfer without a leader, and a checkpoint inside the log's range. |
+| Step the entries into Raft as a `MsgApp` | The receiver would take the sender for the leader of a term. |
+| The replica with the log sends the third the entries after its last, and that one restarts Raft on the longer log | Chosen. It only appends, so it is a delayed message of a former leader. The existing proof then applies unchanged. |
+
+Under load, 2,000 of 2,000 simulated losses of two stores at random instants now recover without an operator. Three mutations cover the rule.
+
 ## What remains
 
+- No log tail helps a third replica whose last entry was replaced, or precedes the sender's log, and none carries an entry above 8 MiB. The shard then waits.
 - A leader whose two followers are emptied at once has every commit unless it had been deposed, which nobody can know any more. The shard waits.
 - The bound of discarded files is lost if the process stops before its handshake completes, because an empty disk with that record could be an old copy. With another disk lost at that time, the shard waits although nothing is lost.
 - A restart during an instance's first handshake also drops its consent and its bound. Beside another lost disk, the shard may then wait needlessly.

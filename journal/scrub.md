@@ -34,7 +34,7 @@ A quarter of the simulations compare rows. Five mutations of the comparison are 
 ## Limits
 
 - A restart begins the interrupted pass of the files again, so a node must run for as long as one pass takes.
-- The source of a repair can have damage of its own. It finds that during the transfer, and the shard then waits until the third replica has supplied one of them.
+- The source of a repair can have damage of its own, and the comparison of rows can meet two damaged tables at once. The shard then waits until the third replica has supplied one of them, if necessary after a [log tail](consent-to-a-loss.md#log-tails).
 - A copy that an earlier release made counts as a witness.
 - The comparison needs all three replicas.
 - Rows that a diverged leader has computed and logged are equal on all replicas.

@@ -157,8 +157,9 @@ func TestIntactLogBoundsTheLossOfItsStore(t *testing.T) {
 			corrupt, emptied, third := g.nodes[0], g.nodes[1], g.nodes[2]
 			g.copyDisksAroundTruncation()
 			if g.expectConvergence(); isThirdLagging {
+				// After the truncation, no log tail continues its log.
 				third.Crash()
-				g.commitKeys(1)
+				g.copyDisksAroundTruncation()
 			}
 			g.RunFor(time.Second)
 			emptied.WipeDisk()

@@ -33,6 +33,8 @@ type entryLog struct {
 	// hasGap is true while file has entries that do not continue the checkpoint, because the store is older than the log. They have
 	// no slots, and discardEntries must precede the next append. Until then, a start with the current store recovers them.
 	hasGap bool
+	// afterGap indexes those entries for sendLogTail, or is nil.
+	afterGap *entryLog
 }
 
 func (l *entryLog) getSlot(index uint64) *entrySlot { return &l.slots[index-l.baseIndex] }
@@ -84,7 +86,7 @@ func (l *entryLog) appendEntries(now time.Duration, entries []*raftpb.Entry) {
 
 func (l *entryLog) discardEntries(base position) {
 	l.slots, l.baseIndex, l.evictedIndex = []entrySlot{{term: base.term}}, base.index, base.index
-	l.hasGap = false
+	l.hasGap, l.afterGap = false, nil
 	l.file.Reset()
 }
 

@@ -33,6 +33,8 @@ func (r *Replica) handleHandshake(from int, reader *codec.Reader) {
 	}
 	if (!r.rejoin.isRetired() || mutation.IsActive("retired-holder-answers")) && r.rejoin.handleMessage(from, &message) {
 		r.startRaft()
+	} else if message.isReply {
+		r.sendLogTail(from, &message)
 	}
 }
 

@@ -79,6 +79,8 @@ func recoverEntryLog(now time.Duration, file Log, recovered *Recovered, checkpoi
 	}
 	if log.hasGap && mutation.IsActive("discard-log-before-handshake") {
 		file.Reset()
+	} else if log.hasGap && len(recovered.Entries) > 0 {
+		log.afterGap = new(recoverEntryLog(now, file, recovered, position{term: recovered.Entries[0].Term, index: recovered.FirstIndex}, checkpointInLog))
 	}
 	if relation != checkpointInLog || len(recovered.Entries) == 0 {
 		return log

@@ -42,6 +42,8 @@ const (
 	// kindScrubRequest has a scrubRange, and kindScrubDigest a rangeDigest.
 	kindScrubRequest
 	kindScrubDigest
+	// kindLogTail has a header, the incarnation that the sender proposes, and a MsgApp in the term of its last entry.
+	kindLogTail
 )
 
 // transferContext is the Context with which etcd raft marks the vote requests of a leadership transfer.

@@ -7,10 +7,8 @@ import (
 
 // MessageInfo describes a message between replicas, for traces and scripted tests.
 type MessageInfo struct {
-	// Name is the type of a Raft message, such as "MsgApp", or one of "ping", "pong",
-	// "handshake-request", "handshake-reply", "handshake-notice", "step-down", "state-transfer-chunk",
-	// "state-transfer-ack", "probe-request", "probe-success", "exclusion-report", "progress-notice", "leadership-check",
-	// "leadership-confirmation", "abandonment", "append-fragment", "append-fragment-ack", "latency-probe", "latency-echo" and "malformed".
+	// Name is the type of a Raft message, such as "MsgApp", a value of kindNames, or one of
+	// "handshake-request", "handshake-reply", "handshake-notice" and "malformed".
 	Name string
 	// The remaining fields belong to Raft messages.
 	Term, Index uint64
@@ -50,7 +48,7 @@ var kindNames = map[wire.Kind]string{
 	kindExclusionReport: "exclusion-report", kindProgressNotice: "progress-notice",
 	kindAbandonment: "abandonment", kindLeadershipCheck: "leadership-check", kindLeadershipConfirmation: "leadership-confirmation",
 	kindLatencyProbe: "latency-probe", kindLatencyEcho: "latency-echo", kindAppendFragment: "append-fragment", kindAppendFragmentAck: "append-fragment-ack",
-	kindScrubRequest: "scrub-request", kindScrubDigest: "scrub-digest",
+	kindScrubRequest: "scrub-request", kindScrubDigest: "scrub-digest", kindLogTail: "log-tail",
 }
 
 func (m *handshakeMessage) getName() string {

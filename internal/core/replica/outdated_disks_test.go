@@ -197,6 +197,8 @@ func TestDiscardedLogCountsAsLostAfterARestart(t *testing.T) {
 func TestOverrideOnOlderStoresDiscardsTheLogs(t *testing.T) {
 	g := startGroup(t, simcluster.Config{Options: replica.Options{RetainedLogBytes: 1}})
 	older, _ := g.copyDisksAroundTruncation()
+	// Until then, the older store of the lazy follower continues its log.
+	g.expectConvergence()
 	for index, node := range g.nodes {
 		node.RestoreStore(older[index])
 	}
