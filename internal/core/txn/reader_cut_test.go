@@ -93,6 +93,16 @@ func TestReaderCannotDeferDecisionsForLong(t *testing.T) {
 	}
 }
 
+func TestPauseOfTheLeaderDoesNotSpendTheReaderBudget(t *testing.T) {
+	h := newStockedHarness(t, 5)
+	h.expectCutCodes(getReaderTimestamp(0), wire.CodeOK, wire.MethodCutArm, wire.MethodBarrierAdvance)
+	deferred := h.sendCommit(getKey("id", 1), kv.Add(stockKey, 0))
+	h.runFor(cut.ReaderDeferralTimeout / 2)
+	h.skipTime(3 * time.Second)
+	h.expectStatus(deferred, kv.StatusCommitted)
+	h.openReaderCut(1)
+}
+
 func TestReaderCannotExhaustTheClock(t *testing.T) {
 	const timestamp = 1<<62 | wire.ReaderCutFlag
 	h := newStockedHarness(t, 5)

@@ -102,7 +102,8 @@ func (b *Barrier) IsReleasedAt(timestamp uint64) bool {
 // IsAbandoned reports whether the barrier has failed.
 func (b *Barrier) IsAbandoned() bool { return b.state == barrierAbandoned }
 
-// GetDeferralDuration returns the time for which a barrier that has ended deferred decisions.
+// GetDeferralDuration returns the time for which a barrier that has ended deferred decisions. It omits any time beyond the
+// deferral timeout, in which the leader did not run and would have decided nothing without the barrier either.
 func (b *Barrier) GetDeferralDuration() time.Duration { return b.deferralDuration }
 
 // IsOwnedBy reports whether request has the owner and the client of the arm request.
@@ -225,7 +226,7 @@ func (table *Table) AbandonBarrier(b *Barrier) { table.endBarrier(b, barrierAban
 func (table *Table) endBarrier(b *Barrier, state barrierState) {
 	if index := slices.Index(table.barriers, b); index >= 0 {
 		table.barriers, table.hasChanged = slices.Delete(table.barriers, index, index+1), true
-		b.state, b.deferralDuration = state, max(table.Now-b.deferralStart, 0)
+		b.state, b.deferralDuration = state, min(max(table.Now-b.deferralStart, 0), b.deferralTimeout)
 	}
 }
 
