@@ -26,9 +26,16 @@ func (a *agent) deleteFormerInstances(ctx context.Context) {
 			if former.HostID != a.hostID {
 				continue
 			}
-			isDeleted, deletionErr := a.deleteInstance(ctx, current, id, former)
-			if err = errors.Join(err, deletionErr); isDeleted {
-				deleted = append(deleted, catalog.InstanceID{ReplicaID: id, Generation: former.Generation})
+			// A second check could not distinguish the deleted directory from one on a disk that is not mounted.
+			instanceID, previous := catalog.InstanceID{ReplicaID: id, Generation: former.Generation}, a.deletedInstances.Load()
+			isDeleted := previous != nil && slices.Contains(*previous, instanceID)
+			if !isDeleted {
+				var deletionErr error
+				isDeleted, deletionErr = a.deleteInstance(ctx, current, id, former)
+				err = errors.Join(err, deletionErr)
+			}
+			if isDeleted {
+				deleted = append(deleted, instanceID)
 			}
 		}
 	}
