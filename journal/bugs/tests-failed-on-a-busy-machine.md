@@ -10,3 +10,4 @@
 | The four fault tests of the runner with a client timeout of 1 s | A stall of the test process for 500 ms is a generator lag that makes a run inconclusive. | A goroutine measures the stalls of the process. A lag that they explain is accepted if it is the only reason against a pass. |
 | `TestRelayFailureLosesNoMessage`, once in CI | It paused a relay of the current route. A relay starts with its first connection, and that one had none yet. | The test starts it first. |
 | `TestExcessIsRefusedWithRetryDelay` | A stall of the test process also stalls the uploads that fill the memory, and the node rightly evicts them. | [No eviction can end its uploads](tests-excused-slow-machines.md). |
+| `TestOperatorRecoversFromADeadHostBesideARebootedOne`, `TestReplaceHostEndsAWaitThatRetirementCannot` | Two machines lost power one after the other. If that took longer than `exclusion_timeout`, the first was excluded, and needed another `force-rejoin` (inferred from the logs of one failure). | All processes of both get their signal at once. |

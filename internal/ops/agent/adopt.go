@@ -177,7 +177,8 @@ func (c *Cluster) publishCatalog(ctx context.Context, document *catalog.Document
 	if err != nil && document.Version == (catalog.Version{Epoch: 1, Revision: 1}) {
 		return fmt.Errorf("%s has the catalog's document, but some agents may lack it; repeat the command once they answer: %w", c.directory, err)
 	}
-	if _, err = c.Load(ctx); err == nil && !c.directory.hasFile(documentFileName) {
+	// The agents have yet to sync the document and to start the catalog's nodes.
+	if _, err = c.loadWithTimeout(ctx, syncTimeout); err == nil && !c.directory.hasFile(documentFileName) {
 		return fmt.Errorf("agents run the cluster, but none of them has %s, which has a %s; if this is an operator's copy, delete that file and repeat the command", c.directory, hostFileName)
 	}
 	return err

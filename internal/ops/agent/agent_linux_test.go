@@ -403,8 +403,7 @@ func TestReplaceHostEndsAWaitThatRetirementCannot(t *testing.T) {
 	peerHost := config.Nodes[config.FindSeed(dead.address).Address.ListPeers()[0]].Host
 	rebooted := c.machines[slices.IndexFunc(c.machines, func(m *machine) bool { return m.address == peerHost })]
 	// Without a second replica, the third cannot exclude the dead one.
-	rebooted.losePower()
-	dead.losePower()
+	losePowerAtOnce(rebooted, dead)
 	rebooted.startAgent()
 	c.waitUntil(func() error {
 		if _, err := c.runCommand("replace-host", dead.address, "127.0.0.1"); err == nil || !strings.Contains(err.Error(), "has rebooted") {

@@ -35,6 +35,8 @@ const (
 	waitPollInterval = 250 * time.Millisecond
 )
 
+var errCatalogUnavailable = errors.New("no agent can read the catalog")
+
 // Cluster is a managed cluster as a command sees it, from any of its cluster directories. It is the catalog.Store, which it
 // reaches through the agents. It is not safe for concurrent use.
 type Cluster struct {
@@ -85,7 +87,11 @@ func openDirectory(path string) (_ *Cluster, err error) {
 
 // Load implements catalog.Store. It takes the first answer, so that a dead host causes no delay.
 func (c *Cluster) Load(ctx context.Context) (*catalog.Document, error) {
-	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
+	return c.loadWithTimeout(ctx, loadTimeout)
+}
+
+func (c *Cluster) loadWithTimeout(ctx context.Context, timeout time.Duration) (*catalog.Document, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var document *catalog.Document
 	err := retry.RunUntilSuccess(ctx, waitPollInterval, func() (err error) {
@@ -95,7 +101,7 @@ func (c *Cluster) Load(ctx context.Context) (*catalog.Document, error) {
 		return err
 	})
 	if err != nil {
-		return nil, fmt.Errorf("no agent can read the catalog: %w", err)
+		return nil, fmt.Errorf("%w: %w", errCatalogUnavailable, err)
 	}
 	return document.Clone(), c.rememberDocument(document)
 }

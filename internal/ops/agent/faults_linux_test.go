@@ -11,9 +11,6 @@ import (
 	"syscall"
 	"testing"
 	"time"
-
-	"github.com/puckett-rail/puckett/internal/ops/agent"
-	"github.com/puckett-rail/puckett/internal/ops/cluster"
 )
 
 const purchaseWorkload = `
@@ -78,8 +75,7 @@ func TestHostIsReplacedUnderLoadWhileAgentsCrash(t *testing.T) {
 func TestOperatorRecoversFromADeadHostBesideARebootedOne(t *testing.T) {
 	c := startManagedCluster(t, 1, 3)
 	verifyKeys, dead, rebooted := c.startWriter(), c.machines[2], c.machines[1]
-	rebooted.losePower()
-	dead.losePower()
+	losePowerAtOnce(rebooted, dead)
 	rebooted.startAgent()
 	c.waitUntil(func() error {
 		_, err := runPuckett(t, "cluster", "force-rejoin", listCatalogDirectories(rebooted.directory)[0], "0.1", "--accept-data-loss")
@@ -101,16 +97,6 @@ func TestOperatorRecoversFromADeadHostBesideARebootedOne(t *testing.T) {
 	verifyKeys(true)
 }
 
-// signalProcesses sends signal to the agent and to all nodes.
-func (m *machine) signalProcesses(signal syscall.Signal) {
-	requireNoError(m.t, m.agent.Process.Signal(signal))
-	for _, directory := range agent.ListClusterDirectories(m.directory) {
-		for _, name := range cluster.ListRunningInstances(directory) {
-			requireNoError(m.t, syscall.Kill(readPID(directory, name), signal))
-		}
-	}
-}
-
 // The paused host has the controller and a leader of each group, and continues with their memory.
 func TestPausedHostIsReplacedAndContinuesWithoutHarm(t *testing.T) {
 	c := startManagedCluster(t, 2, 6)
@@ -118,9 +104,9 @@ func TestPausedHostIsReplacedAndContinuesWithoutHarm(t *testing.T) {
 	c.requireCommand("set", "replace_after=1s")
 	c.waitForLayout(1, 1, 1, 1, 1, 1)
 	stores := paused.listStores()
-	paused.signalProcesses(syscall.SIGSTOP)
+	signalProcesses(t, syscall.SIGSTOP, paused.listProcesses())
 	c.waitForLayout(0, 1, 1, 2, 1, 1)
-	paused.signalProcesses(syscall.SIGCONT)
+	signalProcesses(t, syscall.SIGCONT, paused.listProcesses())
 	c.waitForLayout(1, 1, 1, 1, 1, 1)
 	c.waitUntil(func() error {
 		if actual := paused.listStores(); len(actual) != 1 || actual[0] == stores[0] {

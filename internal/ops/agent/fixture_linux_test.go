@@ -105,6 +105,34 @@ func (m *machine) losePower() {
 	requireNoError(m.t, cluster.KillAllInstances(agent.ListClusterDirectories(m.directory)...))
 }
 
+// listProcesses returns the PIDs of the agent and of all nodes.
+func (m *machine) listProcesses() []int {
+	pids := []int{m.agent.Process.Pid}
+	for _, directory := range agent.ListClusterDirectories(m.directory) {
+		for _, name := range cluster.ListRunningInstances(directory) {
+			pids = append(pids, readPID(directory, name))
+		}
+	}
+	return pids
+}
+
+func signalProcesses(t *testing.T, signal syscall.Signal, pids []int) {
+	for _, pid := range pids {
+		if pid == 0 {
+			t.Errorf("the PIDs are %v, expected one in each PID file", pids)
+		} else if err := syscall.Kill(pid, signal); err != nil {
+			t.Errorf("send %v to PID %d: %v", signal, pid, err)
+		}
+	}
+}
+
+// losePowerAtOnce prevents an exclusion. One losePower can take longer than exclusion_timeout, in which the other machines would exclude the first.
+func losePowerAtOnce(first, second *machine) {
+	signalProcesses(first.t, syscall.SIGKILL, append(first.listProcesses(), second.listProcesses()...))
+	first.losePower()
+	second.losePower()
+}
+
 func (m *machine) listPIDs() (pids []int) {
 	for _, name := range cluster.ListRunningInstances(m.directory) {
 		pids = append(pids, readPID(m.directory, name))

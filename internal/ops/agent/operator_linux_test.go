@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -241,4 +242,23 @@ func TestReinstalledMachineKeepsItsAddress(t *testing.T) {
 	verifyKeys(false)
 	_, err := runPuckett(t, "agent", filepath.Join(t.TempDir(), "second"), "--host", lost.address, "--join", words[len(words)-1])
 	expectError(t, err, "was used by another machine")
+}
+
+// A new catalog would lack the changes that no agent has cached.
+func TestRecoveryRefusesACatalogThatReturnsFromAPause(t *testing.T) {
+	c := startManagedCluster(t, 1, 3)
+	c.waitForLayout(1, 1, 1)
+	var pids []int
+	for index, m := range c.machines {
+		pids = append(pids, readPID(listCatalogDirectories(m.directory)[0], fmt.Sprint("0.", index)))
+	}
+	signalProcesses(t, syscall.SIGSTOP, pids)
+	// The pause outlasts one read of the catalog, which has a timeout of 5 s.
+	var resumption sync.WaitGroup
+	resumption.Go(func() {
+		time.Sleep(6 * time.Second)
+		signalProcesses(t, syscall.SIGCONT, pids)
+	})
+	c.expectFailure("nothing to recover", "recover-catalog")
+	resumption.Wait()
 }

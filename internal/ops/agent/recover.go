@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/puckett-rail/puckett/internal/base/retry"
 	"github.com/puckett-rail/puckett/internal/net/placement"
 	"github.com/puckett-rail/puckett/internal/net/tokens"
+	"github.com/puckett-rail/puckett/internal/node/admin"
 	"github.com/puckett-rail/puckett/internal/ops/catalog"
 )
 
@@ -16,11 +18,12 @@ const recoveryGenerationStep = 1024
 
 // RecoverCatalog replaces a lost catalog by a new one, from the latest document that an agent has. It changes no row of the data.
 func (c *Cluster) RecoverCatalog(ctx context.Context) (*catalog.Document, error) {
-	overview, err := c.GetOverview(ctx)
+	_, err := c.GetOverview(ctx) // It updates c.known.
 	if err != nil {
 		return nil, err
 	}
-	hosts := overview.Document.Hosts
+	refusal := c.checkCatalogIsLost(ctx)
+	hosts := c.known.Hosts
 	cached := make([]*catalog.Document, len(hosts))
 	err = forEachHost(ctx, hosts, func(ctx context.Context, index int) (err error) {
 		if _, err = c.client.GetStatus(ctx, &hosts[index]); err == nil {
@@ -31,8 +34,8 @@ func (c *Cluster) RecoverCatalog(ctx context.Context) (*catalog.Document, error)
 	if findLatest(cached) == nil {
 		return nil, fmt.Errorf("no agent answers: %w", err)
 	}
-	if _, err := c.raceAgents(ctx); err == nil && (overview.Report == nil || !overview.Report.HasStopped) && !hasConflictingCatalogs(cached) {
-		return nil, errors.New("the catalog serves, and its controller has not stopped, so there is nothing to recover")
+	if refusal != nil && !hasConflictingCatalogs(cached) {
+		return nil, refusal
 	}
 	document := findLatest([]*catalog.Document{findLatest(cached), c.known}).Clone()
 	for _, other := range cached {
@@ -67,6 +70,27 @@ func (c *Cluster) RecoverCatalog(ctx context.Context) (*catalog.Document, error)
 		return nil, err
 	}
 	return document, c.publishCatalog(ctx, document)
+}
+
+// checkCatalogIsLost returns nil if the controller has stopped, or if the catalog has not served for loadTimeout. One
+// failed read or one missing report proves nothing, because each election of the catalog causes both.
+func (c *Cluster) checkCatalogIsLost(ctx context.Context) error {
+	if _, err := c.Load(ctx); errors.Is(err, errCatalogUnavailable) && !errors.Is(err, admin.ErrDenied) {
+		return ctx.Err()
+	} else if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
+	defer cancel()
+	return c.WaitUntil(ctx, func(overview *Overview) error {
+		switch {
+		case overview.Report == nil:
+			return errors.New("the catalog serves, but no controller is running; start the missing agents, and repeat the command")
+		case !overview.Report.HasStopped:
+			return retry.MarkPermanent(errors.New("the catalog serves, and its controller has not stopped, so there is nothing to recover"))
+		}
+		return nil
+	})
 }
 
 // hasConflictingCatalogs reports whether documents, of which one at least is not nil, name two catalogs of the latest
