@@ -206,6 +206,28 @@ func TestCorruptTableLeavesTheLogInPlace(t *testing.T) {
 	f.verifyBalances()
 }
 
+func TestTwoCorruptStoresBesideALaggingReplicaNeedNoOperator(t *testing.T) {
+	f := startScrubbedFixture(t, "3s")
+	for node := range wire.Address(2) {
+		f.waitForStatus(node, "has truncated its log", func(status admin.Status) bool { return status.FirstIndex > 1 })
+	}
+	f.waitUntilReady(2)
+	f.requireSuccess(f.Stop(2))
+	f.waitForCommits()
+	for node := range wire.Address(2) {
+		f.requireSuccess(f.Kill(node))
+		f.damageFiles(node, "store/tables/*.sst")
+	}
+	for node := range wire.Address(3) {
+		f.requireSuccess(f.Start(node))
+	}
+	f.waitForCommits()
+	if status := f.waitUntilReady(0); status.RecoveryEpoch != 0 {
+		t.Errorf("the recovery epoch is %d, expected 0", status.RecoveryEpoch)
+	}
+	f.verifyBalances()
+}
+
 func TestCorruptionWhileRunningIsRepairedInProcess(t *testing.T) {
 	f := startFixture(t)
 	leader := f.findLeader()

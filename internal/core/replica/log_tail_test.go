@@ -59,6 +59,17 @@ func TestLogTailHasSeveralPartsAndTerms(t *testing.T) {
 	}
 }
 
+func TestLogTailReachesAnExcludedReplica(t *testing.T) {
+	for seed := range uint64(16) {
+		g := startTruncatedGroup(t, simcluster.Config{Seed: seed})
+		g.excludeNode(g.nodes[2])
+		g.commitKeys(5)
+		g.nodes[0].WipeStore()
+		g.nodes[1].WipeStore()
+		g.expectConvergenceWithoutALoss()
+	}
+}
+
 // The former leader has an entry that the others have replaced.
 func TestLogTailDoesNotFollowAnotherEntry(t *testing.T) {
 	g := startTruncatedGroup(t, simcluster.Config{})
