@@ -3,6 +3,29 @@
 // Every transaction of a record adds to counters, and stores one order row that names its ID. The final
 // order rows therefore show which transactions took effect, whatever the store answered. An absent
 // counter counts as 0, and no counter may be negative.
+//
+// The properties are:
+//
+//   - durability, atomicity, counter_bounds: Exactly the transactions that were reported as committed took effect, each one whole
+//     and once, and within the bounds of its counters.
+//   - final_outcomes, duplicates, refusals: All final answers for an ID agree, and none is forgotten. Other operations under a
+//     used ID get no outcome. A refused request has no effect.
+//   - true_rejections: The named guard can have failed during a request, and a counter's guard fails at the rejection's
+//     timestamp.
+//   - reads, snapshots: The rows and active holds are exactly those of the commits below the returned timestamp.
+//   - bounds, scans: Each value is within what the row can have held during the call, and bounds are exact at the end. A scan has
+//     every earlier commit, and nothing uncommitted.
+//   - strict_order: One order of all commits, reads, snapshots and backups agrees with real time and with what each of them saw.
+//   - selections, watches: Each choice follows its request, skips no fare and is in its order row. A watch reaches the final
+//     rows. Each bit also counts as two counters.
+//   - holds: Each hold has exactly one end, every reported state agrees with it, and no hold expires before its timeout or
+//     extension unless clocks are wrong.
+//   - feeds: The feed has each commit and expiry once, whole and in order, although its consumers resume from a cursor every 4 s.
+//   - restores: A restored cluster has whole transactions with their outcomes and holds, including all that were acknowledged
+//     before its restore point.
+//   - deletions: DeletePrefix removes its rows, and its repeated requests remove no row that was written later.
+//   - resolution, shard_isolation: No outcome stays unknown for 10 s while the shards of its ID and rows have connected
+//     majorities. Transactions commit while another shard is cut off.
 package verify
 
 import (
