@@ -54,9 +54,18 @@ On 144 real nodes, in single short runs. The host stole at most 0.5 cores. The l
 So the bound gave back most of the gain in the tail. A read of a row with more than 64 writers waits for its slowest one again, because only finished writers at the head of its list are removed.
 A query for all writers could be cheap if the reads of one timestamp shared it, and kept their writers by coordinator. I did not build that.
 
+## Two promises that became weaker
+
+| Promise of the release | What the first shared barrier did | Now |
+|---|---|---|
+| A read waits 500 ms for a silent shard. | The leader of shard 0 detects the silence of the others, but nobody detected its own. A read made three attempts of 1 s, and a slow shard 0 lengthened them through the average duration. | All attempts of a read share 500 ms. That grows only if the shards of its rows answer slowly too. While shard 0 answers no probes, a read takes locks at once. |
+| A writer waits about three commit times. | The deferral timeout followed the last barrier's duration, and doubled after a failure. Beside one slow shard, every writer of the rows waited for it, even one that did not use it. | The timeout follows the coordinator's own vote delay, as in the release. Barriers that a slow shard makes fail are suspended, and their reads take locks. |
+
+The test of the first had used a call timeout of 1 s, which hid the longer attempts.
+
 ## Wrong guesses
 
 - **Rounds between leaders would be faster than a client's.** Both wait for the relays, and the slowest of 48 shards takes about 10 ms at 200,000 purchases a second. Moving the driver gained nothing by itself. Overlapping the rounds did.
-- **`distant-zones` collapsed because slow barriers failed, and its reads took locks.** Half of its purchases were unanswered. I made the deferral timeout follow the last barrier's duration, which is right for a slow shard, and it collapsed again.
+- **`distant-zones` collapsed because slow barriers failed, and its reads took locks.** Half of its purchases were unanswered. I made the deferral timeout follow the last barrier's duration, and it collapsed again.
   The cause was the query. The hottest route has 2,000 pending writers, and each of 47 replies was compared with all writers of all reads. The simulator has no CPU time, so it showed nothing.
   One row on six real shards reproduces it: the leaders took 114 us a commit, and take 29 with the bound.

@@ -27,5 +27,9 @@ var barrierMutations = []definition{
 	{name: "shared-barrier-covers-one-request", promise: 1, test: "RuleSharedBarrier"},
 	{name: "shared-barrier-omits-a-new-shard", promise: 1, detectors: barrierUnitDetectors},
 	{name: "barrier-spans-two-terms", promise: 1, detectors: barrierUnitDetectors},
+	{name: "barrier-attempt-renews-its-timeout", promise: 6, test: "ExactReadWaitsBrieflyForASlow"},
+	{name: "slow-shard-lengthens-barrier-timeout", promise: 6, test: "ExactReadWaitsBrieflyForASlow"},
+	{name: "barrier-is-requested-from-a-silent-shard", promise: 6, test: "ExactReadWaitsBrieflyForASilent"},
+	{name: "barrier-read-defers-for-a-slow-shard", promise: 6, test: "ExactReadsBesideASlowShard"},
 	{name: "write-ties-with-barrier", promise: 1, detectors: []*detector{scenarioDetector, simulatorDetector}},
 }

@@ -1,12 +1,15 @@
 package scenarios
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/tester/simcluster"
+	"github.com/puckett-rail/puckett/internal/tester/simulator"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -39,19 +42,71 @@ func TestRuleSharedBarrierCoversEveryRequest(t *testing.T) {
 	})
 }
 
-// Every round with shard 2 outlasts the usual deferral timeout. Locks would stop the additions for longer than barriers do.
-func TestExactReadsBesideASlowShardTakeNoLocks(t *testing.T) {
-	runScenario(t, withBarrierReads(newConfig(3)), func(f *fixture) {
+// Every round with the slow shard outlasts the deferral timeout. The additions need neither it nor shard 0.
+func TestExactReadsBesideASlowShardDelayWritersBriefly(t *testing.T) {
+	const messageDelay, maxLatency = 60 * time.Millisecond, 50 * time.Millisecond
+	for _, slowShard := range []keyspace.ShardID{wire.BarrierShard, 2} {
+		t.Run(fmt.Sprint("shard ", slowShard), func(t *testing.T) {
+			runScenario(t, withBarrierReads(newConfig(3)), func(f *fixture) {
+				counter, reader := f.createCounter("counter/", 1, 0), f.addBarrierClient()
+				f.DelayMessages(messageDelay, matchFromShard(0), matchToShard(2))
+				if slowShard == wire.BarrierShard {
+					f.DelayMessages(messageDelay, matchFromShard(0), matchToShard(1))
+				}
+				l := f.startOpenLoop(2*time.Millisecond, func() *call { return f.client.Commit(f.NewTransactionID(1), kv.Add(counter, 0)) })
+				for range 10 {
+					f.requireCounters(reader.Read(counter), 0)
+				}
+				l.stopCalls()
+				f.requireTrue(l.maxLatency <= maxLatency, "an addition took %v, expected at most %v", l.maxLatency, maxLatency)
+			})
+		})
+	}
+}
+
+// requireReadWithin reads counter, whose value is 0.
+func (f *fixture) requireReadWithin(reader *simulator.Client, counter string, maxLatency time.Duration) {
+	f.t.Helper()
+	startTime := f.GetTime()
+	f.requireCounters(reader.Read(counter), 0)
+	f.requireTrue(f.GetTime()-startTime <= maxLatency, "the read took %v, expected at most %v", f.GetTime()-startTime, maxLatency)
+}
+
+// maxFallbackLatency is the promised 500 ms, and the time of a read with locks.
+const maxFallbackLatency = 600 * time.Millisecond
+
+// Only the first read waits for the silent shard.
+func TestExactReadWaitsBrieflyForASilentBarrierShard(t *testing.T) {
+	for name, stop := range map[string]func(*simcluster.Node){"crashed": (*simcluster.Node).Crash, "paused": (*simcluster.Node).Pause} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, withBarrierReads(newConfig(2)), func(f *fixture) {
+				counter, reader := f.createCounter("counter/", 1, 0), f.addBarrierClient()
+				reader.Timeout = 10 * time.Second
+				for _, node := range f.GetGroup(wire.BarrierShard) {
+					stop(node)
+				}
+				f.requireReadWithin(reader, counter, maxFallbackLatency)
+				for range 10 {
+					f.RunFor(200 * time.Millisecond)
+					f.requireReadWithin(reader, counter, 100*time.Millisecond)
+				}
+			})
+		})
+	}
+}
+
+// Shard 0 answers probes at once, and barrier requests later and later. No timeout may follow its latency.
+func TestExactReadWaitsBrieflyForASlowBarrierShard(t *testing.T) {
+	runScenario(t, withBarrierReads(newConfig(2)), func(f *fixture) {
 		counter, reader := f.createCounter("counter/", 1, 0), f.addBarrierClient()
-		f.DelayMessages(60*time.Millisecond, matchFromShard(0), matchToShard(2))
-		l := f.startOpenLoop(2*time.Millisecond, func() *call { return f.client.Commit(f.NewTransactionID(1), kv.Add(counter, 0)) })
-		fetches := f.ObserveMessages(simcluster.MatchName("fetch-request"))
-		const readCount = 10
-		for range readCount {
-			f.requireCounters(reader.Read(counter), 0)
+		reader.Timeout = 10 * time.Second
+		for _, delay := range []time.Duration{400 * time.Millisecond, 900 * time.Millisecond, 3 * time.Second} {
+			slowResponses := f.DelayMessages(delay, simcluster.MatchName("barrier-response"))
+			for range 8 {
+				f.requireReadWithin(reader, counter, maxFallbackLatency)
+			}
+			slowResponses.Remove()
 		}
-		l.stopCalls()
-		f.requireTrue(len(fetches.Messages) == readCount, "%d reads sent %d fetches, expected one each", readCount, len(fetches.Messages))
 	})
 }
 

@@ -17,12 +17,12 @@ const (
 	// groupInterval separates the starts of two groups of reads, unless groupsPerBarrier of them would start in the time of a
 	// barrier. Each group lists the writers of its rows, and records their writes.
 	groupInterval, groupsPerBarrier = 2 * time.Millisecond, 8
-	// barrierDurationWeight is the inverse weight of a sample in the moving average.
-	barrierDurationWeight = 8
-	// A barrier gets a third of the time that its reads have left, which is at least minReadTimeout, and at most usualBarrierTimeout.
-	// On a slow cluster it gets barriersPerTimeout times its usual duration instead.
-	minReadTimeout, usualBarrierTimeout = 300 * time.Millisecond, time.Second
-	barriersPerTimeout                  = 4
+	// sampleWeight is the inverse weight of a sample in a moving average.
+	sampleWeight = 8
+	// A barrier gets a third of the time that its reads have left, which is at least minReadTimeout. All barriers of
+	// a read together get usualBarrierTimeout. On a slow cluster, both limits are at least the result of getSlowTimeout.
+	minReadTimeout, usualBarrierTimeout = 300 * time.Millisecond, 500 * time.Millisecond
+	barriersPerTimeout, armsPerTimeout  = 4, 32
 	// maxBarrierAttemptCount failed barriers make a read take locks. As many consecutive ones suspend
 	// barriers for minSuspension, which doubles with each further failure up to maxSuspensionDoublings times.
 	maxBarrierAttemptCount = 3
@@ -38,8 +38,8 @@ type ReadScheduler struct {
 	waiting []*Read
 	// nextStartTime is the earliest start of the next group.
 	nextStartTime time.Duration
-	// barrierDuration is the moving average of the time until a barrier's timestamp arrives.
-	barrierDuration time.Duration
+	// barrierDuration and armDuration are the moving averages of the latency of a barrier request and of an arm request.
+	barrierDuration, armDuration time.Duration
 	// failureCount counts no group that began before lastFailureTime, because it may have shared the barrier that failed then.
 	failureCount                   int
 	lastFailureTime, suspensionEnd time.Duration
@@ -55,6 +55,8 @@ type Read struct {
 
 	groups       []exchange.KeyGroup
 	attemptCount int
+	// barrierDeadline is the time at which the read takes locks, unless it has a confirmed timestamp.
+	barrierDeadline time.Duration
 }
 
 // NewReadScheduler returns an idle ReadScheduler.
@@ -69,13 +71,33 @@ func (c *ReadScheduler) GetDueTime() time.Duration {
 }
 
 // getSlowTimeout returns the least timeout of a barrier. A read must not take locks because the cluster is slow, since
-// they would stop the additions to its rows, and slow it further.
-func (c *ReadScheduler) getSlowTimeout() time.Duration { return barriersPerTimeout * c.barrierDuration }
+// they would stop the additions to its rows, and slow it further. If the shards of the rows answer quickly, only another
+// shard is slow, which must not lengthen the timeout.
+func (c *ReadScheduler) getSlowTimeout() time.Duration {
+	if mutation.IsActive("slow-shard-lengthens-barrier-timeout") {
+		return barriersPerTimeout * c.barrierDuration
+	}
+	return min(barriersPerTimeout*c.barrierDuration, armsPerTimeout*c.armDuration)
+}
+
+func (c *ReadScheduler) recordDuration(average *time.Duration, startTime time.Duration) {
+	*average += (c.router.GetTime() - startTime - *average) / sampleWeight
+}
+
+func (c *ReadScheduler) areBarriersAvailable(now time.Duration) bool {
+	isSilent := c.router.IsLeaderSilent(wire.BarrierShard) && !mutation.IsActive("barrier-is-requested-from-a-silent-shard")
+	return !c.router.IsClosed() && now >= c.suspensionEnd && !isSilent
+}
 
 // QueueRead adds read to the next group, unless its barrier would probably fail or end too late.
 func (c *ReadScheduler) QueueRead(read *Read) {
 	now := c.router.GetTime()
-	if c.router.IsClosed() || now < c.suspensionEnd || read.attemptCount >= maxBarrierAttemptCount || read.Scope.Deadline-now < minReadTimeout {
+	if read.barrierDeadline == 0 || mutation.IsActive("barrier-attempt-renews-its-timeout") {
+		read.barrierDeadline = now + max(usualBarrierTimeout, c.getSlowTimeout())
+	}
+	// A retry with less time than a barrier takes would make the other reads of its group time out too.
+	isLateRetry := read.attemptCount > 0 && read.barrierDeadline-now <= c.barrierDuration
+	if !c.areBarriersAvailable(now) || read.attemptCount >= maxBarrierAttemptCount || isLateRetry || read.Scope.Deadline-now < minReadTimeout {
 		read.TakeLocks()
 		return
 	}
@@ -89,7 +111,7 @@ func (c *ReadScheduler) repeatSlowRead(read *Read) {
 		read.Done(nil, 0, &exchange.RefusedError{Reason: kv.RefusalTimeout})
 		return
 	}
-	read.attemptCount--
+	read.attemptCount, read.barrierDeadline = read.attemptCount-1, 0
 	c.QueueRead(read)
 }
 
@@ -165,7 +187,7 @@ func (c *readGroup) addRead(read *Read) {
 	router, now := c.scheduler.router, c.scheduler.router.GetTime()
 	// The other half of the time is for the next attempt, in case a leader has failed.
 	c.rowDeadline, c.scope.MinTimestamp = min(c.rowDeadline, (now+read.Scope.Deadline)/2), max(c.scope.MinTimestamp, read.Scope.MinTimestamp)
-	c.scope.Deadline = min(c.scope.Deadline, c.rowDeadline, now+max((read.Scope.Deadline-now)/3, c.scheduler.getSlowTimeout()))
+	c.scope.Deadline = min(c.scope.Deadline, c.rowDeadline, read.barrierDeadline, now+max((read.Scope.Deadline-now)/3, c.scheduler.getSlowTimeout()))
 	c.reads, c.isRetry = append(c.reads, read), c.isRetry || read.attemptCount > 1
 	read.groups = router.GroupKeys(nil, len(read.Keys), func(index int) string { return read.Keys[index] })
 	for _, group := range read.groups {
@@ -190,12 +212,13 @@ func (c *readGroup) armShards() {
 		}
 	}
 	c.unarmedCount = len(c.shards)
+	startTime := c.scheduler.router.GetTime()
 	for index := range c.shards {
 		shard := &c.shards[index]
 		c.callShard(shard, &wire.Request{Body: &wire.BarrierReadArmRequest{Keys: shard.keys}}, func(response *wire.Response) {
 			if shard.isArmed = response.Code == wire.CodeOK; !shard.isArmed {
 				c.finishShard(shard, response)
-			} else if c.timestamp != 0 {
+			} else if c.scheduler.recordDuration(&c.scheduler.armDuration, startTime); c.timestamp != 0 {
 				c.requestRows(shard)
 			}
 			if c.unarmedCount--; c.unarmedCount == 0 && c.isRetry {
@@ -223,7 +246,7 @@ func (c *readGroup) requestBarrier() {
 			return
 		}
 		scheduler.failureCount = 0
-		scheduler.barrierDuration += (scheduler.router.GetTime() - startTime - scheduler.barrierDuration) / barrierDurationWeight
+		scheduler.recordDuration(&scheduler.barrierDuration, startTime)
 		if c.setTimestamp(timestamp); c.timestamp != timestamp && !mutation.IsActive("barrier-read-trusts-its-preview") {
 			c.repeatReads()
 			return

@@ -125,6 +125,11 @@ func (r *Router) startDiscovery(route *route) {
 // GetLeader returns the replica that is known or presumed to lead shard.
 func (r *Router) GetLeader(shard keyspace.ShardID) int { return r.routes[shard].leader }
 
+// IsLeaderSilent reports whether no leader of shard has answered the last suspectRoundCount probe rounds.
+func (r *Router) IsLeaderSilent(shard keyspace.ShardID) bool {
+	return r.routes[shard].leaderMissedRoundCount > suspectRoundCount
+}
+
 // WrapShardError adds shard to err. For kv.RefusalUnavailable without a known leader it also adds the state of the
 // probes, which distinguishes a leader that does not serve, a silent connection and failing dials.
 func (r *Router) WrapShardError(shard keyspace.ShardID, err error) error {

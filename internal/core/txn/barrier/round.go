@@ -15,7 +15,7 @@ import (
 const (
 	// thresholdDistance separates the threshold from the clock, so that no decision is deferred before the clocks advance.
 	thresholdDistance = wire.BarrierAlignment / 2
-	// Such a barrier defers a decision by at most deferralVoteCount vote delays, minDeferralTimeout or the Runner's timeout.
+	// Such a barrier defers a decision by at most deferralVoteCount vote delays, minDeferralTimeout or the timeout of a restore point.
 	// It grows with the load, because a read whose barriers fail takes locks, which delay the same writers more.
 	deferralVoteCount, minDeferralTimeout = 4, 20 * time.Millisecond
 )
@@ -65,7 +65,12 @@ func (table *Table) handleRound(request *protocol.BarrierMessage, sendReply func
 }
 
 func (table *Table) armSharedBarrier(request *protocol.BarrierMessage) *Barrier {
-	deferralTimeout := max(deferralVoteCount*table.peers.GetVoteDelay(), minDeferralTimeout, request.DeferralTimeout)
+	// A shard that coordinates no votes has no vote delay, but each of its commits takes a round trip.
+	voteDelay := max(table.peers.GetVoteDelay(), table.peers.GetNetworkRoundTrip())
+	deferralTimeout := max(deferralVoteCount*voteDelay, minDeferralTimeout, request.DeferralTimeout)
+	if mutation.IsActive("barrier-read-defers-for-a-slow-shard") {
+		deferralTimeout = maxDeferralTimeout
+	}
 	b := table.addBarrier(table.log.GetClock()+thresholdDistance, maxBarrierLifetime, deferralTimeout)
 	b.keyHashes, b.coversAllKeys = request.KeyHashes, request.CoversAllKeys && !mutation.IsActive("restore-point-defers-no-decision")
 	return b

@@ -20,8 +20,6 @@ const (
 	minBarrierInterval = 8 * time.Millisecond
 	// maxRunningCount allows one barrier in each round, and one that waits for a slow confirmation.
 	maxRunningCount = 4
-	// timeoutDecayDivisor is the inverse of the share by which a success shortens Runner.deferralTimeout.
-	timeoutDecayDivisor = 8
 	// maxBarrierHashCount limits the keys of one barrier, and maxQueuedHashCount those of all waiting requests.
 	maxBarrierHashCount = 2 * kv.MaxOperationCount
 	maxQueuedHashCount  = 8 * maxBarrierHashCount
@@ -42,9 +40,6 @@ type Runner struct {
 	running       []*runningBarrier
 	lastSequence  uint64
 	nextStartTime time.Duration
-	// deferralTimeout follows the duration of the last barrier, and doubles after a failure. Reads whose barriers
-	// fail would take locks, and a lock would wait for the same slow shard with more writers behind it.
-	deferralTimeout time.Duration
 }
 
 type barrierRequest struct {
@@ -61,9 +56,8 @@ type barrierRequest struct {
 type runningBarrier struct {
 	requests []barrierRequest
 	// message is the request of the current round.
-	message   protocol.BarrierMessage
-	startTime time.Duration
-	shards    []shardProgress
+	message protocol.BarrierMessage
+	shards  []shardProgress
 	// pendingCount is the number of shards with isPending.
 	pendingCount int
 	// highestThreshold is that of the replies to protocol.RoundArm.
@@ -152,9 +146,9 @@ func (r *Runner) HandleMessage(from wire.Address, payload []byte) {
 }
 
 func (r *Runner) startBarrier() {
-	b := &runningBarrier{startTime: r.Now, shards: make([]shardProgress, r.Shards.GetShardCount())}
+	b := &runningBarrier{shards: make([]shardProgress, r.Shards.GetShardCount())}
 	r.lastSequence++
-	b.message = protocol.BarrierMessage{ID: protocol.NewAttemptID(r.Shard, r.Term, r.lastSequence), Epoch: r.Shards.GetEpoch(), DeferralTimeout: r.deferralTimeout}
+	b.message = protocol.BarrierMessage{ID: protocol.NewAttemptID(r.Shard, r.Term, r.lastSequence), Epoch: r.Shards.GetEpoch()}
 	message := &b.message
 	for len(r.queue) > 0 && len(message.KeyHashes)+len(r.queue[0].keyHashes) <= maxBarrierHashCount {
 		request := pool.TakeFirst(&r.queue)
@@ -225,7 +219,6 @@ func (r *Runner) handleReply(from wire.Address, reply *protocol.BarrierMessage) 
 	switch r.endWait(b, shard); {
 	case b.pendingCount > 0:
 	case reply.Round == protocol.RoundRelease:
-		r.deferralTimeout = max(r.Now-b.startTime, r.deferralTimeout-r.deferralTimeout/timeoutDecayDivisor)
 		r.finishBarrier(b, kv.RefusalNone)
 	case reply.Round == protocol.RoundAdvance:
 		r.startRound(b, protocol.RoundRelease)
@@ -249,7 +242,6 @@ func (r *Runner) abandonBarrier(b *runningBarrier) {
 		}
 	}
 	r.table.handleRound(&b.message, nil)
-	r.deferralTimeout = min(2*max(r.deferralTimeout, minDeferralTimeout), maxDeferralTimeout)
 	r.finishBarrier(b, kv.RefusalConflict)
 }
 
