@@ -159,6 +159,7 @@ The [manual](../docs/architecture.md) describes the present.
 | [checker-scale](checker-scale.md) | A smaller history, and a check in linear time |
 | [checking-choices](checking-choices.md) | Checking assigned seats, fares and watches |
 | [independent-check](independent-check.md) | A check that shares nothing with the tester |
+| [release-check](release-check.md) | Upgrades of the earlier releases, earlier bugs and unused seeds |
 | [simulator](simulator.md) | The deterministic simulator |
 | [mutations](mutations.md) | Mutations and scripted scenarios |
 | [mutation-points](mutation-points.md) | Mutations as named points in the source |

@@ -47,3 +47,21 @@ func TestStalledDiskCausesNoExclusionOnceItHasRecovered(t *testing.T) {
 		t.Errorf("%d exclusions, expected 1", count)
 	}
 }
+
+// The follower still reports the past stall when it becomes the only one that can acknowledge an entry.
+func TestRecoveredDiskReceivesAStateTransferThatCommitsNeed(t *testing.T) {
+	for seed := range uint64(10) {
+		g := startGroup(t, simcluster.Config{Seed: seed, Options: replica.Options{RetainedLogBytes: 1, CheckpointInterval: 100 * time.Millisecond}})
+		g.startLoad(4 * time.Millisecond)
+		g.nodes[2].SetDiskStalled(true)
+		g.RunFor(50 * time.Millisecond)
+		loss := g.DropMessages(matchTo(g.nodes[2]), matchAppend)
+		g.RunFor(2 * time.Second)
+		g.DropMessages(matchTo(g.nodes[1]))
+		g.nodes[2].SetDiskStalled(false)
+		loss.Remove()
+		if stall := g.measureLongestStall(8 * time.Second); stall > time.Second {
+			t.Errorf("seed %d: longest stall is %v, expected at most 1s", seed, stall)
+		}
+	}
+}
