@@ -169,6 +169,10 @@ func (f *fetchRound) HandleResponse(groupIndex int, response *wire.Response, _ b
 	case response.Code == wire.CodeWrongShard:
 		f.isMisrouted, f.RemainingCount = true, f.RemainingCount-1
 	case f.AcceptResponse(response, len(response.Fetched), len(group.Indexes)):
+		if f.reads.isConfirmed {
+			// No validation follows that would raise the shard's clock to that of a misrouted round.
+			f.reads.highestClock = 0
+		}
 		f.reads.highestClock = max(f.reads.highestClock, response.Timestamp)
 		for position, index := range group.Indexes {
 			f.fetched[index] = response.Fetched[position]
