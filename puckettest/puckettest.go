@@ -62,6 +62,9 @@ func Start(tb testing.TB, shardCount int) *Cluster {
 		clustertest.PrintLogsAfterFailure(tb, config)
 		c.requireSuccess("stop the cluster", temporary.Close())
 	})
+	if err := temporary.WaitForPreferredLeaders(ctx); err != nil {
+		tb.Log(err) // The cluster serves with any leader.
+	}
 	c.Path, c.URL = config.Path, config.GetURL(0)
 	c.Client, err = client.Open(c.Path, client.Config{})
 	c.requireSuccess("open the client", err)

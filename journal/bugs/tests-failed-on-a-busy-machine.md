@@ -11,3 +11,4 @@
 | `TestRelayFailureLosesNoMessage`, once in CI | It paused a relay of the current route. A relay starts with its first connection, and that one had none yet. | The test starts it first. |
 | `TestExcessIsRefusedWithRetryDelay` | A stall of the test process also stalls the uploads that fill the memory, and the node rightly evicts them. | [No eviction can end its uploads](tests-excused-slow-machines.md). |
 | `TestOperatorRecoversFromADeadHostBesideARebootedOne`, `TestReplaceHostEndsAWaitThatRetirementCannot` | Two machines lost power one after the other. If that took longer than `exclusion_timeout`, the first was excluded, and needed another `force-rejoin` (inferred from the logs of one failure). | All processes of both get their signal at once. |
+| `TestBatchesAndStreams`, and any test that keeps a fetch token or an advisory lock | After a slow start another replica led, and returned the leadership during the test. | `clustertest` and `puckettest` wait for the preferred leaders. |

@@ -114,6 +114,9 @@ func StartLayout(tb testing.TB, layout clusterfile.Layout) *cluster.Temporary {
 			tb.Errorf("close the cluster: %v", err)
 		}
 	})
+	if err := temporary.WaitForPreferredLeaders(ctx); err != nil {
+		tb.Log(err) // Most tests pass with any leader.
+	}
 	return temporary
 }
 
