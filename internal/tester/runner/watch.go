@@ -59,8 +59,10 @@ type watchedTrain struct {
 	samples           []lagSample
 	nextRecordingTime time.Duration
 	// digests has the state of the first watcher that reached each position.
-	digests    map[string]uint64
+	digests map[string]uint64
+	// rowIndexes has the index of each of keys.
 	rowIndexes map[string]int
+	keys       []string
 }
 
 // lagSample is a claim whose buyer was answered at answerTime.

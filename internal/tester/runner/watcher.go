@@ -4,13 +4,16 @@ import (
 	"fmt"
 	"hash/maphash"
 	"slices"
-	"strings"
+	"sort"
 	"time"
 
 	"github.com/puckett-rail/puckett/client"
 	"github.com/puckett-rail/puckett/internal/tester/history"
 	"github.com/puckett-rail/puckett/kv"
 )
+
+// recentUpdateCount is the number of updates by which a claim may precede its buyer's answer. The lag of an earlier one ends with a later sample.
+const recentUpdateCount = 4
 
 // watcher follows the coaches of one train. It checks each update against its earlier ones and against the other
 // watchers. The checker compares a sample of the rows with the commits.
@@ -21,11 +24,10 @@ type watcher struct {
 	train       *watchedTrain
 	// rows is indexed by watchedTrain.rowIndexes. It has no pointers, or the collection of all watchers' rows would delay the buyers.
 	rows []watchedRow
-	// changedValues has the rows that have changed since the first update, and is nil before that.
-	changedValues map[string][]byte
-	// lastEntries are those of the last update.
-	lastEntries []kv.Entry
-	position    string
+	// recentEntries are those of the last updates with any, newest first. The watchers of one client share them.
+	recentEntries [recentUpdateCount][]kv.Entry
+	hasUpdate     bool
+	position      string
 	// digest is the XOR of the hashes of rows. sharedDigest is a copy under the mutex of train.
 	digest, sharedDigest uint64
 	// nextSample is the index of the first sample of train that the watcher has not seen.
@@ -50,7 +52,7 @@ func (w *watcher) reportViolation(format string, arguments ...any) {
 }
 
 func (w *watcher) applyUpdate(update *client.WatchUpdate) {
-	now, isFirst := w.clock.getElapsed(), w.changedValues == nil
+	now, isFirst := w.clock.getElapsed(), !w.hasUpdate
 	w.train.mutex.Lock()
 	samples := w.train.samples
 	w.train.mutex.Unlock()
@@ -83,17 +85,18 @@ func (w *watcher) applyUpdate(update *client.WatchUpdate) {
 }
 
 func (w *watcher) applyRows(update *client.WatchUpdate) {
-	previousRows, isFirst := w.rows, w.changedValues == nil
+	previousRows, isFirst := w.rows, !w.hasUpdate
 	switch {
 	case update.Position < w.position:
 		w.reportViolation("has position %s after %s", update.Position, w.position)
 	case isFirst && !update.IsReset:
 		w.reportViolation("began without a reset")
 	}
-	if isFirst {
-		w.changedValues = map[string][]byte{}
+	if len(update.Entries) > 0 {
+		copy(w.recentEntries[1:], w.recentEntries[:])
+		w.recentEntries[0] = update.Entries
 	}
-	if w.position, w.lastEntries = update.Position, update.Entries; update.IsReset {
+	if w.position, w.hasUpdate = update.Position, true; update.IsReset {
 		w.rows, w.digest = make([]watchedRow, len(update.Entries)), 0
 	}
 	w.train.mutex.Lock()
@@ -101,10 +104,11 @@ func (w *watcher) applyRows(update *client.WatchUpdate) {
 	if w.train.rowIndexes == nil {
 		w.train.digests, w.train.rowIndexes = map[string]uint64{}, map[string]int{}
 	}
+	index := -1
 	for position := range update.Entries {
 		key, row := update.Entries[position].Key, &update.Entries[position].Row
-		index, previous := w.train.getRowIndex(key), watchedRow{}
-		if index < len(previousRows) {
+		var previous watchedRow
+		if index = w.train.getRowIndex(key, index+1); index < len(previousRows) {
 			previous = previousRows[index]
 		}
 		// No stream puts or deletes a coach.
@@ -113,26 +117,29 @@ func (w *watcher) applyRows(update *client.WatchUpdate) {
 		}
 		w.rows = append(w.rows, make([]watchedRow, max(index+1-len(w.rows), 0))...)
 		next := watchedRow{hashRow(key, row), row.Version.DeltaCount}
-		if w.digest, w.rows[index] = w.digest^w.rows[index].hash^next.hash, next; !isFirst && next != previous {
-			w.changedValues[key] = row.Value
+		w.digest, w.rows[index] = w.digest^w.rows[index].hash^next.hash, next
+	}
+}
+
+// findValue returns nil for a row that is not in recentEntries.
+func (w *watcher) findValue(key string) []byte {
+	for _, entries := range w.recentEntries {
+		if index := sort.Search(len(entries), func(index int) bool { return entries[index].Key >= key }); index < len(entries) && entries[index].Key == key {
+			return entries[index].Row.Value
 		}
 	}
+	return nil
 }
 
-// findValue returns nil for a row that has not changed since the first update, unless that was the last.
-func (w *watcher) findValue(key string) []byte {
-	if index, found := slices.BinarySearchFunc(w.lastEntries, key, func(entry kv.Entry, key string) int { return strings.Compare(entry.Key, key) }); found {
-		return w.lastEntries[index].Row.Value
+// getRowIndex requires the mutex. Keys usually follow each other as in the first update, so it tries expectedIndex first.
+func (t *watchedTrain) getRowIndex(key string, expectedIndex int) int {
+	if expectedIndex < len(t.keys) && t.keys[expectedIndex] == key {
+		return expectedIndex
 	}
-	return w.changedValues[key]
-}
-
-// getRowIndex requires the mutex.
-func (t *watchedTrain) getRowIndex(key string) int {
 	index, found := t.rowIndexes[key]
 	if !found {
-		index = len(t.rowIndexes)
-		t.rowIndexes[key] = index
+		index = len(t.keys)
+		t.rowIndexes[key], t.keys = index, append(t.keys, key)
 	}
 	return index
 }

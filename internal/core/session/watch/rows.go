@@ -12,14 +12,38 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-// decodeRows returns copies of rows in key order. A row that shared the response would retain all of it.
-func decodeRows(rows []wire.StoredRow, clusterID uint64) ([]kv.Entry, error) {
+// cloneRows replaces the keys and values of rows with copies in two allocations.
+func cloneRows(rows []wire.StoredRow) {
+	keyBytes, valueBytes := 0, 0
+	for _, row := range rows {
+		keyBytes, valueBytes = keyBytes+len(row.Key), valueBytes+len(row.Value)
+	}
+	var keys strings.Builder
+	keys.Grow(keyBytes)
+	values := make([]byte, 0, valueBytes)
+	for index, row := range rows {
+		keys.WriteString(row.Key)
+		values = append(values, row.Value...)
+		rows[index] = wire.StoredRow{Key: keys.String()[keys.Len()-len(row.Key):], Value: slices.Clip(values[len(values)-len(row.Value):])}
+	}
+}
+
+// decodeRows returns copies of rows in key order, and overwrites rows. With hasAllRows the copies share their memory, which spares the
+// garbage collector two objects for each, and retains at most one outdated state. Changes would each retain another response.
+func decodeRows(rows []wire.StoredRow, hasAllRows bool, clusterID uint64) ([]kv.Entry, error) {
+	if hasAllRows {
+		cloneRows(rows)
+	}
 	entries := make([]kv.Entry, len(rows))
-	for index, stored := range rows {
-		if entries[index].Key = strings.Clone(stored.Key); len(stored.Value) == 0 {
+	for index := range rows {
+		if !hasAllRows {
+			cloneRows(rows[index : index+1])
+		}
+		stored := rows[index]
+		if entries[index].Key = stored.Key; len(stored.Value) == 0 {
 			continue
 		}
-		row, err := format.DecodeRow(bytes.Clone(stored.Value))
+		row, err := format.DecodeRow(stored.Value)
 		if err != nil {
 			return nil, fmt.Errorf("decode the row of %q: %w", stored.Key, err)
 		}

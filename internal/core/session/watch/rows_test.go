@@ -8,6 +8,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -16,6 +18,19 @@ func listModelEntries(model map[string]kv.Row) (entries []kv.Entry) {
 		entries = append(entries, kv.Entry{Key: key, Row: model[key]})
 	}
 	return entries
+}
+
+func TestDecodedRowsDoNotShareTheResponse(t *testing.T) {
+	for _, hasAllRows := range []bool{false, true} {
+		expected := []kv.Entry{{Key: "a", Row: kv.Row{Kind: kv.RowBytes, Value: []byte("first")}}, {Key: "bb"}, {Key: "c", Row: kv.Row{Kind: kv.RowBytes, Value: []byte("last")}}}
+		values := [][]byte{format.AppendRow(nil, &expected[2].Row), format.AppendRow(nil, &expected[0].Row)}
+		entries, err := decodeRows([]wire.StoredRow{{Key: "c", Value: values[0]}, {Key: "bb"}, {Key: "a", Value: values[1]}}, hasAllRows, 0)
+		clear(values[0])
+		clear(values[1])
+		if err != nil || !reflect.DeepEqual(entries, expected) {
+			t.Errorf("with hasAllRows %t, the entries are %v with the error %v, expected %v", hasAllRows, entries, err, expected)
+		}
+	}
 }
 
 func TestRowsMatchAMapAndKeepEarlierStates(t *testing.T) {

@@ -213,7 +213,7 @@ func (w *Watch) HandleResponse(replica int, response *wire.Response, _ bool) {
 }
 
 func (w *Watch) applyResponse(response *wire.Response) {
-	received, err := decodeRows(response.StoredRows, w.poller.router.GetClusterID())
+	received, err := decodeRows(response.StoredRows, response.HasAllRows, w.poller.router.GetClusterID())
 	if err != nil {
 		w.failWatch(err)
 		return
