@@ -21,8 +21,25 @@ type Host struct {
 	StolenCores float64 `json:"stolen_cores"`
 }
 
+// Phase is the mean time in one phase of the commits between the 45th and the 55th percentile of latency, and of the slowest 1%.
+type Phase struct {
+	Name      string  `json:"name"`
+	TypicalMS float64 `json:"typical_ms"`
+	SlowestMS float64 `json:"slowest_ms"`
+}
+
+// Phases divides the latency of a sample of one generator's commits through the SDK. Each column of Means adds up to a latency.
+type Phases struct {
+	SampleCount int     `json:"sample_count"`
+	Means       []Phase `json:"means"`
+	// SlowestByCoordinator and SlowestBySecond count the slowest 1% by shard, and by the second of their arrival.
+	SlowestByCoordinator map[int]int `json:"slowest_by_coordinator"`
+	SlowestBySecond      map[int]int `json:"slowest_by_second"`
+}
+
 // Breakdown says where the time of the commits went. It omits the nodes that restarted or did not answer.
 type Breakdown struct {
+	Phases *Phases `json:"phases,omitempty"`
 	Stages []Stage `json:"stages,omitempty"`
 	// OneRoundFraction is the share of the commits that were answered after one round across shards.
 	OneRoundFraction float64 `json:"one_round_fraction"`
@@ -32,6 +49,11 @@ type Breakdown struct {
 }
 
 func (b *Breakdown) getBreakdownFigures() (rows [][]string) {
+	if b.Phases != nil {
+		for _, phase := range b.Phases.Means {
+			rows = append(rows, []string{"Phase " + phase.Name, fmt.Sprintf("typical %.1f ms, slowest 1%% %.1f ms", phase.TypicalMS, phase.SlowestMS)})
+		}
+	}
 	for _, stage := range b.Stages {
 		rows = append(rows, []string{"Stage " + stage.Name, fmt.Sprintf("mean %.1f ms, p50 %.1f ms, p99 %.1f ms", stage.MeanMS, stage.P50MS, stage.P99MS)})
 	}

@@ -27,6 +27,7 @@ func (w *worker) processAnswer(c *call) error {
 	if c.err != nil && !isMismatch {
 		return fmt.Errorf("stream %s: %w", c.request.Stream.Name, c.err)
 	}
+	w.takePhaseSample(c)
 	w.shards = w.shards[:0]
 	isDeferred := w.deferAnswer(c)
 	switch {

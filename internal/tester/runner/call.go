@@ -96,6 +96,7 @@ func (w *worker) submitCall(c *call) {
 		c.submitInteractive(options)
 	default:
 		transactionID, operations := w.builder.BuildTransaction(request)
+		options.Explain = w.shouldExplain(c)
 		w.committer.CommitAsync(options, transactionID, operations, c.onOutcome)
 	}
 }

@@ -61,6 +61,9 @@ type worker struct {
 	mayDeferAnswers bool
 	deferredChunks  [][]byte
 
+	scheduledCommitCount uint64
+	phaseSamples         []phaseSample
+
 	pendingEnds endSchedule
 	// unendedHolds wait for a lookup, and lookupCount counts the calls of roleHoldLookup.
 	unendedHolds deque.Deque[unendedHold]
