@@ -1,0 +1,83 @@
+# Where the time goes
+
+`scripts/explain-run ./puckett crush --rate-scale 12.5`: 144 nodes, 38M rows, 500,000 purchases a second for 60 s, default settings, real syncs and a 1 ms injected round trip.
+The machine had 32 Zen 3 vCPUs, 128 GiB and one virtual disk, and ran nothing else but the generator. [Scale-out](scale-out.md) has twelve servers.
+
+## The table
+
+One run of bb122947 with the instrument. The verdict was `pass`, all 30M purchases committed, and no leader changed. The host stole 1.4 cores.
+
+| | Measured | Limit, or explanation |
+|---|---|---|
+| **Result** | | |
+| Latency, p50 / p99 | 50 / 112 ms | p99 15 ms, [calculated](#the-limits) |
+| CPU time of a purchase | 40.6 us on the nodes, 5.9 in the generator | 23 us on the nodes |
+| Disk writes | 425 MB/s, 8,400 syncs a second | 410 MB/s of new blocks, 22,000 syncs a second |
+| **Phases of a purchase, ms** | **Typical / slowest 1%** | |
+| Generator's lag | 2.3 / 27.5 | Its tick of 1 ms; in the tail it waited for a core |
+| Client's queue | 1.6 / 2.4 | The SDK's pause |
+| Admission and own locks | 0.0 / 0.0 | |
+| Votes of 3.3 participants | 31.4 / 60.2 | Two waits for an epoch of 12.9 ms, and one replication |
+| Decision, and the client's two hops | 14.5 / 36.9 | One replication |
+| **Stages across 48 leaders, ms** | **Median / 90% / last shard** | |
+| All votes: mean; p99 | 32.8 / 33.0 / 33.0; 64 / 64 / 64 | |
+| A participant's wait for its entry | 4.0 / 4.2 / 4.3; 23 / 23 / 23 | |
+| Its replication | 8.4 / 8.6 / 8.7; 30 / 30 / 30 | |
+| Decision | 12.8 / 13.0 / 13.2; 46 / 47 / 47 | |
+| A sync, across 144 nodes | 4.6 / 4.9 / 5.4 | 0.8 at 40,000 a second |
+| Prepares a second | 30,100 / 49,900 / 91,400 | The hottest leader has three times the prepares, and 7% more CPU time |
+| **Time of a node, threads on average** | **Median / 90% / last node** | |
+| A leader runs; waits in a run queue | 0.27 / 0.28 / 0.29; 0.19 / 0.20 / 0.20 | It sleeps for the other half, until its epoch or its commit |
+| A follower runs; waits in a run queue | 0.07 / 0.07 / 0.31; 0.12 / 0.13 / 0.41 | The last three run the relays |
+| **The 32 cores** | | |
+| Computing: transactions and applying; tables; generator | 12.4; 1.9; 2.5 | |
+| Sending | 4.1 | Frames, sockets, `epoll` and relays |
+| Submitting and completing disk writes | 1.2 | |
+| Context switches and wake-ups | 1.5 | |
+| Stolen; idle | 1.4; 7.4 | Some thread waited for a core 46% of the time, and for the disk 9% |
+| **The typical purchase's 50 ms** | | |
+| Waiting for an epoch of its participant or coordinator | About 19 | One vote's 27.6 less its entry wait and replication, with the 1 ms of its hops; and 4.8 for the slowest participant |
+| Two replications | About 17 | 9 in syncs and 2 in hops. The rest is the followers' and the leader's run queues and work |
+| Two waits for the rest of a leader's iteration, or its previous entry | About 8 | |
+| Generator, client and their hops | About 6 | |
+
+The cores by kind come from a profile of seconds 25 to 35, which counted 1.3 more than the mean of the run.
+
+## Why the last were last
+
+**No shard is last.** The slowest has a mean within 8% of the median's in every stage, and no coordinator has more than 3% of the slowest purchases. The slow ones share a time, not a place:
+
+| Seconds | Share of the slowest 1% | A second's worst p99 | Cause |
+|---|--:|--:|---|
+| 19 and 20 | 57% | 178 ms | A slower machine: the host stole 2.2 to 2.5 cores, and the generator fell behind too |
+| 40 to 54 | At least 30% | 132 ms | A slower disk: a write took 2 to 3 ms instead of 0.4, at 380 to 440 MB/s |
+
+So the nodes mostly wait. Steal time costs twice, because it also makes the relays late, which lengthens the epoch although seven cores are idle.
+
+## At the limits
+
+The next runs on the same machine, when the host stole nothing. They ran without the checker, so they are diagnoses.
+
+| Run | p50 / p99 ms | Busy cores | Epoch ms | Votes; decision, typical / slowest 1% | What set the tail |
+|---|---|--:|--:|---|---|
+| 600,000 a second, 30 s | 38 / 72 | 25.8 | 11.6 | 22 / 47; 12 / 23 | Waves of checkpoints: 92 ms at 611 MB/s, 50 between them |
+| `long-peak`, 400,000 a second, 200 s | 31 / 87 | 22.6 | 9.5 | 17 / 51; 12 / 45 | Phases of a slow disk from second 30, with 100 to 160 ms. 44 between them |
+| 40,000 a second, 20 s | 20 / 26 | 9.1 | 6.8 | 11 / 15; 7 / 11 | The epoch |
+
+Every purchase committed, and no leader changed. So [the long peak](long-peak.md) no longer collapses.
+
+## The limits
+
+- **Latency.** The disk completes 22,000 syncs a second, and an entry needs 2.1. So each of 48 shards can commit one every 4.6 ms. The slowest purchases wait for two whole periods, two syncs of 0.8 ms and eight hops of 0.5 ms: 15 ms.
+- **CPU time.** [The floor of this design](purchase-cost.md#roofline) is 23 us. With the generator's 5.9, 32 cores could then carry 1.1M purchases a second. At the measured cost they could carry 690,000.
+- **Disk.** After a burst of about 21 GB it takes 410 MB/s of new blocks. A purchase writes 281 bytes of tables, and 497 of logs, which reuse their blocks. So the limit is between 530,000 and 1.5M a second, as far as the host merges the logs' writes.
+
+## The instrument
+
+| Figure | Source |
+|---|---|
+| Phases | The generator asks every 256th commit for its `explain` stages. Typical is the mean from the 45th to the 55th percentile of latency, so each column adds up. |
+| Stages and syncs | The difference of two statuses of each node. Quantiles are interpolated in buckets that are up to 50% wide. |
+| Running and runnable threads | `/proc/PID/task/*/schedstat` |
+| Cores by kind | `perf record -a -g` for 10 s. A sample has the kind of its innermost known frame. |
+| The machine, by second | `/proc/stat`, `/proc/pressure` and the disk's `stat` |
