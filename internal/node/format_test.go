@@ -9,9 +9,11 @@ import (
 	"path/filepath"
 	"reflect"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/internal/base/fileutil"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/node"
@@ -98,6 +100,14 @@ func (f *fixture) requireOwnFiles() {
 
 // createStoppedFixture returns a fixture without load, whose nodes have not started.
 func createStoppedFixture(t *testing.T, layout clusterfile.Layout) *fixture {
+	if layout.ClusterID != 0 {
+		// Restart markers are named by the cluster ID, so a concurrent run of these tests would share them.
+		unlock, err := fileutil.LockFile(filepath.Join(os.TempDir(), "puckett-test-"+layout.ClusterID.String()+".lock"), os.O_RDONLY|os.O_CREATE, syscall.LOCK_EX)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(unlock)
+	}
 	temporary, err := cluster.CreateTemporary(t.TempDir(), layout, cluster.Options{Executable: clustertest.GetExecutable(t)})
 	ctx, cancel := context.WithTimeout(t.Context(), 2*conditionTimeout)
 	t.Cleanup(cancel)
