@@ -14,7 +14,7 @@ func ResolvePut(buffer []byte, put *kv.Operation, encodedOutcome []byte) []byte 
 	start, r := len(buffer), codec.NewReader(selections)
 	buffer = append(append(buffer, put.Value...), "\n["...)
 	for range r.ReadBounded(kv.MaxSelectionCount) {
-		r.ReadCount()
+		r.ReadBounded(MaxStepCount) // The row omits the operation index.
 		buffer = appendJSONString(append(buffer, `{"key":`...), r.ReadString())
 		if unitCount, unit := r.ReadBounded(kv.MaxUnitCount), int64(0); unitCount > 0 {
 			buffer = append(buffer, `,"units":[`...)

@@ -35,6 +35,13 @@ func FuzzStoredSelectionsAreJSON(f *testing.F) {
 	})
 }
 
+func TestStoredSelectionsHaveAnyOperationIndex(t *testing.T) {
+	const expected = "\n" + `[{"key":"f"}]`
+	if put := resolveTestPut(nil, []kv.Selection{{OperationIndex: kv.MaxOperationCount - 1, Key: "f"}}); string(put.Value) != expected {
+		t.Errorf("the row is %q, expected %q", put.Value, expected)
+	}
+}
+
 func TestLargestRowWithSelectionsFitsTheValueLimit(t *testing.T) {
 	selection := kv.Selection{Key: strings.Repeat("\x00", kv.MaxKeyBytes), Units: slices.Repeat([]int{kv.MaxBitRowBytes - 1}, kv.MaxUnitCount)}
 	put := resolveTestPut(make([]byte, kv.MaxValueBytesWithSelections), slices.Repeat([]kv.Selection{selection}, kv.MaxSelectionCount))

@@ -27,6 +27,16 @@ func TestClaimRuleRowStoresItsSelections(t *testing.T) {
 	})
 }
 
+// The index of the last operation exceeds the size of the encoded selections.
+func TestLongTransactionStoresItsSelectionsOnAParticipant(t *testing.T) {
+	runOnce(t, newConfig(3), func(f *fixture) {
+		coaches, ticket := f.createCoaches(1, 1, 1), f.NewKey("ticket/", 2)
+		operations := slices.Repeat([]kv.Operation{kv.CheckAbsent(f.NewKey("closed/", 0))}, 100)
+		f.commitOperations(0, append(operations, kv.PutWithSelections(ticket, nil), claimAdjacentSeats(coaches, 1))...)
+		f.requireBytes(ticket, fmt.Appendf(nil, "\n"+`[{"key":%q,"units":[0]}]`, coaches[0])...)
+	})
+}
+
 // Rule: no transaction reads such a row before its decision.
 func TestClaimRuleRowWithSelectionsIsNotHandedOff(t *testing.T) {
 	c := newDefaultConfig(3)
