@@ -9,6 +9,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/txn/commit"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
+	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -73,6 +74,19 @@ func TestGroupsHaveOnlyTheAdditionsThatFit(t *testing.T) {
 			}
 			h.expectIdle()
 		})
+	}
+}
+
+func TestGroupsRejectAtTheMinTimestampOfEachPrepare(t *testing.T) {
+	const minTimestamp = 1000
+	h, counter := newDefaultHarness(t), getKey("counter", 1)
+	h.expectStatus(h.sendCommit(getKey("load", 1), kv.PutCounter(counter, 0, 0, 9)), kv.StatusCommitted)
+	// Both prepares are in one list.
+	firstID := h.sendCommit(getKey("first", 0), kv.Add(counter, -1))
+	secondID := h.sendRequest(0, wire.Request{MinTimestamp: minTimestamp, Body: &wire.CommitRequest{TransactionID: getKey("second", 0), Operations: []kv.Operation{kv.Add(counter, -1)}}})
+	h.expectStatus(firstID, kv.StatusRejected)
+	if outcome := h.expectStatus(secondID, kv.StatusRejected); outcome.Timestamp < minTimestamp {
+		t.Errorf("the timestamp is %d, expected at least %d", outcome.Timestamp, minTimestamp)
 	}
 }
 

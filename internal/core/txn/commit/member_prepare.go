@@ -13,8 +13,9 @@ const maxMemberListBytes = 8 << 10
 
 // memberLists has what a coordinator collects for one shard, to send it as one message.
 type memberLists struct {
-	// prepares is empty, or a protocol.KindMemberPrepares whose last attempt has lastSequence.
+	// prepares has the elements of a protocol.KindMemberPrepares, from the attempt firstID to the one with lastSequence.
 	prepares     []byte
+	firstID      protocol.AttemptID
 	lastSequence uint64
 	// aborts is empty, or a protocol.KindGroupAborts for abortReceiver. It lacks its last element, which is lastGroup and lastAborted.
 	aborts        []byte
@@ -65,8 +66,7 @@ func (t *transaction) listPrepare(p *voter) (isListed bool) {
 	}
 	lists := c.getLists(p.shard)
 	if len(lists.prepares) == 0 {
-		lists.prepares, lists.lastSequence = t.id.AppendTo(append(lists.prepares, byte(protocol.KindMemberPrepares))), t.id.Sequence
-		lists.prepares = codec.AppendUint(lists.prepares, c.log.GetClock())
+		lists.firstID, lists.lastSequence = t.id, t.id.Sequence
 	}
 	lists.prepares = protocol.AppendMemberPrepare(lists.prepares, int64(t.id.Sequence-lists.lastSequence), c.memberHeader, steps)
 	if lists.lastSequence, p.sendTime, c.Scratch = t.id.Sequence, c.Now, steps; len(lists.prepares) >= maxMemberListBytes {
@@ -75,9 +75,11 @@ func (t *transaction) listPrepare(p *voter) (isListed bool) {
 	return true
 }
 
+// flushPrepares sends the current clock, which is at least the MinTimestamp of every request in the list. A rejection has the timestamp of its vote.
 func (c *coordinator) flushPrepares(shard keyspace.ShardID) {
 	if lists := &c.lists[shard]; len(lists.prepares) > 0 {
-		c.Sender.Send(c.peers.GetLeader(shard), lists.prepares)
+		header := codec.AppendUint(c.BeginMessage(protocol.KindMemberPrepares, lists.firstID), c.log.GetClock())
+		c.SendMessage(c.peers.GetLeader(shard), append(header, lists.prepares...))
 		lists.prepares = lists.prepares[:0]
 	}
 }
