@@ -52,11 +52,12 @@ must still read its own manifests after a finalization. Only a restore refuses a
 
 ## Tests
 
-`tester/upgrade` runs two real binaries. The second has the build tag `nextformat`, which adds a format, a record in every batch, an operation, and a version of each protocol.
+`tester/upgrade` runs two real binaries. The first has the build tag `previousformat`, and refuses format 6 and its records. A migration under load follows the finalization.
+Until resharding was complete, a tag `nextformat` added an artificial format instead, with a record in every batch, an operation, and a version of each protocol. It was deleted, because it needed hooks in the log.
+So no test now has an operation that only one shard's format supports, and only the transport's own tests negotiate different protocol versions.
 Twelve restarts of hosts and the finalization took 13 to 15 s on a busy machine. The older build's client had no failed call, and the longest stall of a shard was 107 ms.
 
 A quarter of the simulations start on the previous build, switch builds under faults, and may finalize. Both builds run the same code with another `MaxFormat`.
-Without the tag, the two differ only in the format record, which the previous build refuses.
 The simulator finds the mutation `replica-accepts-inactive-format` at seed 71. It did not find `format-is-raised-by-followers-alone` within the time limit, because both followers must be activated before their leader. A scenario does.
 
 Golden files have the bytes and the meaning of samples for each version. The last release wrote that of format 4, and today's code gives the same lines.

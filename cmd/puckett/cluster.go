@@ -43,6 +43,8 @@ func newClusterCommand() *cobra.Command {
 		newClusterAddHostsCommand(),
 		newClusterRemoveHostsCommand(),
 		addManagedAction(newClusterCancelMovesCommand(), cancelDrains),
+		newClusterReshardCommand(),
+		newClusterMigrateCommand(),
 		newClusterReplaceHostCommand(),
 		newClusterForceRejoinCommand(),
 		newClusterEraseUnusedCommand(),
@@ -53,7 +55,6 @@ func newClusterCommand() *cobra.Command {
 		newClusterSetCommand(),
 		newClusterRecoverCatalogCommand(),
 	)
-	group.AddCommand(listReshardingCommands()...)
 	return group
 }
 

@@ -12,7 +12,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/puckett-rail/puckett/internal/base/retry"
-	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/ops/agent"
@@ -26,14 +25,6 @@ Sales continue, and a slot pauses only for its handover. After an interruption, 
 
 Without agents, it records its goal in DIR/cluster.yaml, and starts and deletes the nodes on loopback addresses. It
 tells you when to copy that file to any other host, and to run 'puckett cluster up' there.`
-
-// listReshardingCommands returns none in a build whose format has no migrations.
-func listReshardingCommands() []*cobra.Command {
-	if !format.CurrentVersion.Supports(format.FeatureMigrations) {
-		return nil
-	}
-	return []*cobra.Command{newClusterReshardCommand(), newClusterMigrateCommand()}
-}
 
 func newClusterReshardCommand() *cobra.Command {
 	var goal clusterfile.ShardingGoal

@@ -29,16 +29,9 @@ const (
 	Version6
 )
 
-const (
-	// CurrentVersion is the highest version that the processes of this build read, write and activate.
-	CurrentVersion = Version5 + VersionOffset
-	// LatestVersion is the highest version that has code. While it is unfinished, it exceeds CurrentVersion, and only
-	// tests, the simulator and builds with the tag nextformat use it.
-	LatestVersion = max(Version6, CurrentVersion)
-	// MinPeerVersion is active on every node of this build. A leader raises its shard to it before it handles a request.
-	// The first release of a version keeps the previous one here, so that nodes can be upgraded one at a time.
-	MinPeerVersion = Version5
-)
+// MinPeerVersion is active on every node of this build. A leader raises its shard to it before it handles a request.
+// The first release of a version keeps the previous one here, so that nodes can be upgraded one at a time.
+const MinPeerVersion = Version5
 
 // Feature is a part of the format that not every version has. Its value is the first version with it.
 // A writer of one that is above MinPeerVersion must ask its shard's version first.

@@ -26,6 +26,7 @@ type keyEngine struct {
 	metadata          []byte
 	supportedFormat   format.Version
 	batchBuffer       []byte
+	networkRoundTrip  time.Duration
 }
 
 func (e *keyEngine) Apply(_ time.Duration, data []byte) {
@@ -68,8 +69,8 @@ func (*keyEngine) Advance(time.Duration) time.Duration               { return ma
 func (*keyEngine) CompareWithOtherLeaders(time.Duration) health.Comparison {
 	return health.Comparison{}
 }
-func (*keyEngine) SetNetworkRoundTrip(time.Duration) {}
-func (*keyEngine) CheckInvariants() error            { return nil }
+func (e *keyEngine) SetNetworkRoundTrip(roundTrip time.Duration) { e.networkRoundTrip = roundTrip }
+func (*keyEngine) CheckInvariants() error                        { return nil }
 
 // group controls shard 0 of a simulated cluster. Its preferred leader is nodes[0], whose eager
 // follower is nodes[1].

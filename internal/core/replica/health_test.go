@@ -129,6 +129,16 @@ func TestHealthReplacesLeaderBehindGrowingQueue(t *testing.T) {
 	}
 }
 
+func TestHealthGivesTheEngineTheRoundTripOfTheBestLink(t *testing.T) {
+	const delay = 40 * time.Millisecond
+	g := startGroupOnHosts(t, simcluster.Config{})
+	g.DelayMessages(delay)
+	g.RunFor(10 * time.Second)
+	if roundTrip := getEngine(g.FindLeader(0)).networkRoundTrip; roundTrip < 2*delay || roundTrip > 3*delay {
+		t.Errorf("the engine has the round trip %v, expected %v to %v", roundTrip, 2*delay, 3*delay)
+	}
+}
+
 func TestHealthFindsTheOnlyHealthyReplica(t *testing.T) {
 	for name, c := range slownesses {
 		t.Run(name, func(t *testing.T) {

@@ -150,9 +150,9 @@ func runCommitBenchmark(b *testing.B, usesHolds, usesSeats bool) {
 		self := wire.GetNodeAddress(shard, keyspace.GetPreferredLeader(shard))
 		leaders[index] = &benchmarkLeader{network: leaders}
 		leaders[index].Engine = NewEngine(Config{
-			Self: self, Keyspace: shards, MaxFormat: format.LatestVersion, GetTime: func() time.Duration { return now }, GetWallClock: func() time.Time { return time.Unix(1<<31, int64(now)) },
+			Self: self, Keyspace: shards, GetTime: func() time.Duration { return now }, GetWallClock: func() time.Time { return time.Unix(1<<31, int64(now)) },
 		}, rows, leaders[index])
-		leaders[index].SetSupportedFormat(format.LatestVersion)
+		leaders[index].SetSupportedFormat(format.CurrentVersion)
 		leaders[index].SetLeader(now, 1, self.GetReplica(), true)
 	}
 	payloads, coordinators := encodePurchases(min(b.N+purchasesPerPace, 1<<17), shards, usesHolds, usesSeats)

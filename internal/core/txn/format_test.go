@@ -53,7 +53,7 @@ func TestLeaderRaisesTheFormatVersionBeforeItServes(t *testing.T) {
 	if err := engine.Restore(engine.EncodeMetadata()); err != nil || engine.GetFormatVersion() != format.MinPeerVersion {
 		t.Errorf("restored format version is %d with error %v, expected %d", engine.GetFormatVersion(), err, format.MinPeerVersion)
 	}
-	err := engine.Restore(protocol.AppendFormatRecord(protocol.AppendBatchHeader(nil, 0, 0, 0), format.LatestVersion+1))
+	err := engine.Restore(protocol.AppendFormatRecord(protocol.AppendBatchHeader(nil, 0, 0, 0), format.CurrentVersion+1))
 	if err == nil || !strings.Contains(err.Error(), "this build supports") {
 		t.Errorf("error for a later format version is %v, expected one that names both versions", err)
 	}

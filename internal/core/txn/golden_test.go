@@ -89,12 +89,7 @@ func addBatches(suite *golden.Suite) {
 		return append(rows, fmt.Sprintf("metadata %x", metadata)), encoded, err
 	})
 	for _, kind := range protocol.ListRecordKinds() {
-		version := format.Version(kind.GetDescriptor().Feature)
-		if addBatch := func() { addSample(kind, newSampleBatch(version, kind)) }; version > format.CurrentVersion {
-			suite.AddUnfinishedSamples(addBatch)
-		} else {
-			addBatch()
-		}
+		addSample(kind, newSampleBatch(format.Version(kind.GetDescriptor().Feature), kind))
 	}
 }
 

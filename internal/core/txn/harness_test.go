@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/txn/env"
@@ -76,7 +75,7 @@ func newHarness(t *testing.T) *harness {
 		h.stores = append(h.stores, storage.NewMemoryStore(1<<20))
 		engine := NewEngine(Config{
 			Self: self, Keyspace: testShards, GetTime: func() time.Duration { return h.now }, GetWallClock: func() time.Time { return time.Unix(0, int64(h.now)) },
-			Options: Options{CommitRounds: 1}, MaxFormat: format.LatestVersion,
+			Options: Options{CommitRounds: 1},
 		}, h.stores[shard], harnessSender{h, self})
 		engine.SetReplica(readyReplica{})
 		engine.SetLeader(h.now, 1, self.GetReplica(), true)

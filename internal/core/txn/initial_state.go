@@ -40,10 +40,6 @@ func (s *InitialState) FinishFeeds(writeRow func(key string, value []byte)) erro
 
 // EncodeMetadata returns the checkpoint metadata of the shard, whose clock starts at clock.
 func (s *InitialState) EncodeMetadata(clock uint64) []byte {
-	version := format.CurrentVersion
-	if s.migration.Ownership != nil {
-		version = format.Version(format.FeatureMigrations)
-	}
-	state := shardState{log: batchlog.NewRestoredState(version, clock, s.MinIDTime), feeds: s.builder.GetStore(s.Feeds), migration: s.migration}
+	state := shardState{log: batchlog.NewRestoredState(format.CurrentVersion, clock, s.MinIDTime), feeds: s.builder.GetStore(s.Feeds), migration: s.migration}
 	return state.encodeMetadata()
 }

@@ -21,7 +21,7 @@ func describeEffects(t *testing.T, encoded []byte) (effects []string, _ error) {
 	t.Helper()
 	h := newHarness(t)
 	if first := codec.NewReader(encoded); wire.Kind(first.ReadBytes()[0]) == protocol.KindSlotOffer {
-		h.engines[1].SetSupportedFormat(format.LatestVersion)
+		h.engines[1].SetSupportedFormat(format.CurrentVersion)
 	}
 	h.stores[1].Put(stockKey, format.AppendRow(nil, &kv.Row{Kind: kv.RowCounter, Counter: 5, Max: 9, Version: kv.Version{Timestamp: 1}}))
 	receiver, sentPayloads := h.engines[1], map[string]bool{}
@@ -123,13 +123,11 @@ func TestShardMessagesMatchTheirGoldenFiles(t *testing.T) {
 		encodeMessage(protocol.KindAnnouncementEnd, id), encodeMessage(protocol.KindAnnouncementRequest, id))
 	addMessages("feed-expiry", append([]byte{byte(protocol.KindFeedExpiry)}, feedIdentity...), append([]byte{byte(protocol.KindFeedExpiryAcknowledge)}, feedIdentity...))
 	addBarrierMessages(addMessages)
-	suite.AddUnfinishedSamples(func() {
-		addMigrationMessages(addMessages)
-		grownShards, _ := testShards.WithShardCount(testShardCount + 1)
-		addMessages("shard-map", grownShards.AppendTo([]byte{byte(protocol.KindShardMap), 0}), testShards.AppendTo([]byte{byte(protocol.KindShardMap), 1}))
-		foreignAddition := kv.Add(walletKey, -2)
-		addMessages("foreign-prepare", protocol.AppendStep(protocol.BranchHeader{Owner: owner}.AppendTo(encodeMessage(protocol.KindPrepare, id, 1<<20, 600)), 2, &foreignAddition))
-	})
+	addMigrationMessages(addMessages)
+	grownShards, _ := testShards.WithShardCount(testShardCount + 1)
+	addMessages("shard-map", grownShards.AppendTo([]byte{byte(protocol.KindShardMap), 0}), testShards.AppendTo([]byte{byte(protocol.KindShardMap), 1}))
+	foreignAddition := kv.Add(walletKey, -2)
+	addMessages("foreign-prepare", protocol.AppendStep(protocol.BranchHeader{Owner: owner}.AppendTo(encodeMessage(protocol.KindPrepare, id, 1<<20, 600)), 2, &foreignAddition))
 
 	for kind := wire.FirstShardKind; kind < wire.KindRequest; kind++ {
 		if name := protocol.GetMessageName([]byte{byte(kind)}); name != "" && !sampledKinds[kind] {

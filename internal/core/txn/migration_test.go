@@ -25,7 +25,7 @@ func newMigrationHarness(t *testing.T) *harness {
 	t.Helper()
 	h := newHarness(t)
 	for _, engine := range h.engines {
-		engine.SetSupportedFormat(format.LatestVersion)
+		engine.SetSupportedFormat(format.CurrentVersion)
 		engine.env.Options.StagedChunkBytes, engine.env.Options.DisableReleases = 32, true
 	}
 	for number := range 10 {
@@ -272,9 +272,7 @@ func TestMigrationRefusesInvalidCommands(t *testing.T) {
 		t.Helper()
 		expectError(expected, ShardCommand{Shard: 1, Action: migration.ActionExport, Migration: m})
 	}
-	if format.MinPeerVersion < format.Version6 {
-		expectExportError("finalize", testMigration)
-	}
+	expectExportError("finalize", testMigration)
 	h = newMigrationHarness(t)
 	expectExportError("from shard 1 to another", protocol.Migration{ID: 1, Source: 0, Target: 2, Slots: slots})
 	expectExportError("from shard 1 to another", protocol.Migration{ID: 1, Source: 1, Target: 1, Slots: slots})

@@ -128,7 +128,7 @@ func (r *writeRecorder) Delete(key string) {
 
 func applyToEmptyShard(entry []byte) (writes []string, metadata []byte, err error) {
 	rows := &writeRecorder{Rows: storage.NewMemoryStore(1 << 20)}
-	e := NewEngine(Config{Keyspace: testShards, MaxFormat: format.LatestVersion, GetTime: func() time.Duration { return 1 }}, rows, nil)
+	e := NewEngine(Config{Keyspace: testShards, GetTime: func() time.Duration { return 1 }}, rows, nil)
 	batch, err := e.decodeEntry(entry)
 	if err == nil {
 		_, _, err = e.state.applyBatch(batch, &applyTarget{e.maxFormat, rows, e.views, &e.env.Options})
@@ -142,17 +142,17 @@ func TestEveryRecordKindIsAppliedAsItsDescriptorSays(t *testing.T) {
 		if getSampleRecords()[kind] == nil || descriptor.Name == "" || descriptor.Feature == 0 {
 			t.Fatalf("record %v with descriptor %+v needs a name, a feature and an element in getSampleRecords", kind, descriptor)
 		}
-		for version := format.Version1; version <= format.LatestVersion; version++ {
+		for version := format.Version1; version <= format.CurrentVersion; version++ {
 			if _, _, err := applyToEmptyShard(newSampleBatch(version, kind)); (err == nil) != version.Supports(descriptor.Feature) {
 				t.Errorf("record %v has error %v in version %d, expected one only below version %d", kind, err, version, descriptor.Feature)
 			}
 		}
-		batch := newSampleBatch(format.LatestVersion, kind)
-		if _, err := decodeShardState(batch, format.LatestVersion); (err == nil) != descriptor.IsInMetadata {
+		batch := newSampleBatch(format.CurrentVersion, kind)
+		if _, err := decodeShardState(batch, format.CurrentVersion); (err == nil) != descriptor.IsInMetadata {
 			t.Errorf("metadata with record %v has error %v, but IsInMetadata is %t", kind, err, descriptor.IsInMetadata)
 		}
 		_, expected, _ := applyToEmptyShard(batch)
-		if restored, err := decodeShardState(expected, format.LatestVersion); err != nil || !slices.Equal(restored.encodeMetadata(), expected) {
+		if restored, err := decodeShardState(expected, format.CurrentVersion); err != nil || !slices.Equal(restored.encodeMetadata(), expected) {
 			t.Errorf("the metadata %x after record %v becomes %x with error %v", expected, kind, restored.encodeMetadata(), err)
 		}
 	}

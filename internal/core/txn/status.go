@@ -7,7 +7,6 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
-	"github.com/puckett-rail/puckett/internal/core/txn/batchlog"
 	"github.com/puckett-rail/puckett/internal/core/txn/commit"
 	"github.com/puckett-rail/puckett/internal/core/txn/env"
 	"github.com/puckett-rail/puckett/internal/core/txn/feed"
@@ -20,7 +19,6 @@ const statusListLimit = 10
 // Status describes an engine. Only Counters, Clock, FormatVersion, CommitLatency, Stages, PreparedCount,
 // DecisionCount and LoadingRowCount are set on a replica that does not serve.
 type Status struct {
-	batchlog.NextFormatState
 	lock.Status
 	Counters      env.Counters   `json:"counters"`
 	Clock         uint64         `json:"clock"`
@@ -60,7 +58,7 @@ func (e *Engine) GetStatus(now time.Duration) Status {
 	status := Status{
 		Counters: e.env.Counters, Clock: state.GetClock(), FormatVersion: e.GetFormatVersion(), PreparedCount: state.CountRecords(protocol.RecordPrepare) + state.CountRecords(protocol.RecordValue) + state.CountMembers(),
 		DecisionCount: state.CountRecords(protocol.RecordDecision) + state.CountRecords(protocol.RecordIntent) + state.CountRecords(protocol.RecordGroupCommits),
-		CommitLatency: e.env.CommitLatency, Stages: e.env.Stages, NextFormatState: state.GetNextFormatState(),
+		CommitLatency: e.env.CommitLatency, Stages: e.env.Stages,
 	}
 	l := e.leader
 	if l == nil {

@@ -3,7 +3,6 @@ package transport
 import (
 	"fmt"
 
-	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
@@ -28,7 +27,7 @@ type Versions struct {
 
 // GetBuildVersions returns the protocol versions of this build.
 func GetBuildVersions() Versions {
-	return Versions{Node: VersionRange{Min: 6, Max: 6 + format.VersionOffset}, Client: VersionRange{Min: 1, Max: 1 + format.VersionOffset}}
+	return Versions{Node: VersionRange{Min: 6, Max: 6}, Client: VersionRange{Min: 1, Max: 1}}
 }
 
 // GetSupportedVersions returns the versions of the node protocol of this build.

@@ -69,9 +69,9 @@ func (c *testCluster) requireRestoredRows(environment []string, shardCount, rowC
 }
 
 // The short backup_copy_interval makes full copies overlap the migrations.
-func testBackupOfAgentsFollowsTheShardCount(t *testing.T, executable string) {
+func TestBackupOfAgentsFollowsTheShardCount(t *testing.T) {
 	const location, rowsPerStep = "s3://" + s3test.Bucket + "/prod", 20
-	c, server := startClusterWithExecutable(t, executable, 2, 3), s3test.StartMock(t)
+	c, server := startUnmanagedCluster(t, 2, 3), s3test.StartMock(t)
 	for _, m := range c.machines {
 		m.environment = server.GetEnvironment()
 	}

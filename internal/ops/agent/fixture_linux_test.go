@@ -316,6 +316,7 @@ func (c *testCluster) waitForLayout(expectedNodeCounts ...int) {
 // joinMachine runs the command that an invitation prints, in an empty directory.
 func (c *testCluster) joinMachine(flags ...string) (invitation string) {
 	m := newMachine(c.t, formatAddress(len(c.machines)))
+	m.executable = c.executable
 	words := strings.Fields(c.requireCommand("invite", append(flags, "--address", m.address)...))
 	m.startAgent("--join", words[len(words)-1])
 	c.machines = append(c.machines, m)

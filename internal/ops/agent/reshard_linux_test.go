@@ -14,21 +14,6 @@ import (
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
 )
 
-// The subtests share one binary, which may have to be built.
-func TestResharding(t *testing.T) {
-	t.Parallel()
-	executable := clustertest.GetReshardingExecutable(t)
-	for name, runTest := range map[string]func(*testing.T, string){
-		"with agents": testReshardingWithAgents, "without agents": testReshardingWithoutAgents, "in a workload": testReshardingInWorkload,
-		"with the agents' backup": testBackupOfAgentsFollowsTheShardCount,
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			runTest(t, executable)
-		})
-	}
-}
-
 func (c *testCluster) expectOutput(expectedText, subcommand string, arguments ...string) {
 	c.t.Helper()
 	if output := c.requireCommand(subcommand, arguments...); !strings.Contains(output, expectedText) {
@@ -38,7 +23,7 @@ func (c *testCluster) expectOutput(expectedText, subcommand string, arguments ..
 
 // interruptCommand kills the command once isDue returns true.
 func (c *testCluster) interruptCommand(isDue func() bool, subcommand string, arguments ...string) {
-	command := exec.CommandContext(c.t.Context(), c.executable, append([]string{"cluster", subcommand, c.directory}, arguments...)...)
+	command := exec.CommandContext(c.t.Context(), clustertest.GetExecutable(c.t), append([]string{"cluster", subcommand, c.directory}, arguments...)...)
 	requireNoError(c.t, command.Start())
 	c.waitUntil(func() error {
 		if !isDue() {
@@ -61,9 +46,8 @@ func (m *machine) waitForNodeCount(c *testCluster, expectedCount int) {
 }
 
 // The writer's client has only the initial cluster file, whose shard 1 is deleted and created again.
-func testReshardingWithAgents(t *testing.T, executable string) {
-	c := startClusterWithExecutable(t, executable, 2, 3, "--tls")
-	c.adoptCluster()
+func TestReshardingWithAgents(t *testing.T) {
+	c := startManagedCluster(t, 2, 3, "--tls")
 	verifyKeys := c.startWriter()
 	c.expectFailure("expected 1 to 4096", "reshard", "--shards", "0")
 	c.expectFailure("expected 0 to 1", "migrate", "--slots", "7", "--to", "2")
@@ -90,10 +74,10 @@ func testReshardingWithAgents(t *testing.T, executable string) {
 	}
 }
 
-func testReshardingWithoutAgents(t *testing.T, executable string) {
-	c := startClusterWithExecutable(t, executable, 2, 1)
+func TestReshardingWithoutAgents(t *testing.T) {
+	c := startUnmanagedCluster(t, 2, 1)
 	host := c.machines[0]
-	outdated := &testCluster{t: t, directory: c.directory, executable: executable}
+	outdated := &testCluster{t: t, directory: c.directory}
 	c.directory = host.directory
 	requireValue := func(key string) {
 		t.Helper()
@@ -146,11 +130,12 @@ faults:
   - {start: 2s, kind: reshard, shards: 1}
 `
 
-func testReshardingInWorkload(t *testing.T, executable string) {
+func TestReshardingInWorkload(t *testing.T) {
+	t.Parallel()
 	directory := t.TempDir()
 	path := filepath.Join(directory, "workload.yaml")
 	err := os.WriteFile(path, []byte(reshardingWorkload), 0o600)
-	output, runErr := runExecutable(t, executable, "run", path, "--shards", "2", "--feed-consumers", "1", "--data-directory", directory)
+	output, runErr := runPuckett(t, "run", path, "--shards", "2", "--feed-consumers", "1", "--data-directory", directory)
 	if requireNoError(t, errors.Join(err, runErr)); !strings.Contains(output, "reshard --shards 1") {
 		t.Errorf("the report is %q, expected the time of the last reshard", output)
 	}

@@ -17,7 +17,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
 )
 
-const oldFormat, newFormat = format.CurrentVersion, format.CurrentVersion + 1
+const oldFormat, newFormat = format.MinPeerVersion, format.CurrentVersion
 
 // installBinary replaces the machine's binary by a copy of that at path, as a package manager does.
 func (m *machine) installBinary(path string) {
@@ -75,8 +75,9 @@ func (c *testCluster) expectFormats(supportedFormat, activeFormat format.Version
 }
 
 func TestUpgradeRollbackAndFinalization(t *testing.T) {
-	c := startUnmanagedCluster(t, 1, 3)
-	oldPath, newPath := clustertest.GetExecutable(t), clustertest.BuildNextExecutable(t)
+	t.Parallel()
+	oldPath, newPath := clustertest.BuildPreviousExecutable(t), clustertest.GetExecutable(t)
+	c := startClusterWithExecutable(t, oldPath, 1, 3)
 	c.expectFailure("has no agents", "upgrade")
 	for _, m := range c.machines {
 		m.installBinary(oldPath)

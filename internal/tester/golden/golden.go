@@ -13,7 +13,6 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
-	"slices"
 	"strings"
 	"testing"
 
@@ -52,8 +51,6 @@ type Suite struct {
 type line struct {
 	name    string
 	encoded []byte
-	// isUnfinished is true if the sample belongs to the version after the build's.
-	isUnfinished bool
 }
 
 // AddDecoder registers a type, and returns the function that adds a sample of it.
@@ -80,36 +77,22 @@ func AddType[T any](s *Suite, typeName string, appendValue func([]byte, *T) []by
 	}
 }
 
-// AddUnfinishedSamples assigns the samples that addSamples adds to the version after the build's. That file has no others.
-func (s *Suite) AddUnfinishedSamples(addSamples func()) {
-	firstIndex := len(s.lines)
-	addSamples()
-	for index := firstIndex; index < len(s.lines); index++ {
-		s.lines[index].isUnfinished = true
-	}
-}
-
 // CheckFiles compares the suite with all files of family. version is that of the build.
 func (s *Suite) CheckFiles(t *testing.T, family Family, version int) {
 	t.Helper()
-	s.checkOwnFile(t, family, version, false)
-	if slices.ContainsFunc(s.lines, func(sample line) bool { return sample.isUnfinished }) {
-		s.checkOwnFile(t, family, version+1, true)
-	}
+	s.checkOwnFile(t, family, version)
 	paths, _ := filepath.Glob("testdata/" + family.Name + "-*.golden") // The pattern is well-formed.
 	for _, path := range paths {
 		s.checkFile(t, path)
 	}
 }
 
-// checkOwnFile requires the file of version to have exactly the samples with that value of isUnfinished.
-func (s *Suite) checkOwnFile(t *testing.T, family Family, version int, isUnfinished bool) {
+// checkOwnFile requires the file of version to have exactly the samples of the suite.
+func (s *Suite) checkOwnFile(t *testing.T, family Family, version int) {
 	t.Helper()
 	var expected strings.Builder
 	for _, sample := range s.lines {
-		if sample.isUnfinished == isUnfinished {
-			expected.WriteString(s.formatLine(sample))
-		}
+		expected.WriteString(s.formatLine(sample))
 	}
 	if strings.Contains(expected.String(), "\tERROR: ") {
 		t.Fatalf("a sample fails its round trip:\n%s", &expected)

@@ -9,7 +9,7 @@ var peakDetector = newTestDetector("peak scenarios", scenarioPackage, "-test.run
 var modelDetector = newTestDetector("health model tests", "./internal/core/health")
 
 var healthMutations = []definition{
-	{name: "limits-ignore-the-round-trip", promise: 6, test: "PeakRecoversFromALastingDelayOfAllLinks", detectors: []*detector{peakDetector}},
+	{name: "limits-ignore-the-round-trip", promise: 6, test: "HealthGivesTheEngineTheRoundTripOfTheBestLink", detectors: []*detector{healthDetector}},
 	{name: "leader-ignores-slow-votes", promise: 6, test: "PeakLeavesAThrottledZone", detectors: []*detector{peakDetector}},
 	{name: "stalled-reads-go-unnoticed", promise: 6, test: "SlowMachineWhoseScanStallsLosesItsLeader", detectors: []*detector{machineDetector}},
 	{name: "late-zone-raises-every-share", promise: 6, test: "SlowMachinesOfAZoneThatLosesPacketsLoseTheirLeaders", detectors: []*detector{machineDetector}},

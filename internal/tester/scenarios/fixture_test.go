@@ -84,9 +84,9 @@ func runSeeds(t *testing.T, c config, count uint64, script func(f *fixture)) {
 func newFixture(t *testing.T, c config) *fixture {
 	c.History.GetAssets = getAssets
 	f := &fixture{Scenario: simulator.NewScenario(c), t: t}
-	if f.AwaitReadiness(); c.Cluster.HasMigrations {
+	if f.AwaitReadiness(); c.HasMigrations {
 		f.waitUntil("all shards have the latest format", func() bool {
-			return !slices.ContainsFunc(f.GetNodes(), func(node *simcluster.Node) bool { return node.GetShardFormat() < format.LatestVersion })
+			return !slices.ContainsFunc(f.GetNodes(), func(node *simcluster.Node) bool { return node.GetShardFormat() < format.CurrentVersion })
 		})
 	}
 	f.client = f.AddClient(0)

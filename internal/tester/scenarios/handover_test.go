@@ -25,7 +25,7 @@ const maxHandoverLatency = 500 * time.Millisecond
 // newHandoverConfig has pages and pulls of a single row or chunk.
 func newHandoverConfig(shardCount int) config {
 	c := newConfig(shardCount)
-	c.Cluster.HasMigrations, c.Transaction.StagedChunkBytes = true, 32
+	c.HasMigrations, c.Transaction.StagedChunkBytes = true, 32
 	return c
 }
 

@@ -24,7 +24,7 @@ var matchShardMaps = simcluster.MatchName("shard-map")
 
 func runRoutingScenario(t *testing.T, shardCount int, script func(f *fixture)) {
 	c := newConfig(shardCount)
-	c.Cluster.HasMigrations = true
+	c.HasMigrations = true
 	runSeeds(t, c, 2, script)
 	runSeeds(t, withIntents(c), 1, script)
 }
@@ -214,7 +214,7 @@ func TestRoutingAheadOfTheAdoptionWaitsForIt(t *testing.T) {
 // Rule: a coordinator checks its own keys when it locks them, and not when the request arrives.
 func TestRoutingRefusesATransactionWhoseSlotLeavesBeforeItsAttempt(t *testing.T) {
 	c := newConfig(2)
-	c.Cluster.HasMigrations, c.Transaction.StagedChunkBytes = true, 64
+	c.HasMigrations, c.Transaction.StagedChunkBytes = true, 64
 	runSeeds(t, c, 2, func(f *fixture) {
 		key := f.createCounter("counter", 0, 10)
 		operations := []kv.Operation{kv.Add(key, -1)}
@@ -425,7 +425,7 @@ func TestRoutingEndsTheWorkOfARemovedShard(t *testing.T) {
 // Rule: a freeze ends the barrier reads of its slots, which would delay the release or miss the target's commits.
 func TestRoutingEndsABarrierReadOfAFrozenKey(t *testing.T) {
 	c := withBarrierReads(newConfig(3))
-	c.Cluster.HasMigrations = true
+	c.HasMigrations = true
 	runSeeds(t, c, 2, func(f *fixture) {
 		migrating, staying, reader := f.createCounter("counter/", 1, 0), f.createCounter("counter/", 0, 0), f.addBarrierClient()
 		lateBarrier := f.DeferMessages(simcluster.MatchName("barrier-request"))

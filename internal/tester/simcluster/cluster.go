@@ -35,8 +35,6 @@ type Config struct {
 	ShardCount int
 	// SlotMap is the map of every node and client, and has ShardCount shards. The default is the initial map.
 	SlotMap keyspace.Map
-	// HasMigrations starts the nodes with format.FeatureMigrations, unless they start on the previous build.
-	HasMigrations bool
 	// NewEngine, if set, returns a substitute for the transaction engine.
 	NewEngine   func(self wire.Address, store rowstore.Store, sender wire.Sender) Engine
 	Options     replica.Options

@@ -11,11 +11,10 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/txn"
 )
 
-// A run with Config.StartsOnPreviousBuild mixes two builds. Both run this code, limited to their formats. While this
-// build has no format above format.MinPeerVersion, the next build's format has nothing new but its number.
+// A run with Config.StartsOnPreviousBuild mixes two builds. Both run this code, limited to their formats.
 const (
 	PreviousFormat = format.MinPeerVersion
-	NextFormat     = max(format.CurrentVersion, format.MinPeerVersion+1)
+	NextFormat     = format.CurrentVersion
 )
 
 // upgradeFaultKinds are added to the others in such a run.
@@ -31,9 +30,6 @@ type formatState struct {
 func newFormatState(config *Config) formatState {
 	if config.StartsOnPreviousBuild {
 		return formatState{maxFormat: PreviousFormat, activeFormat: PreviousFormat}
-	}
-	if config.HasMigrations {
-		return formatState{maxFormat: format.LatestVersion, activeFormat: format.LatestVersion}
 	}
 	return formatState{maxFormat: format.CurrentVersion, activeFormat: format.CurrentVersion}
 }

@@ -28,7 +28,7 @@ func TestSeedsPassWithAnAcceptedLossDuringTheWorkload(t *testing.T) {
 
 func TestSeedsPassWithAnAcceptedLossDuringMigrations(t *testing.T) {
 	runCustomSeeds(t, func(config Config, random *rand.Rand) error {
-		config.Cluster.HasMigrations, config.Cluster.StartsOnPreviousBuild = true, false
+		config.HasMigrations, config.Cluster.StartsOnPreviousBuild = true, false
 		return runLossDuringWorkload(config, random)
 	})
 }

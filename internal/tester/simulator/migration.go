@@ -114,7 +114,7 @@ func (r *run) scheduleMigrations() (finishMigrations func()) {
 
 // scheduleGoals is scheduleMigrations with at least minShardCount shards.
 func (r *run) scheduleGoals(minShardCount int) (finishMigrations func()) {
-	if !r.config.Cluster.HasMigrations {
+	if !r.config.HasMigrations {
 		return func() {}
 	}
 	// The source is separate from that of the run, whose other draws it must not affect.
@@ -152,7 +152,7 @@ func supportsMigrations(node *simcluster.Node) bool {
 
 // getMinShardCount returns the lowest count that the run can have, which bounds the partitions of its feeds.
 func (r *run) getMinShardCount() int {
-	if !r.config.Cluster.HasMigrations {
+	if !r.config.HasMigrations {
 		return r.shards.GetShardCount()
 	}
 	return min(1+int(r.config.Cluster.Seed%11/4), r.shards.GetShardCount())
@@ -177,7 +177,7 @@ func (r *run) drawGoal(random *rand.Rand, changesShardCount bool, minShardCount 
 
 // AwaitPurges requires that every slot has one owner, and that no node keeps a migration, an outbox, or a row of another shard.
 func (s *Scenario) AwaitPurges() {
-	if !s.config.Cluster.HasMigrations {
+	if !s.config.HasMigrations {
 		return
 	}
 	s.pollNodes(func(node *simcluster.Node) error {

@@ -13,7 +13,7 @@ func TestSeedsPassWithMigrations(t *testing.T) {
 			t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 				t.Parallel()
 				result := runSeed(seed, func(config *Config) {
-					config.Cluster.HasMigrations = true
+					config.HasMigrations = true
 				})
 				epochCount.Add(int64(result.EpochCount))
 				if migratedRowCount.Add(int64(result.MigratedRowCount)); result.Err != nil {

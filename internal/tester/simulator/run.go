@@ -174,7 +174,7 @@ func drawConfig(seed uint64, random *rand.Rand) Config {
 		config.Transaction.GroupingWaiterCount = 1
 	}
 	config.Cluster.StartsOnPreviousBuild = seed%4 == 3
-	config.Cluster.HasMigrations = seed%13 < 3
+	config.HasMigrations = seed%13 < 3
 	if seed%26 == 0 {
 		config.Transaction.CommitRounds = 1 // More one-round commits overlap a migration.
 	}

@@ -25,6 +25,8 @@ type Config struct {
 	History     history.Config
 	// CrossCheck is checker.Options.CrossCheck.
 	CrossCheck bool
+	// HasMigrations makes a random run draw migrations and shard counts, and every run end with AwaitPurges.
+	HasMigrations bool
 }
 
 // Scenario is a simulated cluster whose clients record a history. A test starts calls through

@@ -1,3 +1,3 @@
-// Package upgrade tests rolling upgrades with two real builds: this one, and one with the build tag nextformat, which has
-// the next format, a record that needs it, and the next protocol versions.
+// Package upgrade tests rolling upgrades with two real builds: this one, and one with the build tag previousformat, which
+// refuses the current format and its records.
 package upgrade

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -16,15 +15,15 @@ import (
 	"github.com/puckett-rail/puckett/internal/base/retry"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/disk/datadir"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
-	"github.com/puckett-rail/puckett/internal/node/admin"
 	"github.com/puckett-rail/puckett/internal/node/monitor"
 	"github.com/puckett-rail/puckett/internal/ops/cluster"
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
 )
 
 const (
-	oldFormat, newFormat = format.CurrentVersion, format.CurrentVersion + 1
+	oldFormat, newFormat = format.MinPeerVersion, format.CurrentVersion
 	waitTimeout          = 2 * time.Minute
 	pollInterval         = 50 * time.Millisecond
 )
@@ -62,10 +61,7 @@ func startFixture(t *testing.T, builds builds) *fixture {
 	f := &fixture{T: t, builds: builds}
 	layout := clusterfile.Layout{ShardCount: 2, Hosts: []string{"127.0.1.1", "127.0.1.2", "127.0.1.3"}, ForceTLS: true}
 	options := cluster.Options{Executable: builds.old}
-	var err error
-	f.operator, err = cluster.CreateTemporary(t.TempDir(), layout, options)
-	f.requireSuccess(err)
-	t.Cleanup(func() { f.requireSuccess(f.operator.Close()) })
+	f.createCluster(layout, options)
 	for _, address := range layout.Hosts {
 		h := host{address: address, directory: filepath.Join(t.TempDir(), "cluster")}
 		f.requireSuccess(exec.CommandContext(t.Context(), "cp", "-a", f.operator.GetConfig().GetDirectory(), h.directory).Run())
@@ -85,6 +81,18 @@ func startFixture(t *testing.T, builds builds) *fixture {
 	}
 	f.waitUntilServing()
 	return f
+}
+
+// createCluster sets f.operator to a cluster whose directories have oldFormat, as after the old build's `cluster init`.
+func (f *fixture) createCluster(layout clusterfile.Layout, options cluster.Options) {
+	f.Helper()
+	var err error
+	f.operator, err = cluster.CreateTemporary(f.TempDir(), layout, options)
+	f.requireSuccess(err)
+	f.Cleanup(func() { f.requireSuccess(f.operator.Close()) })
+	for _, node := range f.operator.GetConfig().Nodes {
+		f.requireSuccess(datadir.WriteManifest(node.DataDirectory, datadir.Manifest{FormatVersion: oldFormat}))
+	}
 }
 
 func (f *fixture) requireSuccess(err error) {
@@ -154,28 +162,6 @@ func (f *fixture) waitForFormats(supportedFormat, activeFormat format.Version) {
 		}
 		return err
 	})
-}
-
-// getBatchCount returns the state of the new build's feature, for which this build's admin.Status has no field.
-func (f *fixture) getBatchCount(node wire.Address) (uint64, error) {
-	client := f.operator.GetClient(node)
-	request, err := http.NewRequestWithContext(f.Context(), http.MethodGet, client.BaseURL+admin.StatusPath, nil)
-	if err != nil {
-		return 0, err
-	}
-	request.Header.Set("Authorization", "Bearer "+client.Token)
-	response, err := client.HTTPClient.Do(request)
-	if err != nil {
-		return 0, err
-	}
-	defer response.Body.Close()
-	var status struct {
-		Txn struct {
-			BatchCount uint64 `json:"batch_count"`
-		} `json:"txn"`
-	}
-	err = json.NewDecoder(response.Body).Decode(&status)
-	return status.Txn.BatchCount, err
 }
 
 // listBuilds returns the builds in the output of `cluster status`.

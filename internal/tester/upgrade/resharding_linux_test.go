@@ -80,17 +80,16 @@ func TestIdleClientsFollowTheShardCount(t *testing.T) {
 
 func startReshardingFixture(t *testing.T) *reshardingFixture {
 	t.Helper()
-	f := &reshardingFixture{fixture: &fixture{T: t, builds: builds{old: clustertest.GetExecutable(t), new: clustertest.BuildNextExecutable(t)}}}
-	var err error
-	f.operator, err = cluster.StartTemporary(t.Context(), t.TempDir(), clusterfile.Layout{ShardCount: 3}, cluster.Options{Executable: f.old, MaxShardCount: 5})
-	f.requireSuccess(err)
+	f := &reshardingFixture{fixture: &fixture{T: t, builds: builds{old: clustertest.BuildPreviousExecutable(t), new: clustertest.GetExecutable(t)}}}
+	f.createCluster(clusterfile.Layout{ShardCount: 3}, cluster.Options{Executable: f.old, MaxShardCount: 5})
 	clustertest.WatchDirectory(t, f.getDirectory())
 	t.Cleanup(func() {
 		clustertest.PrintLogsAfterFailure(t, f.operator.GetConfig().Reload())
 		_, err := cluster.StopAllInstances(f.getDirectory())
 		f.requireSuccess(err)
-		f.requireSuccess(f.operator.Close())
 	})
+	f.requireSuccess(f.operator.Start(f.operator.GetConfig().GetAllNodes()...))
+	f.waitUntilServing()
 	f.staleClusterFile = f.copyClusterFile()
 	c := f.openClient()
 	var operations []kv.Operation

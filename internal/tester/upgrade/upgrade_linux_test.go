@@ -17,7 +17,7 @@ import (
 const oldBuildRefusal = "install the later build"
 
 func TestTwoBuilds(t *testing.T) {
-	builds := builds{old: clustertest.GetExecutable(t), new: clustertest.BuildNextExecutable(t)}
+	builds := builds{old: clustertest.BuildPreviousExecutable(t), new: clustertest.GetExecutable(t)}
 	for name, runTest := range map[string]func(*fixture){
 		"finalize command with a gateway": func(f *fixture) {
 			f.runUpgrade(apiclient.ProtocolGRPCStream, func() {
@@ -38,7 +38,7 @@ func TestTwoBuilds(t *testing.T) {
 	}
 }
 
-// runUpgrade performs an upgrade, a rollback, a second upgrade, finalize and a restart under load.
+// runUpgrade performs an upgrade, a rollback, a second upgrade, finalize, a migration and a restart under load.
 func (f *fixture) runUpgrade(protocol apiclient.Protocol, finalize func()) {
 	var steps []func()
 	addRestarts := func(executable string, check func()) {
@@ -54,28 +54,22 @@ func (f *fixture) runUpgrade(protocol apiclient.Protocol, finalize func()) {
 		finalize()
 		f.waitForFormats(newFormat, newFormat)
 	})
+	steps = append(steps, f.migrateSlots)
 	addRestarts(f.new, func() { f.waitForFormats(newFormat, newFormat) })
 	f.runUnderLoad(protocol, steps)
-	f.waitForEqualBatchCounts()
 	for _, h := range f.hosts {
 		f.waitForFormatFile(h)
 	}
 }
 
-// waitForEqualBatchCounts waits until every replica has applied the new format's records, and as many as its peers.
-func (f *fixture) waitForEqualBatchCounts() {
+// getMigrationArguments returns a command whose records need the new format.
+func (f *fixture) getMigrationArguments() []string {
+	return []string{"cluster", "migrate", f.getDirectory(), "--slots", "0-1023", "--to", "1"}
+}
+
+func (f *fixture) migrateSlots() {
 	f.Helper()
-	f.waitForAllNodes(func(node wire.Address) error {
-		batchCount, err := f.getBatchCount(node)
-		if err != nil {
-			return err
-		}
-		peerCount, err := f.getBatchCount(node.ListPeers()[0])
-		if err == nil && (batchCount == 0 || batchCount != peerCount) {
-			err = fmt.Errorf("node %v has batch_count %d, and its peer %d; expected equal counts above 0", node, batchCount, peerCount)
-		}
-		return err
-	})
+	f.requireOutput("1024 to 3072 slots", f.new, f.getMigrationArguments()...)
 }
 
 func (f *fixture) waitForFormatFile(h host) {
@@ -113,11 +107,13 @@ func checkRefusals(f *fixture) {
 
 	f.restartHost(last, f.new)
 	f.requireOutput("the upgrade is not finalized", f.new, "cluster", "status", f.getDirectory())
+	f.requireFailure("cluster finalize", f.new, f.getMigrationArguments()...)
 	backupBeforeFinalization := f.createBackup(f.new)
 	for range 2 {
 		f.requireOutput(fmt.Sprintf("Format %d is active", newFormat), f.new, finalize...)
 	}
 	f.waitForFormats(newFormat, newFormat)
+	f.migrateSlots()
 	checkOldBuildIsRefused(f, last)
 
 	f.requireSuccess(f.restoreBackup(f.old, backupBeforeFinalization))
@@ -205,5 +201,5 @@ func checkOldBuildIsRefused(f *fixture, h host) {
 	f.requireOutput("nodes are serving", f.new, "cluster", "up", h.directory, "--host", h.address)
 	f.waitForFormats(newFormat, newFormat)
 	f.waitForFormatFile(h)
-	f.waitForEqualBatchCounts()
+	f.waitUntilServing()
 }

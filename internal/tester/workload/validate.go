@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -220,7 +219,7 @@ func (s *Stream) validateLegs(dataset *Dataset) error {
 }
 
 func (f *Fault) validateFields() error {
-	if f.Kind.IsResharding() && format.CurrentVersion.Supports(format.FeatureMigrations) {
+	if f.Kind.IsResharding() {
 		return f.validateResharding()
 	}
 	if f.Target.Kind == "" {
@@ -229,7 +228,7 @@ func (f *Fault) validateFields() error {
 	return cmp.Or(
 		checkChoice("kind", f.Kind, FaultKill, FaultPause, FaultPowerLoss, FaultWipeDisk, FaultRestoreOldDisk,
 			FaultCorruptDisk, FaultDestroyHost, FaultSlowDisk, FaultSlowCPU, FaultFullDisk, FaultPartition, FaultDelay, FaultPacketLoss, FaultBandwidth,
-			FaultResetConnections, FaultClockSkew),
+			FaultResetConnections, FaultClockSkew, FaultReshard, FaultMigrate),
 		checkRange("start", f.Start, 0, maxDuration),
 		checkRange("duration", f.Duration, 0, maxDuration),
 		checkRange("every", cmp.Or(f.Every, time.Second), time.Millisecond, maxDuration),

@@ -291,7 +291,7 @@ func (log *Log) SealBatch() {
 	for index := range b.releasedValues {
 		log.ForgetRecord(b.releasedValues[index].RecordIndex)
 	}
-	b.data = log.trailer.AppendTrailer(log.appendNextFormatRecord(b.data))
+	b.data = log.trailer.AppendTrailer(b.data)
 	b.clock, b.releasedValues = log.clock, nil
 	protocol.AppendBatchHeader(b.data[:0], log.Term, b.sequence, log.clock)
 	log.sealed = append(log.sealed, b)

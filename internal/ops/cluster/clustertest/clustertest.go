@@ -16,7 +16,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/ops/cluster"
 )
@@ -54,24 +53,15 @@ func GetExecutable(tb testing.TB) string {
 	return path
 }
 
-// BuildNextExecutable returns the path of a binary with the build tag nextformat, which acts as the next release.
-func BuildNextExecutable(tb testing.TB) string {
+// BuildPreviousExecutable returns the path of a binary with the build tag previousformat, which acts as the previous release.
+func BuildPreviousExecutable(tb testing.TB) string {
 	tb.Helper()
 	path := filepath.Join(tb.TempDir(), "puckett")
-	command := exec.CommandContext(tb.Context(), "go", "build", "-tags", "nextformat", "-pgo=off", "-o", path, "github.com/puckett-rail/puckett/cmd/puckett")
+	command := exec.CommandContext(tb.Context(), "go", "build", "-tags", "previousformat", "-pgo=off", "-o", path, "github.com/puckett-rail/puckett/cmd/puckett")
 	if output, err := command.CombinedOutput(); err != nil {
-		tb.Fatalf("build with the tag nextformat: %v\n%s", err, output)
+		tb.Fatalf("build with the tag previousformat: %v\n%s", err, output)
 	}
 	return path
-}
-
-// GetReshardingExecutable returns the path of a binary whose format has migrations.
-func GetReshardingExecutable(tb testing.TB) string {
-	tb.Helper()
-	if format.CurrentVersion.Supports(format.FeatureMigrations) {
-		return GetExecutable(tb)
-	}
-	return BuildNextExecutable(tb)
 }
 
 // FindProgram returns the path of an installed program. Without it the test is skipped, or fails if programsVariable is set.
