@@ -69,7 +69,15 @@ The first plan had the controller number each migration, store it in its catalog
 - `reshard.PlanStep` derives the next commands from the shards' reports. The simulator runs the same function with lost reports, deposed leaders and commands that are 2 s late.
 
 Without state, a late command could give one epoch two shard counts. So the count is fixed before any shard hears of it: by the existence of the new groups, or by the retirement of the highest shard. Neither can be undone.
-The price is that a removal which waits for a feed's consumer also blocks a later growth.
+A shard first retired as soon as it had no slots. A removal that then waited for a dead consumer or a snapshot could not be cancelled, and blocked every later goal.
+
+| Option | Verdict |
+|---|---|
+| Return a retired shard to service | A late command of the removal can still arrive, so that needs a further epoch, and the shard must join the feeds again. |
+| A role before the retirement that can be undone | It would differ from an active shard only in deciding no transaction. |
+| No shard without slots decides one, and the planner retires none that is still needed | Chosen. The wait takes place among ordinary members, so a cancellation undoes nothing. |
+
+A snapshot or backup that opens between the retirement and the epoch, which is about a second, still delays the deletion, and a cancellation with it.
 
 The plan also had a removal wait until a *remaining* shard had an acknowledgement past the retired one's last entry. Reports from different moments might never show that.
 The retired shard now waits only until it has no feed chunk, and the remaining ones inherit its checkpoints.
@@ -88,6 +96,9 @@ Random losses during migrations failed 5 of the first 300 seeds. 5,000 seeds fou
 | The format record, while the third replica stayed absent | It served in format 5, without asking | A leader in a later history raises the format without that replica. |
 | A release that an epoch's map had already spread | The source dropped the slots, and the target canceled | An epoch is logged only with a map whose releases are all adopted. |
 | The end of a canceled import, and a later adoption of some of its slots | The purge of that import deleted them | An import ends if any of its slots has a later version. |
+
+The price is that the shard waits for all other leaders, also in a cluster that has never migrated a slot. That stays, because no cheaper proof is safe. Its own log may have lost the first migration,
+and a cluster file without `sharding` may be an outdated copy. A flag that all shards log before the first migration would let one answer suffice, but adds a step to every goal for a faster recovery from two faults at once.
 
 Not covered: two successive losses that each hit the few milliseconds between a release and its adoption.
 

@@ -17,7 +17,8 @@ import (
 // highest shard.
 //
 // Growth: the groups are created, every member logs the epoch, and only then the new shards are activated.
-// Removal: the shards give up their slots and retire. Once nothing needs them, the others log the epoch, and the groups are deleted.
+// Removal: the shards give up their slots, and retire once nothing needs them. The others log the epoch, and the groups are deleted.
+// So a removal waits for feeds and cuts while its shards are still ordinary members, and a cancellation has nothing to undo.
 
 // removedTermMargin covers the elections of a removed group between its last report and its deletion.
 const removedTermMargin = 1 << 12
@@ -131,6 +132,9 @@ func (p *planner) planShardCount(shardCount int) error {
 	if p.planEvenShares(shardCount); p.Status != "" || shardCount == len(p.reports) {
 		return nil
 	}
+	if p.Status = p.describeRemovalObstacle(shardCount); p.Status != "" && !mutation.IsActive("needed-shard-retires") {
+		return nil
+	}
 	for shard := len(p.reports) - 1; shard >= shardCount; shard-- {
 		if p.reports[shard].Role != protocol.RoleRetired {
 			p.addCommand(shard, txn.ShardCommand{Action: migration.ActionRetire, Map: new(p.Map), RemainingShardCount: shardCount})
@@ -139,7 +143,7 @@ func (p *planner) planShardCount(shardCount int) error {
 			}
 		}
 	}
-	if p.Status = cmp.Or(p.Status, p.describeRemovalObstacle(shardCount), p.describeUnownedSlots()); p.Status != "" {
+	if p.Status = cmp.Or(p.Status, p.describeUnownedSlots()); p.Status != "" {
 		return nil
 	}
 	return p.planNextEpoch(shardCount)

@@ -95,7 +95,7 @@ func TestMembershipKeepsAShardWithAnUndeliveredDecision(t *testing.T) {
 		f.client.Wake()
 		var response wire.Response
 		err := response.Decode(f.waitForMessage(responses).Payload)
-		f.requireTrue(err == nil && response.Code == wire.CodeWrongShard, "the retired shard answers %+v, expected CodeWrongShard", response)
+		f.requireTrue(err == nil && response.Code == wire.CodeWrongShard, "the shard without slots answers %+v, expected CodeWrongShard", response)
 		decisions.Remove()
 		f.reachGoal(resharder)
 		f.requireCounter(counter, 9)
@@ -119,6 +119,40 @@ func TestMembershipKeepsAShardWithUnreadFeedEntries(t *testing.T) {
 	})
 }
 
+// The obstacle outlasts the cancellation and the return of a slot. The end of the scenario checks the feed.
+func TestMembershipCancelsARemovalThatWaits(t *testing.T) {
+	for obstacle, addObstacle := range map[string]func(f *fixture) (removeObstacle func()){
+		"participants": func(f *fixture) func() {
+			counter, decisions := f.createCounter("counter/", 0, 10), f.DropMessages(matchDecisions, matchFromShard(1))
+			f.commitOperations(1, kv.Add(counter, -1))
+			return decisions.Remove
+		},
+		"snapshot": func(f *fixture) func() {
+			snapshot := f.openSnapshot()
+			return func() { f.closeSnapshot(snapshot) }
+		},
+		"feeds": func(*fixture) func() { return func() {} },
+	} {
+		t.Run(obstacle, func(t *testing.T) {
+			runSeeds(t, newHandoverConfig(2), 2, func(f *fixture) {
+				consumer, counter := f.createFeed().Consumers[0], f.createCounter("counter/", 1, 10)
+				removeObstacle, resharder := addObstacle(f), f.StartResharder(reshard.Goal{ShardCount: 1})
+				f.requireObstacle(resharder, obstacle)
+				resharder.Goal = reshard.Goal{}
+				f.RunFor(time.Second)
+				f.requireTrue(resharder.LastStep.IsDone, "the cancellation has the step %+v, expected its end", resharder.LastStep)
+				resharder.Stop()
+				f.handOverKeys(1, counter)
+				removeObstacle()
+				f.commitOperations(1, kv.Add(counter, -1))
+				f.reachGoal(f.StartResharder(reshard.Goal{ShardCount: 3}))
+				f.pollToPresent(consumer)
+				f.requireCounter(counter, 9)
+			})
+		})
+	}
+}
+
 func TestMembershipLeavesEachFeedPartitionAShard(t *testing.T) {
 	runSeeds(t, newHandoverConfig(2), 2, func(f *fixture) {
 		createWideFeed := func() (creationErr error) {
@@ -133,14 +167,19 @@ func TestMembershipLeavesEachFeedPartitionAShard(t *testing.T) {
 		f.requireTrue(errors.Is(refused.Err, reshard.ErrInvalidGoal), "the error is %v, expected ErrInvalidGoal", refused.Err)
 		f.AwaitStep(func(done func()) { f.client.DeleteFeed("wide", time.Second, func(error) { done() }) })
 
-		snapshot, resharder := f.openSnapshot(), f.StartResharder(reshard.Goal{ShardCount: 1})
-		f.requireObstacle(resharder, "snapshot")
+		resharder := f.StartResharder(reshard.Goal{ShardCount: 1})
+		f.waitUntil("shard 1 is told to retire", func() bool { return strings.Contains(resharder.LastStep.Status, "retiring") })
+		f.RunFor(time.Millisecond)
 		resharder.Stop()
+		f.waitUntil("shard 1 has retired", func() bool { return f.getReport(1).Role == protocol.RoleRetired })
 		err := createWideFeed()
 		f.requireTrue(errors.Is(err, kv.ErrInvalid), "the creation beside a retired shard has the error %v, expected ErrInvalid", err)
 		f.AwaitStep(func(done func()) { f.client.DeleteFeed("wide", time.Second, func(error) { done() }) })
+		// The retirement has fixed the count, and a snapshot from after it delays the deletion.
+		snapshot, cancellation := f.openSnapshot(), f.StartResharder(reshard.Goal{})
+		f.requireObstacle(cancellation, "snapshot")
 		f.closeSnapshot(snapshot)
-		f.reachGoal(f.StartResharder(reshard.Goal{}))
+		f.reachGoal(cancellation)
 		f.requireTrue(f.GetGroupCount() == 1, "%d groups exist, expected the completion of the removal", f.GetGroupCount())
 	})
 }

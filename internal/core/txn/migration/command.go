@@ -61,7 +61,7 @@ type Report struct {
 
 	Watermarks protocol.Watermarks `json:"watermarks"`
 	Feeds      []feed.ShardFeed    `json:"feeds,omitempty"`
-	// RemovalObstacle, in protocol.RoleRetired, is empty if no participant, feed or cut needs the shard, and otherwise names one.
+	// RemovalObstacle, without Slots, is empty if no participant, feed or cut needs the shard, and otherwise names one.
 	RemovalObstacle string `json:"removal_obstacle,omitempty"`
 }
 
@@ -76,13 +76,13 @@ func (m *Migrator) GetReport() *Report {
 	if err := m.checkReadiness(); err != nil {
 		report.Obstacle = err.Error()
 	}
-	if o.Role == protocol.RoleRetired {
+	if o.Role != protocol.RoleJoining && o.Slots.CountSlots() == 0 {
 		report.RemovalObstacle = m.findRemovalObstacle()
 	}
 	return report
 }
 
-// findRemovalObstacle requires an applied retirement, after which no leader starts a transaction.
+// findRemovalObstacle is final for transactions and feeds only after an applied retirement, because slots can return until then.
 func (m *Migrator) findRemovalObstacle() string {
 	hasTransactions := m.Commits.HasWork() || m.Commits.IsRecovering() || m.Admission.HasTransactions() || m.AppliedLog.HasRecords()
 	switch {

@@ -54,6 +54,8 @@ type Migrator struct {
 	// current and ownership include the open batch.
 	current   protocol.MigrationRecord
 	ownership protocol.Ownership
+	// hasSlots is true if ownership has a slot.
+	hasSlots bool
 	// stepBatch, unless it is 0, has the last step, which was logged at stepTime. The next one waits until that is applied.
 	stepBatch uint64
 	stepTime  time.Duration
@@ -68,12 +70,13 @@ type Migrator struct {
 
 // NewMigrator returns the migrator of a leader that begins its term.
 func NewMigrator(e *env.Environment, d Dependencies) *Migrator {
-	return &Migrator{Environment: e, Dependencies: d, current: d.Applied.MigrationRecord, ownership: *d.Applied.Ownership}
+	return &Migrator{Environment: e, Dependencies: d, current: d.Applied.MigrationRecord, ownership: *d.Applied.Ownership, hasSlots: d.Applied.Ownership.Slots.CountSlots() > 0}
 }
 
-// AdmitRequest reports whether the shard's role allows a request, and otherwise answers it.
+// AdmitRequest reports whether the shard's state allows a request, and otherwise answers it. A shard without slots decides no
+// transaction, so that its removal can wait for the earlier ones before it retires.
 func (m *Migrator) AdmitRequest(request *env.Request) bool {
-	return m.ownership.Role == protocol.RoleActive && m.verification == nil || m.admitRestrictedRequest(request)
+	return m.hasSlots && m.ownership.Role == protocol.RoleActive && m.verification == nil || m.admitRestrictedRequest(request)
 }
 
 func (m *Migrator) admitRestrictedRequest(request *env.Request) bool {
@@ -86,7 +89,7 @@ func (m *Migrator) admitRestrictedRequest(request *env.Request) bool {
 		m.SendRefusal(replyTo, kv.RefusalUnavailable, 0)
 	case m.ownership.Role == protocol.RoleRetired && isCreation && creation.Definition.PartitionCount > m.ownership.RemainingShardCount:
 		m.Log.RespondAfterBatch(replyTo, env.NewInvalidResponse(creation.Definition.Validate(m.ownership.RemainingShardCount)))
-	case m.ownership.Role == protocol.RoleRetired && (!method.MayDecide || mutation.IsActive("retired-shard-coordinates")),
+	case m.ownership.Role != protocol.RoleJoining && (!method.MayDecide || mutation.IsActive("shard-without-slots-coordinates")),
 		m.ownership.Role == protocol.RoleJoining && mutation.IsActive("joining-shard-serves"):
 		return true
 	default:
@@ -144,6 +147,7 @@ func (m *Migrator) logStep(record protocol.MigrationRecord) {
 
 // logOwnership adds m.ownership to the open batch, and leaves that open for the rest of the step.
 func (m *Migrator) logOwnership() {
+	m.hasSlots = m.ownership.Slots.CountSlots() > 0
 	m.Log.AddStateRecord(m.ownership.AppendRecord(nil))
 	m.awaitOpenBatch()
 }
