@@ -23,6 +23,8 @@ const (
 	maxPageOmittedBytes = 4 << 20
 	// maxCopiedTombstoneCount bounds the buffered deletions that the event loop copies for one page.
 	maxCopiedTombstoneCount = 4096
+	// maxSkippedRecordCount bounds the buffered records outside Range.Slots that the event loop passes for one page.
+	maxSkippedRecordCount = 1 << 14
 	// pagePauseRatio limits scans to a quarter of a core while the store is being written.
 	pagePauseRatio = 3
 	// sampledRowCount is the number of rows from which the size of a page is estimated.
@@ -91,8 +93,8 @@ type pageReader struct {
 	bufferedStartKey string
 	// table, unless it is nil, has the records that readPage copies to buffered.
 	table *sstable.Reader
-	// tombstoneCount is the number of deletions that copyRecord copied.
-	tombstoneCount int
+	// copyRecord has copied tombstoneCount deletions, and has skipped skippedCount records of other slots.
+	tombstoneCount, skippedCount int
 
 	// Pebble passes deleted keys inside one call, and compares each with the limit of that call.
 	// countKey ends the call by moving that limit, after lastKey.
@@ -150,14 +152,18 @@ func (r *pageReader) copyRecord(key string, value []byte, isDeleted bool) bool {
 		r.bufferedEndKey = strings.Clone(key)
 		return false
 	}
-	if copied.appendRecord(key, value, isDeleted); isDeleted {
+	// A stored row with that key is omitted too, so the record need not hide it.
+	if slots := r.selection.Slots; slots != nil && !slots.ContainsKey(key) {
+		r.skippedCount++
+	} else if copied.appendRecord(key, value, isDeleted); isDeleted {
 		r.tombstoneCount++
 	}
 	return true
 }
 
 func (r *pageReader) hasCopiedEnough(copied *sortedRecords) bool {
-	return len(copied.offsets)-r.tombstoneCount >= r.selection.RowLimit || len(copied.records) >= r.selection.ByteLimit || r.tombstoneCount >= maxCopiedTombstoneCount
+	return len(copied.offsets)-r.tombstoneCount >= r.selection.RowLimit || len(copied.records) >= r.selection.ByteLimit ||
+		r.tombstoneCount >= maxCopiedTombstoneCount || r.skippedCount >= maxSkippedRecordCount
 }
 
 // readPage closes stored, which has the options of getIteratorOptions.

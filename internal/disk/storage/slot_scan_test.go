@@ -91,6 +91,15 @@ func TestPageAmongOmittedRowsIsBounded(t *testing.T) {
 	}
 }
 
+// A migration pays a log round for each page, so pages that end at the RowLimit of all slots fall behind a busy shard's writes.
+func TestBufferedRowsOfOtherSlotsDoNotFillAPage(t *testing.T) {
+	store := newDiskSubject(t).store
+	putRows(store, 1000, "value")
+	if page := readPage(t, store, store, rowstore.Range{EndKey: rowstore.KeyLimit, RowLimit: 10, ByteLimit: 100, Slots: &keyspace.SlotSet{}}); page.NextKey != "" {
+		t.Errorf("the first page ends at %q, expected the end of the range", page.NextKey)
+	}
+}
+
 func TestOmittedRowsDoNotCountAsTombstones(t *testing.T) {
 	subject := newDiskSubject(t)
 	store := subject.store

@@ -45,6 +45,7 @@ var migrationMutations = []definition{
 	{name: "activation-omits-feeds", promise: 1, test: "MembershipChangesUnderLoad"},
 	{name: "new-group-repeats-terms", promise: 1, test: "MembershipChangesUnderLoad"},
 	{name: "shard-without-slots-coordinates", promise: 2, test: "MembershipKeepsAShardWithAnUndelivered"},
+	{name: "slow-pulls-stay-small", promise: 6, test: "HandoverOutpacesWrites"},
 	{name: "needed-shard-retires", promise: 6, test: "MembershipCancelsARemoval"},
 	{name: "removal-ignores-decisions", promise: 2, test: "MembershipKeepsAShardWithAnUndelivered"},
 	{name: "removal-ignores-feed", promise: 1, test: "MembershipKeepsAShardWithUnread"},

@@ -338,3 +338,19 @@ func TestHandoverOfFurtherSlotsInterruptsThePurge(t *testing.T) {
 		f.requireCounter(counter, 1000-debits.finishDebits())
 	})
 }
+
+// Each pull takes 150 ms, as between saturated shards, and the slot receives 2 MiB a second.
+func TestHandoverOutpacesWritesWithSlowPulls(t *testing.T) {
+	c := newHandoverConfig(2)
+	c.Transaction.StagedChunkBytes = 0
+	runSeeds(t, c, 1, func(f *fixture) {
+		key, value := f.NewKey("row/", 0), make([]byte, 8<<10)
+		f.DelayMessages(150*time.Millisecond, matchFromShard(0), matchToShard(1))
+		resharder := f.startHandover(1, key)
+		for endTime := f.GetTime() + 3*time.Second; !resharder.LastStep.IsDone; f.RunFor(4 * time.Millisecond) {
+			f.requireTrue(f.GetTime() < endTime, "the step is %+v, expected the end of the migration", resharder.LastStep)
+			f.client.Commit(f.NewTransactionID(0), kv.Put(key, value))
+		}
+		resharder.Stop()
+	})
+}

@@ -16,7 +16,7 @@ const (
 	maxOutboxBytes = 8 << 30
 	// offerInterval is the period of a source's offers. After the release, they also ask for the target's confirmation.
 	offerInterval = 100 * time.Millisecond
-	// A target has caught up for caughtUpDuration after a pull within maxCaughtUpBytes of the end of the outbox.
+	// A target has caught up for caughtUpDuration after a pull within its limit, or maxCaughtUpBytes, of the end of the outbox.
 	maxCaughtUpBytes = 256 << 10
 	caughtUpDuration = 100 * time.Millisecond
 	// A drain fails after minDrainTimeout or drainVoteCount vote delays. That timeout grows by its first value after each
@@ -79,7 +79,7 @@ func (m *Migrator) cancelExport(id keyspace.MigrationID) {
 
 // ObservePull receives each valid pull that reaches this leader.
 func (m *Migrator) ObservePull(pull *protocol.SlotPull) {
-	if m.Applied.isSourceOf(pull) && pull.Cursor.HasAllRows && pull.Cursor.OutboxOffset+maxCaughtUpBytes >= m.Applied.OutboxBytes {
+	if m.Applied.isSourceOf(pull) && pull.Cursor.HasAllRows && pull.Cursor.OutboxOffset+uint64(max(pull.ByteLimit, maxCaughtUpBytes)) >= m.Applied.OutboxBytes {
 		m.caughtUpEnd = m.Now + caughtUpDuration
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
+	"github.com/puckett-rail/puckett/internal/core/txn/env"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
@@ -16,6 +17,8 @@ const (
 	pullTimeout = 500 * time.Millisecond
 	// pollInterval follows an answer without progress.
 	pollInterval = 20 * time.Millisecond
+	// outboxBytesPerSecond is the rate at which a target reads the outbox, as far as env.MaxPageBytes allows. It must exceed the source's writes.
+	outboxBytesPerSecond = 6 << 20
 )
 
 // importState is what a target's leader does not log.
@@ -23,6 +26,7 @@ type importState struct {
 	// failureCount selects the next replica of the source after each pull that had no answer or protocol.PullUnavailable.
 	failureCount int
 	isPulling    bool
+	pullTime     time.Duration
 }
 
 // handleOffer begins the import of migration, or tells its source that it has ended. The source repeats an offer that has no answer.
@@ -62,12 +66,20 @@ func (m *Migrator) sendPull() {
 	if !cursor.HasAllRows {
 		replica++
 	}
-	pull := protocol.SlotPull{ID: migration.ID, SourceEpoch: migration.SourceEpoch, Cursor: cursor, ByteLimit: m.getStepBytes()}
+	pull := protocol.SlotPull{ID: migration.ID, SourceEpoch: migration.SourceEpoch, Cursor: cursor, ByteLimit: m.getPullBytes()}
 	m.SendMessage(wire.GetNodeAddress(migration.Source, replica%keyspace.ReplicaCount), pull.AppendMessage(m.Scratch[:0]))
-	m.isPulling, m.nextStepTime = true, m.Now+pullTimeout+m.Peers.GetVoteDelay()
+	m.isPulling, m.pullTime, m.nextStepTime = true, m.Now, m.Now+pullTimeout+m.Peers.GetVoteDelay()
 	if !m.Shards.HasShard(migration.Source) {
 		m.endImport()
 	}
+}
+
+// getPullBytes grows with the duration of the last pull of the outbox, because one pull runs at a time and load slows each.
+func (m *Migrator) getPullBytes() int {
+	if !m.current.Cursor.HasAllRows || m.Options.StagedChunkBytes != 0 || mutation.IsActive("slow-pulls-stay-small") {
+		return m.getStepBytes()
+	}
+	return max(m.getStepBytes(), int(min((m.Now-m.pullTime).Seconds()*outboxBytesPerSecond, env.MaxPageBytes)))
 }
 
 // handleData ignores an answer that does not continue at the current cursor.
