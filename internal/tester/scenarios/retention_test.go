@@ -160,9 +160,12 @@ func TestRetentionKeepsTheStateOfAHoldAsLongAsItsOutcome(t *testing.T) {
 }
 
 // commitNewIDs commits a new UUIDv7 on most shards, and returns them.
+// commitNewIDs commits at least 8 IDs, and one on each shard.
 func (f *fixture) commitNewIDs() (transactionIDs []string) {
-	for number := range 8 {
+	shards, hasID := f.GetLatestSlotMap(), map[keyspace.ShardID]bool{}
+	for number := 0; number < 8 || len(hasID) < shards.GetShardCount(); number++ {
 		transactionIDs = append(transactionIDs, f.NewUUIDv7(number))
+		hasID[shards.GetTransactionShard(transactionIDs[number])] = true
 		f.requireStatus(f.client.Commit(transactionIDs[number], kv.Put("row", nil)), kv.StatusCommitted)
 	}
 	return transactionIDs
