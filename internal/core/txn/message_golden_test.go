@@ -53,6 +53,8 @@ func addMigrationMessages(addMessages func(label string, messages ...[]byte)) {
 	offer := (&protocol.SlotOffer{Migration: offered}).AppendMessage(nil)
 	query := (&protocol.OwnershipMessage{RecoveryEpoch: 9, Map: testShards}).AppendMessage(nil)
 	addMessages("slot-offer", offer, (&protocol.SlotData{ID: 3, SourceEpoch: 4, NextCursor: cursor, Handover: handover}).AppendMessage(nil), offer, query)
+	grownShards, _ := testShards.WithShardCount(testShardCount + 1)
+	addMessages("shard-map", grownShards.AppendTo([]byte{byte(protocol.KindShardMap), 0}), testShards.AppendTo([]byte{byte(protocol.KindShardMap), 1}))
 }
 
 func addBarrierMessages(addMessages func(label string, messages ...[]byte)) {
@@ -124,10 +126,7 @@ func TestShardMessagesMatchTheirGoldenFiles(t *testing.T) {
 	addMessages("feed-expiry", append([]byte{byte(protocol.KindFeedExpiry)}, feedIdentity...), append([]byte{byte(protocol.KindFeedExpiryAcknowledge)}, feedIdentity...))
 	addBarrierMessages(addMessages)
 	addMigrationMessages(addMessages)
-	grownShards, _ := testShards.WithShardCount(testShardCount + 1)
-	addMessages("shard-map", grownShards.AppendTo([]byte{byte(protocol.KindShardMap), 0}), testShards.AppendTo([]byte{byte(protocol.KindShardMap), 1}))
-	foreignAddition := kv.Add(walletKey, -2)
-	addMessages("foreign-prepare", protocol.AppendStep(protocol.BranchHeader{Owner: owner}.AppendTo(encodeMessage(protocol.KindPrepare, id, 1<<20, 600)), 2, &foreignAddition))
+	addMessages("foreign-prepare", protocol.AppendStep(protocol.BranchHeader{Owner: owner}.AppendTo(encodeMessage(protocol.KindPrepare, id, 1<<20, 600)), 2, new(kv.Add(walletKey, -2))))
 
 	for kind := wire.FirstShardKind; kind < wire.KindRequest; kind++ {
 		if name := protocol.GetMessageName([]byte{byte(kind)}); name != "" && !sampledKinds[kind] {
