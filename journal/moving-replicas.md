@@ -95,7 +95,7 @@ shrink, so the old nodes reopen their files before the others arrive.
 
 ## Latency during a resize
 
-All runs go from 6 to 12 servers and back at 100,000 purchases a second, and have the verdict `pass`. [The manual](../docs/scale-out.md#growing-and-shrinking) has the setup.
+All runs go from 6 to 12 servers and back at 100,000 purchases a second, and have the verdict `pass`. [Earlier figures](earlier-figures.md#growing-and-shrinking) has the setup.
 
 The first two had a p99 of 111 and 170 ms. The first had 109 leader transfers and 3,074 suspensions of a relay. The second kept the state of the relays that remain. It had 4,599
 suspensions, on noisier machines, so I dropped that change. Four runs of commit 9a79fea then had 121, 245, 199 and 435 ms, and the last had 955 refusals. Other machines were copying
