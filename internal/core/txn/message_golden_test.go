@@ -113,8 +113,8 @@ func TestShardMessagesMatchTheirGoldenFiles(t *testing.T) {
 		addMessages(protocol.GetMessageName([]byte{byte(kind)}), encodeMessage(kind, ownID))
 	}
 	addition, memberHeader := kv.Add(stockKey, -2), protocol.BranchHeader{Owner: owner}.AppendTo(codec.AppendUint(nil, 600))
-	member := protocol.AppendMemberPrepare(encodeMessage(protocol.KindMemberPrepares, id, 1<<20), 0, memberHeader, protocol.AppendStep(nil, 2, &addition))
-	commit := protocol.MemberCommit{MemberAddress: protocol.MemberAddress{Group: 1<<20 + 1}, Timestamp: 1 << 22}
+	commit, member := protocol.MemberCommit{MemberAddress: protocol.MemberAddress{Group: 1<<20 + 1}, Timestamp: 1 << 22},
+		protocol.AppendMemberPrepare(encodeMessage(protocol.KindMemberPrepares, id, 1<<20), 0, memberHeader, protocol.AppendStep(nil, 2, &addition))
 	addMessages("member", member)
 	addMessages("member-commit", member, protocol.AppendMemberCommits(encodeMessage(protocol.KindGroupCommits, protocol.NewAttemptID(0, 1, 9), 1<<21), []protocol.MemberCommit{commit}, 1<<21))
 	addMessages("member-abort", member, protocol.AppendGroupMask([]byte{byte(protocol.KindGroupAborts)}, commit.Group, 1))
