@@ -34,3 +34,16 @@ The cost is thus proportional to the audit's speed. Two shards at a time would h
 With three, and on an otherwise idle machine of 32 cores, an audit beside 250,000 purchases a second balanced after 26, 30 and 26 s. The median of the seconds' p99, about 29 ms, rose by 2, 8 and 2% during it.
 
 A snapshot cannot be opened while purchases wait for seconds, because its cut waits for them. `OpenSnapshot` then ends with a refusal.
+
+## A regression that was not one
+
+One short run of `audit` had a p99 of 103 ms, beside 47 for ac32cf6. In a run of 8 s, one stall of about 180 ms does that. Alternating runs of 8 s, as p99 in ms with the stolen cores in brackets:
+
+| The machine's memory | ac32cf6 | Now |
+|---|---|---|
+| Never used, on a busy host | 92 (2.2), timeouts (10.4), 119 (4.2) | 1,343 (9.4), 135 (4.8), 68 (4.0) |
+| Written once before the first run | 50 (0.12), 40 (0.02), 40 (0.02) | 44 (0.13), 47 (0.61), 41 (0.02) |
+
+The p50 fell from 29 or 31 ms to between 26 and 29. The second in which the snapshot opens did not stand out, and the generator's collections took at most 8 ms.
+The cause of that one run is not proven. While a view is open, every write buffer takes new memory, whose first use the host of a new virtual machine serves slowly.
+`cold-rows` had likewise been 17 ms against 15, and was now 15 against 17.

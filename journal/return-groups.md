@@ -82,5 +82,16 @@ Returns may now take half of each limit, and the others are refused as overloade
 Two later guesses were wrong. Without redirects, so that choices wait as branches, three bursts on an overloaded machine took 7.8 s or more, and two of them left half of the buyers unanswered. Without the client's memory of redirects they took 7 s or more.
 The unchanged code took 1.2, 9.2 and over 10 s, alternating with those. In the last run a replication took 340 ms at the 99th percentile, and the hottest leader used a quarter of a core: a pause of four commits then exceeds the longest interval.
 
+The simulator reproduces that with 500 buyers, 330 holds and 170 refunds a second on 8 trains that are sold out, and a timeout of 10 s:
+
+| Sync | Slowest buyer | With an interval of 32 vote delays, up to half of the timeout |
+|--:|---|---|
+| 20 ms | Not run | 0.8 s |
+| 40 ms | 6.4 s | 5.4 s |
+| 100 ms | 9% time out in 20 s | 1.3% in 16 s |
+| 300 ms | 48% time out or are refused | Not run |
+
+So a pause grows much faster than the time of a commit, and a longer interval only moves the limit, at twice the latency of returns. It was not adopted.
+
 A `Transact` was never grouped, because its priority identifies its advisory locks. But a refund of package `rail` is one, and with those the scenario's queues grew without a bound again. Most have no such locks, since nobody else reads their order.
 The client now says so, and those join groups. One whose reads have become stale is rerun with locks, and is then not delayed again.

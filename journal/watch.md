@@ -46,6 +46,20 @@ Each update copied all rows of its prefix, for the reset that a slow reader migh
 The rows are now immutable chunks of up to 32, of which an update copies only those that change, and the first reader that needs a reset builds it. In a smaller run on a busy machine, the process fell from 2.1 to 1.2 cores.
 What remains is the tester's own check of each update, and waking 10,000 goroutines.
 
+## The buyers' p99 while watchers join
+
+It rose by 24%, in the two seconds in which 10,000 watchers get 700 coaches each. `GODEBUG=gctrace=1` showed the cause in the load generator, which runs the buyers, four SDK clients and all watchers in one heap.
+The joins made 2 GB of garbage and three collections. A worker that allocates during a collection must assist it, so the buyers' arrivals stopped.
+
+| Change | Result |
+|---|---|
+| The rows of a complete response share two allocations, instead of two each. The tester keeps four recent updates instead of a map for each watcher. | 0.3M live objects, where the rows alone had been 1.7M |
+| With those, a ballast of 2 GB | Worse: one collection of 124 ms, and a p99 of 94 ms against 35 in a run of 20 s. The generator lagged by 137 ms, while the coordinators' p99 stayed at 32. |
+| A ballast of 1.5 KB for each watcher and coach, so that no collection falls in the run (kept) | [Figures](assigned-seats.md) |
+
+The last change is in the tester, and removes a cost that real buyers have only if their process also serves such watchers. A gateway that does both still pays for its collections.
+Not built: readers that join could share a recent reset and replay the changes since, which would save about 0.8 GB here. Their first state would be up to a second old.
+
 ## Tests
 
 The simulator records the rows at each log index, and requires each state of a watch to equal them. The mutation that lets a lagging replica answer survived at first:
