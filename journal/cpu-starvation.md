@@ -21,6 +21,7 @@ double the peak and add 20 ms, so a pause or a clock jump does not count.
 | The same, for a whole zone | 16 slots, 300 ms apart | `TestLeadersOfOneZoneReturnAtDifferentTimes` |
 
 The factor of 32 is an estimate, and I tried no other. It is large because the kernel runs an idle follower much sooner than a busy leader.
+A candidate whose host has idle time [now uses a factor of 2](health-model.md#causes-found-on-twelve-servers).
 The cost is a failover of up to 4.7 s while the group is starved, and for about 10 s afterwards.
 
 ## Wrong guesses

@@ -105,6 +105,27 @@ At 400,000 a second without a fault, 69 transfers began in 106 s. Seven servers 
 | 18 for late votes, some of them right | A new leader's usual delay began at 0, so its first votes were late, and it left again. Shares below a threshold were reported as 0, so the median was 0. | Half a second of warm-up, true shares in the reports, and no such transfer while the usual jitter is 6 ms. |
 | 25 returns | The hypervisor withheld time only from a busy server, so one without leaders looked healthy. | A replica reports the peak of its host's steal time, which decays in 3 minutes. No leader returns to 15 points more. |
 
+## Causes found on twelve servers
+
+Five runs at 400,000 a second recorded the input of every judgement, and each follower's state at each request for a vote. Replaying those inputs through a changed `Judge` shows which departures a rule adds or removes,
+but not what follows them. The simulator got a narrow link, whose connections share its bandwidth equally. Its figures are the slowest purchase of 12 shards at their peak.
+
+| Symptom | Cause | Change | Effect of that change |
+|---|---|---|---|
+| 100 Mbit/s at a server: seconds with a p99 of 1,950 and 1,409 ms, and 2,153 refusals | One follower's connection had the queue, and it campaigned ten times a second. The other had round trips of 56 to 113 ms, below the 200 at which it gives up, so it kept its lease. The leader's own transfer timed out in the queue. | A follower grants the pre-vote if its last two probes of the leader took 20 ms more than twice those of the candidate. | Simulator, at half the needed bandwidth: 3,133 ms and 8,570 refusals, now 942 and none. With the next row, servers had 795 ms and no refusal. |
+| A destroyed server: 1,835 ms | Steal time gave scheduling delays of 30 to 84 ms, and elections waited 32 times their excess over 20 ms. That factor is meant for a long run queue. | It is 2 if the candidate's host has idle time. The voter's lease follows the candidate's host, so a starved follower does not delay a healthy one. | Simulator, with pauses of 60 ms: 1,563 to 313 ms. The server that I cut off had no such delay, and cost 408 ms before and 375 after, so this cause is inferred. |
+| Six healthy leaders left during the narrow link, one for that very server | Pings passed it at random, so for two rounds only a follower reached its leaders. | Eight rounds, if the leader reaches a follower of that shard, which can forward. | None in the next three narrow links |
+| Four more left after it, all of one zone | One slow host in each other zone raises the share of late votes from the best zone. | The total share must exceed the usual one by a third too. | Replay: none of the four. Twice the usual one delayed the departure from a lossy zone by 0.7 s |
+| Packet loss: 160 to 240 ms for as long as it lasted | The leaders saw it within 2 s. But both followers' hosts had a higher peak of steal time, up to minutes earlier, which forbade the transfer. | Late votes ignore that peak. | Replay: all leave within 2.5 s at 3%, and within 8.3 s at 10% in a cluster whose usual jitter was near 6 ms |
+| 28 changes in 120 s without a fault | Five hosts had phases with 40 to 60% stolen, which explains most. Four were returns to hosts with about as much steal time as the leader's, and three went to a host that soon lost them again. | A replica that left at a peak of 30% accepts no return until that has decayed to 15. Slow votes move no leader to such a host, unless its own is 15 points worse. | Replay: five of the departures wait |
+
+Wrong guesses:
+
+- **The lease's allowance as the cause of the narrow link's refusals.** It makes them worse, 4,556 ms in the simulator, but on the servers it was 0 in most of the ignored requests.
+- **A first confirmation at four times the candidate's round trip plus 50 ms.** It passed in the simulator. Real followers are 10 to 17 ms apart under load, so it would often have missed those 56 to 113 ms.
+- **A threshold of 0.6% of late votes,** instead of 1.2%. Leaders then left at 1% loss, which hardly affects a p99, and the lossy runs did not improve: detection was never the problem.
+- **A spare time of 25% as the sign of a short run queue.** Hosts with steal time have 11 to 23%. They are not busy, so their peak steal time now counts as spare.
+
 ## Rolling restarts
 
 Two restarts of an earlier release with 7M orders had stalled for 5 s. Four of this one, with 7M orders on four shards and 4,000 purchases a second, had a longest shard stall of 73 and 270 ms.

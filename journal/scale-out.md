@@ -195,3 +195,9 @@ At 9445eb40, both with the verdict `pass`, and up to 2.2 vCPUs of a server stole
 - The four faults at 400,000 a second had a p99 of 146 ms and 39 changes of leader. The narrow link still gave three seconds of 1.5 to 5 s, and 12,785 refusals. Its later seconds had 54 to 169 ms.
 - At 250,000 a second with agents and `replace_after=10s`, the controller's host was cut off, and 70 s later a host of another zone was destroyed. All shards had three current replicas after at most 52 and 55 s,
   and none of 45M purchases was refused. The first host then returned, and got 12 new replicas in place of its old ones. The p99 was 121 ms; the seconds of the copies had 41 to 285, and the destruction's 1,835.
+
+## Slow failovers and needless leader changes
+
+**Question.** What delays the election after a narrow link or a destroyed server, why do leaders stay on a server that loses packets, and which leader changes without a fault are needless?
+The simulator reproduces the first two if it is given scheduling delays, but only real servers show how large those are, and what steal time, TCP's queues and its retransmissions do to the health model's inputs.
+The smallest cluster is the twelve servers and two generators, with a build that records those inputs.

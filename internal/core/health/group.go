@@ -131,10 +131,9 @@ func (g *Group) hasSlowerLink(target int) bool {
 // hasSeverelySlowerLink is hasSlowerLink for the latest samples, and for a delay that no wait for a CPU explains.
 func (g *Group) hasSeverelySlowerLink(target int) bool {
 	third := g.getThirdReplica(target)
-	margin := severeDelay + g.getMargin(target) + 2*max(g.Members[g.Leader].SchedulingDelay, min(g.Members[target].SchedulingDelay, g.Members[third].SchedulingDelay))
-	current, alternative := g.getLatency(third, g.Leader), g.getLatency(third, target)
-	return current.IsKnown && alternative.IsKnown && current.RecentFloor >= 2*max(alternative.RecentFloor, alternative.GetMean())+margin &&
-		g.getLatency(target, g.Leader).RecentFloor >= margin && g.improvesOnLastTerm(target) && !mutation.IsActive("leader-waits-out-severe-delay")
+	margin := g.getMargin(target) + 2*max(g.Members[g.Leader].SchedulingDelay, min(g.Members[target].SchedulingDelay, g.Members[third].SchedulingDelay))
+	return g.getLatency(third, g.Leader).IsSeverelySlowerThan(g.getLatency(third, target), margin) &&
+		g.getLatency(target, g.Leader).RecentFloor >= severeDelay+margin && g.improvesOnLastTerm(target) && !mutation.IsActive("leader-waits-out-severe-delay")
 }
 
 // hasSlowerProcess compares the leader, as its followers observe it, with target, as the third replica does.
@@ -166,21 +165,26 @@ func (g *Group) hasHigherLatency(target int) bool {
 // canBlameLeaderForVotes allows a trial of target, whose votes cannot be known, unless it has recently failed as leader.
 // A leader stays in a leader zone, because elsewhere all its votes would be slow. While most leaders wait for a CPU, votes are late at random.
 func (g *Group) canBlameLeaderForVotes(target int) bool {
-	member, isClusterBusy := &g.Members[target], g.Usual.Jitter >= busyClusterJitter && !mutation.IsActive("overload-counts-as-late-votes")
-	return g.HasOtherLeaders && !isClusterBusy && !g.HasLeaderZone && g.Load.UsedCores < busyLeaderCores &&
-		!member.IsBackingOff && !member.hasMoreSteal(g.Members[g.Leader].Standing)
+	isClusterBusy := g.Usual.Jitter >= busyClusterJitter && !mutation.IsActive("overload-counts-as-late-votes")
+	return g.HasOtherLeaders && !isClusterBusy && !g.HasLeaderZone && g.Load.UsedCores < busyLeaderCores && !g.Members[target].IsBackingOff
 }
 
+// hasMoreLateVotes ignores the target's past steal time, because retransmissions cost more than that could.
 func (g *Group) hasMoreLateVotes(target int) bool {
-	isOutlier := g.Own.LateVotePermille >= max(lateVoteFactor*g.Usual.LateVotePermille, minLateVotePermille) ||
-		g.Own.LeastLateVotePermille >= max(lateVoteFactor*g.Usual.LeastLateVotePermille, minLateVotePermille)
-	return isOutlier && g.HasLateVotesFromManyShards && g.canBlameLeaderForVotes(target)
+	isHostLate := g.Own.LateVotePermille >= max(lateVoteFactor*g.Usual.LateVotePermille, minLateVotePermille)
+	// One slow host in each other zone raises the least share too, but then all leaders have about the same total share.
+	isZoneLate := g.Own.LeastLateVotePermille >= max(lateVoteFactor*g.Usual.LeastLateVotePermille, minLateVotePermille) &&
+		(g.Own.LateVotePermille >= g.Usual.LateVotePermille*4/3 || mutation.IsActive("two-slow-hosts-move-the-third-zone"))
+	if mutation.IsActive("past-steal-outweighs-packet-loss") && g.Members[target].hasMoreSteal(g.Members[g.Leader].Standing) {
+		return false
+	}
+	return (isHostLate || isZoneLate) && g.HasLateVotesFromManyShards && g.canBlameLeaderForVotes(target)
 }
 
 // hasSlowerVotes finds a throttled host whose leaders have too little jitter for hasSlowerProcess. A vote waits there several times.
 func (g *Group) hasSlowerVotes(target int) bool {
 	return g.Usual.LeastVoteDelay > 0 && g.Own.LeastVoteDelay >= g.Usual.LeastVoteDelay*3/2+leaderMargin/2 && g.Own.Jitter >= g.Usual.Jitter*3/2+leaderMargin/4 &&
-		g.canBlameLeaderForVotes(target) && !mutation.IsActive("leader-ignores-slow-votes")
+		g.canBlameLeaderForVotes(target) && !g.Members[target].hasHighSteal(g.Members[g.Leader].Standing) && !mutation.IsActive("leader-ignores-slow-votes")
 }
 
 // improvesOnLastTerm ends the moves of a leader that is equally slow on every replica.

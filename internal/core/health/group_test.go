@@ -48,3 +48,32 @@ func TestFirstVotesOfATermAreNotLate(t *testing.T) {
 		}
 	}
 }
+
+func TestLateVotesOfTwoOtherHostsMoveNoLeader(t *testing.T) {
+	for usualPermille, expected := range map[int]bool{10: true, 29: false} {
+		group := Group{Comparison: Comparison{
+			HasOtherLeaders: true, HasLateVotesFromManyShards: true,
+			Own: LeaderReport{LateVotePermille: 32, LeastLateVotePermille: 49}, Usual: LeaderReport{LateVotePermille: usualPermille, LeastLateVotePermille: 6},
+		}}
+		if actual := group.hasMoreLateVotes(1); actual != expected {
+			t.Errorf("hasMoreLateVotes is %t at a usual total share of %d permille, expected %t", actual, usualPermille, expected)
+		}
+	}
+}
+
+func TestStealTimeOfTargetOutweighsSlowVotesButNotLateOnes(t *testing.T) {
+	for _, c := range []struct {
+		leaderPercent, targetPercent int
+		expectsSlowerVotes           bool
+	}{{5, 25, true}, {5, 44, false}, {46, 38, false}, {60, 38, true}} {
+		group := Group{Comparison: Comparison{
+			HasOtherLeaders: true, HasLateVotesFromManyShards: true,
+			Own:   LeaderReport{Jitter: 12 * millisecond, LeastVoteDelay: 40 * millisecond, LateVotePermille: 25},
+			Usual: LeaderReport{Jitter: 3 * millisecond, LeastVoteDelay: 18 * millisecond, LateVotePermille: 3},
+		}}
+		group.Members[0].PeakStolenPercent, group.Members[1].PeakStolenPercent = c.leaderPercent, c.targetPercent
+		if hasSlowerVotes, hasLateVotes := group.hasSlowerVotes(1), group.hasMoreLateVotes(1); hasSlowerVotes != c.expectsSlowerVotes || !hasLateVotes {
+			t.Errorf("case %+v: hasSlowerVotes is %t and hasMoreLateVotes %t, expected %t and true", c, hasSlowerVotes, hasLateVotes, c.expectsSlowerVotes)
+		}
+	}
+}

@@ -19,6 +19,8 @@ const (
 	equalHostPercent = 5
 	// equalStealPercent is the difference in Standing.PeakStolenPercent that does not matter.
 	equalStealPercent = 15
+	// highStealPercent is the Standing.PeakStolenPercent from which a host's leaders are often slow enough to leave.
+	highStealPercent = 30
 )
 
 // Steal time comes in phases, and often only under a leader's load. So a host is judged by the peak of its
@@ -70,10 +72,20 @@ func ReadStanding(reader *codec.Reader) (s Standing) {
 	return s
 }
 
+// HasSpareTime reports whether the host is known to have idle time, and not to be saturated by its own work.
+func (s Standing) HasSpareTime() bool {
+	return s.HasHostLoad && s.SparePercent > minSparePercent && s.SparePercent+s.PeakStolenPercent >= saturatedPercent
+}
+
 func (s Standing) isSaturated() bool { return s.HasHostLoad && s.SparePercent < saturatedPercent }
 
 func (s Standing) hasMoreSteal(other Standing) bool {
 	return s.PeakStolenPercent > other.PeakStolenPercent+equalStealPercent && !mutation.IsActive("leader-forgets-steal-time")
+}
+
+// hasHighSteal reports whether steal time would probably slow a leader here as much as on the host of current.
+func (s Standing) hasHighSteal(current Standing) bool {
+	return s.PeakStolenPercent >= highStealPercent && !current.hasMoreSteal(s) && !mutation.IsActive("leader-tries-host-with-steal")
 }
 
 // History is a replica's own load and the memory of its transfers. It outlasts a term.
@@ -86,6 +98,8 @@ type History struct {
 	// stolenPercent is the moving average, and peakStolenPercent its decaying peak, as of loadTime.
 	stolenPercent, peakStolenPercent float64
 	loadTime                         time.Duration
+	// hasLeftSteal is true from a departure with highStealPercent until the peak has decayed to equalStealPercent.
+	hasLeftSteal bool
 }
 
 // SetHostLoad records a new measurement, whose percentages are from 0 to 100.
@@ -93,6 +107,7 @@ func (h *History) SetHostLoad(now time.Duration, load HostLoad) {
 	elapsed := float64(min(now-h.loadTime, stealAverageTime))
 	h.stolenPercent += (float64(load.StolenPercent) - h.stolenPercent) * elapsed / (elapsed + float64(stealAverageTime))
 	h.peakStolenPercent, h.loadTime = max(h.stolenPercent, h.peakStolenPercent*(1-elapsed/float64(stealPeakTime))), now
+	h.hasLeftSteal = h.hasLeftSteal && h.peakStolenPercent > equalStealPercent
 	if h.load = load; !h.backoff.IsActive(now) && load.getUnusedPercent() >= h.requiredUnusedPercent {
 		h.requiredUnusedPercent = 0
 	}
@@ -100,6 +115,11 @@ func (h *History) SetHostLoad(now time.Duration, load HostLoad) {
 
 // GetHostLoad returns the last argument of SetHostLoad.
 func (h *History) GetHostLoad() HostLoad { return h.load }
+
+// AcceptsReturn is false for minutes after a departure under high steal time, also if the other replicas have as much.
+func (h *History) AcceptsReturn() bool {
+	return !h.hasLeftSteal || mutation.IsActive("leader-returns-to-equal-steal")
+}
 
 // GetStanding returns the Standing at now.
 func (h *History) GetStanding(now time.Duration) Standing {
@@ -120,7 +140,7 @@ func (h *History) RecordDeparture(now time.Duration, decision Decision) {
 		fallthrough
 	case ReasonHighLatency, ReasonLateVotes:
 		h.backoff.BeginPeriod(now)
-		h.leaderLatency = decision.LeaderLatency
+		h.leaderLatency, h.hasLeftSteal = decision.LeaderLatency, h.hasLeftSteal || h.peakStolenPercent >= highStealPercent
 	default:
 	}
 }

@@ -60,6 +60,11 @@ func (l Latency) IsSlowerThan(alternative Latency, margin time.Duration) bool {
 	return l.IsKnown && alternative.IsKnown && (l.hasHigherFloor(alternative, margin) || l.hasHigherJitter(alternative, margin))
 }
 
+// IsSeverelySlowerThan is IsSlowerThan for the latest samples, and for a delay of severeDelay beyond margin.
+func (l Latency) IsSeverelySlowerThan(alternative Latency, margin time.Duration) bool {
+	return l.IsKnown && alternative.IsKnown && l.RecentFloor >= 2*max(alternative.RecentFloor, alternative.GetMean())+severeDelay+margin
+}
+
 // Meter measures the Latency of one component. It needs a sample about every 100 ms, and accepts any higher
 // rate. The send times should not depend on the answers, or a pause would count as one sample. The zero value has no sample.
 type Meter struct {

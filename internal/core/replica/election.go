@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/health"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
@@ -80,7 +81,7 @@ func (t *electionTimer) recordNewTerm() {
 	t.termCount++
 	t.termStartTime, t.overdueTime = t.now, 0
 	factor := max(t.termCount, 1<<min(t.termCount-1, maxTimeoutDoublings))
-	t.deadline = t.now + time.Duration(factor)*(t.options.ElectionTimeout+t.drawCampaignDelay(wire.NoLeader)) + t.getDelayAllowance()
+	t.deadline = t.now + time.Duration(factor)*(t.options.ElectionTimeout+t.drawCampaignDelay(wire.NoLeader)) + t.getCampaignAllowance()
 	t.deadline += max(t.timeoutExtension, roundTripsPerElection*t.prober.getQuorumRoundTrip())
 	t.termDeadline = t.deadline
 }
@@ -125,16 +126,22 @@ func (t *electionTimer) recordLeaderEcho(leader int) {
 	}
 }
 
-// getLeaderAllowance returns what is added to the deadline and the lease. It is read when they expire,
+// getLeaderAllowance returns what is added to the deadline. It is read when that expires,
 // because a shortage of CPU time can begin after the leader's last message.
 func (t *electionTimer) getLeaderAllowance() time.Duration {
 	if t.overdueTime == 0 {
 		return 0
 	}
-	return t.getDelayAllowance()
+	return t.getCampaignAllowance()
 }
 
-func (t *electionTimer) hasLease() bool { return t.now < t.leaseExpiry+t.getLeaderAllowance() }
+// hasLease reports whether the replica ignores candidate. A starved follower thus does not delay a healthy one.
+func (t *electionTimer) hasLease(candidate health.Standing) bool {
+	if t.overdueTime == 0 {
+		return t.now < t.leaseExpiry
+	}
+	return t.now < t.leaseExpiry+t.getElectionAllowance(candidate)
+}
 
 // campaignNow ends the wait for the leader.
 func (t *electionTimer) campaignNow() { t.deadline, t.overdueTime = t.now, 0 }

@@ -139,6 +139,44 @@ func TestHealthGivesTheEngineTheRoundTripOfTheBestLink(t *testing.T) {
 	}
 }
 
+// One connection of a narrow link can have most of its queue. The transfer fails in that queue.
+func TestHealthReplacesLeaderWithOneLongQueueOnlyIfBothFollowersSeeADelay(t *testing.T) {
+	for delay, expectsElection := range map[time.Duration]bool{time.Millisecond: false, 40 * time.Millisecond: true} {
+		for seed := range uint64(10) {
+			g := startGroupOnHosts(t, simcluster.Config{Seed: seed})
+			leader := g.nodes[0]
+			term := leader.GetStatus().Term
+			g.DropMessages(simcluster.MatchName("MsgTimeoutNow"))
+			g.DelayMessages(time.Second, matchFrom(leader), matchTo(g.nodes[1]))
+			g.DelayMessages(delay, matchFrom(leader), matchTo(g.nodes[2]))
+			g.RunFor(time.Second)
+			if !expectsElection {
+				g.RunFor(3 * time.Second)
+			}
+			if actual := g.nodes[2].GetStatus().Term > term; actual != expectsElection {
+				t.Errorf("seed %d: a new term is %t with a delay of %v to the second follower, expected %t", seed, actual, delay, expectsElection)
+			}
+		}
+	}
+}
+
+// Steal time pauses the leader, and one follower whose host is saturated too. The other follower need not wait for that.
+func TestHealthReplacesSilentLeaderSoonAfterItsPauses(t *testing.T) {
+	stolenLoad := health.HostLoad{SparePercent: 18, StolenPercent: 40, UsedCores: 0.3, CoreCount: 8}
+	for _, successorLoad := range []health.HostLoad{healthyLoad, stolenLoad} {
+		for seed := range uint64(10) {
+			g := startGroupOnHosts(t, simcluster.Config{Seed: seed}, healthyLoad, saturatedLoad, successorLoad)
+			g.nodes[0].StartStalls(700*time.Millisecond, 60*time.Millisecond)
+			g.nodes[1].StartStalls(700*time.Millisecond, 60*time.Millisecond)
+			g.expectTransferCount(2500*time.Millisecond, 0)
+			g.nodes[0].LosePower()
+			if stall := g.measureLongestStall(time.Second); stall > 450*time.Millisecond {
+				t.Errorf("seed %d: longest stall is %v with the load %+v, expected at most 450ms", seed, stall, successorLoad)
+			}
+		}
+	}
+}
+
 func TestHealthFindsTheOnlyHealthyReplica(t *testing.T) {
 	for name, c := range slownesses {
 		t.Run(name, func(t *testing.T) {
@@ -281,6 +319,31 @@ func TestHealthMovesNoLeaderBetweenEqualHostsOrForStealTime(t *testing.T) {
 		})
 		g.expectTransferCount(time.Minute, 0)
 	}
+}
+
+// The successor's steal time is as high, but does not slow it. A return would gain nothing.
+func TestHealthReturnsLeaderLateAfterItLeftStealTime(t *testing.T) {
+	stolenLoad := health.HostLoad{SparePercent: 30, StolenPercent: 40, UsedCores: 0.3, CoreCount: 8}
+	loads := []health.HostLoad{stolenLoad, stolenLoad, stolenLoad}
+	g := startGroupOnHosts(t, simcluster.Config{}, loads...)
+	g.RunFor(3 * time.Second)
+	stopStalls := g.nodes[0].StartStalls(20*time.Millisecond, 40*time.Millisecond)
+	g.expectTransferCount(3*time.Second, 1)
+	stopStalls()
+	loads[0], g.isLoadActive = healthyLoad, false
+	g.expectTransferCount(2*time.Minute, 1)
+	g.waitForLeader(g.nodes[0], 2*time.Minute)
+}
+
+// An election replaces this leader, so only its peers can keep leadership from it.
+func TestHealthReturnsNoLeaderToHostWithMoreSteal(t *testing.T) {
+	g := startGroupOnHosts(t, simcluster.Config{}, health.HostLoad{SparePercent: 30, StolenPercent: 40, UsedCores: 0.3, CoreCount: 8}, healthyLoad, healthyLoad)
+	g.RunFor(3 * time.Second)
+	g.nodes[0].Pause()
+	g.RunFor(time.Second)
+	g.nodes[0].Resume()
+	g.isLoadActive = false
+	g.expectTransferCount(time.Minute, 0)
 }
 
 // The hypervisor withholds time only while the host is busy, so it looks healthy without its leader.

@@ -39,7 +39,7 @@ type latencyProber struct {
 type latencyProbe struct {
 	sendTime time.Duration
 	observed observations
-	// isPreferred is true if the sender's own options prefer it. Those of its peers differ while leader_zone changes.
+	// isPreferred is true if the sender's own options prefer it, and it accepts a return. Those of its peers differ while leader_zone changes.
 	isPreferred bool
 }
 
@@ -94,7 +94,7 @@ func (p *latencyProber) sendProbes() (next time.Duration) {
 	if p.now >= p.nextProbeTime {
 		interval := min(p.options.HeartbeatInterval, maxProbeInterval)
 		p.nextProbeTime = p.now + interval/2 + time.Duration(p.intervalRandom.Int64N(int64(interval)))
-		probe := latencyProbe{sendTime: p.now, observed: p.getObservations(p.self), isPreferred: p.self == p.getPreferredLeader()}
+		probe := latencyProbe{sendTime: p.now, observed: p.getObservations(p.self), isPreferred: p.self == p.getPreferredLeader() && p.history.AcceptsReturn()}
 		p.lastProbeTime = p.now
 		for _, peer := range p.getPeers() {
 			p.unansweredTimes[peer] = cmp.Or(p.unansweredTimes[peer], p.now)
@@ -135,8 +135,16 @@ func (p *latencyProber) getUnansweredAge(peer int) time.Duration {
 // answered. It receives nothing, or its own transfer would take several very long round trips.
 func (p *latencyProber) isLeaderUnusable(leader int) bool {
 	third := p.getThirdReplica(leader)
-	margin := max(2*p.options.ElectionTimeout/5, 2*p.options.HeartbeatInterval) + 2*p.distances[leader] + p.getDelayAllowance()
+	margin := max(2*p.options.ElectionTimeout/5, 2*p.options.HeartbeatInterval) + 2*p.distances[leader] + p.getCampaignAllowance()
 	return p.getUnansweredAge(leader) >= 4*max(p.getUnansweredAge(third), p.roundTrips[third])+margin && !mutation.IsActive("followers-wait-for-unusable-leader")
+}
+
+// confirmsUnusableLeader is isLeaderUnusable with a lower threshold, for a follower whose peer campaigns. Behind a narrow
+// link, one connection can have a queue of seconds while the round trips of the other only rise to tens of milliseconds.
+func (p *latencyProber) confirmsUnusableLeader(leader int) bool {
+	observed := p.getObservations(p.self)
+	isSlow := observed[leader].IsSeverelySlowerThan(observed[p.getThirdReplica(leader)], 2*p.distances[leader]+p.getCampaignAllowance())
+	return (isSlow || p.isLeaderUnusable(leader)) && !mutation.IsActive("slow-leader-keeps-its-lease")
 }
 
 // advanceProbes spares an idle group its probes, unless its preferred leader does not lead.

@@ -220,6 +220,17 @@ func TestLeaderThatCannotReachShardTransfers(t *testing.T) {
 	g.waitForLeader(leader, 3*time.Second)
 }
 
+// Pings pass a narrow link at random, until the leader behind it is replaced. That shard's followers answer meanwhile.
+func TestLeaderThatCannotReachShardBrieflyStays(t *testing.T) {
+	g := startGroup(t, simcluster.Config{ShardCount: 2})
+	leader := g.nodes[0]
+	getEngine(leader).unreachableShards = []keyspace.ShardID{1}
+	partition := g.DropMessages(matchFrom(leader), matchTo(g.FindLeader(1)))
+	g.RunFor(2 * time.Second)
+	partition.Remove()
+	g.expectTransferCount(3*time.Second, 0)
+}
+
 func TestTwoLeadersPartitionedFromOtherShardsTransfer(t *testing.T) {
 	g := startGroup(t, simcluster.Config{ShardCount: 2})
 	leader, otherLeader := g.nodes[0], g.FindLeader(1)

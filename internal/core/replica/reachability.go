@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
@@ -17,6 +18,9 @@ const (
 	// probeRoundsForTransfer is the number of consecutive rounds in which only a follower must
 	// reach a shard. One round can end just as that shard elects a leader.
 	probeRoundsForTransfer = 2
+	// forwardingRoundsForTransfer replaces it while the leader reaches a follower of that shard, which can forward. If that
+	// shard's leader is behind a narrow link instead, pings reach it at random until it is replaced.
+	forwardingRoundsForTransfer = 8
 )
 
 // reachLevel is the best answer that a replica got from another shard. A follower's answer matters when
@@ -102,8 +106,12 @@ func (p *reachabilityProbe) finishRound() {
 	for index := range p.shards {
 		probed := &p.shards[index]
 		probed.failureCount++
+		requiredCount := probeRoundsForTransfer
+		if probed.levels[p.self] == reachedFollower && !mutation.IsActive("slow-shard-moves-other-leaders") {
+			requiredCount = forwardingRoundsForTransfer
+		}
 		for _, peer := range p.getPeers() {
-			if probed.failureCount >= probeRoundsForTransfer && probed.levels[peer] > probed.levels[p.self] {
+			if probed.failureCount >= requiredCount && probed.levels[peer] > probed.levels[p.self] {
 				p.exclusiveShards[peer] = append(p.exclusiveShards[peer], probed.shard)
 			}
 		}

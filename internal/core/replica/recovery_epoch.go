@@ -10,6 +10,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/health"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
@@ -39,7 +40,7 @@ func (e *logDivergedError) Unwrap() error { return ErrLogDiverged }
 // peer has are lost.
 func (r *Replica) OverrideRejoin(now time.Duration) error {
 	r.now = now
-	if r.drainRaft(); r.leadership != nil || r.leader != wire.NoLeader && r.election.hasLease() || r.receiver.isInstalling() {
+	if r.drainRaft(); r.leadership != nil || r.leader != wire.NoLeader && r.election.hasLease(health.Standing{}) || r.receiver.isInstalling() {
 		return errors.New("override rejoin: the replica is not waiting for an absent peer; it has a leader, or installs the data of one")
 	}
 	endsExclusion := r.node != nil && r.state.exclusion.isActive()

@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/health"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 )
@@ -15,6 +16,9 @@ const (
 	// follower that measures the delay, and the limit bounds the failover of an overloaded group.
 	delayTimeoutFactor = 32
 	maxDelayTimeouts   = 8
+	// pauseTimeoutFactor replaces delayTimeoutFactor in the election of a candidate whose host has spare CPU time. The delays
+	// are then pauses, which last as long for any process, or those of another host, which the election leaves.
+	pauseTimeoutFactor = 2
 )
 
 // schedulingDelay estimates for how long the event loops of a group leave work undone because they lack
@@ -62,7 +66,22 @@ func (e *environment) getNextSampleTime() time.Duration {
 }
 
 // getDelayAllowance returns what every timeout for a peer's message adds for the scheduling delay.
-func (e *environment) getDelayAllowance() time.Duration {
+func (e *environment) getDelayAllowance() time.Duration { return e.scaleDelay(delayTimeoutFactor) }
+
+// getElectionAllowance replaces getDelayAllowance in the timeouts that delay the election of candidate.
+func (e *environment) getElectionAllowance(candidate health.Standing) time.Duration {
+	if candidate.HasSpareTime() && !mutation.IsActive("pauses-delay-elections") {
+		return e.scaleDelay(pauseTimeoutFactor)
+	}
+	return e.getDelayAllowance()
+}
+
+// getCampaignAllowance is getElectionAllowance for this replica.
+func (e *environment) getCampaignAllowance() time.Duration {
+	return e.getElectionAllowance(e.history.GetStanding(e.now))
+}
+
+func (e *environment) scaleDelay(factor int) time.Duration {
 	excess := max(e.delay.getGroupPeak(e.now)-health.NormalSchedulingDelay, 0)
-	return min(delayTimeoutFactor*excess, maxDelayTimeouts*e.options.ElectionTimeout)
+	return min(time.Duration(factor)*excess, maxDelayTimeouts*e.options.ElectionTimeout)
 }

@@ -81,3 +81,20 @@ func TestPeakRecoversFromALastingDelayOfAllLinks(t *testing.T) {
 	p.firstCheckedIndex = len(p.purchases)
 	p.finishLoad(500 * time.Millisecond)
 }
+
+// The host has one leader and two followers, as one of twelve does. Its link carries half of what they sent before.
+func TestPeakSurvivesANarrowLinkAtOneHost(t *testing.T) {
+	p := startPeakLoad(t)
+	host := []*simcluster.Node{p.GetGroup(0)[0], p.GetGroup(1)[0], p.GetGroup(2)[0]}
+	const sampleDuration = 200 * time.Millisecond
+	sent, byteCount := p.ObserveMessages(simcluster.MatchFrom(getAddresses(host...)...)), 0
+	p.RunFor(sampleDuration)
+	sent.Remove()
+	for _, message := range sent.Messages {
+		byteCount += len(message.Payload)
+	}
+	startTime := p.GetTime()
+	simcluster.LimitBandwidth(byteCount*int(time.Second/sampleDuration)/2, host...)
+	p.finishLoad(3 * time.Second)
+	p.expectLatency(startTime+2500*time.Millisecond, 40*time.Millisecond)
+}

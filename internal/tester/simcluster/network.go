@@ -180,7 +180,7 @@ func (c *Cluster) transmitMessage(message *Message) {
 		return
 	}
 	key := link{message.From, message.To}
-	arrivalTime = max(arrivalTime, c.arrivalTimes[key])
+	arrivalTime = max(arrivalTime+c.reserveBandwidth(message), c.arrivalTimes[key])
 	c.arrivalTimes[key] = arrivalTime
 	c.events.pushEvent(event{time: arrivalTime, message: message})
 }

@@ -73,6 +73,7 @@ type Node struct {
 
 	wallClockOffset        time.Duration
 	syncDelay, linkDelay   time.Duration
+	narrowLink             *narrowLink
 	isDiskStalled          bool
 	isDiskFull             bool
 	stalledCompletions     []func()

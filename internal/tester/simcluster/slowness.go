@@ -1,11 +1,13 @@
 package simcluster
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
 // SetLinkDelay adds delay to each message that the node sends or receives.
@@ -21,6 +23,51 @@ func (n *Node) drawLinkDelay() time.Duration {
 		return n.linkDelay + retransmissionTimeout
 	}
 	return n.linkDelay
+}
+
+// narrowLink is the network link of a host with limited bandwidth.
+type narrowLink struct {
+	bytesPerSecond    int
+	outbound, inbound connectionQueues
+}
+
+// connectionQueues has the time at which each connection with a backlog will have transmitted it.
+type connectionQueues map[link]time.Duration
+
+// LimitBandwidth lets nodes together send bytesPerSecond to other processes, and receive as much, until HealFaults.
+func LimitBandwidth(bytesPerSecond int, nodes ...*Node) {
+	shared := &narrowLink{bytesPerSecond: bytesPerSecond, outbound: connectionQueues{}, inbound: connectionQueues{}}
+	for _, node := range nodes {
+		node.narrowLink = shared
+	}
+}
+
+// addMessage returns the time until message is transmitted. The connections with a backlog get equal shares, as with TCP.
+func (q connectionQueues) addMessage(now time.Duration, message *Message, bytesPerSecond int) time.Duration {
+	maps.DeleteFunc(q, func(_ link, endTime time.Duration) bool { return endTime <= now })
+	key := link{message.From, message.To}
+	q[key] = max(q[key], now)
+	q[key] += time.Duration(len(message.Payload)*len(q)) * time.Second / time.Duration(bytesPerSecond)
+	return q[key] - now
+}
+
+func (c *Cluster) findNarrowLink(address wire.Address) *narrowLink {
+	if address.IsClient() {
+		return nil
+	}
+	return c.getNode(address).narrowLink
+}
+
+// reserveBandwidth returns the time that message spends in narrow links.
+func (c *Cluster) reserveBandwidth(message *Message) (delay time.Duration) {
+	source, destination := c.findNarrowLink(message.From), c.findNarrowLink(message.To)
+	if source != nil && source != destination {
+		delay += source.outbound.addMessage(c.now, message, source.bytesPerSecond)
+	}
+	if destination != nil && source != destination {
+		delay += destination.inbound.addMessage(c.now, message, destination.bytesPerSecond)
+	}
+	return delay
 }
 
 // StartStalls lets the process run for runTime between pauses, as a quota or a hypervisor does, until stopStalls or HealFaults.
@@ -82,6 +129,7 @@ func (c *Cluster) slowNodes(random *rand.Rand, nodes ...*Node) (undo func()) {
 func (n *Node) endSlowness() {
 	n.SetSyncDelay(0)
 	n.SetLinkDelay(0)
+	n.narrowLink = nil
 	n.SetRetransmissionFraction(0)
 	n.stopStalls()
 }
