@@ -49,7 +49,8 @@ Each catalog has a directory named by its own ID, so a recovery can prepare the 
   each copy got 1.8 MB/s, and full redundancy took 75 s on a busy machine. `countRateShares` now gives a replacement a larger share, about 14 MB/s there.
 - With 8 shards on loopback at 3,000 purchases a second, 6 hosts grew to 12 in 23 s and shrank in 9.5 s, and a revocation reached every node in 0.7 to 0.8 s. No purchase was refused,
   also during 75 s without agents and catalog. Separate machines are not measured.
-- `cancel-moves` without agents keeps its own orchestration. It also releases reservations that other copies of the cluster file have made, which the document cannot represent.
+- `cancel-moves` without agents long kept its own orchestration, because it also ends the moves that other copies of the cluster file have reserved, and two plans can conflict in one document.
+  `PlanCancellation` now takes a source's reservation for its move, in a document that is neither validated nor stored. It cannot be the cancellation of `Plan`, which waits for a silent source and leaves the destination to its agent.
 - `host-loss` at 250,000 purchases a second on 12 loopback hosts first failed, with 6.8 of 32 cores stolen and 6,664 refusals ([the bug](bugs/agent-restarts-moved-source.md)). Two causes of needless work showed in its logs.
   A replacement with a low address took over its host's relay while it copied, and replacements that ignored preferred leaders were followed by moves. Both were fixed together, so their separate gains are unknown.
 - The next run, with 1.1 cores stolen, passed and refused nothing. Full redundancy took at most 42 s from the kill, of which 18 s are the exclusion and `replace_after`. The p99 of each second was 56 to 80 ms

@@ -13,6 +13,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/node/admin"
+	"github.com/puckett-rail/puckett/internal/ops/controller"
 )
 
 // clusterFileLock is the name of the lock of the commands that rewrite the cluster file.
@@ -185,7 +186,7 @@ func (s *Supervisor) checkNoOtherMove(ctx context.Context, config *clusterfile.C
 	return forEachNode(config.GetAllNodes(), func(node wire.Address) error {
 		status, err := s.GetInstanceStatus(ctx, config.Nodes[node].GetEntry())
 		switch planned := config.FindIncoming(node); {
-		case isRefusal(err):
+		case controller.IsRefusal(err):
 			return err
 		case err != nil && isEveryNodeRequired:
 			return fmt.Errorf("it does not answer on %s; start it, or run 'cluster replace-host' if that machine is gone: %w", config.Nodes[node].Host, err)
@@ -201,7 +202,7 @@ func (s *Supervisor) checkNoOtherMove(ctx context.Context, config *clusterfile.C
 // Unless isPlanOnly, each move repeats its reservation, so that only a refusal is an error here.
 func (s *Supervisor) reserveSources(ctx context.Context, planned *clusterfile.Config, isPlanOnly bool) error {
 	err := forEachNode(getAddresses(planned.Incoming), func(node wire.Address) error {
-		if err := s.reserveSource(ctx, planned, node); err != nil && (isPlanOnly || isRefusal(err)) {
+		if err := s.reserveSource(ctx, planned, node); err != nil && (isPlanOnly || controller.IsRefusal(err)) {
 			return fmt.Errorf("it is not reserved for its move; repeat the command, or run 'cluster cancel-moves': %w", err)
 		}
 		return nil

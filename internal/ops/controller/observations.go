@@ -24,6 +24,8 @@ type Snapshot struct {
 	// Nodes has the instances, and the destinations of moves.
 	Nodes  map[catalog.InstanceID]*admin.Status
 	Agents map[catalog.HostID]*HostStatus
+	// NodeErrors has the error of each instance that Nodes lacks.
+	NodeErrors map[catalog.InstanceID]error
 	// KnownGenerations has the highest generation of each replica that a node has heard of.
 	KnownGenerations map[catalog.ReplicaID]replica.Generation
 }
@@ -36,6 +38,8 @@ type retirementKey struct{ survivor, successor catalog.InstanceID }
 type Observations struct {
 	Snapshot
 	reports map[retirementKey]replica.RetirementReport
+	// cancellationErrors has the result of each CallCancelMove in a cluster without agents.
+	cancellationErrors map[catalog.InstanceID]error
 	// exclusionTimes has the time since which the peers of an instance have excluded it.
 	exclusionTimes map[catalog.InstanceID]time.Duration
 	// silenceTimes has the time since which an instance, or the destination of a move, has not answered.
@@ -77,6 +81,14 @@ func (o *Observations) RecordRetirement(call Call, report replica.RetirementRepo
 		o.reports = map[retirementKey]replica.RetirementReport{}
 	}
 	o.reports[retirementKey{call.Target, call.Successor}] = report
+}
+
+// RecordCancellation adds the result of a call of the kind CallCancelMove.
+func (o *Observations) RecordCancellation(call Call, err error) {
+	if o.cancellationErrors == nil {
+		o.cancellationErrors = map[catalog.InstanceID]error{}
+	}
+	o.cancellationErrors[call.Target] = err
 }
 
 // countExclusions counts the peers of id that have confirmed its exclusion, and those that are known not to have.

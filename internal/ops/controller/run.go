@@ -3,6 +3,7 @@ package controller
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"slices"
@@ -155,6 +156,12 @@ func (c *Controller) openMonitors(document *catalog.Document) error {
 	return nil
 }
 
+// IsRefusal reports whether err means that a node runs, but does not work with the credentials or the binary of this process.
+func IsRefusal(err error) bool {
+	_, isUnverified := errors.AsType[*tls.CertificateVerificationError](err)
+	return isUnverified || errors.Is(err, admin.ErrDenied) || errors.Is(err, monitor.ErrIncompatible)
+}
+
 // poll collects the concurrent answers of one call of pollCluster.
 type poll struct {
 	*Controller
@@ -178,6 +185,7 @@ func (c *Controller) pollCluster(ctx context.Context, document *catalog.Document
 	defer cancel()
 	p := &poll{Controller: c, document: document, placementSources: map[placementSource]bool{}, snapshot: Snapshot{
 		Nodes: map[catalog.InstanceID]*admin.Status{}, Agents: map[catalog.HostID]*HostStatus{}, KnownGenerations: map[catalog.ReplicaID]replica.Generation{},
+		NodeErrors: map[catalog.InstanceID]error{},
 	}}
 	silentContext := ctx
 	if time.Since(c.fullPollTime) < fullPollInterval {
@@ -226,9 +234,9 @@ func (p *poll) pollNode(ctx context.Context, id catalog.ReplicaID, instance cata
 	status, err := groupMonitor.GetInstanceStatus(ctx, placement.Entry{Node: id.Address, Location: location})
 	p.mutex.Lock()
 	isFirstOfHost := err == nil && !p.placementSources[source]
-	if err == nil {
-		p.snapshot.Nodes[catalog.InstanceID{ReplicaID: id, Generation: instance.Generation}], p.placementSources[source] = &status, true
-	} else if errors.Is(err, admin.ErrDenied) {
+	if instanceID := (catalog.InstanceID{ReplicaID: id, Generation: instance.Generation}); err == nil {
+		p.snapshot.Nodes[instanceID], p.placementSources[source] = &status, true
+	} else if p.snapshot.NodeErrors[instanceID] = err; errors.Is(err, admin.ErrDenied) {
 		p.denial = err
 	}
 	p.mutex.Unlock()
@@ -259,6 +267,8 @@ func (c *Controller) sendCalls(ctx context.Context, document *catalog.Document, 
 	for index, call := range calls {
 		if call.Kind == CallRetirePeer && callErrors[index] == nil {
 			c.observations.RecordRetirement(call, reports[index])
+		} else if call.Kind == CallCancelMove && !document.IsManaged() {
+			c.observations.RecordCancellation(call, callErrors[index])
 		}
 	}
 	return callErrors
