@@ -43,7 +43,20 @@ A cut lives in the replicas' memory, so a rolling restart or a crash of the writ
 | **Each part records its own cut, and a restore adds the changes after that** | The log already has them. Chosen. |
 
 A row's version cannot replace the part's timestamp, because additions commit out of timestamp order. The price is that such a copy is no state by itself, so a damaged log leaves nothing of it.
-A single backup has no log, and still starts again. The stored parts are dropped if the feed is newer than their cut, or if a shard has accepted a loss since.
+The stored parts are dropped if the feed is newer than their cut, or if a shard has accepted a loss since.
+
+A single backup has no log, and at first started again. It now has a feed while it runs.
+
+| Option | Result |
+|---|---|
+| Run the continuous backup until its first restore point | The location would need a mark that tells it from a continuous backup, and would be restorable or not by its head. Not built. |
+| Create the feed only after the first interruption | A crash would lose the whole first attempt, since a feed has nothing from before its creation. Not built. |
+| Read and acknowledge the feed during the copy | No size limit, but every backup would upload changes that few need. Not built. |
+| **Read the feed only if the copy continues, and list those changes as parts in the manifest** | The backup is exactly the state at its last cut, and is complete when its manifest exists, as before. Chosen. |
+
+The price is that the cluster records a feed during every single backup, which at 250,000 purchases a second raises the log from 620 to 920 bytes a purchase, and that a killed command leaves it.
+Nothing acknowledges that feed, so the status would call it a stalled continuous backup after 10 s, and page. It counts as an ordinary feed instead, whose backlog is a ticket after 5 minutes.
+A cancelled command deletes its parts and its feed, because a scheduled backup uses a new location each time, and 16 abandoned feeds would exclude all others.
 
 ## Agents
 
@@ -53,7 +66,10 @@ Each run has a new object name, because a late upload could otherwise replace a 
 I first meant the catalog to name the writer. But the bucket's lease already elects one, and is what fences it. So the catalog's three hosts simply compete for the lease, and the backup needs no catalog.
 A host that reaches the bucket but not the cluster would keep the lease for ever. It gives it up after 15 s without progress if it cannot reach the catalog either.
 A takeover first read the whole last log, and its pruning a whole copy with its log, which for a billion orders is a gap of minutes. It now reads the first segment and the last ones, and the pruning of a bucket runs beside the new points.
-A running writer does not read its objects again either, so no check is lost. But the same trust had applied after a *detected* change of an object, which was then accepted; that now reads everything.
+I first argued that no check is lost, since a running writer does not read its objects again either. That was wrong twice. The same trust had applied after a *detected* change of an object, which was then accepted.
+And a running writer compares the objects' versions with those that it wrote, while a new one took any version that it found. So an object that changed between two writers made every later restore point
+unusable until the next full copy, up to a day, while the lag stayed at 1 s. A takeover now reads everything beside its first restore points, and takes a new full copy after damage.
+Storing each segment's version in the head would spare that read, but the head would grow by 340 entries a day when idle and by one a second when busy, and is rewritten each second.
 
 ## Errors
 

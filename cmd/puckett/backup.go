@@ -45,7 +45,7 @@ func newBackupCommand() *cobra.Command {
 	flags.addFlags(command)
 	command.Flags().BoolVar(&isVerifyOnly, "verify", false, "only check the existing backup in LOCATION, and list its restore points and their gaps")
 	command.Flags().IntVar(&options.MaxRowsPerSecond, "rate", 0, "highest number of rows read per second, or 0 for no limit")
-	command.Flags().IntVar(&options.MaxAttemptCount, "attempts", backup.DefaultMaxAttemptCount, "highest number of attempts at a cut")
+	command.Flags().IntVar(&options.MaxAttemptCount, "attempts", backup.DefaultMaxAttemptCount, "highest number of consecutive attempts without progress")
 	follow.addFlags(command)
 	encryption.addFlags(command)
 	command.MarkFlagsMutuallyExclusive("verify", "follow")
@@ -84,8 +84,10 @@ func printBackupReport(output io.Writer, report *backup.Report, isJSON bool) err
 		totals := manifest.GetTotals()
 		text = fmt.Appendf(text, "Verified backup of %s: %d rows and %d outcomes from %d shards, %.1f MiB, at timestamp %d.\n",
 			manifest.CreatedAt.Format(time.RFC3339), totals.RowCount, totals.OutcomeCount, len(manifest.Shards), float64(totals.ByteCount)/(1<<20), manifest.Timestamp)
-		if manifest.HasSeveralCuts() {
+		if manifest.NeedsLog() {
 			text = append(text, "That copy was interrupted and continued, so only its restore points can be restored.\n"...)
+		} else if len(manifest.ChangeParts) > 0 {
+			text = append(text, "It was interrupted and continued, so it also has changes that those counts omit.\n"...)
 		}
 	}
 	for index, points := range report.Ranges {

@@ -13,10 +13,13 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
+// SingleBackupFeedPrefix begins the name of the feed that exists during a single backup. Nothing acknowledges it.
+const SingleBackupFeedPrefix = "single-backup-"
+
 // Feed is one shard's state of a change feed.
 type Feed struct {
 	kv.Feed
-	// HasOutcomes marks the feed of a continuous backup, which has every decision and its outcome row.
+	// HasOutcomes marks the feed of a backup, which has every decision and its outcome row.
 	HasOutcomes bool
 	IsExpired   bool
 	// RecordingStart is the timestamp above which this shard has recorded every transaction of the feed. A

@@ -145,7 +145,7 @@ func (a *agent) newFollowOptions(settings catalog.BackupSettings) backup.FollowO
 			Credentials: a.getClientCredentials(), DelegatePart: (&partDispatcher{agent: a}).delegatePart, OnRestart: recordDelay,
 			OnProgress: func(rowCount int) { recordProgress(func(status *BackupStatus) { status.CopiedRowCount += rowCount }) },
 		},
-		MaxBytes: settings.MaxBytes, CopyInterval: settings.CopyInterval, KeepTime: settings.KeepTime, TrustsStoredObjects: true, OnRetry: recordDelay,
+		MaxBytes: settings.MaxBytes, CopyInterval: settings.CopyInterval, KeepTime: settings.KeepTime, DefersVerification: true, OnRetry: recordDelay,
 		OnStart: func(feedName string) {
 			a.Logger.Info("writing the continuous backup", "location", settings.Location, "feed", feedName)
 			recordProgress(func(status *BackupStatus) { status.Location, status.FeedName = settings.Location, feedName })

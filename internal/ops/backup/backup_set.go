@@ -166,7 +166,7 @@ func (g *backupSet) hasManifest() bool {
 // needsLog reports whether g has a full copy that cannot be restored alone.
 func (g *backupSet) needsLog() bool {
 	manifest, err := g.loadManifest()
-	return err == nil && manifest.HasSeveralCuts()
+	return err == nil && manifest.NeedsLog()
 }
 
 // hasOwnPoint reports whether a restore point up to until needs no earlier backup set.
@@ -189,6 +189,9 @@ func (g *backupSet) verifyCopy(ctx context.Context) (*Manifest, error) {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(max(runtime.GOMAXPROCS(0), minConcurrency))
 	group.Go(func() error { return g.visitBacklog(ctx, manifest, func(*frame) error { return nil }) })
+	for _, part := range manifest.ChangeParts {
+		group.Go(func() error { return verifyPart(ctx, part) })
+	}
 	for shard := range keyspace.ShardID(len(manifest.Shards)) {
 		for _, part := range manifest.getShardParts(shard) {
 			group.Go(func() error { return verifyPart(ctx, part) })

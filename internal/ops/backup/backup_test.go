@@ -13,6 +13,8 @@ import (
 	"testing"
 
 	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/ops/backup"
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
@@ -97,10 +99,26 @@ func testRestore(t *testing.T, opened *backup.Backup) {
 		t.Errorf("money %d at timestamp %d, error %v; expected %d after %d", money, result.Timestamp, err, walletCount*initialBalance, opened.Manifest.Timestamp)
 	}
 	// Every outcome but that of the setup is one transfer.
-	clienttest.RequireCounter(t, c, "transfers", int64(opened.Manifest.GetTotals().OutcomeCount-1))
+	outcomeCount := countOutcomes(t, opened)
+	clienttest.RequireCounter(t, c, "transfers", int64(outcomeCount-1))
+	if listedCount := opened.Manifest.GetTotals().OutcomeCount; len(opened.Manifest.ChangeParts) == 0 && listedCount != outcomeCount {
+		t.Errorf("the manifest counts %d outcomes, expected %d", listedCount, outcomeCount)
+	}
 	if outcome, err := c.GetOutcome(t.Context(), "setup"); outcome.Status != kv.StatusCommitted {
 		t.Errorf("outcome of the setup is %+v with error %v, expected committed", outcome, err)
 	}
+}
+
+func countOutcomes(t *testing.T, opened *backup.Backup) (outcomeCount int) {
+	replay, err := opened.OpenReplay(t.Context(), 1, t.TempDir())
+	requireNoError(t, err)
+	requireNoError(t, errors.Join(replay.VisitShard(t.Context(), 0, func(row wire.StoredRow) error {
+		if strings.HasPrefix(row.Key, keyspace.OutcomePrefix) {
+			outcomeCount++
+		}
+		return nil
+	}), replay.Close()))
+	return outcomeCount
 }
 
 func testFailedRestore(t *testing.T, opened *backup.Backup) {

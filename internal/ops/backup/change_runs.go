@@ -66,12 +66,16 @@ func (b *Backup) sortChanges(ctx context.Context, runs *changeRuns) error {
 		pendingFrames, pendingBytes = nil, 0
 		group.Go(func() error { return b.sortFrames(frames, runs, batch) })
 	}
-	err := b.visitLogFrames(ctx, b.Manifest.getFirstTimestamp(), func(f *frame) error {
+	addFrame := func(f *frame) error {
 		if pendingFrames, pendingBytes = append(pendingFrames, f), pendingBytes+f.countEntryBytes(); pendingBytes >= cmp.Or(b.sortBytes, defaultSortBytes) {
 			startSorter()
 		}
 		return ctx.Err()
-	})
+	}
+	err := b.chain[0].visitFrameParts(ctx, changePartPrefix, b.Manifest.ChangeParts, addFrame)
+	if err == nil {
+		err = b.visitLogFrames(ctx, b.Manifest.getFirstTimestamp(), addFrame)
+	}
 	startSorter()
 	return cmp.Or(group.Wait(), err)
 }

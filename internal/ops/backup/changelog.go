@@ -33,9 +33,13 @@ func visitFrames(reader io.Reader, byteCount int64, getPathAt func(offset int64)
 }
 
 func (g *backupSet) visitBacklog(ctx context.Context, manifest *Manifest, visit func(*frame) error) error {
-	reader := g.openParts(ctx, manifest.getBacklogParts())
+	return g.visitFrameParts(ctx, backlogPartPrefix, manifest.getBacklogParts(), visit)
+}
+
+func (g *backupSet) visitFrameParts(ctx context.Context, namePrefix string, parts []Part, visit func(*frame) error) error {
+	reader := g.openParts(ctx, parts)
 	defer reader.Close()
-	_, err := visitFrames(reader, manifest.BacklogBytes, func(int64) string { return g.getPath(g.getObjectName("feeds*.log")) }, visit)
+	_, err := visitFrames(reader, countPartBytes(parts), func(int64) string { return g.getPath(g.getObjectName(namePrefix + "*.log")) }, visit)
 	return err
 }
 

@@ -17,9 +17,9 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-// A cut ends once the replicas of a shard have all restarted, or its writer has. The full copy of a continuous backup then keeps
-// its parts, and continues at a later cut. Each part is the state of its keys at its own cut, and a restore adds the changes after
-// that. Such a copy is no state of the cluster by itself, so only its restore points can be restored.
+// A cut ends once the replicas of a shard have all restarted, or its writer has. A full copy then keeps its parts, and continues
+// at a later cut. Each part is the state of its keys at its own cut, and a restore adds the changes after that. They are in
+// the log of a continuous backup, and in Manifest.ChangeParts of a single one.
 
 const (
 	progressName     = "copy-progress.json"
@@ -62,9 +62,9 @@ func findFirstTimestamp(shards []ShardSummary, lastTimestamp uint64) uint64 {
 // getFirstTimestamp returns the timestamp above which a restore needs the log.
 func (m *Manifest) getFirstTimestamp() uint64 { return findFirstTimestamp(m.Shards, m.Timestamp) }
 
-// HasSeveralCuts reports whether the copy can be restored only with the changes of a log.
-func (m *Manifest) HasSeveralCuts() bool {
-	return m.getFirstTimestamp() < m.Timestamp && !mutation.IsActive("copy-of-several-cuts-is-restored-alone")
+// NeedsLog reports whether the copy can be restored only with the changes of a log.
+func (m *Manifest) NeedsLog() bool {
+	return m.getFirstTimestamp() < m.Timestamp && len(m.ChangeParts) == 0 && !mutation.IsActive("copy-of-several-cuts-is-restored-alone")
 }
 
 // getSlotMap returns the map by which the copy's rows are divided among Shards.
@@ -99,8 +99,28 @@ func (m *Manifest) findCutTimestamp(key string) uint64 {
 	return parts[sort.Search(len(parts)-1, func(index int) bool { return key < string(parts[index].EndKey) })].Timestamp
 }
 
+// hasChangesSince reports whether the feed with name has recorded all changes since the parts of shards.
+func hasChangesSince(catalog feed.Catalog, name string, shards []ShardSummary) bool {
+	return slices.ContainsFunc(catalog.Feeds, func(summary feed.Summary) bool {
+		return summary.Name == name && summary.State == kv.FeedActive && summary.ID <= findFirstTimestamp(shards, summary.ID)
+	})
+}
+
 // loadProgress returns nil unless g has stored parts of a copy that the backup's feed can complete.
 func (f *follower) loadProgress(ctx context.Context, g *backupSet) (*copyProgress, error) {
+	progress, err := g.readProgress(ctx)
+	if progress == nil {
+		return nil, err
+	}
+	catalog, err := f.describeFeeds(ctx)
+	if err != nil || !hasChangesSince(catalog, f.feedName, progress.Shards) && !mutation.IsActive("copy-resumes-without-its-feed") {
+		return nil, err
+	}
+	return progress, nil
+}
+
+// readProgress returns nil unless g has an intact progress. It omits each shard of which a part has changed.
+func (g *backupSet) readProgress(ctx context.Context) (*copyProgress, error) {
 	content, _, err := g.readObject(ctx, g.getObjectName(progressName))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, ErrDamaged) {
 		return nil, err
@@ -108,15 +128,6 @@ func (f *follower) loadProgress(ctx context.Context, g *backupSet) (*copyProgres
 	var progress copyProgress
 	if err != nil || decodeChecked(content, &progress) != nil || len(progress.Shards) != getSlotMap(progress.SlotMap, progress.Shards).GetShardCount() {
 		return nil, nil //nolint:nilerr // The copy can be taken again.
-	}
-	catalog, err := f.describeFeeds(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if !slices.ContainsFunc(catalog.Feeds, func(summary feed.Summary) bool {
-		return summary.Name == f.feedName && summary.State == kv.FeedActive && summary.ID <= findFirstTimestamp(progress.Shards, summary.ID)
-	}) && !mutation.IsActive("copy-resumes-without-its-feed") {
-		return nil, nil
 	}
 	versions, err := g.listVersions(ctx, map[int]bool{g.number: true})
 	if err != nil {
@@ -128,6 +139,13 @@ func (f *follower) loadProgress(ctx context.Context, g *backupSet) (*copyProgres
 		}
 	}
 	return &progress, nil
+}
+
+// adoptProgress does nothing if progress is nil.
+func (c *creation) adoptProgress(progress *copyProgress) {
+	if progress != nil {
+		c.manifest.Shards, c.manifest.SlotMap, c.recoveryEpochs = progress.Shards, progress.SlotMap, progress.RecoveryEpochs
+	}
 }
 
 // saveProgress does nothing if no part has been added since its last call.

@@ -25,7 +25,7 @@ import (
 
 const interruptedRowCount = 600
 
-// interruptedCopy is the first full copy of a continuous backup, which a test pauses halfway.
+// interruptedCopy is a single backup or the first full copy of a continuous one, which a test pauses halfway.
 type interruptedCopy struct {
 	t         *testing.T
 	source    *cluster.Temporary
@@ -46,18 +46,23 @@ func (c *interruptedCopy) addToAllRows() {
 	}
 }
 
-// startFollower pauses the copy at the second half of the rows, until isReleased is closed.
-func (c *interruptedCopy) startFollower(isReleased <-chan struct{}) (stopFollower func()) {
-	ctx, cancel := context.WithCancel(c.t.Context())
-	options := backup.FollowOptions{Options: backup.Options{MaxRowsPerSecond: 100, OnProgress: func(rowCount int) {
+// newPausingOptions pauses the copy at the second half of the rows, until isReleased is closed or ctx ends.
+func (c *interruptedCopy) newPausingOptions(ctx context.Context, isReleased <-chan struct{}) backup.Options {
+	options := backup.Options{MaxRowsPerSecond: 100, OnProgress: func(rowCount int) {
 		if c.copiedCount.Add(int64(rowCount)) > interruptedRowCount/2 {
 			select {
 			case <-isReleased:
 			case <-ctx.Done():
 			}
 		}
-	}}}
+	}}
 	options.SetPartBytes(1)
+	return options
+}
+
+func (c *interruptedCopy) startFollower(isReleased <-chan struct{}) (stopFollower func()) {
+	ctx, cancel := context.WithCancel(c.t.Context())
+	options := backup.FollowOptions{Options: c.newPausingOptions(ctx, isReleased)}
 	var follower sync.WaitGroup
 	follower.Go(func() {
 		if err := backup.Follow(ctx, c.source.GetConfig(), backup.Location{Path: c.directory}, options); !errors.Is(err, context.Canceled) {
@@ -69,13 +74,24 @@ func (c *interruptedCopy) startFollower(isReleased <-chan struct{}) (stopFollowe
 	return stopFollower
 }
 
-// startInterruptedCopy returns once the progress of half of the rows is stored, and all rows have changed since their cut.
-func startInterruptedCopy(t *testing.T, isReleased <-chan struct{}) (c *interruptedCopy, stopFollower func()) {
+func newInterruptedCopy(t *testing.T) *interruptedCopy {
 	t.Parallel()
-	c = &interruptedCopy{t: t, source: clustertest.Start(t, 2), directory: filepath.Join(t.TempDir(), "backup")}
+	c := &interruptedCopy{t: t, source: clustertest.Start(t, 2), directory: filepath.Join(t.TempDir(), "backup")}
 	c.client = clienttest.Open(t, c.source.GetConfig().Path)
 	c.addToAllRows()
+	return c
+}
+
+func startInterruptedCopy(t *testing.T, isReleased <-chan struct{}) (c *interruptedCopy, stopFollower func()) {
+	c = newInterruptedCopy(t)
 	stopFollower = c.startFollower(isReleased)
+	c.changeRowsAtHalfOfCopy()
+	return c, stopFollower
+}
+
+// changeRowsAtHalfOfCopy returns once the progress of half of the rows is stored, and all rows have changed since their cut.
+func (c *interruptedCopy) changeRowsAtHalfOfCopy() {
+	t := c.t
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	requireNoError(t, retry.RunUntilSuccess(ctx, 50*time.Millisecond, func() error {
@@ -86,14 +102,16 @@ func startInterruptedCopy(t *testing.T, isReleased <-chan struct{}) (c *interrup
 		return err
 	}))
 	c.addToAllRows()
-	return c, stopFollower
 }
 
-// requireRestore checks the restored rows, and whether the copy has kept its first half.
 func (c *interruptedCopy) requireRestore(expectsResumption bool) {
 	waitForPoint(c.t, c.directory)
 	c.addToAllRows()
-	opened := waitForPoint(c.t, c.directory)
+	c.requireRestoredRows(waitForPoint(c.t, c.directory), 3, expectsResumption)
+}
+
+// requireRestoredRows checks the restored rows, and whether the copy has kept its first half.
+func (c *interruptedCopy) requireRestoredRows(opened *backup.Backup, expectedCounter int64, expectsResumption bool) {
 	if isResumed := c.copiedCount.Load() < 3*interruptedRowCount/2; isResumed != expectsResumption {
 		c.t.Errorf("%d rows were read for a copy of %d, expected a resumption: %v", c.copiedCount.Load(), interruptedRowCount, expectsResumption)
 	}
@@ -103,8 +121,8 @@ func (c *interruptedCopy) requireRestore(expectsResumption bool) {
 		c.t.Fatalf("the restored cluster has %d rows with error %v, expected %d", len(page.Entries), err, interruptedRowCount)
 	}
 	for _, entry := range page.Entries {
-		if entry.Row.Counter != 3 {
-			c.t.Fatalf("the restored %s is %d, expected 3", entry.Key, entry.Row.Counter)
+		if entry.Row.Counter != expectedCounter {
+			c.t.Fatalf("the restored %s is %d, expected %d", entry.Key, entry.Row.Counter, expectedCounter)
 		}
 	}
 	if actual, expected := describeState(c.t, restored), describeState(c.t, c.client); actual != expected {
@@ -113,6 +131,10 @@ func (c *interruptedCopy) requireRestore(expectsResumption bool) {
 	if parts := findFiles(c.t, c.directory, "shard-*"); len(parts) != len(opened.Manifest.Shards[0].Parts)+len(opened.Manifest.Shards[1].Parts) {
 		c.t.Errorf("the backup has the parts %v, expected only those of its manifest", parts)
 	}
+}
+
+func (c *interruptedCopy) restartAllNodes() {
+	requireNoError(c.t, c.source.RestartRolling(c.t.Context(), []wire.Address{0, 1, 2, 3, 4, 5}, cluster.RestartOptions{BatchSize: 2, Timeout: time.Minute, OnProgress: func(int) {}}))
 }
 
 func newClosedChannel() <-chan struct{} {
@@ -146,7 +168,7 @@ func TestInterruptedCopyContinuesAfterRestartOfFollower(t *testing.T) {
 func TestInterruptedCopyContinuesAfterRollingRestart(t *testing.T) {
 	isReleased := make(chan struct{})
 	c, _ := startInterruptedCopy(t, isReleased)
-	requireNoError(t, c.source.RestartRolling(t.Context(), []wire.Address{0, 1, 2, 3, 4, 5}, cluster.RestartOptions{BatchSize: 2, Timeout: time.Minute, OnProgress: func(int) {}}))
+	c.restartAllNodes()
 	close(isReleased)
 	c.requireRestore(true)
 }

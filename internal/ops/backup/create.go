@@ -15,6 +15,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/session"
+	"github.com/puckett-rail/puckett/internal/core/session/feed"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/net/driver"
 	"github.com/puckett-rail/puckett/internal/net/pki"
@@ -33,9 +34,11 @@ const (
 	cleanupTimeout = 20 * time.Second
 )
 
+var requestOptions = session.Options{Timeout: requestTimeout}
+
 // Options configures Create. The zero value selects the defaults.
 type Options struct {
-	// MaxAttemptCount limits how often the backup starts. An attempt fails if a shard changes its
+	// MaxAttemptCount limits the consecutive attempts that add no part. An attempt fails if a shard changes its
 	// leader or is slow during the cut, or if all replicas of a shard restart afterwards.
 	MaxAttemptCount int
 	// MaxRowsPerSecond limits the read rate of the whole cluster. 0 means no limit.
@@ -58,42 +61,15 @@ type creation struct {
 	set      *backupSet
 	options  Options
 	manifest Manifest
-	// isResumable is true if a log has the changes since the first cut. See copyProgress.
-	isResumable bool
+	// ownFeedName names the feed of a single backup. It is empty if a log has the changes since the first cut.
+	ownFeedName    string
+	mayHaveOwnFeed bool
 	// mutex guards manifest.Shards and recoveryEpochs during an attempt.
 	mutex          sync.Mutex
 	recoveryEpochs map[keyspace.ShardID]format.RecoveryEpoch
 	savedProgress  []byte
 	// stored has the versions of the complete copy's objects.
 	stored objectVersions
-}
-
-// Create writes a backup of a running cluster to location, which must be empty or absent. The
-// backup includes every commit acknowledged before the call. After an error nothing is left.
-func Create(ctx context.Context, cluster *clusterfile.Config, location Location, options Options) (*Manifest, error) {
-	pool, err := driver.Open(cluster, driver.Config{Credentials: options.Credentials, LoopCount: 1})
-	if err != nil {
-		return nil, err
-	}
-	defer pool.Close()
-	opened, err := openForWriting(ctx, location, cluster.ClusterID)
-	if err != nil {
-		return nil, err
-	}
-	defer opened.lock.Release()
-	if err := opened.checkIsEmpty(ctx, "an empty location"); err != nil {
-		return nil, err
-	}
-	c := newCreation(pool.GetLoop(0), cluster, opened.newBackupSet(0), options)
-	if _, err = opened.saveDescriptor(ctx, 0); err == nil {
-		err = c.writeCopy(ctx)
-	}
-	if err != nil {
-		return nil, errors.Join(err, runCleanup(ctx, func(ctx context.Context) error {
-			return opened.deleteSelected(ctx, "", func(name string) bool { return name == descriptorName })
-		}))
-	}
-	return &c.manifest, nil
 }
 
 // runCleanup calls deleteObjects even after ctx has ended.
@@ -113,14 +89,15 @@ func newCreation(loop *driver.Loop, cluster *clusterfile.Config, set *backupSet,
 	return c
 }
 
-// writeCopy deletes a partial copy, which may have filled the volume, unless a later call can continue it.
-func (c *creation) writeCopy(ctx context.Context) (err error) {
-	defer func() {
-		if _, isRefused := errors.AsType[*session.RefusedError](err); err != nil && (!c.isResumable || ctx.Err() == nil && !isRefused) {
-			err = errors.Join(err, runCleanup(ctx, c.set.deleteCopy))
-		}
-	}()
-	if err := c.runAttempts(ctx); err != nil {
+// isRepeatable reports whether another attempt may follow err.
+func isRepeatable(err error) bool {
+	_, isRefused := errors.AsType[*session.RefusedError](err)
+	return isRefused || errors.Is(err, errChangesLost)
+}
+
+// writeCopy leaves the parts of an incomplete copy.
+func (c *creation) writeCopy(ctx context.Context) error {
+	if err := c.repeatAttempts(ctx, func(failedAttemptCount int) error { return c.runAttempt(ctx, failedAttemptCount) }); err != nil {
 		return err
 	}
 	// A later writer deletes the parts of a copy that has no manifest.
@@ -152,15 +129,21 @@ func (c *creation) deleteUnusedObjects(ctx context.Context, isKept func(name str
 	})
 }
 
-func (c *creation) runAttempts(ctx context.Context) error {
-	for attemptCount := 1; ; attemptCount++ {
-		partCount := len(c.manifest.listParts())
-		err := c.runAttempt(ctx, attemptCount-1)
-		if _, isRefused := errors.AsType[*session.RefusedError](err); !isRefused {
+func (c *creation) countShardParts() (partCount int) {
+	for _, shard := range c.manifest.Shards {
+		partCount += len(shard.Parts)
+	}
+	return partCount
+}
+
+func (c *creation) repeatAttempts(ctx context.Context, attempt func(failedAttemptCount int) error) error {
+	for attemptCount, maxPartCount := 1, c.countShardParts(); ; attemptCount++ {
+		err := attempt(attemptCount - 1)
+		if !isRepeatable(err) {
 			return err
 		}
-		if c.manifest.BacklogParts = nil; c.isResumable && len(c.manifest.listParts()) > partCount {
-			attemptCount = 0
+		if partCount := c.countShardParts(); partCount > maxPartCount {
+			attemptCount, maxPartCount = 0, partCount
 		}
 		if attemptCount >= cmp.Or(c.options.MaxAttemptCount, DefaultMaxAttemptCount) {
 			return fmt.Errorf("backup failed in %d attempts: %w", attemptCount, err)
@@ -175,9 +158,7 @@ func (c *creation) runAttempts(ctx context.Context) error {
 }
 
 func (c *creation) runAttempt(ctx context.Context, failedAttemptCount int) error {
-	if !c.isResumable {
-		clear(c.manifest.Shards)
-	}
+	c.manifest.BacklogParts, c.manifest.ChangeParts = nil, nil
 	// The parts of an earlier attempt that remain after an outage are deleted with their backup set.
 	err := c.set.deleteManifest(ctx)
 	if err == nil {
@@ -192,6 +173,8 @@ func (c *creation) runAttempt(ctx context.Context, failedAttemptCount int) error
 	}
 	defer c.closeCut(cut)
 	group, groupContext := errgroup.WithContext(ctx)
+	firstTimestamp := c.manifest.getFirstTimestamp()
+	group.Go(func() error { return c.copyChanges(groupContext, firstTimestamp) })
 	group.Go(func() error { return c.copyFeeds(groupContext) })
 	for shard := range keyspace.ShardID(len(c.manifest.Shards)) {
 		group.Go(func() error { return c.copyShard(groupContext, shard) })
@@ -201,28 +184,37 @@ func (c *creation) runAttempt(ctx context.Context, failedAttemptCount int) error
 	for {
 		select {
 		case err := <-result:
+			if isRepeatable(err) {
+				_ = c.saveProgress(ctx) // Without it, a later call repeats the last parts.
+			}
 			return err
 		case <-time.After(progressInterval):
-			if c.isResumable {
-				_ = c.saveProgress(groupContext) // A lasting failure of the storage also fails the parts.
-			}
+			_ = c.saveProgress(groupContext) // A lasting failure of the storage also fails the parts.
 		}
 	}
 }
 
+func (c *creation) describeFeeds(ctx context.Context) (feed.Catalog, error) {
+	return driver.CallWithOptions(ctx, c.loop, requestOptions, (*session.Session).DescribeFeeds)
+}
+
 // openCut discards the parts of earlier cuts if a shard has accepted a loss since.
 func (c *creation) openCut(ctx context.Context, failedAttemptCount int) (*session.Cut, error) {
-	options := session.Options{Timeout: requestTimeout}
-	before, err := driver.CallWithOptions(ctx, c.loop, options, (*session.Session).DescribeFeeds)
+	before, err := c.describeFeeds(ctx)
+	if err == nil && c.ownFeedName != "" {
+		err = c.prepareOwnFeed(ctx, before)
+	}
 	if err != nil {
 		return nil, err
 	}
 	c.manifest.CreatedAt = time.Now().UTC().Truncate(time.Second)
-	cut, err := driver.Call(ctx, c.loop, func(s *session.Session, done func(*session.Cut, error)) { s.OpenCut(options, failedAttemptCount, done) })
+	cut, err := driver.Call(ctx, c.loop, func(s *session.Session, done func(*session.Cut, error)) {
+		s.OpenCut(requestOptions, failedAttemptCount, done)
+	})
 	if err != nil {
 		return nil, err
 	}
-	after, err := driver.CallWithOptions(ctx, c.loop, options, (*session.Session).DescribeFeeds)
+	after, err := c.describeFeeds(ctx)
 	if err != nil {
 		c.closeCut(cut)
 		return nil, err
@@ -275,33 +267,39 @@ func (c *creation) runTask(ctx context.Context, task PartTask) (PartResult, erro
 
 // copyFeeds reads the cursors last, so that they cover every entry that was acknowledged during the copy.
 func (c *creation) copyFeeds(ctx context.Context) (err error) {
-	options := session.Options{Timeout: requestTimeout}
 	stream, err := driver.OpenFeedBacklog(ctx, c.loop, c.manifest.Timestamp)
 	if err != nil {
 		return err
 	}
-	encoder, err := newFrameEncoder(0)
-	if err != nil {
+	if c.manifest.BacklogParts, err = c.writeFrameParts(ctx, backlogPartPrefix, stream, stream.HasReachedPresent); err != nil {
 		return err
 	}
-	var content []byte
-	for c.manifest.BacklogBytes = 0; !stream.HasReachedPresent(); {
-		entries, _, err := stream.Poll(ctx, options, frameEntryBytes)
+	c.manifest.BacklogBytes = countPartBytes(c.manifest.BacklogParts)
+	c.manifest.ClusterState, err = readClusterState(ctx, c.loop, requestOptions, c.manifest.Timestamp)
+	return err
+}
+
+// writeFrameParts stores the entries of stream until isComplete.
+func (c *creation) writeFrameParts(ctx context.Context, namePrefix string, stream *driver.FeedStream, isComplete func() bool) (parts []Part, _ error) {
+	encoder, err := newFrameEncoder(0)
+	if err != nil {
+		return nil, err
+	}
+	for content := []byte(nil); !isComplete(); {
+		entries, _, err := stream.Poll(ctx, requestOptions, frameEntryBytes)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		if content = append(content, encoder.encodeFrame(entries, stream.GetTimestamp(), nil)...); len(content) >= c.getPartBytes() || stream.HasReachedPresent() {
-			part, err := c.set.writePart(ctx, fmt.Sprintf("feeds-%s-%06d.log", generateWriterID(), len(c.manifest.BacklogParts)), content)
+		if content = append(content, encoder.encodeFrame(entries, stream.GetTimestamp(), nil)...); len(content) >= c.getPartBytes() || isComplete() {
+			part, err := c.set.writePart(ctx, fmt.Sprintf("%s-%s-%06d.log", namePrefix, generateWriterID(), len(parts)), content)
 			if err != nil {
-				return err
+				return nil, err
 			}
-			c.manifest.BacklogParts = append(c.manifest.BacklogParts, part)
 			// A new buffer follows, because an HTTP transport may still read this one.
-			c.manifest.BacklogBytes, content = c.manifest.BacklogBytes+int64(len(content)), nil
+			parts, content = append(parts, part), nil
 		}
 	}
-	c.manifest.ClusterState, err = readClusterState(ctx, c.loop, options, c.manifest.Timestamp)
-	return err
+	return parts, nil
 }
 
 // closeCut runs even after the caller's context has ended.

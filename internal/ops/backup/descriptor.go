@@ -144,13 +144,17 @@ func (a *archive) generateDescriptor(ctx context.Context, clusterID clusterfile.
 // checkIsEmpty ignores what a crash leaves before a backup has a head or a row.
 func (a *archive) checkIsEmpty(ctx context.Context, expected string) error {
 	entries, err := a.listDirectory(ctx, "")
+	return cmp.Or(a.checkEntriesAreUnused(entries, expected), err)
+}
+
+func (a *archive) checkEntriesAreUnused(entries []objectstore.Entry, expected string) error {
 	entries = slices.DeleteFunc(entries, func(entry objectstore.Entry) bool {
 		return strings.HasPrefix(entry.Name, descriptorName) || strings.HasPrefix(entry.Name, headName+partialSuffix)
 	})
 	if len(entries) > 0 {
 		return fmt.Errorf("%s is not empty: it contains %q, expected %s", a.Path, entries[0].Name, expected)
 	}
-	return err
+	return nil
 }
 
 func (a *archive) getSetDescriptor(number int) descriptor {

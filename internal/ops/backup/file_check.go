@@ -107,6 +107,23 @@ func (f *follower) checkObjectsPeriodically(ctx context.Context) (err error) {
 	return err
 }
 
+// runDeferredVerification fails with errFileChanged if an object that the next restore point needs is damaged. checkRequiredObjects
+// cannot detect a change that precedes the resumption.
+func (f *follower) runDeferredVerification(ctx context.Context) error {
+	if !f.isVerificationDue {
+		return nil
+	}
+	err := f.inspectBackupSets(ctx, func(backupSets []*backupSet) error {
+		_, defect, err := f.findLastCopy(omitUnused(backupSets))
+		if defect != nil {
+			return fmt.Errorf("%w: %w", errFileChanged, defect)
+		}
+		return err
+	})
+	f.isVerificationDue = err != nil
+	return err
+}
+
 // reopenBackup verifies the backup as a start does, and so continues its log or begins a new full copy.
 func (f *follower) reopenBackup(ctx context.Context, cause error) error {
 	if err := f.confirmLock(ctx); err != nil {
@@ -116,7 +133,7 @@ func (f *follower) reopenBackup(ctx context.Context, cause error) error {
 		f.OnFileChange(cause)
 	}
 	// A changed object still exists, so only its content shows the damage.
-	f.TrustsStoredObjects = false
+	f.DefersVerification, f.isVerificationDue = false, false
 	if err := f.openLastBackupSet(ctx); err != nil {
 		return err
 	}

@@ -42,8 +42,9 @@ type FollowOptions struct {
 	CopyInterval time.Duration
 	// KeepTime is the age up to which restore points are kept. The default is DefaultKeepTime.
 	KeepTime time.Duration
-	// TrustsStoredObjects makes a resumption read only both ends of the log, and check that the other segments and the parts of the last full copy exist.
-	TrustsStoredObjects bool
+	// DefersVerification makes a resumption read only both ends of the log before its first restore point, and check that the other segments
+	// and the parts of the last full copy exist. Their content is verified beside the new restore points, and damage is passed to OnFileChange.
+	DefersVerification bool
 	// OnNewCopy receives the reason for each full copy but the first.
 	OnNewCopy func(reason string)
 	// OnStart receives the name of the backup's feed.
@@ -79,6 +80,8 @@ type follower struct {
 	obsolete []*backupSet
 	// isPruningDue is true while the pruning at the start is outstanding.
 	isPruningDue bool
+	// isVerificationDue is true while the verification that a resumption has deferred is outstanding.
+	isVerificationDue bool
 	// required has the immutable objects that the next restore point needs.
 	required objectVersions
 

@@ -50,9 +50,12 @@ type Manifest struct {
 	IsSecure bool                 `json:"tls,omitzero"`
 	Sources  []clusterfile.Source `json:"restored_from,omitempty"`
 	// BacklogBytes is the length of the frames with the transactions that the feeds had not acknowledged.
-	BacklogBytes int64     `json:"feed_backlog_bytes,omitzero"`
-	BacklogParts []Part    `json:"feed_backlog_parts,omitempty"`
-	CompletedAt  time.Time `json:"completed_at,omitzero"`
+	BacklogBytes int64  `json:"feed_backlog_bytes,omitzero"`
+	BacklogParts []Part `json:"feed_backlog_parts,omitempty"`
+	// ChangeParts have the frames from the first cut to Timestamp, in a single backup that was interrupted and continued.
+	// The counts of Shards omit their changes.
+	ChangeParts []Part    `json:"change_parts,omitempty"`
+	CompletedAt time.Time `json:"completed_at,omitzero"`
 	// Shards has one element for each shard of the source cluster.
 	Shards []ShardSummary `json:"shards"`
 	// SlotMap divides the rows among Shards. It is nil for the initial map of that many shards.

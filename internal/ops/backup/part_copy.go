@@ -58,7 +58,7 @@ func copyPart(ctx context.Context, loop *driver.Loop, set *backupSet, task PartT
 			if cut == nil {
 				cut = s.AttachCut(task.Timestamp, task.Shard, string(task.StartKey))
 			}
-			cut.ReadPage(session.Options{Timeout: requestTimeout}, task.Shard, rowLimit, done)
+			cut.ReadPage(requestOptions, task.Shard, rowLimit, done)
 		})
 		if err != nil {
 			return result, err
@@ -109,7 +109,7 @@ func (u *Uploader) GetBackupID() string { return u.archive.descriptor.BackupID }
 // CopyPart stores one part. The task's writer deletes a part whose result it does not use.
 func (u *Uploader) CopyPart(ctx context.Context, task PartTask) (PartResult, error) {
 	if !u.pool.GetKeyspace().HasShard(task.Shard) {
-		if err := driver.Run(ctx, u.pool.GetLoop(0), session.Options{Timeout: requestTimeout}, (*session.Session).RefreshShardCount); err != nil {
+		if err := driver.Run(ctx, u.pool.GetLoop(0), requestOptions, (*session.Session).RefreshShardCount); err != nil {
 			return PartResult{}, err
 		}
 	}

@@ -16,7 +16,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/ops/objectstore"
 )
 
-// Part is one object of a shard's rows or of the feed backlog. It has whole pages or frames, and can be verified and decoded alone.
+// Part is one object of a shard's rows, the feed backlog or Manifest.ChangeParts. It has whole pages or frames, and can be verified and decoded alone.
 type Part struct {
 	Name string `json:"name"`
 	// ByteCount and SHA256 describe the content before its encryption.
@@ -32,7 +32,11 @@ type Part struct {
 	isLarge bool
 }
 
-const maxPartBytes = 8 << 20
+const (
+	maxPartBytes = 8 << 20
+	// These begin the names of the parts that have frames.
+	backlogPartPrefix, changePartPrefix = "feeds", "cut-changes"
+)
 
 // getPartBytes returns the size above which a part ends. The parts of all shards are in memory at once.
 func getPartBytes(shardCount int) int {
@@ -58,6 +62,13 @@ func (m *Manifest) getBacklogParts() []Part {
 	return []Part{{Name: "feeds.log", ByteCount: m.BacklogBytes, isLarge: true}}
 }
 
+func countPartBytes(parts []Part) (byteCount int64) {
+	for _, part := range parts {
+		byteCount += part.ByteCount
+	}
+	return byteCount
+}
+
 // writePart stores content under a name that no other object has had.
 func (g *backupSet) writePart(ctx context.Context, name string, content []byte) (part Part, err error) {
 	digest := sha256.Sum256(content)
@@ -66,9 +77,9 @@ func (g *backupSet) writePart(ctx context.Context, name string, content []byte) 
 	return part, err
 }
 
-// listParts returns the parts of the shards and of the backlog.
+// listParts returns the parts of the shards, the backlog and the changes.
 func (m *Manifest) listParts() []Part {
-	parts := slices.Clone(m.BacklogParts)
+	parts := slices.Concat(m.BacklogParts, m.ChangeParts)
 	for _, shard := range m.Shards {
 		parts = append(parts, shard.Parts...)
 	}

@@ -24,7 +24,7 @@ const (
 	partialSuffix = ".partial-"
 )
 
-var partNamePattern = regexp.MustCompile(`^(shard-\d+(-[0-9a-f]{16}-\d+)?\.rows\.zst|feeds(-[0-9a-f]{16}-\d+)?\.log)$`)
+var partNamePattern = regexp.MustCompile(`^(shard-\d+(-[0-9a-f]{16}-\d+)?\.rows\.zst|(feeds|cut-changes)(-[0-9a-f]{16}-\d+)?\.log)$`)
 
 func trimPartialSuffix(name string) string {
 	name, _, _ = strings.Cut(name, partialSuffix)

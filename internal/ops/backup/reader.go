@@ -162,7 +162,7 @@ func OpenBefore(ctx context.Context, location Location, until time.Time) (*Backu
 func OpenAt(ctx context.Context, location Location, until time.Time) (*Backup, error) {
 	return openPinned(ctx, location, func(_ *archive, backupSets []*backupSet) (*Backup, error) {
 		for _, g := range backupSets {
-			if manifest, err := g.loadManifest(); err == nil && !until.IsZero() && manifest.CompletedAt.Equal(until) && !manifest.HasSeveralCuts() {
+			if manifest, err := g.loadManifest(); err == nil && !until.IsZero() && manifest.CompletedAt.Equal(until) && !manifest.NeedsLog() {
 				return openCopy(g)
 			}
 		}

@@ -63,7 +63,8 @@ func (f *follower) loadLastHead(ctx context.Context) (headDamage, err error) {
 func (f *follower) resumeLog(ctx context.Context) error {
 	var defect error
 	inspected := *f.archive
-	inspected.SkipsPartVerification, inspected.readsOnlyLogEnds = f.TrustsStoredObjects, f.TrustsStoredObjects
+	inspected.SkipsPartVerification, inspected.readsOnlyLogEnds = f.DefersVerification, f.DefersVerification
+	f.isVerificationDue = f.DefersVerification
 	err := inspected.inspectBackupSets(ctx, func(backupSets []*backupSet) (err error) {
 		defect, err = f.verifyLastState(ctx, omitUnused(backupSets))
 		return err
@@ -92,24 +93,12 @@ func (f *follower) verifyLastState(ctx context.Context, backupSets []*backupSet)
 	if err != nil {
 		return nil, err
 	}
-	opened, err := f.openLastState(backupSets)
-	switch {
-	case errors.Is(err, ErrDamaged), errors.Is(err, errCopyPruned):
-		return err, nil
-	case err != nil:
-		return nil, err
-	case !opened.HasClusterState():
-		return errors.New("the last one has an earlier format"), nil
+	copied, defect, err := f.findLastCopy(backupSets)
+	if defect != nil || err != nil {
+		return defect, err
 	}
-	copied, last := opened.chain[0], backupSets[len(backupSets)-1]
-	if last.hasManifest() || last.hasOwnPoint(opened.Point.End) {
-		copied = last
-	}
-	manifest, defect := copied.loadCopy()
-	if defect != nil {
-		return defect, nil
-	}
-	f.lastCopy.Store(&fullCopy{Manifest: manifest, number: copied.number})
+	f.lastCopy.Store(copied)
+	last := backupSets[len(backupSets)-1]
 	for name, version := range versions {
 		number, _ := parseSetDirectory(path.Dir(name))
 		if base := path.Base(name); isLogName(base) || isCopyName(base) && number == copied.number || base == headName && number < last.number {
@@ -118,6 +107,25 @@ func (f *follower) verifyLastState(ctx context.Context, backupSets []*backupSet)
 	}
 	f.required.removeSetsBefore(copied.number)
 	return nil, nil
+}
+
+// findLastCopy returns the full copy that the next restore point needs, or the defect that prevents a continuation of the log.
+func (a *archive) findLastCopy(backupSets []*backupSet) (_ *fullCopy, defect, err error) {
+	opened, err := a.openLastState(backupSets)
+	switch {
+	case errors.Is(err, ErrDamaged), errors.Is(err, errCopyPruned):
+		return nil, err, nil
+	case err != nil:
+		return nil, nil, err
+	case !opened.HasClusterState():
+		return nil, errors.New("the last one has an earlier format"), nil
+	}
+	copied, last := opened.chain[0], backupSets[len(backupSets)-1]
+	if last.hasManifest() || last.hasOwnPoint(opened.Point.End) {
+		copied = last
+	}
+	manifest, defect := copied.loadCopy()
+	return &fullCopy{Manifest: manifest, number: copied.number}, defect, nil
 }
 
 // startBackup stores the feed's name before the feed exists.

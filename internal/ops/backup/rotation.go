@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"time"
@@ -50,6 +51,7 @@ func (f *follower) startBackupSet(ctx context.Context, cursor, reason string) er
 		f.required.addObject(previous.getObjectName(headName), linked.version)
 	}
 	if cursor == "" {
+		f.isVerificationDue = false
 		f.required.removeSetsBefore(f.backupSet.number)
 	}
 	return nil
@@ -82,7 +84,7 @@ func (f *follower) findRotationReason(logBytes int64) string {
 
 // takeFullCopies also deletes the obsolete backup sets once their readers have ended.
 func (f *follower) takeFullCopies(ctx context.Context) (err error) {
-	if f.isPruningDue {
+	if err = f.runDeferredVerification(ctx); err == nil && f.isPruningDue {
 		err = f.pruneBackupSets(ctx)
 	}
 	for err == nil {
@@ -108,13 +110,15 @@ func (f *follower) takeFullCopy(ctx context.Context, g *backupSet) error {
 		options.MaxAttemptCount = math.MaxInt
 	}
 	c := newCreation(f.copyLoop, f.cluster, g, options)
-	c.isResumable = true
-	if progress, err := f.loadProgress(ctx, g); err != nil {
+	progress, err := f.loadProgress(ctx, g)
+	if err != nil {
 		return err
-	} else if progress != nil {
-		c.manifest.Shards, c.manifest.SlotMap, c.recoveryEpochs = progress.Shards, progress.SlotMap, progress.RecoveryEpochs
 	}
-	if err := c.writeCopy(ctx); err != nil {
+	c.adoptProgress(progress)
+	if err := c.writeCopy(ctx); err != nil && ctx.Err() == nil && !isRepeatable(err) {
+		// The partial copy may have filled the volume.
+		return errors.Join(err, runCleanup(ctx, g.deleteCopy))
+	} else if err != nil {
 		return err
 	}
 	for name, version := range c.stored.cloneVersions() {

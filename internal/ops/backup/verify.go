@@ -42,7 +42,7 @@ func Verify(ctx context.Context, location Location) (report *Report, _ error) {
 	defer unpin()
 	err = a.inspectBackupSets(ctx, func(backupSets []*backupSet) (err error) {
 		backupSets = omitUnused(backupSets)
-		if report = verifyBackupSets(backupSets); len(report.Ranges) == 0 && !slices.ContainsFunc(report.Copies, func(m *Manifest) bool { return !m.HasSeveralCuts() }) {
+		if report = verifyBackupSets(backupSets); len(report.Ranges) == 0 && !slices.ContainsFunc(report.Copies, func(m *Manifest) bool { return !m.NeedsLog() }) {
 			_, err = a.openLastState(backupSets)
 		}
 		return err
@@ -98,7 +98,7 @@ func (r *Report) describeLastIntactState() (clause string) {
 		clause = "; the last intact restore point is --until " + FormatTime(r.lastPoint.End)
 	}
 	if len(r.Copies) > 0 {
-		if last := r.Copies[len(r.Copies)-1]; last.Timestamp > r.lastPoint.Timestamp && !last.CompletedAt.IsZero() && !last.HasSeveralCuts() {
+		if last := r.Copies[len(r.Copies)-1]; last.Timestamp > r.lastPoint.Timestamp && !last.CompletedAt.IsZero() && !last.NeedsLog() {
 			clause += fmt.Sprintf("; the newest intact state is the full copy of %s, which is --until %s", FormatTime(last.CreatedAt), FormatTime(last.CompletedAt))
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
@@ -224,7 +225,8 @@ func (s *Store) ListStatuses(now time.Duration) (statuses []Status) {
 		feed := &s.feeds[index]
 		statuses = append(statuses, Status{
 			Name: feed.Name, IsExpired: feed.IsExpired, UnacknowledgedBytes: s.countUnacknowledgedBytes(feed), MaxBytes: feed.MaxBytes,
-			IsBackup: feed.HasOutcomes, IsStarted: feed.Start != 0, AcknowledgeTime: feed.AcknowledgeTime, BacklogAge: s.getBacklogAge(feed, now),
+			IsBackup:  feed.HasOutcomes && !strings.HasPrefix(feed.Name, format.SingleBackupFeedPrefix),
+			IsStarted: feed.Start != 0, AcknowledgeTime: feed.AcknowledgeTime, BacklogAge: s.getBacklogAge(feed, now),
 			IsUnacknowledged: feed.Acknowledged.Timestamp <= feed.Start && feed.Acknowledged.TransactionID == "",
 		})
 	}
