@@ -88,6 +88,8 @@ func printRestoration(output io.Writer, verb string, opened *backup.Backup, conf
 		changes = ", and the changes up to " + backup.FormatTime(opened.Point.Start)
 	} else if !opened.Point.End.IsZero() {
 		changes = ", and the changes up to " + backup.FormatTime(opened.Point.End)
+	} else if len(opened.Manifest.ChangeParts) > 0 {
+		changes = ", and the changes during the backup"
 	}
 	fmt.Fprintf(output, "%s %d rows and %d outcomes%s. Commits after the restore point, %s, may be missing.\n",
 		verb, totals.RowCount, totals.OutcomeCount, changes, config.RestorePoint.Format(time.RFC3339))
