@@ -82,8 +82,8 @@ type DiskStore struct {
 	congestion                                    diskCongestion
 	// rewriteStartTime is nil unless rewriteTables is running.
 	rewriteStartTime atomic.Pointer[time.Time]
-	// peakEnd is nil before the first peak of writes.
-	peakEnd atomic.Pointer[time.Time]
+	// lastPeak is nil before the first peak of writes.
+	lastPeak atomic.Pointer[writePeak]
 	// generation counts the times that buffered writes were discarded, always after Pebble had them.
 	generation atomic.Uint64
 	// hasRecentWrite is set by writes, and cleared by each page of a scan.
