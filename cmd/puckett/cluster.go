@@ -273,7 +273,9 @@ func newClusterReplaceHostCommand() *cobra.Command {
 				return err
 			}
 			_, err = supervisor.ReplaceHost(command.Context(), cluster.Replacement{OldHost: oldHost, NewHost: newHost, AcceptsDataLoss: acceptsDataLoss})
-			if err != nil {
+			if sharding := config.GetSharding(); errors.Is(err, controller.ErrPeerLacksData) && sharding != nil && sharding.NewGroups != nil {
+				return fmt.Errorf("%w; the shards from %d on are new and empty, so first delete them with 'cluster reshard --cancel'", err, sharding.NewGroups.FirstShard)
+			} else if err != nil {
 				return addDataLossAdvice(err)
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Replaced %s by %s in %s.\n", oldHost, newHost, config.Path)

@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 	"syscall"
 
 	"github.com/puckett-rail/puckett/internal/base/fileutil"
@@ -66,23 +65,17 @@ func DeleteRemovedNodes(config *clusterfile.Config, isLocal func(host string) bo
 		return nil, err
 	}
 	defer unlock()
-	nodeErrors := make([]error, len(local))
-	var deletions sync.WaitGroup
-	for index := range local {
-		deletions.Go(func() {
-			err := stopRemovedNode(config, &local[index])
-			if err == nil {
-				_, err = DeleteInstance(config, &local[index], func() bool { return true })
-			}
-			if err != nil {
-				nodeErrors[index] = fmt.Errorf("delete node %s of a removed shard: %w", local[index].GetName(), err)
-			}
-		})
-	}
-	deletions.Wait()
-	for index, err := range nodeErrors {
+	// Concurrent exits and deletions would slow the remaining nodes for seconds.
+	var nodeErrors []error
+	for _, removed := range local {
+		err := stopRemovedNode(config, &removed)
 		if err == nil {
-			deleted = append(deleted, local[index])
+			_, err = DeleteInstance(config, &removed, func() bool { return true })
+		}
+		if err != nil {
+			nodeErrors = append(nodeErrors, fmt.Errorf("delete node %s of a removed shard: %w", removed.GetName(), err))
+		} else {
+			deleted = append(deleted, removed)
 		}
 	}
 	return deleted, errors.Join(nodeErrors...)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/retry"
 	"github.com/puckett-rail/puckett/internal/core/wire"
@@ -12,6 +13,9 @@ import (
 	"github.com/puckett-rail/puckett/internal/ops/catalog"
 	"github.com/puckett-rail/puckett/internal/ops/controller"
 )
+
+// AddedNodeInterval is the time between the starts of two added nodes. Simultaneous starts would delay the serving ones.
+const AddedNodeInterval = 40 * time.Millisecond
 
 // ReshardOptions configure Reshard.
 type ReshardOptions struct {
@@ -113,8 +117,10 @@ func (s *Supervisor) FollowGroupsOnLoopback(ctx context.Context, config *cluster
 	if err := next.waitUntilCanStart(ctx, added); err != nil {
 		return err
 	}
-	if err := next.Start(added...); err != nil {
-		return err
+	for _, node := range added {
+		if err := errors.Join(next.Start(node), retry.Sleep(ctx, AddedNodeInterval)); err != nil {
+			return err
+		}
 	}
 	return next.WaitUntilListening(ctx, added...)
 }

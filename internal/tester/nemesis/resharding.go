@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/retry"
@@ -98,12 +99,14 @@ func (n *Nemesis) followGroups(ctx context.Context, config *clusterfile.Config) 
 		return err
 	}
 	processSupervisor := n.Supervisor.WithConfig(config)
-	return runOnNodes(n.nodes[:len(config.Nodes)], func(node *nodeController) error {
+	added := slices.DeleteFunc(slices.Clone(n.nodes[:len(config.Nodes)]), func(node *nodeController) bool { return !node.isAbsent.Load() })
+	return runOnNodes(added, func(node *nodeController) error {
+		if err := retry.Sleep(ctx, time.Duration(slices.Index(added, node))*cluster.AddedNodeInterval); err != nil {
+			return err
+		}
 		node.mutex.Lock()
 		defer node.mutex.Unlock()
-		if !node.isAbsent.Swap(false) {
-			return nil
-		}
+		node.isAbsent.Store(false)
 		node.processSupervisor = processSupervisor
 		return node.reconcileState(context.WithoutCancel(ctx))
 	})
