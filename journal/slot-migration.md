@@ -133,3 +133,16 @@ Other work kept the machine's load average above 60, so these are single runs, a
 A source may begin its next export once it has deleted its outbox, and one purge then follows the last. That saves one of the two scans of each further migration.
 
 A new shard has no transactions, and never pauses. In the first run, the eight handovers took 9 to 189 ms from the freeze to the applied adoption.
+
+## A saturated shard
+
+A migration into or out of a saturated shard ended only after the load. My guesses were a drain that always timed out, and an outbox that grew faster than it was read.
+A trace of six throttled shards (`slow_cpu` at 0.2, 30,000 seat purchases/s) showed neither: the copy took 24 s for 1 MB of rows, in pages that mostly had one row or none.
+
+A page ended once the event loop had copied 128 KiB of the write buffer, *before* the filter of slots. Each page costs a log round, which was 150 ms. So the copy passed about as many bytes a second as the shard appended orders.
+The event loop now skips other slots' records, up to 16,384 for a page. A purge had the same limit.
+
+The second guess was a real limit too: one pull of 128 KiB in 150 ms is 0.9 MB/s, and half a shard's slots write 0.5 MB/s at 100,000 purchases/s on 24 shards. Pulls of the outbox now grow with their duration, to 6 MiB/s and 1 MiB.
+
+That run also fell from 30,000 to about 5,000 commits a second, beginning 10 s before its first freeze, while other work had saturated the machine. So it does not show whether a migration contributes to such a collapse.
+One freeze took 0.9 s, and the hot slots commit nothing during one.
