@@ -160,6 +160,7 @@ func TestCommandsOfTheKubernetesManifest(t *testing.T) {
 	})
 	s.waitForReadiness(agentPort, 0, 1, 2)
 	requireNoError(t, os.RemoveAll(s.getPath("seed")))
+	s.requireCommand("finalize")
 	store := clienttest.Open(t, s.getPath("prod"))
 	clienttest.Commit(t, store, kv.Put("greeting", []byte("hello")))
 

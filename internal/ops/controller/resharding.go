@@ -2,6 +2,7 @@ package controller
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"reflect"
 	"slices"
@@ -46,6 +47,9 @@ func PlanResharding(document *catalog.Document, observations *Observations, now 
 	return p.finishDecision()
 }
 
+// errShardNotReady ends without an operator after a start or an election.
+var errShardNotReady = errors.New("the cluster is not ready")
+
 // checkShardingGoal fails if the cluster cannot pursue goal.
 func checkShardingGoal(document *catalog.Document, snapshot Snapshot, goal *clusterfile.ShardingGoal) error {
 	p := &planner{Document: document, Observations: &Observations{Snapshot: snapshot}}
@@ -57,7 +61,9 @@ func checkShardingGoal(document *catalog.Document, snapshot Snapshot, goal *clus
 	for shard, report := range reports {
 		switch status := p.Nodes[leaders[shard]]; {
 		case status == nil && document.Sharding.GetGoal() == nil:
-			return fmt.Errorf("shard %d has no serving leader", shard)
+			return fmt.Errorf("%w: shard %d has no serving leader", errShardNotReady, shard)
+		case status != nil && report == nil && status.ActiveFormat.Supports(format.FeatureMigrations):
+			return fmt.Errorf("%w: shard %d has not logged format %d, which all three replicas must have activated; start them, or repeat 'cluster finalize'", errShardNotReady, shard, status.ActiveFormat)
 		case status != nil && report == nil:
 			return fmt.Errorf("shard %d has format %d, expected at least %d; finish the upgrade with 'cluster finalize'", shard, status.Txn.FormatVersion, format.FeatureMigrations)
 		case report != nil && report.Map.GetEpoch() > maxEpoch && !document.IsManaged():

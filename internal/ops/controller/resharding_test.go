@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
@@ -111,6 +112,10 @@ func TestGoalIsRefused(t *testing.T) {
 	for expectedText, prepare := range map[string]func(*model, *catalog.Document, Snapshot){
 		"has no serving leader": func(_ *model, d *catalog.Document, s Snapshot) { delete(s.Nodes, d.GetInstanceID(getDataID(3))) },
 		"cluster finalize":      func(_ *model, d *catalog.Document, s Snapshot) { s.Nodes[d.GetInstanceID(getDataID(3))].Shard = nil },
+		"has not logged format": func(_ *model, d *catalog.Document, s Snapshot) {
+			leader := s.Nodes[d.GetInstanceID(getDataID(3))]
+			leader.Shard, leader.ActiveFormat = nil, format.Version6
+		},
 		"copy the one with which": func(m *model, d *catalog.Document, s Snapshot) {
 			d.Catalog, s.Nodes[d.GetInstanceID(getDataID(3))].Shard.Map = catalog.Group{}, requireMap(m.shards[0].Map.WithShardCount(5))
 		},

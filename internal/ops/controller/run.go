@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/puckett-rail/puckett/internal/base/retry"
 	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/net/pki"
@@ -29,6 +30,8 @@ const (
 	fullPollInterval  = 8 * time.Second
 	// callTimeout covers the stop of a node that has to be killed.
 	callTimeout = 40 * time.Second
+	// readinessTimeout is how long SetShardingGoal waits for an election, or for the format record of a new shard.
+	readinessTimeout, readinessPollInterval = 10 * time.Second, 100 * time.Millisecond
 	// maxCallConcurrency limits the calls of one round that run at once.
 	maxCallConcurrency = 64
 )
@@ -135,11 +138,17 @@ func SetShardingGoal(ctx context.Context, document *catalog.Document, credential
 	if err := document.SetShardingGoal(goal); err != nil {
 		return err
 	}
-	snapshot, err := TakeSnapshot(ctx, previous, credentials)
-	if err != nil {
-		return err
-	}
-	return checkShardingGoal(previous, snapshot, goal)
+	deadline := time.Now().Add(readinessTimeout)
+	return retry.RunUntilSuccess(ctx, readinessPollInterval, func() error {
+		snapshot, err := TakeSnapshot(ctx, previous, credentials)
+		if err == nil {
+			err = checkShardingGoal(previous, snapshot, goal)
+		}
+		if errors.Is(err, errShardNotReady) && time.Now().Before(deadline) {
+			return err
+		}
+		return retry.MarkPermanent(err)
+	})
 }
 
 func (c *Controller) openMonitors(document *catalog.Document) error {
