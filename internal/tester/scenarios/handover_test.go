@@ -339,6 +339,27 @@ func TestHandoverOfFurtherSlotsInterruptsThePurge(t *testing.T) {
 	})
 }
 
+// The outbox needs 200 pulls of 20 ms each when the target has copied the rows.
+func TestHandoverWaitsForABacklogOfSmallPulls(t *testing.T) {
+	runSeeds(t, newHandoverConfig(2), 1, func(f *fixture) {
+		counter := f.createCounter("counter/", 0, 1000)
+		pulls := f.DeferMessages(simcluster.MatchName("slot-pull"))
+		resharder := f.startHandover(1, counter)
+		f.waitForPhase(0, protocol.MigrationExporting)
+		for index := range 200 {
+			f.AwaitCalls(f.client.Commit(f.NewTransactionID(0), kv.Put(fmt.Sprintf("{%s}%d", counter, index), make([]byte, 32))))
+		}
+		f.DelayMessages(20*time.Millisecond, simcluster.MatchName("slot-data"))
+		pulls.Release()
+		f.waitForPhase(0, protocol.MigrationReleased)
+		releaseTime := f.GetTime()
+		f.AwaitCalls(f.client.Commit(f.NewTransactionID(1), kv.Add(counter, -1)))
+		f.requireTrue(f.GetTime()-releaseTime < 2*time.Second, "the slot paused for %v, expected less than 2s", f.GetTime()-releaseTime)
+		f.reachGoal(resharder)
+		f.requireCounter(counter, 999)
+	})
+}
+
 // Each pull takes 150 ms, as between saturated shards, and the slot receives 2 MiB a second.
 func TestHandoverOutpacesWritesWithSlowPulls(t *testing.T) {
 	c := newHandoverConfig(2)

@@ -17,8 +17,10 @@ const (
 	// offerInterval is the period of a source's offers. After the release, they also ask for the target's confirmation.
 	offerInterval = 100 * time.Millisecond
 	// A target has caught up for caughtUpDuration after a pull within its limit, or maxCaughtUpBytes, of the end of the outbox.
-	maxCaughtUpBytes = 256 << 10
-	caughtUpDuration = 100 * time.Millisecond
+	// The slots pause until it has pulled that rest, so with the small pulls of a test, maxCaughtUpPullCount bounds it too.
+	maxCaughtUpBytes     = 256 << 10
+	maxCaughtUpPullCount = 64
+	caughtUpDuration     = 100 * time.Millisecond
 	// A drain fails after minDrainTimeout or drainVoteCount vote delays. That timeout grows by its first value after each
 	// drainFailuresPerIncrease failures, up to maxDrainTimeoutFactor times, so that slow transactions cannot prevent a release.
 	minDrainTimeout                                 = 200 * time.Millisecond
@@ -79,7 +81,8 @@ func (m *Migrator) cancelExport(id keyspace.MigrationID) {
 
 // ObservePull receives each valid pull that reaches this leader.
 func (m *Migrator) ObservePull(pull *protocol.SlotPull) {
-	if m.Applied.isSourceOf(pull) && pull.Cursor.HasAllRows && pull.Cursor.OutboxOffset+uint64(max(pull.ByteLimit, maxCaughtUpBytes)) >= m.Applied.OutboxBytes {
+	maxBacklogBytes := max(pull.ByteLimit, maxCaughtUpPullCount*min(pull.ByteLimit, maxCaughtUpBytes/maxCaughtUpPullCount))
+	if m.Applied.isSourceOf(pull) && pull.Cursor.HasAllRows && pull.Cursor.OutboxOffset+uint64(maxBacklogBytes) >= m.Applied.OutboxBytes {
 		m.caughtUpEnd = m.Now + caughtUpDuration
 	}
 }
