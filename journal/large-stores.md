@@ -59,8 +59,11 @@ The last offered 150,000 purchases a second to each shard, one cluster at a time
 The p99 is within 15%. The two empty stores differ by that much in their highest rate, so that column shows no more than this. But random IDs take more than twice the CPU time, part of it for the compactions that the load had left.
 A machine without spare cores would lose rate accordingly.
 
-Only the empty stores' verdict was `pass`. The other two were `inconclusive`, and the reason was not printed. *Inferred* from their duration: the digests of 45M rows exceeded the tester's minute, as one of 27M takes 29 s on a faster
-machine. That timeout now grows with the past orders.
+Only the empty stores' verdict was `pass`. The other two were `inconclusive`, and the reason was not printed. *Inferred:* the digests of 45M rows exceeded the tester's minute. A digest is limited to half a core, and one of 3.2M rows took 8.8 s
+on a busy machine, so a minute covers about 10M orders. That timeout now grows with the past orders.
+
+`scripts/measure-large-stores` repeats the comparison. Its first version loaded the clusters, and then started all four runs together. That gave no figures: a run on a used cluster first scans every row, which delays the large stores' streams,
+and it was stopped after nine minutes. Loading 20M orders on each shard had taken 188 s with UUIDv7 and 194 s with random IDs.
 
 ## Memory
 
@@ -117,3 +120,21 @@ checkpoints follow each other closely, and are unpaced from 40 sublevels. I stop
 | Random IDs, before and after | 280, 99 | 80.2, 74.8 |
 
 That postpones the work, and does not remove it. Compactions also pause on a saturated disk now, as checkpoints do. That was not measured by itself.
+
+## Stalls under a sustained overload
+
+With random IDs, replicas stopped for seconds. `BenchmarkLargeStore` with 10M past orders and 12M purchases shows why, once each checkpoint and compaction is logged. A checkpoint adds a sublevel about once a second, and waits at 48.
+The count falls only when a whole compaction of level 0 ends, which takes about 20 s for 30 sublevels, and those of lower levels hold the only slot in between. Compactions paused until 40 sublevels, so they had about 9 s.
+
+| One run each, on a busy machine | Waits of a checkpoint, s | Purchases/s | Compacted bytes a purchase |
+|---|---|--:|--:|
+| Unpaced from 40 sublevels | 6.3, 8.4, 13.7, 28.6 | 59,000 | 242 |
+| **Unpaced from 90 s before the limit, at the current interval of checkpoints** | 7.3, 10.7 | 68,000 | 293 |
+
+Nothing changes while checkpoints are more than 10 s apart, as at a shard's share of 400,000 purchases a second. The remaining waits are those of a load above what one thread can compact, which is seven times that share.
+To turn them into refusals, admission would have to follow the sublevel count. A wait that grows with that count would only divide one stall into many of about a second, because a replica takes writes at full speed until its buffer is full. Neither was built.
+
+## What is missing at 60M
+
+Purchases, duplicate checks, old lookups, memory and a restart were measured on one replica, [above](#key-filters). A state transfer, a backup and a restore were measured only at 20M.
+A cluster that was loading 60M for them stopped at about 35M, with a minute of refusals, when other work had saturated the machine's disk. Its leader's memory was 437 MiB at about 14M orders, 409 at 18M and 472 at the end.

@@ -102,14 +102,18 @@ Every host still reads the whole log, because a transaction's entry has the rows
 
 ## Measurements
 
-`scripts/measure-backup` at 250,000 purchases/s on 48 shards and 32 otherwise idle cores, for 30 s, with SeaweedFS on the same machine. The runs alternated, before epochs existed.
+`scripts/measure-backup BINARY PORT 48 6.25`: 250,000 purchases/s for 30 s on 32 otherwise idle cores, with SeaweedFS on the same machine. The runs alternated, and all had the verdict `pass`.
 
-| | Stolen cores | Buyers' p99 ms | Highest lag |
-|---|---|---|---|
-| No backup | 2.19, 0.09, 0.24 | 102, 45, 47 | |
-| Encrypted backup | 0.47, 1.25, 0.08 | 87, 102, 69 | 1.3 s, and 2.2 s while the rows were loaded |
+| At bb12294 | Stolen cores | Buyers' p99 ms | In the median second | Highest lag after the rows' load, s |
+|---|---|---|---|---|
+| No backup | 5.03, 0.56, 0.52 | 230, 57, 56 | 86, 41, 45 | |
+| Encrypted backup | 2.86, 3.03, 0.02 | 647, 1,252, 49 | 73, 54, 46 | 1.9, 2.1, 1.3 |
 
-The lag is as intended, but the p99 rose by half. My untested guess is the barrier of each restore point, which defers all decisions once a second for a round trip. One of twelve hosts restored its replicas in 4.3 to 4.6 s.
+The only run with a backup and without steal time meets both targets, but no run without a backup was as quiet. In the two others the p99 rose only from second 22, and the load generator itself fell 0.6 and 1.0 s behind.
+*Inferred:* the virtual machine's host stalled it, as it does when new memory is touched, and the feed and the S3 server's page cache touch more. The nodes' CPU time is equal, at 64 to 66 us a purchase, and the backup takes about 40 CPU seconds.
+While 38M rows are loaded within seconds, the lag reaches 2.4 s. One of twelve hosts restored its replicas in 3.9 to 4.6 s.
+
+Before epochs and [shared barriers](shared-barriers.md), the p99 was 102, 45 and 47 ms without a backup (2.19, 0.09 and 0.24 cores stolen), and 87, 102 and 69 with one (0.47, 1.25, 0.08).
 
 The earlier runs were single, with SeaweedFS on loopback, encryption, and a machine that other work overloaded, so these are no benchmark figures.
 
@@ -131,5 +135,5 @@ One shard with 20.8M orders and their outcomes is a 48th of a billion. These are
 *Extrapolated* to a host with 12 replicas and 8 cores: a full copy takes 440 CPU seconds, and writes 26 GB, so about 70 s at 410 MB/s. The worst case is a log as large as its copy, just before the next one:
 380M orders in the log then add 800 CPU seconds, and `--plan` reads its 72 GB once before. With 1 GB/s from the bucket, that is about 5 minutes in all. The sorted changes and the 12 concurrent builds were not measured at that size.
 
-A second comparison at 250,000 purchases/s, with epochs, had a slow host. Without a backup the p99 was 269 and 138 ms, with one 1,336, and with a restore point only every 10 s 381 (at most 0.5 cores stolen).
+A comparison at 250,000 purchases/s, with epochs and the earlier barrier, had a slow host. Without a backup the p99 was 269 and 138 ms, with one 1,336, and with a restore point only every 10 s 381 (at most 0.5 cores stolen).
 So both parts cost: the feed raises the log from 703 to 1,005 bytes a purchase, and the barrier waits for the slowest of 48 leaders.
