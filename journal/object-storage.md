@@ -58,6 +58,8 @@ The price is that the cluster records a feed during every single backup, which a
 Nothing acknowledges that feed, so the status would call it a stalled continuous backup after 10 s, and page. It counts as an ordinary feed instead, whose backlog is a ticket after 5 minutes.
 A cancelled command deletes its parts and its feed, because a scheduled backup uses a new location each time, and 16 abandoned feeds would exclude all others.
 
+With parts of one page, and one task in twelve failed on purpose, `reshard-chaos --backup-at` took 18 backups of 2 to 22 attempts each, through reshardings and a power loss. All matched the history.
+
 ## Agents
 
 A task is one part: its cut and its first key. So any host can run or repeat it, the writer runs it if that host fails, and the rows of a healthy cluster never cross its network.
