@@ -77,7 +77,9 @@ Wrong guesses:
 - **Draining attempts before a transfer** was not built. A hand-over of a whole zone loses no purchase, and raises the slowest from 18 to 34 ms: that of one whole repeated attempt.
   A drain takes as long as an attempt, and new arrivals would wait for it instead, so by reasoning the slowest would be no faster.
 
-A host that pauses for 150 ms each second has 5 ms of jitter, and half of its leaders stayed in the simulator. Judging by `PastJitter` would move them, but also more leaders under steal time.
+A host that pauses for 150 ms each second has 5 ms of jitter, and half of its leaders stayed in the simulator. Judging by `PastJitter` would move them, but also more leaders under steal time, which gives 4 to 8 ms.
+A leader now leaves once its own scheduling delay has been 100 ms for 4 s, while its followers have none and the other leaders little jitter. That takes 7 s with one such pause a second, and 11 s with one in 2 s.
+Servers with steal time reached 84 ms. A cluster of five shards or fewer has no such comparison, and keeps its leaders.
 
 ## Whole runs
 

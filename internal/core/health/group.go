@@ -16,6 +16,8 @@ const (
 	// slow zone, the shares of healthy leaders differ by a factor of three.
 	lateVoteFactor, minLateVotePermille = 4, 12
 	busyClusterJitter                   = 6 * time.Millisecond
+	// A scheduling delay reaches longPause only after four pauses in a few seconds, since one can at most double it.
+	longPause = 100 * time.Millisecond
 	// A disk is slow if its syncs take slowSyncLatency, and slowSyncFactor times as long as the alternative's.
 	slowSyncLatency = 50 * time.Millisecond
 	slowSyncFactor  = 4
@@ -162,9 +164,9 @@ func (g *Group) hasHigherLatency(target int) bool {
 	return (g.hasSlowerLink(target) || g.hasSlowerProcess(target)) && !isTargetStarved && g.improvesOnLastTerm(target)
 }
 
-// canBlameLeaderForVotes allows a trial of target, whose votes cannot be known, unless it has recently failed as leader.
+// canTryLeader allows a trial of target, whose votes and pauses as leader cannot be known, unless it has recently failed as one.
 // A leader stays in a leader zone, because elsewhere all its votes would be slow. While most leaders wait for a CPU, votes are late at random.
-func (g *Group) canBlameLeaderForVotes(target int) bool {
+func (g *Group) canTryLeader(target int) bool {
 	isClusterBusy := g.Usual.Jitter >= busyClusterJitter && !mutation.IsActive("overload-counts-as-late-votes")
 	return g.HasOtherLeaders && !isClusterBusy && !g.HasLeaderZone && g.Load.UsedCores < busyLeaderCores && !g.Members[target].IsBackingOff
 }
@@ -178,13 +180,21 @@ func (g *Group) hasMoreLateVotes(target int) bool {
 	if mutation.IsActive("past-steal-outweighs-packet-loss") && g.Members[target].hasMoreSteal(g.Members[g.Leader].Standing) {
 		return false
 	}
-	return (isHostLate || isZoneLate) && g.HasLateVotesFromManyShards && g.canBlameLeaderForVotes(target)
+	return (isHostLate || isZoneLate) && g.HasLateVotesFromManyShards && g.canTryLeader(target)
 }
 
 // hasSlowerVotes finds a throttled host whose leaders have too little jitter for hasSlowerProcess. A vote waits there several times.
 func (g *Group) hasSlowerVotes(target int) bool {
 	return g.Usual.LeastVoteDelay > 0 && g.Own.LeastVoteDelay >= g.Usual.LeastVoteDelay*3/2+leaderMargin/2 && g.Own.Jitter >= g.Usual.Jitter*3/2+leaderMargin/4 &&
-		g.canBlameLeaderForVotes(target) && !g.Members[target].hasHighSteal(g.Members[g.Leader].Standing) && !mutation.IsActive("leader-ignores-slow-votes")
+		g.canTryLeader(target) && !g.Members[target].hasHighSteal(g.Members[g.Leader].Standing) && !mutation.IsActive("leader-ignores-slow-votes")
+}
+
+// hasRecurringPauses finds pauses that are too rare to raise the jitter. The leader measures them itself, and they may
+// be its own work, so both followers and the other leaders must be free of delays.
+func (g *Group) hasRecurringPauses(target int) bool {
+	followerDelay := max(g.Members[target].SchedulingDelay, g.Members[g.getThirdReplica(target)].SchedulingDelay)
+	return g.Members[g.Leader].SchedulingDelay >= longPause && followerDelay <= NormalSchedulingDelay && g.canTryLeader(target) &&
+		!mutation.IsActive("leader-ignores-recurring-pauses")
 }
 
 // improvesOnLastTerm ends the moves of a leader that is equally slow on every replica.

@@ -35,6 +35,8 @@ const (
 	highLatencyDelay = 800 * time.Millisecond
 	// severeLatencyDelay outlasts the time for which one pause shows in Latency.RecentFloor.
 	severeLatencyDelay = 280 * time.Millisecond
+	// pauseDelay outlasts the decay of the scheduling delay from 200 ms to longPause.
+	pauseDelay = 4 * time.Second
 	// On a slow network a transfer costs more, and the samples vary more. So that delay grows by roundTripsPerDelay.
 	roundTripsPerDelay = 8
 	// slowDiskDelay outlasts a checkpoint or a burst on a busy machine. It costs little, because the two followers commit meanwhile.
@@ -73,6 +75,7 @@ var rules = [...]rule{
 	{ReasonHighLatency, (*Judge).getHighLatencyDelay, (*Group).hasHigherLatency, func(g *Group, follower int) bool {
 		return g.isSuitable(follower) && (g.hasSlowerLink(follower) || g.isNoWorse(follower))
 	}},
+	{ReasonHighLatency, (*Judge).getPauseDelay, (*Group).hasRecurringPauses, (*Group).isNoWorse},
 	{ReasonLateVotes, (*Judge).getHighLatencyDelay, (*Group).hasSlowerVotes, (*Group).isNoWorse},
 	{ReasonLateVotes, (*Judge).getLateVoteDelay, (*Group).hasMoreLateVotes, (*Group).isNoWorse},
 	{ReasonSlowDisk, (*Judge).getSlowDiskDelay, (*Group).hasSlowerDisk, func(g *Group, follower int) bool {
@@ -147,6 +150,10 @@ func (j *Judge) getHighLatencyDelay(g *Group) time.Duration {
 		return 0
 	}
 	return highLatencyDelay + roundTripsPerDelay*g.GetLeastFloor() + scaleDuration(slowSpread, j.position)
+}
+
+func (j *Judge) getPauseDelay(*Group) time.Duration {
+	return pauseDelay + scaleDuration(slowSpread, j.position)
 }
 
 func (j *Judge) getLateVoteDelay(*Group) time.Duration {

@@ -10,6 +10,7 @@ var modelDetector = newTestDetector("health model tests", "./internal/core/healt
 
 var healthMutations = []definition{
 	{name: "limits-ignore-the-round-trip", promise: 6, test: "HealthGivesTheEngineTheRoundTripOfTheBestLink", detectors: []*detector{healthDetector}},
+	{name: "leader-ignores-recurring-pauses", promise: 6, test: "SlowMachineThatKeepsPausingLosesItsLeader", detectors: []*detector{machineDetector}},
 	{name: "leader-ignores-slow-votes", promise: 6, test: "PeakLeavesAThrottledZone", detectors: []*detector{peakDetector}},
 	{name: "stalled-reads-go-unnoticed", promise: 6, test: "SlowMachineWhoseScanStallsLosesItsLeader", detectors: []*detector{machineDetector}},
 	{name: "late-zone-raises-every-share", promise: 6, test: "SlowMachinesOfAZoneThatLosesPacketsLoseTheirLeaders", detectors: []*detector{machineDetector}},

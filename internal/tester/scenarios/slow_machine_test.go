@@ -95,6 +95,18 @@ func TestSlowMachineThatLosesPacketsLosesItsLeader(t *testing.T) {
 	})
 }
 
+// The pauses add only 5 ms of jitter, and few votes are in progress when one begins.
+func TestSlowMachineThatKeepsPausingLosesItsLeader(t *testing.T) {
+	runOnMachines(t, simcluster.Config{}, func(f *fixture, l *load) {
+		lasting, passing := f.FindLeader(0), f.FindLeader(4)
+		lasting.StartStalls(1350*time.Millisecond, 150*time.Millisecond)
+		f.ScheduleAction(5*time.Second, passing.StartStalls(1350*time.Millisecond, 150*time.Millisecond))
+		f.RunFor(13 * time.Second)
+		l.requireLatency(2*time.Second, 35*time.Millisecond)
+		f.requireTrue(passing.GetStatus().TransferCount == 0, "status after four pauses is %+v, expected no transfer", passing.GetStatus())
+	})
+}
+
 // The leaders of zone 0 are in zone 1, so the median of all leaders is slow.
 func TestSlowMachineWithMostLeadersLosesThem(t *testing.T) {
 	runOnMachines(t, simcluster.Config{}, func(f *fixture, _ *load) {
