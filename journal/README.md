@@ -145,6 +145,7 @@ The [manual](../docs/architecture.md) describes the present.
 | [cache-misses](cache-misses.md) | The leader's cache misses, and the tail at 250,000 purchases a second |
 | [huge-heap](huge-heap.md) | Huge pages for the Go heap, and other fixed costs of a wake-up |
 | [where-the-time-goes](where-the-time-goes.md) | The main job by phase, shard and resource, beside the limits of the machine |
+| [throttled-disk](throttled-disk.md) | Why neither yielding checkpoints nor another pace lowered the p99 at 500,000 a second |
 | [purchase-cost](purchase-cost.md) | The cost table after groups and epochs, its roofline, and what overload costs |
 | [commit-path-cost](commit-path-cost.md) | From 250,000 to 500,000 a second on one machine |
 | [release-comparison](release-comparison.md) | Comparison with the first release, and profile-guided optimization |

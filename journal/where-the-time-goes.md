@@ -60,7 +60,7 @@ The next runs on the same machine, when the host stole nothing. They ran without
 
 | Run | p50 / p99 ms | Busy cores | Epoch ms | Votes; decision, typical / slowest 1% | What set the tail |
 |---|---|--:|--:|---|---|
-| 600,000 a second, 30 s | 38 / 72 | 25.8 | 11.6 | 22 / 47; 12 / 23 | Waves of checkpoints: 92 ms at 611 MB/s, 50 between them |
+| 600,000 a second, 30 s | 38 / 72 | 25.8 | 11.6 | 22 / 47; 12 / 23 | Waves of checkpoints: 92 ms at 611 MB/s, while the profiler ran too. 50 between them |
 | `long-peak`, 400,000 a second, 200 s | 31 / 87 | 22.6 | 9.5 | 17 / 51; 12 / 45 | Phases of a slow disk from second 30, with 100 to 160 ms. 44 between them |
 | 40,000 a second, 20 s | 20 / 26 | 9.1 | 6.8 | 11 / 15; 7 / 11 | The epoch |
 
