@@ -84,11 +84,12 @@ func planRestore(output io.Writer, opened *backup.Backup, arguments []string, op
 
 func printRestoration(output io.Writer, verb string, opened *backup.Backup, config *clusterfile.Config, options *backup.RestoreOptions) {
 	totals, changes := opened.Manifest.GetTotals(), ""
-	if opened.Point.IsProlonged() {
+	switch {
+	case opened.Point.IsProlonged():
 		changes = ", and the changes up to " + backup.FormatTime(opened.Point.Start)
-	} else if !opened.Point.End.IsZero() {
+	case !opened.Point.End.IsZero():
 		changes = ", and the changes up to " + backup.FormatTime(opened.Point.End)
-	} else if len(opened.Manifest.ChangeParts) > 0 {
+	case len(opened.Manifest.ChangeParts) > 0:
 		changes = ", and the changes during the backup"
 	}
 	fmt.Fprintf(output, "%s %d rows and %d outcomes%s. Commits after the restore point, %s, may be missing.\n",
