@@ -2,7 +2,7 @@
 name: reshard-crush
 network: {round_trip: 1ms}
 streams:
-  - {name: buyers, kind: purchase, duration: 180s, rate: 100000, hot_fraction: 0.9}
+  - {name: buyers, kind: purchase, duration: 145s, rate: 100000, hot_fraction: 0.9}
 faults:
   - {start: 5s, kind: reshard, shards: 48}
-  - {start: 85s, kind: reshard, shards: 24}
+  - {start: 65s, kind: reshard, shards: 24}

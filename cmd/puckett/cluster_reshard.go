@@ -31,7 +31,7 @@ func newClusterReshardCommand() *cobra.Command {
 	command := newShardingCommand("reshard", "Change the number of shards, and give each an equal share of the slots", func() (*clusterfile.ShardingGoal, error) { return &goal, nil })
 	flags := command.Flags()
 	flags.IntVar(&goal.ShardCount, "shards", 0, "number of shards, each with three nodes")
-	flags.IntVar(&goal.MaxMigrationCount, "concurrency", 0, "migrations that run at once (default: 2 for each host, or one for every 12 shards if that is more)")
+	flags.IntVar(&goal.MaxMigrationCount, "concurrency", 0, "migrations that run at once (default: 2 for each host, or one for every 6 shards if that is more)")
 	flags.BoolVar(&goal.IsCancelled, "cancel", false, "end an unfinished reshard or migrate")
 	command.MarkFlagsOneRequired("shards", "cancel")
 	command.MarkFlagsMutuallyExclusive("shards", "cancel")

@@ -21,7 +21,7 @@ import (
 // This file carries out the steps of package reshard. The document has only the goal and the groups, and the shards have all progress.
 
 // By default each host may have migrationsPerHost migrations, or one for every groupsPerMigration groups if that is more.
-const migrationsPerHost, groupsPerMigration = 2, 12
+const migrationsPerHost, groupsPerMigration = 2, 6
 
 // ReshardingProgress describes the unfinished goal.
 type ReshardingProgress struct {
