@@ -17,6 +17,25 @@
 - Old nodes must lower their memory budgets before the new ones fill. Two at a time took 40 s on a host of 144 nodes, so one in 16 now reopens at once.
 - A resharding is no fault for the checker, since a fault without nodes would excuse every failure. During one, a slot may need either owner, and requires neither.
 
+## Under load
+
+One run each, on 32 cores with 24 shards, two feed consumers and a continuous backup.
+
+| Run | Result |
+|---|---|
+| `reshard-crush`, 8 migrations at once, all nodes started and deleted together. `pass`, 0.05 cores stolen | 52.5 s to 48 shards, of which 30 s lowered memory budgets, and 47.4 s back. The p99 was 187 ms while the nodes started, and 101 to 143 ms in eight seconds of migrations. While the groups were deleted, 123,559 purchases were refused within 4 s. |
+| The same with 4 migrations at once, and nodes started and deleted in turn | No verdict, because my timeout ended it. 79 s, and above 117 s back, which misses two minutes. So the limit is 8 again. |
+| Ten hot trains gathered on one shard at 150,000 purchases/s. `pass`, 0.02 stolen | The shard was not overloaded: its p99 rose from about 35 to 75 ms. Nine migrations spread them in 55 s, and the last seconds had 41 to 51 ms. Nothing was refused, and the maximum was 326 ms. |
+| The same at 220,000/s. `inconclusive`, 0.15 stolen | The gathering overloaded its target from second 45, and ended only after the load, at 134 s. So the recovery was not measured. `reshard-hot-trains` now gathers the trains first, and has not run at full size. |
+
+I had suspected the reopenings of the latency, but their seconds stayed below 90 ms. A shrink with few rows has no stall at its deletion, so I infer that 72 simultaneous exits and deletions saturated the memory system or the disk.
+Nodes are now deleted in turn, at about 0.25 s each. **That has not been measured under load.**
+
+With one shard throttled to a tenth, each migration into it took 9 to 12 s under overload, including up to two failed drains.
+
+`scripts/run-resharding-chaos` passed on nine of the seeds 1 to 10. Seed 1 ran at a load average near 500, and left 8 of 14,431 outcomes unknown for up to 16 s, against a limit of 10. No answer was wrong.
+The growth was then reopening nodes for their memory budgets while faults paused or cut off their peers, which the checker does not know. A store that lowers its budget in place would remove that risk, and 30 s of each growth.
+
 ## Limits
 
 - A shard is the source of one migration at a time, and each scans it twice. Spreading ten hot slots takes nine in a row.
