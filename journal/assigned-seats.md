@@ -149,3 +149,34 @@ These are default settings on 32 vCPUs, with the verdict `pass`. The crushes ran
 
 Two goals are missed. The crush answers everybody at 350,000 a second, but not within 50 ms, and 280,000 is no faster. Its log is as fast as that of `crush`, and a vote takes 21 ms instead of 14. My guess is the hottest leader, which has half a core of work, or longer epochs; neither is proven.
 The buyers' p99 of 46 beside watchers comes from the two seconds in which all join and get 135 KB each: those had 109 and 57 ms, and the other seconds 29 to 47, against 32 to 43 without watchers.
+
+## With memory that was used before
+
+The first use of a new virtual machine's memory appears as steal time, so these runs wrote to most of it first. All had the default settings and the verdict `pass`.
+
+At 9734c84f, with 3M wallets, 280,000 purchases a second and 12 s. Cells are p50/p99 in ms.
+
+| | `seat-crush` | `crush` |
+|---|--:|--:|
+| All buyers, with the stolen cores | 31/51 (0.25), 30/45 (0.04) | 27/42 (0.03) |
+| Those who use the busiest leader | 31/51 | 26/41 |
+| Those who use the median leader | 30/50 | 26/41 |
+| Cores of those two leaders | 0.48, 0.28 | 0.27, 0.25 |
+| All votes; replication | 18/32; 4/11 | 14/24; 4/11 |
+| CPU us of leaders, followers and generator | 50, 26, 10 | 43, 26, 6 |
+| Time between a leader's syncs, ms | 9.3 | 7.1 |
+
+So the guess of the hottest leader was wrong, and so was that of a wait in the lock table: 99.9% of the prepares were members, and the busiest leader's buyers were no slower than others.
+Claims take more CPU time, the relays then run later, and every epoch is longer. The earlier p99 of 73 ms at this rate had 0.8 cores stolen, and that at 350,000 half as much, which probably hid its dependence on the rate.
+No function has much of that CPU time. The search for free units takes 6% of the hottest leader's, so I left it unchanged.
+
+At 6e1b7e41, with each workload's own data set unless stated:
+
+| Workload | Goal | Result, with the stolen cores |
+|---|---|---|
+| `seat-storm --shards 4` | A p99 within 1.5 times that of unassigned seats | Missed in two of three runs: 1.2, 1.9 and 1.6 times (0). One attempt each. |
+| `seat-release` | All answered in 1 s | 863 ms (0.07). Two leaders changed. |
+| `seat-crush`, 280,000 a second for 25 s | 50 ms at 70% of the rate of `crush` | Missed: 32/52 (0.05) |
+| The same, 315,000 for 12 s, 3M wallets | | 38/68 (0.43) |
+| `seat-bots`, 200,000 buyers a second for 20 s | No buyer times out | All commit, at 35/71 (0.11) |
+| `seat-maps` | A lag of 300 ms, and a rise of 10% | 158 ms. The rise is missed: 13% (0.56). [The joins](watch.md#the-buyers-p99-while-watchers-join) no longer stand out. |

@@ -46,4 +46,4 @@ One short run of `audit` had a p99 of 103 ms, beside 47 for ac32cf6. In a run of
 
 The p50 fell from 29 or 31 ms to between 26 and 29. The second in which the snapshot opens did not stand out, and the generator's collections took at most 8 ms.
 The cause of that one run is not proven. While a view is open, every write buffer takes new memory, whose first use the host of a new virtual machine serves slowly.
-`cold-rows` had likewise been 17 ms against 15, and was now 15 against 17.
+`cold-rows` had likewise been 17 ms against 15, and was now 15 against 17. The bystanders of `storm-failover` had been 38 against 33, and were 29 and 34 against 32 and 33 without steal time, and 46 against 36 with about one core stolen.

@@ -116,3 +116,10 @@ At 100,000 purchases/s, six servers [grew to 12](../docs/operations.md#add-or-re
 | 400,000 | 10 | 35, 36, 37 | 60, 89, 92 | 25, 28, 24 | 43, 55\*, 43 |
 
 Three runs of the later ec004fc at 400,000 had 152, 84 and 93 ms. They alternated with d240d7d, which had 93 and 240 ms, and refused 5.5% in a run with 2.1 stolen cores.
+
+## Expiries and audits at 57c6e31
+
+| `puckett run` | Result |
+|---|---|
+| `mass-expiry` | 1M holds with one deadline begin to expire within 2.0 s. The purchases' p99 rises from 25 to 43 ms. |
+| `audit` | 38M rows balance after 22 s, beside 250,000 purchases a second at a p99 of 31 ms. |
