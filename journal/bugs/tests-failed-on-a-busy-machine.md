@@ -12,3 +12,11 @@
 | `TestExcessIsRefusedWithRetryDelay` | A stall of the test process also stalls the uploads that fill the memory, and the node rightly evicts them. | [No eviction can end its uploads](tests-excused-slow-machines.md). |
 | `TestOperatorRecoversFromADeadHostBesideARebootedOne`, `TestReplaceHostEndsAWaitThatRetirementCannot` | Two machines lost power one after the other. If that took longer than `exclusion_timeout`, the first was excluded, and needed another `force-rejoin` (inferred from the logs of one failure). | All processes of both get their signal at once. |
 | `TestBatchesAndStreams`, and any test that keeps a fetch token or an advisory lock | After a slow start another replica led, and returned the leadership during the test. | `clustertest` and `puckettest` wait for the preferred leaders. |
+| The tests on stored clusters, in two checkouts at once | Restart markers are named by the cluster ID, so each run saw the other's. | They take a lock. |
+
+**Not fixed.** At loads of 400 to 1,000, or with a saturated disk, a dozen tests and the chaos runs miss their timeouts or get refusals. Once, at a load of 440, the manual's first `cluster status` showed
+the return of a leader after a slow start. `TestRacingAndRepeatedCheckoutStepsConserveTotals` and `TestMovedReplicasFindEachOtherWithoutSavedLocations`, which had each failed once,
+passed 253 and 98 runs on shared cores, most or half of them with random pauses. `TestSlowMachineThatLosesPacketsLosesItsLeader` passed 24 seeds.
+
+**Scheduling.** With `sched_autogroup_enabled`, each detached node gets as much CPU time as all processes of the test's session, and `nice` acts only within one session. A resharding chaos run
+needed 7 to 9 s to resolve its outcomes on a busy machine, and 1.1 to 1.7 s in a session of its own with a higher priority.
