@@ -159,8 +159,7 @@ func TestRetentionKeepsTheStateOfAHoldAsLongAsItsOutcome(t *testing.T) {
 	f.waitUntil("the ended hold is deleted", func() bool { return !f.hasStoredKey(keyspace.EndedHoldPrefix + holdID) })
 }
 
-// commitNewIDs commits a new UUIDv7 on most shards, and returns them.
-// commitNewIDs commits at least 8 IDs, and one on each shard.
+// commitNewIDs commits and returns at least 8 new UUIDv7 IDs, with at least one on each shard.
 func (f *fixture) commitNewIDs() (transactionIDs []string) {
 	shards, hasID := f.GetLatestSlotMap(), map[keyspace.ShardID]bool{}
 	for number := 0; number < 8 || len(hasID) < shards.GetShardCount(); number++ {
