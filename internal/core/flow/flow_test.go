@@ -83,6 +83,20 @@ func TestLimitGrowsAfterARoundTripJumpAndFallsAfterASurge(t *testing.T) {
 	}
 }
 
+func TestLimitGrowsAfterARoundTripJumpAtHighUseOnlyWithMinBaseLatency(t *testing.T) {
+	const target, roundTrip = 200 * time.Millisecond, time.Second
+	for minBaseLatency, expectsGrowth := range map[time.Duration]bool{0: false, roundTrip: true} {
+		var limit Limit
+		runRounds(&limit, 20, time.Millisecond, 200*time.Microsecond, target)
+		previousLimit := limit.GetLimit()
+		limit.MinBaseLatency = minBaseLatency
+		runRounds(&limit, 2, roundTrip, 200*time.Microsecond, target)
+		if actual := limit.GetLimit(); (actual > previousLimit) != expectsGrowth {
+			t.Errorf("limit is %d after %d with MinBaseLatency %v, expected growth: %t", actual, previousLimit, minBaseLatency, expectsGrowth)
+		}
+	}
+}
+
 func TestUnusedLimitShrinks(t *testing.T) {
 	var limit Limit
 	runRounds(&limit, 20, 0, 100*time.Microsecond, maxTarget)
