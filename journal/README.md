@@ -161,6 +161,7 @@ The [manual](../docs/architecture.md) describes the present.
 | [checker-scale](checker-scale.md) | A smaller history, and a check in linear time |
 | [checking-choices](checking-choices.md) | Checking assigned seats, fares and watches |
 | [independent-check](independent-check.md) | A check that shares nothing with the tester |
+| [earlier-independent-checks](earlier-independent-checks.md) | The same for formats 1 to 4, also on separate machines and for 30 minutes |
 | [release-check](release-check.md) | Upgrades of the earlier releases, earlier bugs and unused seeds |
 | [simulator](simulator.md) | The deterministic simulator |
 | [mutations](mutations.md) | Mutations and scripted scenarios |

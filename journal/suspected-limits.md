@@ -31,7 +31,7 @@ Every purchase committed. Transfers repeat while the link carries less than the 
 | No fault, load average 330 | 1.1 s | 2.0 s |
 | Four kills of leaders and three partitions of a zone | 0.5 s | 1.2 s |
 
-The lags of 16 to 109 s on [saturated separate machines](independent-check.md) did not recur. [Saturated cores](#saturated-cores-and-resizes) were tried later, but not those machines and rates.
+The lags of 16 to 109 s on [saturated separate machines](earlier-independent-checks.md#separate-machines) did not recur. [Saturated cores](#saturated-cores-and-resizes) were tried later, but not those machines and rates.
 
 ## Elections, refusals and slow links
 
