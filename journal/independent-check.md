@@ -64,7 +64,7 @@ No commit was lost or applied in part or twice, and no read, snapshot, watch, fe
 Two late holds were behind a host whose link had 1 or 8 Mbit/s, and three in a run in which the machine's own syncs stalled for 14 s in all. The probe was refused as `disk_full` 6 s after two full disks of its shard
 had space again, at about the time of a change of leader. We did not find the causes of those six.
 
-About 100 earlier runs, on the commits from `bb122947` on and partly with their data in memory, found the first two bugs.
+About 80 earlier runs, on the commits from `bb122947` on and partly with their data in memory, found the first two bugs.
 
 ### Findings
 
@@ -72,7 +72,7 @@ About 100 earlier runs, on the commits from `bb122947` on and partly with their 
 |---|---|
 | A put with selections [crashed the leader](bugs/stored-selections-panicked-on-a-long-transaction.md) if a choice came late in its transaction. | Fixed |
 | A rejection had a timestamp [below its `min_timestamp`](bugs/rejection-below-min-timestamp.md). | Fixed |
-| A claim was rejected with `no_candidate` at a timestamp after the release of a seat that fitted. | Open |
+| A claim was [rejected](bugs/resumed-claim-kept-a-failed-search.md) with `no_candidate` at a timestamp after the release of a seat that fitted. | Fixed after that run |
 | A shrink waits for an instant without an open snapshot on the leaving shards. Overlapping snapshots delay it without limit, and an unclosed one by a minute after each change of leader. | The command says so, and can be cancelled. The load stops opening snapshots 4 s after a shrink begins. |
 | Without agents, `replace-host` is refused if the host died while `reshard` created groups, because those have never formed. It advised `--accept-data-loss`. | Fixed: it advises `reshard --cancel`, which worked in a run aimed at that moment. Agents recovered by themselves in another. |
 

@@ -75,6 +75,31 @@ func TestParkedClaimIsAWaiterOfItsOutcomeRow(t *testing.T) {
 	}
 }
 
+// A deferred request is in no queue, so no entry counts the bits that become free meanwhile.
+func TestResumedClaimSearchesAgainAfterAWaitForItsOutcomeRow(t *testing.T) {
+	const outcomeKey = "outcome"
+	f, _ := newTrainFixture(1)
+	f.commitRequest(f.prepareTrainRequest(1, claimSeats(1)))
+	f.PinKey(outcomeKey)
+	claim, otherCopy := newTestRequest(2, claimSeats(1)), newTestRequest(3)
+	claim.OutcomeKey, otherCopy.OutcomeKey, claim.Policy.Deferral = outcomeKey, outcomeKey, DeferAllLocks
+	f.BuildClaims(&claim.Request)
+	f.LoadCachedRows(&claim.Request)
+	claim.verdict = f.AcquireLocks(&claim.Request, 0)
+	expectVerdict(t, Waiting, claim)
+
+	// One seat is free at every instant.
+	f.commitRequest(f.prepareTrainRequest(4, kv.ReleaseBits(coachKeys[0], 8, 1, []int{0})))
+	f.commitRequest(f.prepareTrainRequest(5, kv.ClaimUnits(coachKeys[1], 8, 1, []int{0})))
+	expectVerdict(t, Granted, f.submitRequest(otherCopy))
+	claim.verdict = f.ResumeRequest(&claim.Request, false, 0)
+	expectVerdict(t, Waiting, claim)
+	if f.abortRequest(otherCopy); claim.HasFailed() {
+		t.Fatalf("the claim has the failure %+v, expected none", claim.Failure)
+	}
+	expectSelection(t, claim, coachKeys[0], 0)
+}
+
 func TestReturnedFareGoesToARequestThatDecidesAtOnce(t *testing.T) {
 	f, _ := newTrainFixture(1)
 	holder, branch := f.prepareTrainRequest(1, kv.Add(fareKeys[0], -2)), f.prepareTrainRequest(2, kv.AddFirst(fareKeys, -2))

@@ -96,6 +96,15 @@ const (
 // HasChoices reports whether the steps of a holder differ from those that it was built with.
 func (r *Request) HasChoices() bool { return r.selector != nil && len(r.selector.choices) > 0 }
 
+// beginEvaluation keeps the failed searches only if the request is queued, because an entry without a queue counts no freed bits.
+// It precedes every verdict: a request that waits for its outcome row is queued without a search.
+func (s *selector) beginEvaluation(isQueued bool) {
+	s.isBlocked, s.blockedClaimIndex = false, 0
+	for index := 0; index < len(s.candidates) && !isQueued; index++ {
+		s.candidates[index].lastSearch = failedSearch{}
+	}
+}
+
 func (s *selector) resetSelector() {
 	clear(s.choices)
 	clear(s.candidates)
@@ -170,11 +179,6 @@ func (t *Table) resolveChoices(r *Request) Verdict {
 	s := r.selector
 	if r.claims[s.candidates[0].claimIndex].mode == ModeNone { // ResumeRequest has reported a rejection.
 		return Granted
-	}
-	if r.state != stateWaiting {
-		for index := range s.candidates {
-			s.candidates[index].lastSearch = failedSearch{}
-		}
 	}
 	s.isExact = false
 	failure, hasSelected := t.resolveSteps(r)

@@ -12,7 +12,7 @@ func (t *Table) evaluateRequest(r *Request) Verdict {
 		r.claims[index].isBlockedByOrder = false
 	}
 	if r.selector != nil {
-		r.selector.isBlocked, r.selector.blockedClaimIndex = false, 0
+		r.selector.beginEvaluation(r.state == stateWaiting)
 	}
 	// A recorded outcome takes precedence over every guard, so the outcome row is settled first.
 	if r.OutcomeKey != "" {
