@@ -32,26 +32,26 @@ The one failure of each repeats a read-then-write transaction without a fingerpr
 
 ## Earlier bugs
 
-129 scripts each reproduce one bug of 540ed0f or ac32cf6 on real processes. They ran before and after format 6 became the default, and 121 passed each time.
+129 scripts each reproduce one bug of 540ed0f or ac32cf6 on real processes. They ran once before format 6 became the default and twice after, and 121, 121 and 122 passed.
 
 | Script | Runs that failed | Cause |
 |---|---|---|
-| A split strands a lock on a hot row; two connected replicas do not serve | Both | Limits of the fault model, as at ac32cf6 |
-| A feed read after an in-doubt transaction | Both | Its setup needs one-round commits, as at ac32cf6. It passes with `commit_rounds=1`. |
-| The report of external faults | Both | It prints a figure that is now omitted, as at ac32cf6. It passes without that. |
-| The retry of a Go `Transact` | Both | It has no fingerprint. It passes with one. |
-| A staged transfer keeps a disk full | Both | The smaller tables no longer fill its disk. It passes with twice the data. |
-| A replaced file of a continuous backup | Both | The file has a new name. It passes with that name. |
+| A split strands a lock on a hot row; two connected replicas do not serve | All | Limits of the fault model, as at ac32cf6 |
+| A feed read after an in-doubt transaction | All | Its setup needs one-round commits, as at ac32cf6. It passes with `commit_rounds=1`. |
+| The report of external faults | All | It prints a figure that is now omitted, as at ac32cf6. It passes without that. |
+| The retry of a Go `Transact` | All | It has no fingerprint. It passes with one. |
+| A staged transfer keeps a disk full | All | The smaller tables no longer fill its disk. It passes with twice the data. |
+| A replaced file of a continuous backup | All | The file has a new name. It passes with that name. |
 | Queued fetches exhaust a leader's memory | First | See below. |
 | A rerun of a Go `Transact` exceeds the read limit | Second | Its first call was refused while the disk was saturated, at a load near 1,000. It passed alone. |
 
-**The queued fetches are near their limit of 512 MiB.** The leader's peak was 561, 531, 434, 478, 449 and 442 MiB, against 414, 355 and 429 for ac32cf6. One heap profile of each had about 120 MB in use, so the bound of the waiting rows holds, and the rest is garbage.
+**The queued fetches are near their limit of 512 MiB.** The leader's peak was 561, 531, 434, 478, 449, 442 and 508 MiB, against 414, 355 and 429 for ac32cf6. One heap profile of each had about 120 MB in use, so the bound of the waiting rows holds, and the rest is garbage.
 Half as many fetches finish in a second, and a tenth to a quarter are refused or time out. The likely cause is [an intended change](mixed-deltas.md): a live client that abandons its locks no longer counts as frozen, so each lock lasts its whole lease.
 
 ## Unused seeds
 
-Seeds 9,000,000 to 9,119,999 ran in batches of 5,000, each on the main branch of its time, and the last 65,000 with format 6 as the default.
-A batch took 73 to 353 s on eight workers at the lowest priority. Three of the first 50,000 failed, and none of the others. Each passes after its fix.
+Seeds 9,000,000 to 9,144,999 ran in batches of 5,000, each on the main branch of its time, and the last 90,000 with format 6 as the default.
+A batch took 51 to 353 s on eight workers at the lowest priority. Three of the first 50,000 failed, and none of the others. Each passes after its fix.
 
 | Seed | Failure | Cause |
 |---|---|---|
