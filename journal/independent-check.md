@@ -53,16 +53,16 @@ such as members of groups, barrier reads or relayed segments, are not 0.
 
 ## Results
 
-The whole set ran once, on `101734e1`, with real syncs on a machine of 32 cores that other work kept at a load average of 240 to 440. It took 393 s, with eight runs at a time.
+The whole set has 27 configurations, 15 of them with resharding, and runs eight at a time. It ran twice with real syncs, on a machine of 32 cores that other work kept busy.
 
-| Configurations | Runs | Commits | Faults | Violations |
-|---|--:|--:|--:|---|
-| With resharding | 15 | 892,906 | 310 | One rejection, and five holds that expired over 5 s late |
-| Others | 12 | 1,037,628 | 230 | One refused probe |
+| Commit | Load average | Time | Commits | Faults | Violations |
+|---|--:|--:|--:|--:|---|
+| `101734e1` | 240 to 440 | 393 s | 1,930,534 | 540 | One rejection, five holds that expired over 5 s late, and one refused probe |
+| `98908681`, before its last rebase | about 140 | 358 s | 1,970,944 | 541 | None |
 
 No commit was lost or applied in part or twice, and no read, snapshot, watch, feed or backup was wrong. The rejection is the third finding below.
 Two late holds were behind a host whose link had 1 or 8 Mbit/s, and three in a run in which the machine's own syncs stalled for 14 s in all. The probe was refused as `disk_full` 6 s after two full disks of its shard
-had space again, at about the time of a change of leader. We did not find the causes of those six.
+had space again, at about the time of a change of leader. We did not find the causes of those six, and the second run had other seeds.
 
 About 80 earlier runs, on the commits from `bb122947` on and partly with their data in memory, found the first two bugs.
 
@@ -72,7 +72,7 @@ About 80 earlier runs, on the commits from `bb122947` on and partly with their d
 |---|---|
 | A put with selections [crashed the leader](bugs/stored-selections-panicked-on-a-long-transaction.md) if a choice came late in its transaction. | Fixed |
 | A rejection had a timestamp [below its `min_timestamp`](bugs/rejection-below-min-timestamp.md). | Fixed |
-| A claim was [rejected](bugs/resumed-claim-kept-a-failed-search.md) with `no_candidate` at a timestamp after the release of a seat that fitted. | Fixed after that run |
+| A claim was [rejected](bugs/resumed-claim-kept-a-failed-search.md) with `no_candidate` at a timestamp after the release of a seat that fitted. | Fixed before the second run |
 | A shrink waits for an instant without an open snapshot on the leaving shards. Overlapping snapshots delay it without limit, and an unclosed one by a minute after each change of leader. | The command says so, and can be cancelled. The load stops opening snapshots 4 s after a shrink begins. |
 | Without agents, `replace-host` is refused if the host died while `reshard` created groups, because those have never formed. It advised `--accept-data-loss`. | Fixed: it advises `reshard --cancel`, which worked in a run aimed at that moment. Agents recovered by themselves in another. |
 
