@@ -65,6 +65,14 @@ on a busy machine, so a minute covers about 10M orders. That timeout now grows w
 `scripts/measure-large-stores` repeats the comparison. Its first version loaded the clusters, and then started all four runs together. That gave no figures: a run on a used cluster first scans every row, which delays the large stores' streams,
 and it was stopped after nine minutes. Loading 20M orders on each shard had taken 188 s with UUIDv7 and 194 s with random IDs.
 
+One run of the present script, at 5ae57cce, had four verdicts `pass` and at most 0.01 stolen cores. Its tester took the digests during the final scan, which the committed one does not.
+The empty stores ran beside the large ones' final reads, with 12 busy cores instead of 6, which favours the large ones.
+
+| IDs | p99 ms at 8,333 a shard, empty; 20M | At 25,000 | Thousands a second in three surges | The nodes' CPU us |
+|---|---|---|---|---|
+| UUIDv7 | 33; 38 | 34; 29 | 122, 139, 132; 145, 149, 126 | 30; 33 |
+| Random | 34; 35 | 34; 28 | 131, 150, 137; 139, 130, 122 | 30; 111 |
+
 ## Memory
 
 Anonymous resident memory of a leader, while one shard committed 36M orders with UUIDv7 IDs:
