@@ -201,3 +201,92 @@ At 9445eb40, both with the verdict `pass`, and up to 2.2 vCPUs of a server stole
 **Question.** What delays the election after a narrow link or a destroyed server, why do leaders stay on a server that loses packets, and which leader changes without a fault are needless?
 The simulator reproduces the first two if it is given scheduling delays, but only real servers show how large those are, and what steal time, TCP's queues and its retransmissions do to the health model's inputs.
 The smallest cluster is the twelve servers and two generators, with a build that records those inputs.
+
+**Second question.** With those fixes, where does the time of a purchase go on twelve servers, which rate is their limit, and do a delay, loss, a narrow link, a slow disk and a destroyed server still cause refusals?
+One machine saturates at a quarter of 1,000,000 a second with TCP and TLS. The smallest cluster is the twelve servers, five generators for that rate, and one machine that checks a history during the next run.
+
+The first question's runs were diagnoses, and [the health model's journal](health-model.md#causes-found-on-twelve-servers) has their results. Only the last was checked, and passed.
+
+## Where the time goes on twelve servers
+
+Commit 98908681 with the default settings: 400,000 purchases a second for 120 s, from three generators. The verdict was `pass`, and all 48M purchases committed.
+The instrument is that of [one machine](where-the-time-goes.md#the-instrument), with a status of each node every 2 s. The profile covers the nodes of all servers for 10 s.
+
+| | Measured | Limit, or explanation |
+|---|---|---|
+| **Result** | | |
+| Latency, p50 / p99 | 39 / 111 ms | 9 ms: four round trips of 2 ms, this network's least, and two syncs of 0.6 |
+| CPU time of a purchase | 69 us on the nodes, 7 in the generators | 23 us, [the design's floor](purchase-cost.md#roofline). It is 44 at 1,000,000 a second |
+| **Phases of a purchase at one generator, ms** | **Typical / slowest 1%** | |
+| Generator's lag | 1.2 / 1.4 | |
+| Client's queue | 1.4 / 6.7 | |
+| Admission and own locks | 0.0 / 2.6 | |
+| Votes of 3.3 participants | 21.2 / 83.9 | 4.6 |
+| Decision, and the client's two hops | 16.0 / 48.1 | 4.6 |
+| **Stages by the leader's server, ms** | **Median / second last / last of 12** | |
+| All votes: mean; p99 | 24.7 / 26.1 / 26.3; 78 / 89 / 90 | |
+| A participant's wait for its entry | 2.3 / 2.5 / 2.8; 7 / 11 / 11 | Half an epoch of 5.4 |
+| Its replication | 5.9 / 7.2 / 8.8; 24 / 30 / 31 | 4.2 to 4.7, with a p99 of 15, on the three servers with at most 0.4 stolen |
+| Decision | 7.9 / 9.7 / 11.3; 28 / 36 / 36 | |
+| A sync; a probe's round trip | 1.1 / 1.5 / 1.7; 5.8 / 7.1 / 9.1 | |
+| **A server** | **Median / second last / last** | |
+| vCPUs busy | 3.3 / 4.2 / 4.7 | |
+| vCPUs stolen | 1.4 / 2.0 / 2.8 | |
+| Leaders, on average | 4.1 / 6.7 / 7.3 | Up to 9 at the end, when four servers had none |
+| Mbit/s sent; MB/s written | 176 / 276 / 299; 37 / 40 / 40 | |
+| A leader's threads that run; that wait in a run queue | 0.34 / 0.45 / 0.48; 0.14 / 0.16 / 0.24 | It sleeps for the other half |
+| **The 8 vCPUs of the mean server** | | |
+| Computing, tables included | 1.1 | |
+| Sending: sockets, TLS and relays; outside the nodes, mostly the tunnels | 0.7; 1.0 | |
+| Submitting and completing disk writes | 0.1 | Some thread waited for the disk 5% of the time |
+| Context switches and wake-ups | 0.3 | Some thread waited for a vCPU 21% of the time |
+| Stolen; idle | 1.3; 3.5 | |
+| **The typical purchase's 40 ms** | | |
+| Two replications | About 11 | About 2 in syncs, and the rest in a round trip between busy processes |
+| Hops through relays, for the vote and for the client | About 10 and 9 | Each hop has one or two relays' waits, of up to 2.8 ms, and a tunnel |
+| Two waits for an epoch | About 5 | |
+| The slowest participant; generator and client | About 3 each | |
+
+**Why the last were last: a slower machine, and never the same one for long.** No coordinator had more than 5% of the slowest purchases, and the servers' mean votes differ by 15%. But five servers in turn lost 35 to 64% of their time
+to the hypervisor. The eight seconds around their leaders' departures have 55% of the slowest purchases. A departure follows its cause by 1 to 2 s, so it limits a slow phase and cannot prevent it.
+The best second had a p99 of 48 ms, and the median one 75.
+
+So the servers mostly wait, for hops. The result is four times the limit at the median. What stands in the way is the relays' waits, without which [the packets cost more](#without-gain), and steal time.
+
+### The limit
+
+| Offered/s, seconds | Verdict | p50 / p99 ms | Committed/s | Refused | Stolen: mean, most | Busiest server's vCPUs |
+|---|---|---|--:|--:|---|--:|
+| 750,000, 60 | `pass` | 79 / 767 | 747,000 | 81,412 | 2.1, 5.3 | 5.2 |
+| 1,000,000, 40 | `pass` | 115 / refusals | 943,000 | 1,488,011 | 2.0, 4.8 | 5.8 |
+
+Steal time had risen by two thirds since the first run, so these do not measure twelve whole servers. Four servers lost more than 40% at 750,000, and three more than 55% at 1,000,000.
+
+- At 750,000 the refusals came in the first 14 s, while leaders were still on those four. The last 20 s had a p99 of 120 to 350 ms.
+- At 1,000,000, **one leader stayed for 38 s on a server with 65% stolen,** and its replication took 102 ms instead of 19. That probably caused most refusals. I did not record why it stayed.
+  The rules that need spare CPU time at the target, or little jitter in the cluster, are the suspects. That is the next thing to fix.
+- No server had more than 5.8 vCPUs busy. At 44 us a purchase and one vCPU for the tunnels, twelve servers without steal time could by calculation carry 1.9M a second.
+
+### Faults
+
+[The manual](../docs/scale-out.md#failures) has the run with the verdict `pass`. It refused 48 purchases, probably during the narrow link, and changed 64 leaders. Two of its three generators lost 13 to 54% to steal time too.
+An earlier run of the same code was `inconclusive` without a violation, because I started the destroyed server's replacement after the audit. It refused nothing.
+
+| Fault | That earlier run: worst second, ms | What the logs of the two runs show |
+|---|--:|---|
+| 20 ms of delay | Its server had no leaders | |
+| 3% loss | 209 | The leaders left after 2.0 to 2.7 s, and after up to 5.2 s in the earlier run. Before the fix they stayed. |
+| 100 Mbit/s | 1,491, with ten leaders on that server | Most leaders are replaced within about 1 s, and the last after 1.5 to 1.8 s. One transfer timed out in each run. |
+| 300 disk operations a second | 146, and 365 when another server lost 60% | The leaders leave after 3 to 6 s, and their followers commit meanwhile. |
+| Destroyed | 444 | All six successors were elected within 0.55 s. Five of them were on servers with 35 to 58% stolen, which probably explains the 872 ms. |
+
+**The target of 100 ms from the third second is missed,** because seconds without a fault miss it too. After the destruction, four of the eleven servers lost 40% or more, and some shards had no healthy replica.
+The rule that keeps slow leaders from hosts with high steal time may also have kept some where they were.
+
+**So is that of 24 leader changes in 300 s.** The first run had 32 in 120 s: 26 departures from those five servers, three from one with 24 to 30% stolen, and three returns. Before the fixes, other servers had 28 in 120 s,
+so no gain is shown. One slow phase moves at least four leaders, and staying costs seconds with a p99 of 150 to 300 ms. I ended a run of 300 s after its first minute, to repeat the inconclusive one. Its history would not have fitted the checker.
+
+On one machine with `--hosts 12`, 150,000 a second and 0.03 cores stolen, neither bug shows. A link of 4 MB/s cost 1,028 ms before the fixes and 922 after, and 3% loss 232 and 247, without a refusal.
+`gray-failures` at 47a3dfb0 passed without a refusal, with 0.13 and 0.09 cores stolen. Its worst seconds had 774 ms on one host and 840 with `--hosts 12`, and 92 and 65 ms from 3 s into a fault.
+
+Two mistakes cost time: reading the profiles on the servers took over two minutes, and the replacement above came too late.
