@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/node/admin"
 )
@@ -20,6 +21,10 @@ func (l *eventLoop) describeSharding(now time.Duration, status *admin.Status) {
 		loads := l.Engine.ListSlotLoads(now)
 		status.Shard, status.SlotLoads = l.Engine.GetShardReport(), loads[:min(len(loads), maxReportedSlotCount)]
 	}
+}
+
+func (l *eventLoop) isShardRetired() bool {
+	return l.Engine.GetMigrationState().Ownership.Role == protocol.RoleRetired
 }
 
 // slotMapFeeder gives the engine the slot map of the cluster file. After an accepted loss, no shard may have its epoch.

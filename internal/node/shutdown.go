@@ -43,6 +43,10 @@ func (n *node) shutDown(httpServer *server.Server, stopLoop context.CancelFunc, 
 		if err := n.directory.CheckNotReplaced(n.directory.GetPath()); err != nil {
 			return err
 		}
+		// The files of a retired shard will be deleted, and a shrink stops its nodes one after another.
+		if isRetired, err := callOnLoop(ctx, n, (*eventLoop).isShardRetired); err != nil || isRetired {
+			return err
+		}
 		return n.waitForReplica(ctx, (*replica.Replica).RequestCheckpoint, func(loop *eventLoop) bool {
 			return loop.Replica.IsCheckpointed()
 		})
