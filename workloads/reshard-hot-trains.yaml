@@ -4,8 +4,8 @@ name: reshard-hot-trains
 dataset: {hot_trains: 10, wallets: 3000000, seating: {occupancy: 0.35}}
 network: {round_trip: 1ms}
 streams:
-  - {name: early_buyers, kind: seat_purchase, duration: 25s, rate: 10000, hot_fraction: 0.9, hot_zipf: 0}
-  - {name: buyers, kind: seat_purchase, start: 25s, duration: 85s, rate: 220000, hot_fraction: 0.9, hot_zipf: 0}
+  - {name: early_buyers, kind: seat_purchase, duration: 60s, rate: 10000, hot_fraction: 0.9, hot_zipf: 0}
+  - {name: buyers, kind: seat_purchase, start: 60s, duration: 100s, rate: 220000, hot_fraction: 0.9, hot_zipf: 0}
 faults:
   - {start: 2s, kind: migrate, slots: 10, target: "shard:0"}
-  - {start: 35s, kind: migrate, slots: 10}
+  - {start: 70s, kind: migrate, slots: 10}
