@@ -2,7 +2,7 @@
 
 `docs/performance.md` and `docs/scale-out.md` have the figures of one commit. These were not measured again there, and so only indicate what to expect.
 
-Those of the first three sections are of bfeb19c or a close predecessor. The last section names its commits. The others are of 242fc60, whose orders had padding that compresses, and most ran on shared machines.
+Those of the first three sections are of bfeb19c or a close predecessor. The last four sections name their commits. The others are of 242fc60, whose orders had padding that compresses, and most ran on shared machines.
 `git show 242fc60:docs/performance.md` has each run and command.
 
 ## The API
@@ -107,7 +107,7 @@ At 100,000 purchases/s, six servers [grew to 12](../docs/operations.md#add-or-re
 
 ## Default settings
 
-`crush` with [the same method](../docs/performance.md#default-settings), of commit d643858. In a run with an asterisk, the host stole 0.25 to 0.85 cores.
+`crush` with [the same method](../docs/performance.md#method), of commit d643858. In a run with an asterisk, the host stole 0.25 to 0.85 cores.
 
 | Offered/s | S | p50 ms | p99 ms | 540ed0f: p50 | 540ed0f: p99 |
 |--:|--:|---|---|---|---|
@@ -123,3 +123,72 @@ Three runs of the later ec004fc at 400,000 had 152, 84 and 93 ms. They alternate
 |---|---|
 | `mass-expiry` | 1M holds with one deadline begin to expire within 2.0 s. The purchases' p99 rises from 25 to 43 ms. |
 | `audit` | 38M rows balance after 22 s, beside 250,000 purchases a second at a p99 of 31 ms. |
+
+## Runs of 25 s with groups and epochs
+
+`puckett run crush --rate-scale S --duration 25s` at commit 175fee6, or b161c5f for 500,000, on an otherwise idle machine with 32 cores and 144 nodes. Every run had the verdict `pass`. Those at 40,000 lasted 10 s.
+
+| Offered/s | S | Stolen cores | p50 ms | p99 ms | Nodes' CPU us a purchase |
+|--:|--:|---|---|---|---|
+| 40,000 | 1 | 0.65, 0.34, 0.01 | 28, 28, 25 | 43, 44, 37 | 292 to 319 |
+| 400,000 | 10 | At most 0.03 | 35, 29, 31 | 65, 44, 45 | 53 to 55 |
+| 400,000 on the previous release, alternating with those | 10 | At most 0.11 | 60, 34, 32 | 174, 55, 49 | 52 to 57 |
+| 500,000 | 12.5 | 4.9, 2.5, 0.9 | 72, 43, 36 | 185, 78, 60 | 38 to 41 |
+
+## One round and escrow blocks at 57c6e31
+
+These had what is now the switch `commit_rounds=1`, and [escrow blocks](escrow-blocks.md) in place of groups. Each run had 144 nodes, its full length and the verdict `pass`, unless its row says otherwise. The previous release is 242fc60.
+
+### The crush
+
+38M rows and 60 s, with a 1 ms injected round trip. Half of all writes land on 0.01% of the keys, and a purchase spans about four shards.
+
+| Offered/s | Stolen cores | p50 ms | p99 ms | Refused | Busy cores |
+|--:|---|---|---|---|---|
+| 40,000 | At most 0.05 | 18 | 25, 23, 25 | 0 | 8.5, 7.5, 8.4 |
+| 250,000 | 0.01 | 21 | 30 | 0 | 17.5 |
+| 400,000 | 0.03, 0.06 | 27, 26 | 58, 60 | 0 | 24 |
+| 400,000 | 1.5, 1.9, 3.2 | 37, 39, 46 | 96, 74, 121 | 0 | 23 to 24 |
+| 400,000, `inconclusive` because the generator lagged | 4.6 | 79 | 2,740 | 50,000 | 22 |
+| 400,000 on the previous release, alternating with those six | 0 to 3 | 33 to 186 | 1,407, 2,132, and four timeouts | 15,000 to 1,853,000 | 22 to 24 |
+| 500,000 | 0.12 | 64 | 1,047 | 18,000, and 8 leaders changed | 25 |
+
+At 400,000 a second without steal time, a second's p99 is 31 to 48 ms for about 40 s. A purchase costs 59 us of CPU time, of which 34 are the leaders' and 8 the generator's.
+On its three replicas together it logs 585 bytes, and adds about 515 to the tables. The nodes peak at 47 GiB. Loading the rows takes 6 to 8 s.
+
+Valkey 9.1 ran on the same machine with one shard and two synced copies of three, in closed loops of 3.5 s without injected delay. Its driver is not in this repository.
+
+| Valkey | Purchases/s | p99 ms |
+|---|---|---|
+| The client merges 500 purchases into one script, the best of six settings | 143,400, 146,900, 134,900 | 31, 30, 36 |
+| One transaction for each purchase | 47,300, 41,800, 40,200 | 21, 26, 26 |
+
+### Calls through gateways
+
+The crush through gateways, with the injected round trip on both hops and the tester's own client. Every purchase committed.
+
+| `--protocol` | Purchases/s | p50 ms | p99 ms | CPU us in the gateway |
+|---|--:|--:|--:|--:|
+| `grpc-stream` | 250,000 | 25 | 54 | 11 |
+| `http`, one call each | 40,000 | 21 | 45 | 162 |
+
+### A full release
+
+`puckett run full-release --tls --follow-backup --feed-consumers 2` mixes checkouts, expiries, reads and an audit. No call was refused. The host stole 0.35, 1.06 and 0.75 cores.
+
+| | Checkouts | Other purchases | Availability | Exact reads |
+|---|---|---|---|---|
+| p99 ms | 51, 56, 59 | 40, 44, 47 | 21, 24, 26 | 97, 110, 117 |
+| p99 of the worst second | 72, 92, 108 | 55, 54, 61 | 28, 32, 46 | 114, 165, 144 |
+
+The audit took 30 to 32 s. Feeds lagged by 0.3 s, and the backup by 1.3 s. With a zone that loses power and returns (`release-zone-return`), at least 98% of
+the other purchases committed in every second after the return. Their p99 was 0.5 s in the second of the failure.
+
+### Other workloads
+
+| `puckett run` | Result |
+|---|---|
+| `crush --rate-scale 6.25 --feed-consumers 1` | p99 134 ms and a lag of 1.1 s, with 0.6 cores stolen. A purchase logs 1,140 bytes instead of 640. |
+| `crush --shards 4 --tune memory_bytes=268435456 --rate-scale 2.02 --duration 600s` | The data outgrows the memory. The median second's p99 is 16 ms in the first minute and 19 in the last, and up to 23 between, when two cores were stolen. |
+| `overload-sweep --rate-scale 4`, only its surges of 15 s | Of 780,000 and 4,000,000 offered a second, 665,000 and 613,000 commit, counting those answered after the surge. The rest is refused, except 0.001% that is `unknown`. |
+| `crush --shards 334 --rate-scale 1.5 --duration 10s` | 1,002 nodes commit 60,000 a second, at a p50 of 96 and a p99 of 139 ms. Seven leaders changed. |

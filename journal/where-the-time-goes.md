@@ -3,7 +3,48 @@
 `scripts/explain-run ./puckett crush --rate-scale 12.5`: 144 nodes, 38M rows, 500,000 purchases a second for 60 s, default settings, real syncs and a 1 ms injected round trip.
 The machine had 32 Zen 3 vCPUs, 128 GiB and one virtual disk, and ran nothing else but the generator. [Scale-out](scale-out.md) has twelve servers.
 
-## The table
+## The released code
+
+One run of ce8e7e1. The verdict was `pass`, all 30M purchases committed, no leader changed, and the host stole 0.04 cores. The hot path is that of [the first table](#the-first-table), so their difference is the host's.
+
+| | Measured | Limit, or explanation |
+|---|---|---|
+| **Result** | | |
+| Latency, p50 / p99 | 32 / 96 ms | p99 15 ms, [calculated](#the-limits). No second before 35 had more than 58. |
+| CPU time of a purchase | 43.1 us on the nodes, 5.5 in the generator | 23 us on the nodes |
+| Disk writes | 450 MB/s, 11,400 syncs a second | 410 MB/s of new blocks, 22,000 syncs a second |
+| **Phases of a purchase, ms** | **Typical / slowest 1%** | |
+| Generator's lag; client's queue | 1.4 / 2.6; 1.3 / 1.8 | |
+| Admission and own locks | 0.0 / 0.0 | |
+| Votes | 17.8 / 57.6 | Two waits for an epoch of 9.8 ms, and one replication |
+| Decision, and the client's two hops | 11.8 / 46.0 | One replication |
+| **Stages across 48 leaders, ms** | **Median / 90% / last shard** | |
+| All votes: mean; p99 | 21.0 / 21.0 / 21.1; 59 / 59 / 59 | |
+| A participant's wait for its entry | 4.4 / 4.4 / 4.5; 23 / 23 / 23 | In the tail it waits for the previous entry |
+| Its replication | 6.4 / 6.4 / 6.5; 29 / 29 / 30 | |
+| Decision | 10.7 / 10.8 / 11.0; 45 / 46 / 46 | |
+| A sync, across 144 nodes | 3.2 / 3.5 / 3.9 | |
+| **Time of a node, threads on average** | **Median / 90% / last node** | |
+| A leader runs; waits in a run queue | 0.29 / 0.31 / 0.32; 0.15 / 0.16 / 0.17 | Otherwise it waits for its epoch or its commit |
+| A follower runs; waits in a run queue | 0.07 / 0.07 / 0.40; 0.09 / 0.10 / 0.29 | The last runs a relay |
+| **The 32 cores** | | |
+| Computing: transactions and applying; tables; generator | 12.7; 1.7; 2.3 | |
+| Sending; disk writes; context switches | 4.9; 1.4; 1.5 | |
+| Stolen; idle | 0.04; 6.6 | Some thread waited for a core 43% of the time, and for the disk 8% |
+| **Why the last were last** | At least 81% of the slowest 1% arrived in seconds 44 and 53 to 56 | A slower disk: 1.1 to 2.4 ms a write from second 40 to 55, instead of 0.3. No coordinator had more than 3% of them. |
+
+## What stands in the way
+
+| Target | Obstacle | Measurement |
+|---|---|---|
+| A p99 of 50 ms for a minute or more | The disk stops for 5 to 15 ms at a time, once its host has taken about 40 s of writes. The logs alone cause that, so only fewer log bytes or another disk can help. | The last row above, and [a trace and four attempts](throttled-disk.md) |
+| A margin below 50 ms before that | Nodes wait in run queues while cores are idle, and a shorter epoch only lengthens that wait. | A leader is runnable for half as long as it runs, beside 6.6 idle cores. [Other paces](throttled-disk.md#the-pace) gained at most a tenth. |
+| 30 us a purchase | The cost has no peak. | No function had more than 5% of the busy samples, and the [floor](purchase-cost.md#roofline) is 23 us. |
+| 25 ms at 40,000 a second | Two epochs of 6.8 ms, which the disk's rate of syncs sets | Votes and decision take 18 of the typical 20 ms, at 15,000 syncs a second. |
+
+Two more runs of ce8e7e1 had a p99 of 99 and 307 ms, also with their worst seconds after second 35. Those had no instrument, so the cause of the second one's 528 ms in its last five seconds is unknown.
+
+## The first table
 
 One run of bb122947 with the instrument. The verdict was `pass`, all 30M purchases committed, and no leader changed. The host stole 1.4 cores.
 
@@ -43,7 +84,7 @@ One run of bb122947 with the instrument. The verdict was `pass`, all 30M purchas
 
 The cores by kind come from a profile of seconds 25 to 35, which counted 1.3 more than the mean of the run.
 
-## Why the last were last
+### Why the last were last
 
 **No shard is last.** The slowest has a mean within 8% of the median's in every stage, and no coordinator has more than 3% of the slowest purchases. The slow ones share a time, not a place:
 
@@ -54,7 +95,7 @@ The cores by kind come from a profile of seconds 25 to 35, which counted 1.3 mor
 
 So the nodes mostly wait. Steal time costs twice, because it also makes the relays late, which lengthens the epoch although seven cores are idle.
 
-## At the limits
+### At the limits
 
 The next runs on the same machine, when the host stole nothing. They ran without the checker, so they are diagnoses.
 
