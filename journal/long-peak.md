@@ -15,6 +15,8 @@ The machine saturates at about 25.5 cores, which the run used from its first sec
 *Inferred:* the slow phase is the writeback of the virtual disk's host. It begins about 30 s after the load, and a program with the same writes did not cause it on another host.
 A host merges overwrites of blocks that are still dirty. But each log cycled through 45 MB in 27 s, for about 20 MB of live frames.
 
+After the changes below, 300 s at that rate [passed the checker](where-the-time-goes.md#what-stands-in-the-way) with every purchase committed, no leader change and a p99 of 121 ms.
+
 ## Changes
 
 | Change | Reason |

@@ -44,6 +44,17 @@ One run of ce8e7e1. The verdict was `pass`, all 30M purchases committed, no lead
 
 Two more runs of ce8e7e1 had a p99 of 99 and 307 ms, also with their worst seconds after second 35. Those had no instrument, so the cause of the second one's 528 ms in its last five seconds is unknown.
 
+The other checked runs of ce8e7e1, on a second Zen 3 machine, show the same pattern. Their disk was not sampled.
+
+| Run | Stolen cores | p99 ms: whole run; median second; worst second | Seconds above 50 ms | Where the worst were |
+|---|--:|---|--:|---|
+| 400,000 a second, 60 s | 1.0 | 93; 49; 387 | 28 | Seconds 50 to 55 |
+| The same | 0.04 | 76; 38; 111 | 8 | Seconds 25 to 35 |
+| 400,000, 300 s | 0.32 | 121; 49; 338 | 135 | At least 92 ms in each 25 s after the first |
+| 600,000, 60 s | 0.02 | 147; 71; 389 | 56 | Seconds 30 to 50 |
+
+The sizing advice is a line through the nodes' cores: 9.1 at 40,000 a second, 20 at 400,000, 21.3 at 500,000 and 22.2 at 600,000. It is too high at the end, where epochs grow.
+
 ## The first table
 
 One run of bb122947 with the instrument. The verdict was `pass`, all 30M purchases committed, and no leader changed. The host stole 1.4 cores.
