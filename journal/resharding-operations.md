@@ -26,7 +26,7 @@ One run each, on 32 cores with 24 shards, two feed consumers and a continuous ba
 | `reshard-crush`, 8 migrations at once, all nodes started and deleted together. `pass`, 0.05 cores stolen | 52.5 s to 48 shards, of which 30 s lowered memory budgets, and 47.4 s back. The p99 was 187 ms while the nodes started, and 101 to 143 ms in eight seconds of migrations. While the groups were deleted, 123,559 purchases were refused within 4 s. |
 | The same with 4 migrations at once, and nodes started and deleted in turn | No verdict, because my timeout ended it. 79 s, and above 117 s back, which misses two minutes. So the limit is 8 again. |
 | Ten hot trains gathered on one shard at 150,000 purchases/s. `pass`, 0.02 stolen | The shard was not overloaded: its p99 rose from about 35 to 75 ms. Nine migrations spread them in 55 s, and the last seconds had 41 to 51 ms. Nothing was refused, and the maximum was 326 ms. |
-| The same at 220,000/s. `inconclusive`, 0.15 stolen | The gathering overloaded its target from second 45, and ended only after the load, at 134 s. So the recovery was not measured. `reshard-hot-trains` now gathers the trains first. With 25 s for that, the sale began too early, and the run was `inconclusive` again. It now has 60 s. |
+| The same at 220,000/s. `inconclusive`, 0.15 stolen | The gathering overloaded its target from second 45, and ended only after the load, at 134 s. So the recovery was not measured. `reshard-hot-trains` now gathers the trains first. With 25 s for that, the sale began too early, and the run was `inconclusive` again. It now has 60 s. That run did not end within my timeout of 280 s, so the recovery is still not measured. |
 
 I had suspected the reopenings of the latency, but their seconds stayed below 90 ms. A shrink with few rows has no stall at its deletion, so I infer that 72 simultaneous exits and deletions saturated the memory system or the disk.
 Nodes are now deleted in turn. Two more runs of `reshard-crush` had the verdict `pass`, and refused nothing:
