@@ -10,8 +10,8 @@ import (
 	"slices"
 
 	"github.com/puckett-rail/puckett/internal/base/fileutil"
-	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
+	"github.com/puckett-rail/puckett/internal/core/txn"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 )
@@ -26,12 +26,15 @@ func initializeNewGroupDirectory(cluster *clusterfile.Config, self wire.Address)
 	staging := *cluster
 	staging.Nodes = slices.Clone(cluster.Nodes)
 	staging.Nodes[self].DataDirectory += ".new"
-	err := os.RemoveAll(staging.Nodes[self].DataDirectory)
+	version, err := txn.DecodeFormatVersion([]byte(groups.Metadata))
+	if err == nil {
+		err = os.RemoveAll(staging.Nodes[self].DataDirectory)
+	}
 	if err == nil {
 		err = writeFirstCheckpoint(&staging, self, rowstore.Checkpoint{Index: 1, Term: groups.Term, Metadata: []byte(groups.Metadata)})
 	}
 	if err == nil {
-		err = newMachine(&staging).InitializeDirectory(self, format.Version(format.FeatureMigrations))
+		err = newMachine(&staging).InitializeDirectory(self, version)
 	}
 	if err == nil {
 		err = errors.Join(os.Rename(staging.Nodes[self].DataDirectory, directory), fileutil.SyncDirectory(filepath.Dir(directory)))

@@ -27,7 +27,15 @@ const (
 	Version5
 	// Version6 adds the records and fields that docs/storage-format.md marks with format 6.
 	Version6
+	// Version7 adds the records and fields that docs/storage-format.md marks with format 7.
+	Version7
 )
+
+// CurrentVersion is the highest version that the processes of this build read, write and activate.
+const CurrentVersion = Version7
+
+// PreviousVersion is the CurrentVersion of the previous release, whose clusters have it or MinPeerVersion active.
+const PreviousVersion = Version6
 
 // MinPeerVersion is active on every node of this build. A leader raises its shard to it before it handles a request.
 // The first release of a version keeps the previous one here, so that nodes can be upgraded one at a time.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/puckett-rail/puckett/internal/base/mutation"
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/txn"
 	"github.com/puckett-rail/puckett/internal/core/txn/migration"
@@ -156,12 +157,17 @@ func (p *planner) planNewGroups(shardCount int) {
 		return
 	}
 	var removedTerm uint64
+	// A later format than that of the other shards would end the rollback of an upgrade.
+	version := format.CurrentVersion
 	for _, report := range p.reports {
-		removedTerm = max(removedTerm, report.RemovedTerm)
+		removedTerm, version = max(removedTerm, report.RemovedTerm), min(version, report.FormatVersion)
+	}
+	if mutation.IsActive("new-group-has-the-latest-format") {
+		version = format.CurrentVersion
 	}
 	if mutation.IsActive("new-group-repeats-terms") {
 		removedTerm = 0
 	}
-	p.NewGroupCount, p.NewGroupState = shardCount-len(p.reports), txn.NewJoiningState(p.Map, removedTerm+1)
+	p.NewGroupCount, p.NewGroupState = shardCount-len(p.reports), txn.NewJoiningState(p.Map, removedTerm+1, version)
 	p.Status = fmt.Sprintf("creating %d groups", p.NewGroupCount)
 }

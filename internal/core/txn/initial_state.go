@@ -1,6 +1,8 @@
 package txn
 
 import (
+	"cmp"
+
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/txn/batchlog"
@@ -18,11 +20,24 @@ type InitialState struct {
 	// These are zero except for a shard that joins a running cluster.
 	migration migration.State
 	term      uint64
+	version   format.Version
 }
 
-// NewJoiningState returns the state of a shard that will join the cluster with the map shards. Its leaders have terms above term.
-func NewJoiningState(shards keyspace.Map, term uint64) *InitialState {
-	return &InitialState{migration: migration.NewJoiningState(shards, term), term: term}
+// NewJoiningState returns the state of a shard that will join the cluster with the map shards, all of which have at least
+// version. Its leaders have terms above term.
+func NewJoiningState(shards keyspace.Map, term uint64, version format.Version) *InitialState {
+	return &InitialState{migration: migration.NewJoiningState(shards, term), term: term, version: max(version, format.Version(format.FeatureMigrations))}
+}
+
+// GetFormatVersion returns the version that the shard starts with.
+func (s *InitialState) GetFormatVersion() format.Version {
+	return cmp.Or(s.version, format.CurrentVersion)
+}
+
+// DecodeFormatVersion returns the version of the shard whose checkpoint has metadata.
+func DecodeFormatVersion(metadata []byte) (format.Version, error) {
+	state, err := decodeShardState(metadata, format.CurrentVersion)
+	return state.log.GetFormatVersion(), err
 }
 
 // GetTerm returns the term of the shard's first checkpoint, whose index is 1.
@@ -40,6 +55,6 @@ func (s *InitialState) FinishFeeds(writeRow func(key string, value []byte)) erro
 
 // EncodeMetadata returns the checkpoint metadata of the shard, whose clock starts at clock.
 func (s *InitialState) EncodeMetadata(clock uint64) []byte {
-	state := shardState{log: batchlog.NewRestoredState(format.CurrentVersion, clock, s.MinIDTime), feeds: s.builder.GetStore(s.Feeds), migration: s.migration}
+	state := shardState{log: batchlog.NewRestoredState(s.GetFormatVersion(), clock, s.MinIDTime), feeds: s.builder.GetStore(s.Feeds), migration: s.migration}
 	return state.encodeMetadata()
 }

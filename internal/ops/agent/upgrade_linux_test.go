@@ -17,7 +17,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
 )
 
-const oldFormat, newFormat = format.MinPeerVersion, format.CurrentVersion
+const oldFormat, newFormat = format.PreviousVersion, format.CurrentVersion
 
 // installBinary replaces the machine's binary by a copy of that at path, as a package manager does.
 func (m *machine) installBinary(path string) {

@@ -30,9 +30,9 @@ type Family struct {
 
 // The families.
 var (
-	Format         = Family{Name: "format", LastReleasedVersion: 4}
-	NodeProtocol   = Family{Name: "node-protocol", LastReleasedVersion: 5}
-	ClientProtocol = Family{Name: "client-protocol", LastReleasedVersion: 0}
+	Format         = Family{Name: "format", LastReleasedVersion: 6}
+	NodeProtocol   = Family{Name: "node-protocol", LastReleasedVersion: 6}
+	ClientProtocol = Family{Name: "client-protocol", LastReleasedVersion: 1}
 	// ShardMessages and ReplicaMessages have the versions of Format.
 	ShardMessages   = Family{Name: "shard-messages", LastReleasedVersion: Format.LastReleasedVersion}
 	ReplicaMessages = Family{Name: "replica-messages", LastReleasedVersion: Format.LastReleasedVersion}

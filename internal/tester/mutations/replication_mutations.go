@@ -15,5 +15,6 @@ var replicationMutations = []definition{
 	{name: "ready-behind-leader", promise: 1, detectors: []*detector{rejoinDetector, simulatorDetector}},
 	{name: "replica-accepts-inactive-format", promise: 1, detectors: []*detector{upgradeDetector, simulatorDetector}},
 	{name: "format-is-raised-by-followers-alone", promise: 1, detectors: []*detector{upgradeDetector}},
+	{name: "new-group-has-the-latest-format", promise: 1, test: "RuleGrowthKeepsTheFormat"},
 	{name: "serve-before-catching-up", promise: 1},
 }

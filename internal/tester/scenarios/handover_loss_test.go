@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/reshard"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
@@ -160,7 +161,7 @@ func TestHandoverOutlivesTheLossOfAllRecordsOfAnEpoch(t *testing.T) {
 // The survivor lacks even the format record, and the third replica never reports its format.
 func TestHandoverOutlivesTheLossOfTheFormatRecord(t *testing.T) {
 	c := newHandoverConfig(2)
-	c.Cluster.StartsOnPreviousBuild = true
+	c.Cluster.StartsOnPreviousBuild, c.Cluster.InitialFormat = true, format.MinPeerVersion
 	f := &fixture{Scenario: simulator.NewScenario(c), t: t}
 	f.AwaitReadiness()
 	f.client = f.AddClient(0)

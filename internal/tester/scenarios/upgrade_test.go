@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/reshard"
 	"github.com/puckett-rail/puckett/internal/tester/simcluster"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -75,5 +77,23 @@ func TestRuleEmptyDiskActivatesTheFormatFirst(t *testing.T) {
 		node.WipeDisk()
 		node.ActivationLatency = time.Second
 		node.Start()
+	})
+}
+
+// Rule: an added shard starts with the format of the others.
+func TestRuleGrowthKeepsTheFormatOfTheCluster(t *testing.T) {
+	runScenario(t, newUpgradeConfig(), func(f *fixture) {
+		growWithFormat := func(shardCount int, expected format.Version) {
+			f.reachGoal(f.StartResharder(reshard.Goal{ShardCount: shardCount}))
+			version := f.FindLeader(keyspace.ShardID(shardCount - 1)).GetShardFormat()
+			f.requireTrue(version == expected, "shard %d has format %d, expected %d", shardCount-1, version, expected)
+		}
+		f.installBuild(simcluster.NextFormat, f.GetNodes()...)
+		growWithFormat(2, simcluster.PreviousFormat)
+		f.installBuild(simcluster.PreviousFormat, f.GetNodes()...)
+		f.installBuild(simcluster.NextFormat, f.GetNodes()...)
+		f.GetNodes()[0].ActivateFormat(simcluster.NextFormat)
+		f.FinishUpgrade(waitTimeout)
+		growWithFormat(3, simcluster.NextFormat)
 	})
 }

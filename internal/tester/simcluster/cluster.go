@@ -15,6 +15,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
@@ -64,6 +65,8 @@ type Config struct {
 	KeepsWriteRecords bool
 	// StartsOnPreviousBuild makes RunWithFaults upgrade nodes, roll them back, and finalize the upgrade.
 	StartsOnPreviousBuild bool
+	// InitialFormat is active at the start of such a run. 0 means PreviousFormat.
+	InitialFormat format.Version
 	// NameMessage names the messages whose kind is at least wire.FirstShardKind.
 	NameMessage func(payload []byte) string
 	// Trace, if set, receives a line for each message, fault and log record of a replica.

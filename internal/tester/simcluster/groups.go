@@ -45,7 +45,7 @@ func (c *Cluster) AddGroups(groupCount int, state *txn.InitialState) {
 		c.nodes = append(slices.Clip(c.nodes), group...)
 		group[0].monitor.recordInitialCheckpoint(state.GetTerm())
 		for _, node := range group {
-			node.maxFormat, node.activeFormat = NextFormat, NextFormat
+			node.formatState = c.getAddedFormatState(node.Address, state.GetFormatVersion())
 			node.Store.BeginCheckpoint(rowstore.Checkpoint{Index: 1, Term: state.GetTerm(), Metadata: state.EncodeMetadata(0)})
 			node.Store.CompleteCheckpoint()
 			node.Store = node.Store.CloneDurable()

@@ -9,11 +9,12 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/txn"
+	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
 // A run with Config.StartsOnPreviousBuild mixes two builds. Both run this code, limited to their formats.
 const (
-	PreviousFormat = format.MinPeerVersion
+	PreviousFormat = format.PreviousVersion
 	NextFormat     = format.CurrentVersion
 )
 
@@ -29,9 +30,17 @@ type formatState struct {
 
 func newFormatState(config *Config) formatState {
 	if config.StartsOnPreviousBuild {
-		return formatState{maxFormat: PreviousFormat, activeFormat: PreviousFormat}
+		return formatState{maxFormat: PreviousFormat, activeFormat: cmp.Or(config.InitialFormat, PreviousFormat)}
 	}
 	return formatState{maxFormat: format.CurrentVersion, activeFormat: format.CurrentVersion}
+}
+
+// getAddedFormatState returns the state of a node whose shard is created with version. It has the build of another node.
+func (c *Cluster) getAddedFormatState(address wire.Address, version format.Version) formatState {
+	if c.isFinalized {
+		return formatState{maxFormat: NextFormat, activeFormat: version}
+	}
+	return formatState{maxFormat: max(version, c.nodes[address.GetReplica()].maxFormat), activeFormat: version}
 }
 
 // InstallBuild kills the process. From its next start on, it supports the formats up to maxFormat.
@@ -47,7 +56,7 @@ func (n *Node) ActivateFormat(version format.Version) {
 	if handler == nil || version <= max(n.activeFormat, handler.activatingFormat) || version > n.maxFormat {
 		return
 	}
-	handler.activatingFormat, n.cluster.isFinalized = version, true
+	handler.activatingFormat, n.cluster.isFinalized = version, n.cluster.isFinalized || version == NextFormat
 	// The write is often slower than a state transfer, so that a replica which does not wait for it stores the format first.
 	latency := cmp.Or(n.ActivationLatency, DrawOne(n.cluster.random, n.cluster.config.SyncLatency, 200*time.Millisecond))
 	n.scheduleDiskWork(latency, func() {

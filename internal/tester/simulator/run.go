@@ -7,6 +7,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/txn"
 	"github.com/puckett-rail/puckett/internal/tester/history"
@@ -174,6 +175,9 @@ func drawConfig(seed uint64, random *rand.Rand) Config {
 		config.Transaction.GroupingWaiterCount = 1
 	}
 	config.Cluster.StartsOnPreviousBuild = seed%4 == 3
+	if seed/4%2 == 1 {
+		config.Cluster.InitialFormat = format.MinPeerVersion
+	}
 	config.HasMigrations = seed%13 < 3
 	if seed%26 == 0 {
 		config.Transaction.CommitRounds = 1 // More one-round commits overlap a migration.

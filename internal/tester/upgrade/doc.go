@@ -1,3 +1,2 @@
-// Package upgrade tests rolling upgrades with two real builds: this one, and one with the build tag previousformat, which
-// refuses the current format and its records.
+// Package upgrade tests rolling upgrades with two real builds: this one, and the previous release.
 package upgrade

@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	oldFormat, newFormat = format.MinPeerVersion, format.CurrentVersion
+	oldFormat, newFormat = format.PreviousVersion, format.CurrentVersion
 	waitTimeout          = 2 * time.Minute
 	pollInterval         = 50 * time.Millisecond
 )
@@ -53,12 +53,14 @@ type fixture struct {
 	builds
 	operator *cluster.Temporary
 	hosts    []host
+	// initialFormat is active until the finalization.
+	initialFormat format.Version
 }
 
 // startFixture starts all nodes with the old build.
-func startFixture(t *testing.T, builds builds) *fixture {
+func startFixture(t *testing.T, builds builds, initialFormat format.Version) *fixture {
 	t.Helper()
-	f := &fixture{T: t, builds: builds}
+	f := &fixture{T: t, builds: builds, initialFormat: initialFormat}
 	layout := clusterfile.Layout{ShardCount: 2, Hosts: []string{"127.0.1.1", "127.0.1.2", "127.0.1.3"}, ForceTLS: true}
 	options := cluster.Options{Executable: builds.old}
 	f.createCluster(layout, options)
@@ -83,7 +85,7 @@ func startFixture(t *testing.T, builds builds) *fixture {
 	return f
 }
 
-// createCluster sets f.operator to a cluster whose directories have oldFormat, as after the old build's `cluster init`.
+// createCluster sets f.operator to a cluster whose directories have f.initialFormat, as after the old build's `cluster init`.
 func (f *fixture) createCluster(layout clusterfile.Layout, options cluster.Options) {
 	f.Helper()
 	var err error
@@ -91,7 +93,7 @@ func (f *fixture) createCluster(layout clusterfile.Layout, options cluster.Optio
 	f.requireSuccess(err)
 	f.Cleanup(func() { f.requireSuccess(f.operator.Close()) })
 	for _, node := range f.operator.GetConfig().Nodes {
-		f.requireSuccess(datadir.WriteManifest(node.DataDirectory, datadir.Manifest{FormatVersion: oldFormat}))
+		f.requireSuccess(datadir.WriteManifest(node.DataDirectory, datadir.Manifest{FormatVersion: f.initialFormat}))
 	}
 }
 

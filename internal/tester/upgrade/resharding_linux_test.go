@@ -18,6 +18,7 @@ import (
 	puckettv1 "github.com/puckett-rail/puckett/api/puckett/v1"
 	"github.com/puckett-rail/puckett/api/puckett/v1/puckettv1connect"
 	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/ops/cluster"
@@ -80,7 +81,7 @@ func TestIdleClientsFollowTheShardCount(t *testing.T) {
 
 func startReshardingFixture(t *testing.T) *reshardingFixture {
 	t.Helper()
-	f := &reshardingFixture{fixture: &fixture{T: t, builds: builds{old: clustertest.BuildPreviousExecutable(t), new: clustertest.GetExecutable(t)}}}
+	f := &reshardingFixture{fixture: &fixture{T: t, initialFormat: format.MinPeerVersion, builds: builds{old: clustertest.BuildPreviousExecutable(t), new: clustertest.GetExecutable(t)}}}
 	f.createCluster(clusterfile.Layout{ShardCount: 3}, cluster.Options{Executable: f.old, MaxShardCount: 5})
 	clustertest.WatchDirectory(t, f.getDirectory())
 	t.Cleanup(func() {

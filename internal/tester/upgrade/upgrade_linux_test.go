@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/node/admin"
 	"github.com/puckett-rail/puckett/internal/ops/cluster"
@@ -33,9 +34,19 @@ func TestTwoBuilds(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			runTest(startFixture(t, builds))
+			runTest(startFixture(t, builds, oldFormat))
 		})
 	}
+}
+
+// A cluster of the previous release may never have been finalized.
+func TestUpgradeFromAnUnfinalizedCluster(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, builds{old: clustertest.BuildPreviousExecutable(t), new: clustertest.GetExecutable(t)}, format.MinPeerVersion)
+	f.runUpgrade("", func() {
+		f.requireFailure("cluster finalize", f.new, f.getMigrationArguments()...)
+		f.requireOutput(fmt.Sprintf("Format %d is active", newFormat), f.new, "cluster", "finalize", f.getDirectory())
+	})
 }
 
 // runUpgrade performs an upgrade, a rollback, a second upgrade, finalize, a migration and a restart under load.
@@ -47,10 +58,10 @@ func (f *fixture) runUpgrade(protocol apiclient.Protocol, finalize func()) {
 		}
 		steps = append(steps, check)
 	}
-	addRestarts(f.new, func() { f.waitForFormats(newFormat, oldFormat) })
-	addRestarts(f.old, func() { f.waitForFormats(oldFormat, oldFormat) })
+	addRestarts(f.new, func() { f.waitForFormats(newFormat, f.initialFormat) })
+	addRestarts(f.old, func() { f.waitForFormats(oldFormat, f.initialFormat) })
 	addRestarts(f.new, func() {
-		f.waitForFormats(newFormat, oldFormat)
+		f.waitForFormats(newFormat, f.initialFormat)
 		finalize()
 		f.waitForFormats(newFormat, newFormat)
 	})
@@ -62,7 +73,7 @@ func (f *fixture) runUpgrade(protocol apiclient.Protocol, finalize func()) {
 	}
 }
 
-// getMigrationArguments returns a command whose records need the new format.
+// getMigrationArguments returns a command whose records need format.FeatureMigrations.
 func (f *fixture) getMigrationArguments() []string {
 	return []string{"cluster", "migrate", f.getDirectory(), "--slots", "0-1023", "--to", "1"}
 }
@@ -107,7 +118,6 @@ func checkRefusals(f *fixture) {
 
 	f.restartHost(last, f.new)
 	f.requireOutput("the upgrade is not finalized", f.new, "cluster", "status", f.getDirectory())
-	f.requireFailure("cluster finalize", f.new, f.getMigrationArguments()...)
 	backupBeforeFinalization := f.createBackup(f.new)
 	for range 2 {
 		f.requireOutput(fmt.Sprintf("Format %d is active", newFormat), f.new, finalize...)

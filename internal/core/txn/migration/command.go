@@ -44,6 +44,8 @@ type Command struct {
 // Report is the applied state of a shard, as its leader has it.
 type Report struct {
 	Term uint64 `json:"term"`
+	// FormatVersion is that of the applied log. The previous release omits it.
+	FormatVersion format.Version `json:"format_version"`
 	// Obstacle, unless it is empty, says why the shard accepts no Command.
 	Obstacle string `json:"obstacle,omitempty"`
 	// These are the fields of protocol.Ownership.
@@ -69,7 +71,8 @@ type Report struct {
 func (m *Migrator) GetReport() *Report {
 	applied, o := m.Applied, m.Applied.Ownership
 	report := &Report{
-		Term: m.Term, Map: o.Map, Slots: o.Slots, Role: o.Role, RemainingShardCount: o.RemainingShardCount, RemovedTerm: o.RemovedTerm,
+		Term: m.Term, FormatVersion: m.AppliedLog.GetFormatVersion(),
+		Map: o.Map, Slots: o.Slots, Role: o.Role, RemainingShardCount: o.RemainingShardCount, RemovedTerm: o.RemovedTerm,
 		LastID: applied.LastID, Phase: applied.Phase, Migration: applied.Migration, MayExport: m.mayExport(), Feeds: m.AppliedFeeds.ListFeeds(m.Shard),
 		Watermarks: protocol.Watermarks{Clock: m.AppliedLog.GetClock(), MinIDTime: m.AppliedLog.GetMinIDTime(), HighestCutoff: m.AppliedLog.GetHighestCutoff()},
 	}

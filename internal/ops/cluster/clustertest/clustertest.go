@@ -33,15 +33,19 @@ var buildExecutable = sync.OnceValues(func() (string, error) {
 	if path := os.Getenv(executableVariable); path != "" {
 		return path, nil
 	}
+	return runBuild(exec.Command("go", "tool", "-n", "puckett"))
+})
+
+// runBuild returns the path that command prints.
+func runBuild(command *exec.Cmd) (string, error) {
 	var diagnostics strings.Builder
-	command := exec.Command("go", "tool", "-n", "puckett")
 	command.Stderr = &diagnostics
 	output, err := command.Output()
 	if err != nil {
 		return "", fmt.Errorf("build the puckett binary: %w\n%s", err, &diagnostics)
 	}
 	return strings.TrimSpace(string(output)), nil
-})
+}
 
 // GetExecutable returns the path of a puckett binary that is built from the current sources.
 func GetExecutable(tb testing.TB) string {
@@ -49,17 +53,6 @@ func GetExecutable(tb testing.TB) string {
 	path, err := buildExecutable()
 	if err != nil {
 		tb.Fatal(err)
-	}
-	return path
-}
-
-// BuildPreviousExecutable returns the path of a binary with the build tag previousformat, which acts as the previous release.
-func BuildPreviousExecutable(tb testing.TB) string {
-	tb.Helper()
-	path := filepath.Join(tb.TempDir(), "puckett")
-	command := exec.CommandContext(tb.Context(), "go", "build", "-tags", "previousformat", "-pgo=off", "-o", path, "github.com/puckett-rail/puckett/cmd/puckett")
-	if output, err := command.CombinedOutput(); err != nil {
-		tb.Fatalf("build with the tag previousformat: %v\n%s", err, output)
 	}
 	return path
 }
