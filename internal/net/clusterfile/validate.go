@@ -40,6 +40,7 @@ func Build(path string, source *Content) (*Config, error) {
 		document:          *source,
 	}
 	config.Files = pki.Files{ClusterID: cmp.Or(source.CredentialsClusterID, clusterID).String(), Hosts: config.GetHosts()}
+	config.RefusesTokens = source.CredentialsClusterID != 0
 	if source.CredentialsDirectory != "" {
 		config.CredentialsDirectory = config.ResolvePath(source.CredentialsDirectory)
 	}

@@ -46,6 +46,8 @@ type Files struct {
 	ClusterID string
 	// Hosts are the other names of a new node certificate.
 	Hosts []string
+	// RefusesTokens is true for a catalog. Its row defines the tokens and the invitations, so its nodes accept only the node key.
+	RefusesTokens bool
 }
 
 // IsSecure reports whether the cluster uses TLS and tokens.
@@ -76,7 +78,7 @@ type ClientOptions struct {
 }
 
 // LoadClientCredentials reads the CA certificate and a token: that of TokenVariable or
-// TokenFileVariable, or else the role file of the highest role that is present.
+// TokenFileVariable, or else the role file of the highest role that is present. With RefusesTokens it reads the node key instead.
 func (f *Files) LoadClientCredentials() (*Credentials, error) {
 	return f.LoadClientCredentialsWithOptions(ClientOptions{})
 }
@@ -85,6 +87,13 @@ func (f *Files) LoadClientCredentials() (*Credentials, error) {
 func (f *Files) LoadClientCredentialsWithOptions(options ClientOptions) (*Credentials, error) {
 	if !f.IsSecure() {
 		return &Credentials{}, nil
+	}
+	if f.RefusesTokens && options.GetNodeCertificate == nil && options.Token == "" && options.TokenPath == "" {
+		own, err := f.LoadNodeCredentials(nil)
+		if err != nil {
+			return nil, fmt.Errorf("the nodes of a catalog accept only the node key: %w", err)
+		}
+		return &own.Credentials, nil
 	}
 	verifier, err := f.loadVerifier()
 	if err != nil {

@@ -98,7 +98,9 @@ func (s *ServerCredentials) loadFiles(files *Files, verifier *verifier, logger *
 		s.logger = slog.New(slog.DiscardHandler)
 	}
 	s.ListenTLS = verifier.newListenTLS(func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return s.certificate.Load(), nil })
-	if s.authenticator, err = tokens.NewAuthenticator(files.GetTokenDirectory(), s.logger); err != nil {
+	if files.RefusesTokens {
+		s.authenticator = tokens.NewEmptyAuthenticator()
+	} else if s.authenticator, err = tokens.NewAuthenticator(files.GetTokenDirectory(), s.logger); err != nil {
 		return err
 	}
 	var status CredentialStatus

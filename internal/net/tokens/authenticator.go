@@ -37,7 +37,8 @@ type acceptedToken struct {
 
 // Authenticator has the tokens that a server accepts. It is safe for concurrent use.
 type Authenticator struct {
-	directory Directory
+	// directory is nil if the server accepts no token.
+	directory *Directory
 	logger    *slog.Logger
 	// accepted is indexed by Entry.Digest. The time of a lookup reveals nothing about a secret.
 	accepted atomic.Pointer[map[string]*acceptedToken]
@@ -49,10 +50,17 @@ type Authenticator struct {
 	reloadErr error
 }
 
+// NewEmptyAuthenticator returns an Authenticator that refuses every token.
+func NewEmptyAuthenticator() *Authenticator {
+	a := &Authenticator{logger: slog.New(slog.DiscardHandler)}
+	a.accepted.Store(&map[string]*acceptedToken{})
+	return a
+}
+
 // NewAuthenticator reads the tokens of directory. logger receives each later change.
 func NewAuthenticator(directory Directory, logger *slog.Logger) (*Authenticator, error) {
-	a := &Authenticator{directory: directory, logger: slog.New(slog.DiscardHandler)}
-	a.accepted.Store(&map[string]*acceptedToken{})
+	a := NewEmptyAuthenticator()
+	a.directory = &directory
 	err := a.ReloadTokens()
 	a.logger = logger
 	return a, err
@@ -100,6 +108,9 @@ func (a *Authenticator) ReloadTokens() error {
 }
 
 func (a *Authenticator) readEntries() ([]Entry, error) {
+	if a.directory == nil {
+		return nil, nil
+	}
 	stored, err := a.directory.readList()
 	if err != nil {
 		return nil, err
