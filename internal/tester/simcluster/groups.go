@@ -50,7 +50,9 @@ func (c *Cluster) AddGroups(groupCount int, state *txn.InitialState) {
 			node.Store.CompleteCheckpoint()
 			node.Store = node.Store.CloneDurable()
 			node.record.recoveryEpoch = node.monitor.recoveryEpoch
-			node.Start()
+			if node.Start(); c.isFinalized {
+				node.ActivateFormat(NextFormat) // A real node finds it in the active-format file of its host.
+			}
 		}
 	}
 }

@@ -61,7 +61,7 @@ func (n *Node) ActivateFormat(version format.Version) {
 	latency := cmp.Or(n.ActivationLatency, DrawOne(n.cluster.random, n.cluster.config.SyncLatency, 200*time.Millisecond))
 	n.scheduleDiskWork(latency, func() {
 		n.cluster.Logf("%v activates format %d", n.Address, version)
-		n.activeFormat = version
+		n.activeFormat = max(n.activeFormat, version)
 		n.receiveInput(func() { n.Replica.ActivateFormat(version) })
 	})
 }
