@@ -99,8 +99,8 @@ func (t *Txn) Get(key string) (kv.Row, error) {
 }
 
 // GetMany reads keys in parallel, and returns their rows in the same order. The rows include the
-// transaction's earlier writes, have a zero Version, and must not be modified. The function should
-// return any error.
+// transaction's earlier writes, have a zero Version, and must not be modified. A row that the transaction has
+// replaced is not read from the store, so its put does not become an update. The function should return any error.
 func (t *Txn) GetMany(keys ...string) ([]kv.Row, error) {
 	return t.fetchRows((*session.Attempt).Fetch, keys)
 }

@@ -73,17 +73,19 @@ var errExistingCounter = errors.New("the row is an existing counter")
 func commitWithinDefinition(ctx context.Context, c *client.Client, transactionID string, put kv.Operation) (kv.Outcome, error) {
 	outcome, err := c.Transact(ctx, transactionID, func(txn *client.Txn) error {
 		txn.SetFingerprint(string(format.AppendOperation(nil, &put)))
-		row, err := txn.Get(put.Key)
+		rows, err := txn.GetCommittedRows(put.Key)
 		if err != nil {
 			return err
 		}
-		if err := checkDefinition(&row, &put); err != nil {
+		row := &rows[0]
+		if err := checkDefinition(row, &put); err != nil {
 			return err
 		}
 		// After a read, put would continue the counter instead of replacing it, and holds would return their units to it.
 		if row.Kind == kv.RowCounter {
 			return errExistingCounter
 		}
+		bulk.DeleteBitRow(txn, put.Key, row)
 		txn.Write(put)
 		return nil
 	})

@@ -18,11 +18,11 @@ type heldKeyCache struct {
 	err error
 }
 
-// isHeld reports whether key has an active hold that precedes the last put or change of bounds of row.
+// isHeld reports whether key has an active hold that is not later than the last put or change of bounds of row.
 // A later hold is an addition in row.Version.DeltaCount, and is reported only if the snapshot has it.
 func (h *heldKeyCache) isHeld(ctx context.Context, c *client.Client, key string, row *kv.Row) (bool, error) {
-	// A change of bounds or an update resets DeltaCount, but keeps the holds and sets CreationTimestamp.
-	if row.Version.DeltaCount == 0 && row.CreationTimestamp == 0 {
+	// A change of bounds or an update resets DeltaCount, but keeps the holds and sets CreationTimestamp. Any bytes row may be a held put.
+	if row.Kind != kv.RowBytes && row.Version.DeltaCount == 0 && row.CreationTimestamp == 0 {
 		return false, nil
 	}
 	h.mutex.Lock()

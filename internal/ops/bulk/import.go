@@ -111,7 +111,7 @@ func (i *importer) commitBatch(ctx context.Context, b *importBatch) error {
 		}
 		switch {
 		// The existing rows exceed kv.MaxReadBytes, so one transaction cannot lock them.
-		case isContended && errors.Is(err, kv.ErrInvalid) && len(records) > 1:
+		case errors.Is(err, errLockedBatch) && len(records) > 1:
 			return i.writeHalves(ctx, b)
 		// The check of an earlier call failed after an unknown request, so Transact aborted this attempt's ID.
 		case errors.Is(err, errAborted):
@@ -168,6 +168,9 @@ func (i *importer) commitRecords(ctx context.Context, transactionID string, reco
 		// A version check would fail for as long as other clients write the row.
 		case isContended && (i.keepsAdditions() || put.Kind == kv.OperationPut):
 			lockedRecords = append(lockedRecords, record)
+		// A batch has no room for a version check beside the operation of DeleteBitRow.
+		case !i.keepsAdditions() && row.HasHadBitOperation():
+			lockedRecords = append(lockedRecords, record)
 		case !row.Exists():
 			operations = append(operations, kv.CheckAbsent(put.Key))
 		case row.Kind == kv.RowCounter && !i.keepsAdditions():
@@ -180,8 +183,14 @@ func (i *importer) commitRecords(ctx context.Context, transactionID string, reco
 	if len(lockedRecords) == 0 {
 		return i.commitUntilFinal(ctx, transactionID, operations)
 	}
-	return i.commitWithLocks(ctx, transactionID, operations, lockedRecords)
+	outcome, err := i.commitWithLocks(ctx, transactionID, operations, lockedRecords)
+	if errors.Is(err, kv.ErrInvalid) {
+		err = fmt.Errorf("%w: %w", errLockedBatch, err)
+	}
+	return outcome, err
 }
+
+var errLockedBatch = errors.New("the batch cannot lock its rows")
 
 // commitWithLocks checks the rows of lockedRecords in the transaction, which locks them after a conflict.
 func (i *importer) commitWithLocks(ctx context.Context, transactionID string, operations []kv.Operation, lockedRecords []*rowfile.Record) (kv.Outcome, error) {
@@ -195,6 +204,10 @@ func (i *importer) commitWithLocks(ctx context.Context, transactionID string, op
 			rows, err := txn.GetCommittedRows(keys...)
 			for index := 0; index < len(rows) && err == nil; index++ {
 				err = i.checkOverwrite(ctx, &rows[index], lockedRecords[index])
+				// With keepsAdditions, a row with a hold that the listing lacks has the file's value, and so keeps that hold.
+				if !i.keepsAdditions() {
+					DeleteBitRow(txn, keys[index], &rows[index])
+				}
 			}
 			if err == nil {
 				txn.Write(operations...)

@@ -43,7 +43,7 @@ func (i *importer) checkOverwrite(ctx context.Context, existing *kv.Row, record 
 	case err != nil:
 		return fmt.Errorf("the active holds of key %q cannot be listed: %w", put.Key, err)
 	case isHeld:
-		return fmt.Errorf("%w: key %q has an active hold, whose units the file may include", ErrPossibleRepeat, put.Key)
+		return fmt.Errorf("%w: key %q has an active hold, which could no longer reverse its change", ErrPossibleRepeat, put.Key)
 	}
 	return nil
 }

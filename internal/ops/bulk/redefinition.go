@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/puckett-rail/puckett/client"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -33,3 +34,11 @@ func CheckRedefinition(existing *kv.Row, put *kv.Operation) error {
 // BuildCounterGuard returns an operation that rejects its transaction if key is a bytes row, and has no effect on a
 // put_counter after it. A version check would make that put continue the counter, so that holds return their units to it.
 func BuildCounterGuard(key string) kv.Operation { return kv.AddOrCreate(key, 0, 0, math.MaxInt64) }
+
+// DeleteBitRow must precede a put that replaces key in a transaction that has read existing, its committed row. After only the
+// read, that put would continue the row, so that holds free their bits in the new value.
+func DeleteBitRow(txn *client.Txn, key string, existing *kv.Row) {
+	if existing.HasHadBitOperation() {
+		txn.Delete(key)
+	}
+}

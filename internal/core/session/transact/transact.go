@@ -1,6 +1,7 @@
 package transact
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -128,16 +129,23 @@ func (t *transaction) abortID(functionErr error) {
 }
 
 // Fetch reads keys in parallel. The rows include the effect of earlier Write calls, and have a
-// zero Version. A repeated key is not read again. After an error, call Finish.
+// zero Version. A repeated key is not read again, and neither is one that Write has replaced. After an error, call Finish.
 func (a *Attempt) Fetch(keys []string, done RowsCallback) {
+	storedKeys, err := a.selectStoredKeys(keys)
+	a.fetchErr = cmp.Or(a.fetchErr, err)
+	a.fetchStoredKeys(keys, storedKeys, done)
+}
+
+// fetchStoredKeys adds storedKeys, a subset of keys, to the read set.
+func (a *Attempt) fetchStoredKeys(keys, storedKeys []string, done RowsCallback) {
 	t := a.transaction
 	if a.fetchErr == nil && len(keys) > 0 {
 		a.fetchErr = kv.ValidateKeys(keys)
 	}
-	for _, key := range keys {
+	for _, key := range storedKeys {
 		a.usePrefetchedRow(key)
 	}
-	newKeys := slices.DeleteFunc(slices.Clone(keys), a.hasRead)
+	newKeys := slices.DeleteFunc(slices.Clone(storedKeys), a.hasRead)
 	if a.fetchErr != nil || len(newKeys) == 0 {
 		a.finishFetch(keys, done)
 		return
@@ -150,7 +158,7 @@ func (a *Attempt) Fetch(keys []string, done RowsCallback) {
 		} else if err != nil && len(newKeys) > requestedCount && !exchange.IsConflict(err) && t.runner.router.GetTime() < t.scope.Deadline {
 			// The cause may be the size or the shard of a prefetched key.
 			t.previousReads = nil
-			a.Fetch(keys, done)
+			a.fetchStoredKeys(keys, storedKeys, done)
 			return
 		}
 		if errors.Is(err, kv.ErrInvalid) {
@@ -185,9 +193,9 @@ func (a *Attempt) getRows(keys []string, reversals map[string][]kv.Operation) ([
 	if a.fetchErr != nil {
 		return nil, a.fetchErr
 	}
-	entries := a.record.Reads
+	entries, entryIndexes := a.record.Reads, a.readIndexes
 	if len(a.record.Operations) > 0 {
-		entries = slices.Clone(entries)
+		entries, entryIndexes = a.copyEntries(keys)
 	}
 	for index := range a.record.Operations {
 		operations := a.record.Operations[index : index+1]
@@ -199,7 +207,7 @@ func (a *Attempt) getRows(keys []string, reversals map[string][]kv.Operation) ([
 				a.fetchErr = err
 				return nil, err
 			}
-			if readIndex, found := a.readIndexes[operation.Key]; found && !operation.Kind.IsHoldKind() {
+			if readIndex, found := entryIndexes[operation.Key]; found && !operation.Kind.IsHoldKind() {
 				// As in the commit, the put of a row that has been read does not replace it.
 				operation.IsUpdate = operation.Kind == kv.OperationPutCounter || operation.Kind == kv.OperationPut
 				// A failed guard leaves the row unchanged here, and rejects the commit.
@@ -209,7 +217,7 @@ func (a *Attempt) getRows(keys []string, reversals map[string][]kv.Operation) ([
 	}
 	rows := make([]kv.Row, len(keys))
 	for index, key := range keys {
-		rows[index] = entries[a.readIndexes[key]].Row
+		rows[index] = entries[entryIndexes[key]].Row
 	}
 	return clearVersions(rows), nil
 }
@@ -258,7 +266,7 @@ func (a *Attempt) Finish(err error) {
 // error is a conflict. The methods of Attempt are part of the public SDK, so it is not one.
 func FetchCommitted(a *Attempt, keys []string, done RowsCallback) {
 	t := a.transaction
-	a.Fetch(keys, func(rows []kv.Row, err error) {
+	a.fetchStoredKeys(keys, keys, func(rows []kv.Row, err error) {
 		if err == nil && t.reads.hasHandoff() && !mutation.IsActive("deletion-accepts-handed-off-row") {
 			// The row was handed off before its writer committed. A few conflicts later, the fetch waits instead.
 			t.runner.Release(&t.reads)
