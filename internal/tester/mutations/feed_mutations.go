@@ -13,6 +13,7 @@ var feedMutations = []definition{
 	{name: "expired-feed-forgets-its-start", promise: 1, detectors: []*detector{feedExpiryDetector}},
 	{name: "feed-expiry-ignores-identity", promise: 1, detectors: []*detector{feedExpiryDetector}},
 	{name: "feed-expiry-reaches-other-partitions", promise: 1, detectors: []*detector{feedExpiryDetector}},
+	{name: "removal-completes-feed", promise: 1, test: "RemovalOfAShardWithoutAFeedExpiresItsPartition"},
 	{name: "feed-page-resolves-later-pages", promise: 1, detectors: []*detector{simulatorDetector}},
 	{name: "feed-deletion-ignores-identity", promise: 1, detectors: []*detector{simulatorDetector}},
 	{name: "feed-deletion-keeps-clocks", promise: 1, test: "RuleFeedHasAnotherIDThanAnIncompleteOne"},

@@ -87,7 +87,7 @@ func getFeedError(name string, response *wire.FeedResponse) error {
 	case wire.FeedFailureOtherStart:
 		return fmt.Errorf("%w: %q was deleted and created again, so the cursor is obsolete, or its creation or deletion is incomplete", kv.ErrFeedNotFound, name)
 	case wire.FeedFailureExpired:
-		return fmt.Errorf("%w: the unacknowledged records of feed %q exceeded its max bytes, or a shard may have lost transactions with two of its replicas; delete the feed and create it again", kv.ErrFeedExpired, name)
+		return fmt.Errorf("%w: the unacknowledged records of feed %q exceeded its max bytes, a shard may have lost transactions with two of its replicas, or a removed shard lacked the feed; delete the feed and create it again", kv.ErrFeedExpired, name)
 	case wire.FeedFailureAcknowledged:
 		return fmt.Errorf("%w: a later cursor of feed %q has been acknowledged", kv.ErrFeedExpired, name)
 	case wire.FeedFailureBackup:

@@ -1,6 +1,8 @@
 package feed
 
 import (
+	"slices"
+
 	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
@@ -13,9 +15,9 @@ type ShardFeed struct {
 	Feed  format.Feed      `json:"feed"`
 }
 
-func (s *ShardFeed) sharesPartitionWith(shard keyspace.ShardID) bool {
-	partitionCount := max(s.Feed.PartitionCount, 1)
-	return int(s.Shard)%partitionCount == int(shard)%partitionCount
+func sharePartition(feed *format.Feed, first, second keyspace.ShardID) bool {
+	partitionCount := max(feed.PartitionCount, 1)
+	return int(first)%partitionCount == int(second)%partitionCount
 }
 
 // ListFeeds returns the applied feeds of shard.
@@ -64,21 +66,67 @@ func (f *Log) JoinFeeds(others []ShardFeed) {
 	}
 	// A deletion that has not reached every shard can leave more names than a shard may have.
 	f.feeds = f.feeds[:min(len(f.feeds), kv.MaxFeedCount)]
-	f.continuePartitions(others, false)
+	for _, other := range others {
+		if feed := f.findFeed(other.Feed.Name); feed != nil && feed.Start != 0 && feed.Start == other.Feed.Start && sharePartition(feed, other.Shard, f.Shard) {
+			feed.IsExpired = feed.IsExpired || other.Feed.IsExpired
+		}
+	}
+	f.logFeeds()
 }
 
-// InheritFeeds keeps what removed shards knew of this shard's partitions. Otherwise a reader whose cursor is before their
-// deleted entries would skip those without an error.
-func (f *Log) InheritFeeds(removed []ShardFeed) { f.continuePartitions(removed, true) }
+// Removal describes the shards from FirstShard up to EndShard, which leave the cluster.
+type Removal struct {
+	FirstShard, EndShard keyspace.ShardID
+	// Clock is at least the timestamp of each of their decisions.
+	Clock uint64
+	Feeds []ShardFeed
+}
 
-// continuePartitions copies the expiries of others within this shard's partitions, and their checkpoints if copiesCheckpoints.
-func (f *Log) continuePartitions(others []ShardFeed, copiesCheckpoints bool) {
-	for _, other := range others {
-		if feed := f.findFeed(other.Feed.Name); feed != nil && feed.Start != 0 && feed.Start == other.Feed.Start && other.sharesPartitionWith(f.Shard) {
-			if feed.IsExpired = feed.IsExpired || other.Feed.IsExpired; copiesCheckpoints {
-				feed.Acknowledged.AdvanceTo(other.Feed.Acknowledged)
+// InheritFeeds keeps what removed shards knew of this shard's partitions. Otherwise a reader would skip, without an error, the
+// entries that they have deleted, and the transactions that they have not recorded.
+func (f *Log) InheritFeeds(removal Removal) {
+	for index := range f.feeds {
+		for shard := removal.FirstShard; shard < removal.EndShard; shard++ {
+			if feed := &f.feeds[index]; sharePartition(feed, shard, f.Shard) {
+				inheritFeed(feed, removal.findFeed(shard, feed), removal.Clock)
 			}
 		}
 	}
 	f.logFeeds()
+}
+
+// findFeed returns the state of feed on shard. It returns nil if that has no feed with the name, or an earlier or later one.
+func (r *Removal) findFeed(shard keyspace.ShardID, feed *format.Feed) *format.Feed {
+	index := slices.IndexFunc(r.Feeds, func(other ShardFeed) bool { return other.Shard == shard && other.Feed.Name == feed.Name })
+	if index < 0 {
+		return nil
+	}
+	removed := &r.Feeds[index].Feed
+	if start := max(feed.Start, removed.Start); !feed.HasSameDefinition(removed) || start != 0 && (!mayHaveStart(feed, start) || !mayHaveStart(removed, start)) {
+		return nil
+	}
+	return removed
+}
+
+// mayHaveStart reports whether feed has start, or still awaits it from the last round of its creation.
+func mayHaveStart(feed *format.Feed, start uint64) bool {
+	return feed.Start == start || feed.Start == 0 && feed.RecordingStart <= start
+}
+
+// inheritFeed continues removed, which is nil if a shard with removedClock has not recorded feed.
+func inheritFeed(feed, removed *format.Feed, removedClock uint64) {
+	switch {
+	case removed != nil:
+		feed.IsExpired = feed.IsExpired || removed.IsExpired
+		if feed.Acknowledged.AdvanceTo(removed.Acknowledged); feed.Start == 0 {
+			feed.RecordingStart = max(feed.RecordingStart, getMinStart(removed))
+		}
+	case mutation.IsActive("removal-completes-feed"):
+	case feed.Start == 0:
+		// The creation has yet to succeed, so the feed can still start after that shard's decisions.
+		feed.RecordingStart = max(feed.RecordingStart, removedClock)
+	default:
+		// A feed with a higher start was created after the shard's report.
+		feed.IsExpired = feed.IsExpired || feed.Start <= removedClock
+	}
 }

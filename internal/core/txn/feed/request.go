@@ -96,14 +96,17 @@ func (f *Log) HandleCreate(replyTo env.ReplyAddress, request *wire.FeedCreateReq
 	if err != nil {
 		f.log.RespondAfterBatch(replyTo, env.NewInvalidResponse(err))
 	} else {
-		f.respondAfterBatch(replyTo, wire.FeedResponse{RecordingStart: feed.RecordingStart})
+		f.respondAfterBatch(replyTo, wire.FeedResponse{RecordingStart: getMinStart(feed)})
 	}
 }
+
+// getMinStart returns the lowest start that a creation may select. Start can be the RecordingStart of a shard that has been removed.
+func getMinStart(feed *format.Feed) uint64 { return max(feed.RecordingStart, feed.Start) }
 
 // HandleStart completes a creation. MinTimestamp has advanced the clock, so every later decision is above the start.
 func (f *Log) HandleStart(replyTo env.ReplyAddress, request *wire.FeedStartRequest) {
 	feed := f.findFeed(request.Feed.Name)
-	if feed == nil || feed.RecordingStart != request.RecordingStart && !mutation.IsActive("feed-start-ignores-identity") {
+	if feed == nil || request.RecordingStart != feed.RecordingStart && request.RecordingStart != getMinStart(feed) && !mutation.IsActive("feed-start-ignores-identity") {
 		f.respondAfterBatch(replyTo, wire.FeedResponse{Failure: wire.FeedFailureSuperseded})
 		return
 	}

@@ -146,6 +146,9 @@ func (m *Migrator) setMembers(command *Command) error {
 	if !merged.HasShard(m.Shard) || !merged.GetShardSlots(m.Shard).ContainsSlots(o.Slots) {
 		return fmt.Errorf("the map of epoch %d, with %d shards, lacks shard %d or one of its slots", merged.GetEpoch(), merged.GetShardCount(), m.Shard)
 	}
+	removal := feed.Removal{
+		FirstShard: keyspace.ShardID(merged.GetShardCount()), EndShard: keyspace.ShardID(o.Map.GetShardCount()), Clock: command.Watermarks.Clock, Feeds: command.Feeds,
+	}
 	o.Map, o.RemovedTerm = merged, max(o.RemovedTerm, command.RemovedTerm)
 	if !isActivation || !mutation.IsActive("activation-omits-clock") {
 		m.raiseWatermarks(command.Watermarks)
@@ -154,7 +157,7 @@ func (m *Migrator) setMembers(command *Command) error {
 		o.Role = protocol.RoleActive
 		m.Feeds.JoinFeeds(command.Feeds)
 	} else if !mutation.IsActive("removal-drops-feed-checkpoints") {
-		m.Feeds.InheritFeeds(command.Feeds)
+		m.Feeds.InheritFeeds(removal)
 	}
 	// From here on, requests with an earlier epoch are refused. So the clock of the open batch covers all that were not.
 	m.MergeShards(merged)
