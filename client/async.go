@@ -8,6 +8,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/session"
 	"github.com/puckett-rail/puckett/internal/core/session/transact"
+	"github.com/puckett-rail/puckett/internal/net/driver"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -100,26 +101,30 @@ func (c *Client) ReadAsync(options CallOptions, keys []string, done func(ReadRes
 // GetOutcomeAsync is GetOutcome with a callback.
 func (c *Client) GetOutcomeAsync(options CallOptions, transactionID string, done func(kv.Outcome, error)) {
 	options.WasUnknown = false // A failed lookup is always an error.
-	c.postTransactionCall(options, transactionID, done, func(s *session.Session, options CallOptions) { s.GetOutcome(options, transactionID, done) })
+	c.postTransactionCall(c.getTransactionLoop(transactionID), options, transactionID, done, func(s *session.Session, options CallOptions) { s.GetOutcome(options, transactionID, done) })
 }
 
 // ResolveOutcomeAsync is ResolveOutcome with a callback.
 func (c *Client) ResolveOutcomeAsync(options CallOptions, transactionID string, done func(kv.Outcome, error)) {
 	// Its status is never refused, and WasUnknown would only make it wait for an unreachable shard.
 	_, done = c.trackCall(options, transactionID, done)
-	c.postTransactionCall(options, transactionID, done, func(s *session.Session, options CallOptions) { s.ResolveOutcome(options, transactionID, done) })
+	c.postTransactionCall(c.getTransactionLoop(transactionID), options, transactionID, done, func(s *session.Session, options CallOptions) { s.ResolveOutcome(options, transactionID, done) })
 }
 
 // TransactAsync is Transact with callbacks. It retains the keys and values given to each Attempt.
 func (c *Client) TransactAsync(options CallOptions, transactionID string, call TransactCall) {
-	options, call.Done = c.trackCall(options, transactionID, call.Done)
-	c.postTransactionCall(options, transactionID, call.Done, func(s *session.Session, options CallOptions) { s.Transact(options, transactionID, call) })
+	c.startTransaction(c.getTransactionLoop(transactionID), options, transactionID, call)
 }
 
-func (c *Client) postTransactionCall(options CallOptions, transactionID string, done func(kv.Outcome, error), start func(*session.Session, CallOptions)) {
+func (c *Client) startTransaction(loop *driver.Loop, options CallOptions, transactionID string, call TransactCall) {
+	options, call.Done = c.trackCall(options, transactionID, call.Done)
+	c.postTransactionCall(loop, options, transactionID, call.Done, func(s *session.Session, options CallOptions) { s.Transact(options, transactionID, call) })
+}
+
+func (c *Client) postTransactionCall(loop *driver.Loop, options CallOptions, transactionID string, done func(kv.Outcome, error), start func(*session.Session, CallOptions)) {
 	err := kv.ValidateTransactionID(transactionID)
 	if err == nil {
-		err = c.getTransactionLoop(transactionID).PostCall(c.applyDefaults(options), start)
+		err = loop.PostCall(c.applyDefaults(options), start)
 	}
 	switch {
 	case err == nil:

@@ -83,7 +83,16 @@ func (c *Client) NewToken(fingerprint string) []byte {
 
 // Fetch reads keys in the transaction of token. The rows are provisional until CommitFetched or
 // Validate succeeds, and have a zero Version. After a *RefusedError, discard all rows of the attempt.
+// An attempt that reads nothing passes its retry token without keys.
 func (c *Client) Fetch(ctx context.Context, token []byte, keys ...string) (rows []kv.Row, nextToken []byte, err error) {
+	if len(keys) == 0 && len(token) > 0 {
+		reads, err := c.decodeToken(token)
+		if err != nil {
+			return nil, token, err
+		}
+		reads.BeginAttemptWithoutReads()
+		return nil, reads.Encode(c.clusterID), nil
+	}
 	if err := kv.ValidateKeys(keys); err != nil {
 		return nil, token, err
 	}

@@ -47,3 +47,26 @@ func TestCanceledStepReturnsRetryToken(t *testing.T) {
 		}
 	}
 }
+
+func TestAttemptWithoutReadsRecognizesItsEarlierCommit(t *testing.T) {
+	c := clienttest.Open(t, clustertest.Start(t, 1).GetConfig().Path)
+	canceled, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, token, err := c.Fetch(t.Context(), nil, "row")
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, retryToken, _ := c.CommitFetched(canceled, token, "order", kv.Put("row", nil))
+	if outcome, _, err := c.CommitFetched(t.Context(), token, "order", kv.Put("row", nil)); outcome.Status != kv.StatusCommitted {
+		t.Fatalf("outcome %+v and error %v, expected committed", outcome, err)
+	}
+	if _, token, err = c.Fetch(t.Context(), retryToken); err != nil {
+		t.Fatal(err)
+	}
+	if outcome, _, err := c.Validate(t.Context(), token, "order"); outcome.Status != kv.StatusCommitted {
+		t.Errorf("Validate returned %+v and error %v, expected committed", outcome, err)
+	}
+	if outcome, _, err := c.CommitFetched(t.Context(), token, "order", kv.Delete("row")); !outcome.IsRerun {
+		t.Errorf("CommitFetched returned %+v and error %v, expected IsRerun", outcome, err)
+	}
+}

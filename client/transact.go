@@ -39,8 +39,9 @@ type transactEvent struct {
 // If transactionID already has an outcome, Transact returns that if this call has recorded it, or one with the same
 // fingerprint, or without fingerprints one with the same operations. Otherwise the error is a *MismatchError.
 func (c *Client) Transact(ctx context.Context, transactionID string, function func(*Txn) error) (kv.Outcome, error) {
-	events := make(chan transactEvent, 1)
-	c.TransactAsync(c.getOptions(ctx), transactionID, TransactCall{
+	// All attempts belong to this loop, even after a migration has given the ID to another.
+	loop, events := c.getTransactionLoop(transactionID), make(chan transactEvent, 1)
+	c.startTransaction(loop, c.getOptions(ctx), transactionID, TransactCall{
 		Run:  func(attempt *Attempt) { events <- transactEvent{attempt: attempt} },
 		Done: func(outcome kv.Outcome, err error) { events <- transactEvent{outcome: outcome, err: err} },
 	})
@@ -52,7 +53,7 @@ func (c *Client) Transact(ctx context.Context, transactionID string, function fu
 		if event.attempt == nil {
 			return event.outcome, event.err
 		}
-		txn := &Txn{ctx: ctx, loop: c.getTransactionLoop(transactionID), attempt: event.attempt}
+		txn := &Txn{ctx: ctx, loop: loop, attempt: event.attempt}
 		if err := txn.finishAttempt(function(txn)); err != nil {
 			return c.recordOutcome(transactionID, kv.Outcome{Status: kv.StatusUnknown}), err
 		}

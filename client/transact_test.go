@@ -78,3 +78,21 @@ func TestReadsAfterAReleaseAreConsistent(t *testing.T) {
 		}
 	}
 }
+
+func TestReadAfterAReleaseLacksTheHeldRow(t *testing.T) {
+	c := clienttest.Open(t, clustertest.Start(t, 1).GetConfig().Path).WithOptions(client.CallOptions{Timeout: time.Minute})
+	heldPut := kv.Put("voucher", []byte("cart"))
+	heldPut.IsHeld = true
+	if outcome, err := c.Commit(t.Context(), "cart", heldPut, kv.Hold(time.Hour)); outcome.Status != kv.StatusCommitted {
+		t.Fatalf("the hold has outcome %+v and error %v, expected committed", outcome, err)
+	}
+	var row kv.Row
+	outcome, err := c.Transact(t.Context(), "release", func(txn *client.Txn) (err error) {
+		txn.Write(kv.ReleaseHold("cart"))
+		row, err = txn.Get("voucher")
+		return err
+	})
+	if outcome.Status != kv.StatusCommitted || row.Exists() {
+		t.Errorf("read %+v, with outcome %+v and error %v; expected no row and a commit", row, outcome, err)
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/session"
+	"github.com/puckett-rail/puckett/internal/core/session/exchange"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -91,9 +92,9 @@ func (s *unknownIDSet) recordOutcome(idHash uint64, outcome kv.Outcome) kv.Outco
 }
 
 // revealExpiry clears the status unknown of a retry that has ended with ErrIDExpired. A caller that repeats
-// unknown calls must learn that no retry can succeed.
+// unknown calls must learn that no retry can succeed. The expired ID of a hold leaves that of the call able to commit.
 func revealExpiry(outcome kv.Outcome, err error, isRetry bool) kv.Outcome {
-	if isRetry && errors.Is(err, ErrIDExpired) {
+	if _, isHoldID := errors.AsType[*exchange.HoldIDExpiredError](err); isRetry && errors.Is(err, ErrIDExpired) && !isHoldID {
 		return kv.Outcome{}
 	}
 	return outcome

@@ -5,6 +5,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/session"
+	"github.com/puckett-rail/puckett/internal/core/session/exchange"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -30,4 +32,13 @@ func TestEvictedIDIsNotRefusedWithinItsRetention(t *testing.T) {
 		requireStatus(unusedID, kv.StatusRefused)
 		requireStatus(generationSize, kv.StatusUnknown)
 	})
+}
+
+func TestOnlyTheCallsOwnExpiredIDClearsUnknown(t *testing.T) {
+	for err, expected := range map[error]kv.Status{ErrIDExpired: 0, &exchange.HoldIDExpiredError{HoldID: "cart"}: kv.StatusUnknown} {
+		outcome, err := session.GetFailedOutcome(err, true)
+		if actual := revealExpiry(outcome, err, true).Status; actual != expected {
+			t.Errorf("the retry with the error %q has the status %v, expected %v", err, actual, expected)
+		}
+	}
 }

@@ -72,7 +72,8 @@ func (r *Row) deleteRow(operation *Operation) FailureReason {
 	case !operation.IsReversal():
 	case !r.Exists():
 		return FailureRowAbsent
-	case r.Version != Version{Timestamp: operation.Version.Timestamp} && !mutation.IsActive("reversal-deletes-replaced-row"):
+	// A row that a client has fetched also has a ClusterID.
+	case (r.Version.Timestamp != operation.Version.Timestamp || r.Version.DeltaCount != 0) && !mutation.IsActive("reversal-deletes-replaced-row"):
 		return FailureRowReplaced
 	}
 	*r = Row{}

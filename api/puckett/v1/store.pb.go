@@ -3529,7 +3529,7 @@ func (x *OutcomeRequest) GetMinTimestamp() uint64 {
 
 type FetchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// May be empty with a fingerprint and no token, for a transaction that reads nothing.
+	// May be empty with a fingerprint or a token, for an attempt that reads nothing.
 	Keys []string `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
 	// Empty to begin a transaction. Otherwise the token of the last Fetch, or a retry_token.
 	Token []byte `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`

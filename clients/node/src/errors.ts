@@ -85,3 +85,8 @@ export function convertError(code: string, message: string, retryAfterMs: number
   if (code === "already_exists" && recorded) return new MismatchError(message, recorded);
   return new AttemptError(message, { retryAfterMs, isConnectionLost: code === "deadline_exceeded" });
 }
+
+/** @internal Reports whether the expired ID of error is that of a hold, and not that of its transaction. */
+export function isExpiredHoldError(error: unknown): boolean {
+  return error instanceof IdExpiredError && error.message.includes("transaction ID expired: hold ");
+}

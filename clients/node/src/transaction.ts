@@ -1,5 +1,5 @@
 import type { WriteCall } from "./call.js";
-import { AttemptError, InvalidRequestError } from "./errors.js";
+import { AttemptError, InvalidRequestError, isExpiredHoldError } from "./errors.js";
 import { buildCommit, type Operation, type Tracing } from "./operations.js";
 import { convertFinalOutcome, convertRefusal, convertRows, type FinalOutcome, type Outcome, type Rows } from "./results.js";
 import { checkKeys } from "./validation.js";
@@ -56,6 +56,8 @@ class Attempt implements Transaction {
     } catch (error) {
       // Inconsistent rows can lead to invalid operations, or to none.
       if (error instanceof InvalidRequestError) return this.#confirmError(error);
+      // An earlier request without that hold can still commit.
+      if (isExpiredHoldError(error) && this.call.wasUnknown) return this.#confirmError(error);
       throw error;
     }
   }
@@ -65,9 +67,13 @@ class Attempt implements Transaction {
     return this.#sendFetch({ keys, token: this.#token ?? this.retryToken, fingerprint: this.fingerprint });
   }
 
-  /** Only a token carries a fingerprint, so a run without a read obtains one from a Fetch without keys. */
+  /**
+   * Only a token carries a fingerprint, or without one the hashes of the earlier requests that may have committed.
+   * So a run without a read obtains one from a Fetch without keys.
+   */
   async #ensureToken(fingerprint: string): Promise<void> {
-    if (this.#token === undefined && fingerprint !== "") await this.#sendFetch({ keys: [], fingerprint });
+    const token = this.fingerprint === "" && this.call.wasUnknown ? this.retryToken : undefined;
+    if (this.#token === undefined && (fingerprint !== "" || token)) await this.#sendFetch({ keys: [], token, fingerprint });
   }
 
   #sendFetch<Keys extends readonly string[]>(request: {

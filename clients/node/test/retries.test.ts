@@ -6,6 +6,7 @@ import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Http2SessionManager } from "@connectrpc/connect-node";
 import { BatchStream } from "../src/batch-stream.js";
+import { RefusalReason, Status } from "../src/generated/puckett/v1/store_pb.js";
 import { add, Client, ClosedError } from "../src/index.js";
 import { COMMITTED, FakeNode, OVERLOADED, type Step, STREAM_ERROR, UNREACHABLE } from "./fake-node.js";
 
@@ -282,4 +283,36 @@ test("a watch continues from its position at another node", async (context) => {
   assert.equal((await updates.next()).value?.reset, true);
   assert.deepEqual([first?.watchPositions, second?.watchPositions], [[""], [first?.address]]);
   await updates.return();
+});
+
+const UNKNOWN: Step = { outcome: { status: Status.unknown } };
+const CONFLICT: Step = { outcome: { status: Status.refused, refusal: RefusalReason.conflict, retryToken: Buffer.from("retry") } };
+
+test("a run without a read continues the token of a request that may have committed", async (context) => {
+  for (const doesThrow of [false, true]) {
+    const { node, client } = await startClient(context, UNKNOWN, CONFLICT, COMMITTED);
+    node.resolvedIds.add("order");
+    node.resolvedStatus = Status.committed;
+    const outcome = await client.transact(
+      "order",
+      async (transaction) => {
+        if (node.commits.length === 0) await transaction.read(["seats"]);
+        else if (doesThrow) throw new Error("the offer has expired");
+        return OPERATIONS;
+      },
+      { timeoutMs: LONG_TIMEOUT_MS },
+    );
+    assert.deepEqual([outcome.status, node.fetchTokens], ["committed", ["", "retry"]]);
+  }
+});
+
+test("a retry aborts its ID before it reports the expired ID of a hold", async (context) => {
+  const message = 'transaction ID expired: hold "cart" is not active';
+  const { node, client } = await startClient(context, { error: { code: "failed_precondition", message } });
+  const options = { timeoutMs: LONG_TIMEOUT_MS, wasUnknown: true, fingerprint: "1 seat" };
+  await assert.rejects(
+    client.transact("order", () => OPERATIONS, options),
+    { name: "IdExpiredError" },
+  );
+  assert.deepEqual([...node.resolvedIds], ["order"]);
 });

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
 import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import * as puckett from "../src/index.js";
 
 const client = await puckett.Client.connect(process.env.PUCKETT_URL ?? "", { timeoutMs: 60_000 });
@@ -140,4 +141,16 @@ test("explains a commit on request", async () => {
     assert.ok(decisionMs > 0 && clientMs + admissionMs + lockMs + voteMs + decisionMs <= performance.now() - startTime);
   }
   assert.ok(!("explanation" in (await client.commit(randomUUID(), [puckett.put(key, "")]))));
+});
+
+test("a slow reader of a watch skips to the current rows", async () => {
+  const key = `{${randomUUID()}}`;
+  const updates = client.watch(key);
+  await updates.next();
+  for (let value = 1; value <= 10; value++) {
+    await commitAll(randomUUID(), puckett.put(key, String(value)));
+    await sleep(250);
+  }
+  assert.equal((await updates.next()).value?.reset, true);
+  await updates.return();
 });

@@ -353,3 +353,34 @@ def test_watch_continues_from_its_position_at_another_node(start_node: StartNode
         first.stop_server()
         assert next(updates).reset
     assert (first.watch_positions, second.watch_positions) == ([""], [first.address])
+
+
+@pytest.mark.parametrize("does_raise", [False, True])
+def test_run_without_a_read_continues_the_token_of_a_request_that_may_have_committed(
+    start_node: StartNode, does_raise: bool
+) -> None:
+    node = start_node()
+    conflict = api.Outcome(status=api.refused, refusal=api.conflict, retry_token=b"retry")
+    node.script = [api.CommitResult(outcome=outcome) for outcome in (api.Outcome(status=api.unknown), conflict)]
+    node.script.append(COMMITTED)
+    node.resolved_ids, node.resolved_status = ["order"], api.committed
+
+    def buy_seat(transaction: puckett.Transaction) -> list[puckett.Operation]:
+        if not node.commits:
+            transaction.read(["seats"])
+        elif does_raise:
+            raise ValueError("the offer has expired")
+        return OPERATIONS
+
+    with Client.connect(node.url) as client:
+        outcome = client.transact("order", buy_seat, timeout=LONG_TIMEOUT)
+    assert (outcome.status, node.fetch_tokens) == ("committed", [b"", b"retry"])
+
+
+def test_retry_aborts_its_id_before_it_reports_the_expired_id_of_a_hold(start_node: StartNode) -> None:
+    node = start_node()
+    message = 'transaction ID expired: hold "cart" is not active'
+    node.script = [api.CommitResult(error=api.Error(code="failed_precondition", message=message))]
+    with Client.connect(node.url) as client, pytest.raises(puckett.IdExpiredError):
+        client.transact("order", lambda _: OPERATIONS, timeout=LONG_TIMEOUT, was_unknown=True, fingerprint="1 seat")
+    assert node.resolved_ids == ["order"]

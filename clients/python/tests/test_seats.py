@@ -145,3 +145,13 @@ def test_commit_is_explained_on_request(client: Client, prefix: str) -> None:
         assert stages is not None
         assert 0 < stages.client + stages.admission + stages.lock + stages.vote + stages.decision <= duration
     assert commit_all(client, prefix + "3", put(prefix, "")).explanation is None
+
+
+def test_slow_reader_of_a_watch_skips_to_the_current_rows(client: Client, prefix: str) -> None:
+    key = f"{{{prefix}}}"
+    updates = client.watch(key)
+    next(updates)
+    for value in range(10):
+        commit_all(client, f"{prefix}{value}", put(key, str(value)))
+        time.sleep(0.25)
+    assert next(updates).reset

@@ -36,6 +36,13 @@ func appendHashedRead(buffer []byte, read *lock.ReadStamp) []byte {
 // HashFingerprint returns the kv.Outcome.Fingerprint of a transaction with fingerprint. It is never 0.
 func HashFingerprint(fingerprint string) uint64 { return max(xxhash.Sum64String(fingerprint), 1) }
 
+// IsRepeat reports whether outcome was recorded by a request with requestHash, which omits the fingerprint, and with
+// fingerprint. A plain commit and an outcome of format 1 have the fingerprint 0, which contradicts none.
+func IsRepeat(outcome *kv.Outcome, requestHash, fingerprint uint64) bool {
+	hasOtherFingerprint := fingerprint != 0 && outcome.Fingerprint != 0 && outcome.Fingerprint != fingerprint
+	return outcome.RequestHash == requestHash && (!hasOtherFingerprint || mutation.IsActive("equal-request-ignores-the-fingerprint"))
+}
+
 // IsRerun reports whether outcome was recorded by an interactive transaction with fingerprint. A fingerprint of 0 matches none.
 func IsRerun(outcome *kv.Outcome, fingerprint uint64) bool {
 	return outcome.IsInteractive && (fingerprint != 0 && outcome.Fingerprint == fingerprint || mutation.IsActive("reused-id-is-a-rerun"))

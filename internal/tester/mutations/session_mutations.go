@@ -6,6 +6,7 @@ var sessionMutations = []definition{
 	{name: "scan-ends-at-in-doubt-row", promise: 1},
 	{name: "report-unknown-as-refused", promise: 3},
 	{name: "reused-id-is-a-rerun", promise: 4, detectors: []*detector{lookupDetector}},
+	{name: "equal-request-ignores-the-fingerprint", promise: 4, test: "OtherFingerprint"},
 	{name: "own-attempt-is-a-mismatch", promise: 4, detectors: []*detector{transactDetector}},
 	{name: "mixed-delta-reserves-only-its-sum", promise: 2},
 	{name: "refusal-assumes-no-outcome", promise: 3, test: "RefusalSaysWhetherItsIDWasChecked", detectors: []*detector{scenarioDetector}},

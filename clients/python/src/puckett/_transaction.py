@@ -4,7 +4,7 @@ import threading
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 
 from ._call import WriteCall
-from ._errors import AttemptError, InvalidRequestError, PuckettError
+from ._errors import AttemptError, IdExpiredError, InvalidRequestError, PuckettError
 from ._operations import Operation, encode_commit
 from ._results import Outcome, Row, convert_final_outcome, convert_refusal, convert_row
 from ._validation import check_keys
@@ -55,9 +55,13 @@ class AsyncTransaction:
         return [convert_row(row) for row in response.rows]
 
     async def _ensure_token(self, fingerprint: str) -> None:
-        """Only a token carries a fingerprint, so a run without a read obtains one from a Fetch without keys."""
-        if fingerprint and not self._token:
-            request = api.FetchRequest(fingerprint=fingerprint)
+        """Obtains the token of a run without a read from a Fetch without keys.
+
+        Only a token carries a fingerprint, or without one the hashes of the earlier requests that may have committed.
+        """
+        token = self._retry_token if not self._fingerprint and self._call.was_unknown else b""
+        if (fingerprint or token) and not self._token:
+            request = api.FetchRequest(token=token, fingerprint=fingerprint)
             await self._call.call_unary("Fetch", request, api.FetchResponse, self._accept_rows)
 
     def _raise_fetch_error(self) -> None:
@@ -80,6 +84,11 @@ class AsyncTransaction:
             return await self._call.commit_request(request)
         except InvalidRequestError as error:
             return await self._confirm_error(error)
+        except IdExpiredError as error:
+            # An earlier request without that hold can still commit.
+            if self._call.was_unknown and "transaction ID expired: hold " in str(error):
+                return await self._confirm_error(error)
+            raise
 
     async def _confirm_error(self, error: Exception) -> Outcome | Exception:
         if not isinstance(self._fetch_error, InvalidRequestError):

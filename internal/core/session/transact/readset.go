@@ -22,7 +22,7 @@ type ReadSet struct {
 	wasUnknown bool
 	// fingerprint identifies the transaction among the calls with its ID. It is 0 unless the caller has set one.
 	fingerprint uint64
-	// sentHashes are the request hashes of the transaction's last maxSentHashCount commit requests, oldest first.
+	// sentHashes are the request hashes of the transaction's last maxSentHashCount commit requests without a fingerprint, oldest first.
 	sentHashes []uint64
 	// traceparent is that of the current call, and is not in a token.
 	traceparent string
@@ -65,6 +65,13 @@ func (r *ReadSet) hasHandoff() bool {
 
 // IsRetry reports whether an earlier attempt has ended without a final outcome.
 func (r *ReadSet) IsRetry() bool { return r.abortCount > 0 }
+
+// BeginAttemptWithoutReads lets the next step end an attempt that has read nothing. It changes no attempt with reads.
+func (r *ReadSet) BeginAttemptWithoutReads() {
+	if !r.HasReads() {
+		r.abortCount = 0
+	}
+}
 
 // AbandonStep prepares another attempt after a step that had no result, and returns whether a commit request of the
 // transaction may take effect. wasUnknown adds one that r does not record. operations are those of a commit step.

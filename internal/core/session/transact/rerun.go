@@ -26,8 +26,11 @@ func (r *ReadSet) SetFingerprint(fingerprint string) {
 	}
 }
 
+// addSentHash omits a request with a fingerprint. That identifies its outcome, whereas another transaction may have its hash.
 func (r *ReadSet) addSentHash(requestHash uint64) {
-	r.sentHashes = append(r.sentHashes[max(len(r.sentHashes)+1-maxSentHashCount, 0):], requestHash)
+	if r.fingerprint == 0 {
+		r.sentHashes = append(r.sentHashes[max(len(r.sentHashes)+1-maxSentHashCount, 0):], requestHash)
+	}
 }
 
 // requestIdentity is what a recorded outcome is compared with. Without a commit request, requestHash is 0.
@@ -47,7 +50,7 @@ func (r *ReadSet) matchOutcome(recorded kv.Outcome, identity requestIdentity) at
 	recorded.IsDuplicate, recorded.Hold = true, nil
 	isOwnRequest := slices.Contains(r.sentHashes, recorded.RequestHash) && !mutation.IsActive("own-attempt-is-a-mismatch")
 	switch {
-	case recorded.Status == kv.StatusAborted, recorded.RequestHash == identity.requestHash:
+	case recorded.Status == kv.StatusAborted, format.IsRepeat(&recorded, identity.requestHash, identity.fingerprint):
 	case isOwnRequest, format.IsRerun(&recorded, identity.fingerprint):
 		recorded.IsRerun = true
 	default:

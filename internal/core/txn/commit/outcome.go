@@ -174,7 +174,7 @@ func (t *transaction) answerDuplicate(outcome kv.Outcome) {
 	outcome.IsDuplicate, outcome.AttemptCount = true, int(t.number)
 	response := wire.Response{Outcome: outcome}
 	switch {
-	case t.replyTo.Method != wire.MethodCommit, outcome.Status == kv.StatusAborted, outcome.RequestHash == t.requestHash:
+	case t.replyTo.Method != wire.MethodCommit, outcome.Status == kv.StatusAborted, format.IsRepeat(&outcome, t.requestHash, t.fingerprint):
 	case t.isInteractive && format.IsRerun(&outcome, t.fingerprint):
 		response.Outcome.IsRerun = true
 	default:
