@@ -135,7 +135,7 @@ func newFeedReadCommand() *cobra.Command {
 	flags.StringVar(&read.position.Cursor, "cursor", "", "start after this checkpoint instead of the acknowledged one")
 	flags.StringVar(&read.position.Snapshot, "snapshot", "", "without --cursor: start with the transactions that the snapshot with this `ID` lacks")
 	flags.BoolVar(&read.printsCursor, "checkpoints", false, "print a line with the cursor after each batch")
-	flags.BoolVar(&read.acknowledges, "acknowledge", false, "acknowledge what has been printed, and read from a pipe, so that the cluster discards it")
+	flags.BoolVar(&read.acknowledges, "acknowledge", false, "acknowledge what has been written to a file or a terminal, so that the cluster discards it")
 	allowEmptyValues(command, "cursor") // A consumer has no stored cursor at its first start.
 	return command
 }
@@ -149,6 +149,16 @@ func (r *feedRead) printFeed(command *cobra.Command, c *client.Client) error {
 	if !r.acknowledges {
 		return r.printBatches(ctx, command, subscription, func(string) {})
 	}
+	syncOutput, err := getOutputSync(command.OutOrStdout())
+	if err != nil {
+		return err
+	}
+	acknowledgeCursor := func(ctx context.Context, cursor string) error {
+		if err := syncOutput(); err != nil {
+			return fmt.Errorf("the last transactions are not acknowledged: %w", err)
+		}
+		return c.AcknowledgeFeed(ctx, cursor)
+	}
 	var printedCursor atomic.Pointer[string]
 	group, groupContext := errgroup.WithContext(ctx)
 	printContext, endPrinting := context.WithCancel(groupContext)
@@ -161,7 +171,7 @@ func (r *feedRead) printFeed(command *cobra.Command, c *client.Client) error {
 	group.Go(func() error {
 		for retry.Sleep(printContext, feedAcknowledgeInterval) == nil {
 			if cursor := printedCursor.Load(); cursor != acknowledgedCursor {
-				if err := r.retryRefusals(groupContext, command, func() error { return c.AcknowledgeFeed(groupContext, *cursor) }); err != nil {
+				if err := r.retryRefusals(groupContext, command, func() error { return acknowledgeCursor(groupContext, *cursor) }); err != nil {
 					return err
 				}
 				acknowledgedCursor = cursor
@@ -171,12 +181,12 @@ func (r *feedRead) printFeed(command *cobra.Command, c *client.Client) error {
 	})
 	err = group.Wait()
 	if cursor := printedCursor.Load(); cursor != acknowledgedCursor && (err == nil || ctx.Err() != nil) {
-		err = cmp.Or(c.AcknowledgeFeed(context.WithoutCancel(ctx), *cursor), err)
+		err = cmp.Or(acknowledgeCursor(context.WithoutCancel(ctx), *cursor), err)
 	}
 	return err
 }
 
-// printBatches passes onPrinted the cursor after each batch that it has written and, with acknowledges, that the consumer has read.
+// printBatches passes onPrinted the cursor after each batch that it has written.
 func (r *feedRead) printBatches(ctx context.Context, command *cobra.Command, subscription *client.Subscription, onPrinted func(cursor string)) error {
 	var lines []byte
 	for isLast := false; !isLast; isLast = !r.follows && subscription.HasReachedPresent() {
@@ -189,11 +199,6 @@ func (r *feedRead) printBatches(ctx context.Context, command *cobra.Command, sub
 		lines = appendFeedBatch(lines[:0], &batch, r.isJSON, r.printsCursor)
 		if _, err := newGracefulWriter(command.Context(), command.OutOrStdout()).Write(lines); err != nil {
 			return err
-		}
-		if r.acknowledges {
-			if err := waitUntilConsumed(command.Context(), command.OutOrStdout()); err != nil {
-				return err
-			}
 		}
 		onPrinted(batch.Cursor)
 	}

@@ -6,10 +6,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"os/exec"
-	"runtime"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -113,12 +112,16 @@ func TestFollowedFeedAcknowledgesItsLastBatch(t *testing.T) {
 	}
 }
 
-func TestFeedAcknowledgesOnlyWhatItsConsumerHasRead(t *testing.T) {
-	if runtime.GOOS != "linux" {
-		t.Skip("only Linux reports unread bytes")
-	}
+func TestFeedAcknowledgesOnlyWhatIsDurable(t *testing.T) {
 	t.Setenv(clusterfile.PathVariable, clustertest.Start(t, 1).GetConfig().Path)
 	runSteps(t, []commandStep{{"feed create orders", "", `^created`}})
+	readFeed := func(output *os.File) error {
+		command := newRootCommand()
+		command.SetArgs(strings.Fields("feed read orders --acknowledge"))
+		command.SetOut(output)
+		return errors.Join(command.ExecuteContext(t.Context()), output.Close())
+	}
+	runSteps(t, []commandStep{{"put order x --id first", "", `^committed`}})
 	for name, openChannel := range map[string]func() (reader, writer *os.File, _ error){
 		"pipe": os.Pipe,
 		"socket": func() (reader, writer *os.File, _ error) {
@@ -130,30 +133,24 @@ func TestFeedAcknowledgesOnlyWhatItsConsumerHasRead(t *testing.T) {
 			return os.NewFile(uintptr(descriptors[0]), "reader"), os.NewFile(uintptr(descriptors[1]), "writer"), err
 		},
 	} {
-		runSteps(t, []commandStep{{"put order x --id " + name, "", `^committed`}})
-		for _, readsAll := range []bool{false, true} {
-			reader, writer, err := openChannel()
-			if err != nil {
-				t.Fatal(err)
-			}
-			command, result := newRootCommand(), make(chan error, 1)
-			command.SetArgs(strings.Fields("feed read orders --acknowledge"))
-			command.SetOut(writer)
-			go func() { result <- errors.Join(command.ExecuteContext(t.Context()), writer.Close()) }()
-			expectedRest := `^id=` + name + ` `
-			if _, err = reader.Read(make([]byte, 1)); err == nil && readsAll {
-				_, err = io.ReadAll(reader)
-				expectedRest = `^$`
-			}
-			if err := errors.Join(err, reader.Close()); err != nil {
-				t.Fatal(err)
-			}
-			if err := <-result; (err == nil) != readsAll {
-				t.Errorf("%s: the command ended with %v, expected success: %t", name, err, readsAll)
-			}
-			runSteps(t, []commandStep{{"feed read orders", "", expectedRest}})
+		reader, writer, err := openChannel()
+		if err != nil {
+			t.Fatal(err)
 		}
+		if err := errors.Join(readFeed(writer), reader.Close()); !errors.Is(err, errOutputIsPipe) {
+			t.Errorf("%s: the command ended with %v, expected %v", name, err, errOutputIsPipe)
+		}
+		runSteps(t, []commandStep{{"feed read orders", "", `^id=first `}})
 	}
+	file, err := os.Create(filepath.Join(t.TempDir(), "orders"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	err = readFeed(file)
+	if content, _ := os.ReadFile(file.Name()); err != nil || !bytes.HasPrefix(content, []byte("id=first ")) {
+		t.Errorf("the file has %q after the error %v, expected the transaction", content, err)
+	}
+	runSteps(t, []commandStep{{"feed read orders", "", `^$`}})
 }
 
 func TestFeedAcknowledgeCommand(t *testing.T) {
