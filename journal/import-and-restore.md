@@ -58,7 +58,7 @@ A job imported a regular fare, a discount, and the regular fare again. The third
 
 | Option | Result |
 |---|---|
-| **Treat a completed overwrite as new** | The command does what it says. The checks for additions and holds protect wallets, but a retry resets every row that an application has put or deleted since. Chosen. |
+| **Treat a completed overwrite as new** | The command does what it says. The checks for additions and holds protect wallets, but a retry resets every row that an application has put or deleted since. Chosen for format 5, and [replaced](bugs/repeated-overwrite-undid-later-writes.md) by the last option. |
 | Write if another import has run since | Says nothing about which rows that import or an application has changed. |
 | Compare the rows with the file: exit 0 if all are equal, and otherwise fail and ask for an `--id` | Never destroys a write. It was built first, but the job then failed on its third day. |
 

@@ -56,8 +56,8 @@ The fields are key, and either counter (with optional min and max) or value. A C
 a header. The whole file is checked before anything is written.
 
 The same rows are imported at most once: the same command resumes an interrupted import, and writes
-nothing after a completed one. To import them again, pass an --id that is new. Without --id, a
-completed --overwrite is applied again, but undoes no addition or hold.`
+nothing after a completed one. To import them again, pass an --id that is new. Without --id, an
+--overwrite undoes no addition or hold, and its repeat fails if a row has changed since.`
 	command.Flags().StringVar(&flags.formatName, "format", "", "csv or jsonl (default: from the extension)")
 	command.Flags().StringToStringVar(&flags.fileOptions.Columns, "column", nil, "NAME=FIELD reads a column as a field, and NAME=ignore skips it; NUMBER=ignore skips one without a name")
 	command.Flags().StringVar(&flags.fileOptions.KeyTemplate, "key", "", "build the key from CSV columns, as in 's/${Train}/${Date}'")

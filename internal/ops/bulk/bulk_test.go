@@ -114,7 +114,7 @@ func testResumedOverwrite(t *testing.T, c *client.Client) {
 		t.Fatalf("result %+v, error %v; expected %d rows, some of them resumed", result, err, rowCount)
 	}
 	for _, repeated := range []*bulk.Source{source, resaved} {
-		if result, err := bulk.Import(t.Context(), c, repeated, bulk.ImportOptions{Overwrite: true}); !errors.Is(err, bulk.ErrPossibleRepeat) || result != (bulk.ImportResult{Kind: bulk.ImportNew}) {
+		if result, err := bulk.Import(t.Context(), c, repeated, bulk.ImportOptions{Overwrite: true}); !errors.Is(err, bulk.ErrPossibleRepeat) || result != (bulk.ImportResult{Kind: bulk.ImportRepeat}) {
 			t.Fatalf("result %+v, error %v; expected a refused repeat", result, err)
 		}
 	}
@@ -179,6 +179,9 @@ func testFailedExport(t *testing.T, c *client.Client) {
 		}
 		if _, err := bulk.Inspect(t.Context(), strings.NewReader(output.text), rowfile.Options{Format: format}); err == nil {
 			t.Errorf("%s: the incomplete output is accepted, expected an error", format)
+		}
+		if _, err := bulk.Inspect(t.Context(), strings.NewReader(""), rowfile.Options{Format: format}); err == nil {
+			t.Errorf("%s: the output before the first write is accepted, expected an error", format)
 		}
 	}
 }

@@ -47,8 +47,8 @@ type importer struct {
 
 // Import stores each row of source at most once for options.ID and options.Overwrite. The
 // transaction ID of each batch is derived from the file's content, so a call after an interruption
-// resumes, and a call after the completion writes nothing. The exception is an overwrite
-// without an ID, which is a new import after its completion.
+// resumes, and a call after the completion writes nothing. An overwrite without an ID
+// fails with ErrPossibleRepeat if a row that it would skip has changed, because it may be meant as a new import.
 func Import(ctx context.Context, c *client.Client, source *Source, options ImportOptions) (_ ImportResult, err error) {
 	i := &importer{importState: newImportState(c, source, &options), options: options}
 	if source.options.KeepsMin && !i.keepsDefinitions() {
@@ -58,6 +58,8 @@ func Import(ctx context.Context, c *client.Client, source *Source, options Impor
 		return i.result, err
 	}
 	switch isRepeat := i.result.Kind == ImportRepeat; {
+	case isRepeat && i.keepsAdditions():
+		err = i.checkExistingRows(ctx, source, i.checkUnchanged)
 	case isRepeat && options.Overwrite && source.boundsDigest != 0:
 		err = i.checkExistingRows(ctx, source, i.checkRepeat)
 	case !isRepeat && i.checksRows():
@@ -96,7 +98,10 @@ func (i *importer) writeRows(ctx context.Context, source *Source) error {
 // writeBatch commits the records of b that no earlier call has committed.
 func (i *importer) writeBatch(ctx context.Context, b *importBatch) error {
 	return i.visitUnfinishedParts(ctx, b, func(part *importBatch) error { return i.commitBatch(ctx, part) },
-		func(recordCount int) { i.addResult(ImportResult{ResumedCount: recordCount}) })
+		func(part *importBatch, _ uint64) error {
+			i.addResult(ImportResult{ResumedCount: len(part.records)})
+			return nil
+		})
 }
 
 // commitBatch drops the records of all existing rows and tries again, if a row exists and must be kept.

@@ -42,8 +42,8 @@ func (b *importBatch) visitHalves(visit func(*importBatch) error) error {
 }
 
 // visitUnfinishedParts calls visit for b, or for those of its halves, that the interrupted import has not committed.
-// It passes the record count of the others to onFinished.
-func (i *importer) visitUnfinishedParts(ctx context.Context, b *importBatch, visit func(*importBatch) error, onFinished func(recordCount int)) error {
+// It passes the others to onFinished, with the timestamps of their commits.
+func (i *importer) visitUnfinishedParts(ctx context.Context, b *importBatch, visit func(*importBatch) error, onFinished func(*importBatch, uint64) error) error {
 	if i.result.Kind != ImportResume {
 		return visit(b)
 	}
@@ -53,8 +53,7 @@ func (i *importer) visitUnfinishedParts(ctx context.Context, b *importBatch, vis
 			return err
 		}
 		if outcome.Status == kv.StatusCommitted {
-			onFinished(len(b.records))
-			return nil
+			return onFinished(b, outcome.Timestamp)
 		}
 		hasEnded = outcome.Status.IsFinal()
 	}

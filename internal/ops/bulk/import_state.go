@@ -17,7 +17,7 @@ type ImportKind string
 
 // The import kinds.
 const (
-	// ImportNew has no earlier call, or is an overwrite without an ID whose earlier calls have completed.
+	// ImportNew has no earlier call.
 	ImportNew ImportKind = "new"
 	// ImportResume writes the batches that earlier calls did not finish.
 	ImportResume ImportKind = "resume"
@@ -69,13 +69,8 @@ func (s *importState) loadKind(ctx context.Context, options *ImportOptions) (Imp
 	switch outcome, err := s.findOutcome(ctx, s.markerPrefix+endSuffix, s.rowsPrefix+endSuffix, s.rowsPrefix+"-rows"); {
 	case err != nil:
 		return "", err
-	case outcome == nil:
-	case !options.Overwrite || options.ID != "":
+	case outcome != nil:
 		return ImportRepeat, nil
-	default:
-		if err := s.selectUnfinishedRun(ctx); err != nil {
-			return "", err
-		}
 	}
 	resumableHash, _ := format.HashRequest(nil, s.buildStartMarker(), nil)
 	switch outcome, err := s.findOutcome(ctx, s.markerPrefix+startSuffix, s.rowsPrefix+startSuffix, s.rowsPrefix+"-rows-start"); {
@@ -90,31 +85,6 @@ func (s *importState) loadKind(ctx context.Context, options *ImportOptions) (Imp
 		return "", err
 	}
 	return ImportNew, nil
-}
-
-// selectUnfinishedRun adds to the prefixes the number of the first run of these rows that has no end marker. Run 0 has
-// none in its prefixes, and must have completed. A run starts only after the previous one has ended, which permits a binary search.
-func (s *importState) selectUnfinishedRun(ctx context.Context) error {
-	formatSuffix := func(run int) string { return fmt.Sprint("-run", run) }
-	// firstUnfinished is 0 while it is unknown.
-	lastFinished, firstUnfinished := 0, 0
-	for firstUnfinished != lastFinished+1 {
-		run := (lastFinished + firstUnfinished) / 2
-		if firstUnfinished == 0 {
-			run = 2*lastFinished + 1
-		}
-		switch outcome, err := s.findOutcome(ctx, s.markerPrefix+formatSuffix(run)+endSuffix); {
-		case err != nil:
-			return err
-		case outcome != nil:
-			lastFinished = run
-		default:
-			firstUnfinished = run
-		}
-	}
-	suffix := formatSuffix(firstUnfinished)
-	s.markerPrefix, s.batchPrefix, s.rowsPrefix = s.markerPrefix+suffix, s.batchPrefix+suffix, s.rowsPrefix+suffix
-	return nil
 }
 
 // findOutcome returns the first final outcome of transactionIDs, or nil.

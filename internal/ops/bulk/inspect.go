@@ -83,6 +83,8 @@ func (l *sharedErrorList) addError(err error) error {
 	return l.list.AddError(err)
 }
 
+var errEmptyFile = errors.New("the file is empty, like the output of an export that has failed or has found no row")
+
 // Inspect checks a whole file, so that an import with a bad record changes nothing. It needs 8 bytes
 // of memory per row.
 func Inspect(ctx context.Context, input io.ReadSeeker, options rowfile.Options) (*Source, error) {
@@ -120,6 +122,9 @@ func Inspect(ctx context.Context, input io.ReadSeeker, options rowfile.Options) 
 	// The second pass finds the errors of the first again.
 	if err = cmp.Or(s.checkDistinctKeys(ctx, findRepeatedHashes(partitions[:])), err); err != nil {
 		return nil, err
+	}
+	if size, err := input.Seek(0, io.SeekEnd); err != nil || size == 0 {
+		return nil, cmp.Or(err, errEmptyFile)
 	}
 	digest := sha256.Sum256(fmt.Appendf(nil, "%s %v", formatOptions(options), s.chunkHashes))
 	s.fileDigest = hex.EncodeToString(digest[:12])

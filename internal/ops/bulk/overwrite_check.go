@@ -63,22 +63,44 @@ func (i *importer) checkRepeat(_ context.Context, existing *kv.Row, record *rowf
 	return nil
 }
 
-// checkExistingRows applies check to every record of source and its current row, except in the batches that an interrupted import has finished.
-func (i *importer) checkExistingRows(ctx context.Context, source *Source, check func(context.Context, *kv.Row, *rowfile.Record) error) error {
+// checkUnchanged fails if the put of record, which an earlier call has written, would now change existing.
+func (i *importer) checkUnchanged(_ context.Context, existing *kv.Row, record *rowfile.Record) error {
+	put, expected := i.buildPut(record), *existing
+	if expected.Apply(&put, kv.UndecidedTimestamp) != kv.FailureNone || expected.Kind != existing.Kind || !bytes.Equal(expected.Value, existing.Value) ||
+		expected.Counter != existing.Counter || expected.Min != existing.Min || expected.Max != existing.Max {
+		return fmt.Errorf("%w: key %q has changed since an import of the same rows wrote it", ErrPossibleRepeat, put.Key)
+	}
+	return nil
+}
+
+type rowCheck func(context.Context, *kv.Row, *rowfile.Record) error
+
+// checkExistingRows applies check to every record of source and its current row, except in the batches that an interrupted
+// import has finished. Without an ID, their rows must be unchanged, apart from additions and bit operations.
+func (i *importer) checkExistingRows(ctx context.Context, source *Source, check rowCheck) error {
 	var lineErrors sharedErrorList
+	checkRows := func(ctx context.Context, part *importBatch, check rowCheck) error {
+		rows, err := i.readRows(ctx, part.records)
+		for index := 0; index < len(rows) && err == nil; index++ {
+			if err := check(ctx, &rows[index], &part.records[index]); err != nil {
+				_ = lineErrors.addError(&rowfile.LineError{Line: part.records[index].Line, Err: err})
+			}
+		}
+		return err
+	}
 	err := visitBatches(ctx, source, i.client.GetShardCount(), i.batchPrefix, func(ctx context.Context, b *importBatch) error {
-		return i.visitUnfinishedParts(ctx, b, func(part *importBatch) error {
-			rows, err := i.readRows(ctx, part.records)
-			if err != nil {
-				return err
+		checkFinishedPart := func(part *importBatch, timestamp uint64) error {
+			if !i.keepsAdditions() {
+				return nil
 			}
-			for index := range rows {
-				if err := check(ctx, &rows[index], &part.records[index]); err != nil {
-					_ = lineErrors.addError(&rowfile.LineError{Line: part.records[index].Line, Err: err})
+			return checkRows(ctx, part, func(ctx context.Context, existing *kv.Row, record *rowfile.Record) error {
+				if existing.Exists() && existing.Version.Timestamp == timestamp {
+					return nil
 				}
-			}
-			return nil
-		}, func(int) {})
+				return i.checkUnchanged(ctx, existing, record)
+			})
+		}
+		return i.visitUnfinishedParts(ctx, b, func(part *importBatch) error { return checkRows(ctx, part, check) }, checkFinishedPart)
 	})
 	return cmp.Or(err, lineErrors.list.GetError())
 }

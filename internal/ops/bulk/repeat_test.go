@@ -78,34 +78,60 @@ func TestOverwriteOfAnEarlierReleaseIsRecognized(t *testing.T) {
 		commitWithID(t, c, markerPrefix+"-rows-start")
 		requireOverwrite(t, c, text, bulk.ImportOptions{}, "", bulk.ErrCannotResume)
 		commitWithID(t, c, markerPrefix+suffix)
-		requireOverwrite(t, c, text, bulk.ImportOptions{}, bulk.ImportNew, nil)
+		requireOverwrite(t, c, text, bulk.ImportOptions{}, bulk.ImportRepeat, nil)
 	}
 }
 
-func TestCompletedOverwriteIsAppliedAgainUnlessItHasAnID(t *testing.T) {
+func TestCompletedOverwriteIsAppliedAgainOnlyWithANewID(t *testing.T) {
 	const text = "key,counter\nfare,4900\n"
 	c := clienttest.Open(t, clustertest.Start(t, 1).GetConfig().Path)
 	requireOverwrite(t, c, text, bulk.ImportOptions{ID: "once"}, bulk.ImportNew, nil)
-	for range 7 {
-		requireOverwrite(t, c, "key,counter\nfare,1900\n", bulk.ImportOptions{}, bulk.ImportNew, nil)
-		requireOverwrite(t, c, text, bulk.ImportOptions{ID: "once"}, bulk.ImportRepeat, nil)
-		clienttest.RequireCounter(t, c, "fare", 1900)
-		interruptOverwrite(t, c, text, bulk.ImportOptions{})
-		requireOverwrite(t, c, text, bulk.ImportOptions{}, bulk.ImportResume, nil)
-		clienttest.RequireCounter(t, c, "fare", 4900)
-	}
+	requireOverwrite(t, c, text, bulk.ImportOptions{}, bulk.ImportNew, nil)
+	requireOverwrite(t, c, "key,counter\nfare,1900\n", bulk.ImportOptions{}, bulk.ImportNew, nil)
+	requireOverwrite(t, c, text, bulk.ImportOptions{ID: "once"}, bulk.ImportRepeat, nil)
+	requireOverwrite(t, c, text, bulk.ImportOptions{}, bulk.ImportRepeat, bulk.ErrPossibleRepeat)
+	clienttest.RequireCounter(t, c, "fare", 1900)
+	requireOverwrite(t, c, text, bulk.ImportOptions{ID: "again"}, bulk.ImportNew, nil)
+	clienttest.RequireCounter(t, c, "fare", 4900)
 }
 
-func TestRepeatedOverwriteLeavesTheRowsEqualToTheFile(t *testing.T) {
+func TestRepeatedOverwriteSucceedsOnlyIfTheRowsEqualTheFile(t *testing.T) {
 	const text = "key,counter,min,value\nr/fare,,,full\nr/seats,10,0,\n"
 	c := clienttest.Open(t, clustertest.Start(t, 1).GetConfig().Path)
 	requireOverwrite(t, c, text, bulk.ImportOptions{}, bulk.ImportNew, nil)
-	for _, change := range []kv.Operation{
-		kv.CheckAbsent("r/unused"), kv.Put("r/fare", []byte("reduced")), kv.Delete("r/fare"), kv.SetCounter("r/seats", 7), kv.SetMin("r/seats", -1),
+	for index, change := range []kv.Operation{
+		kv.Put("r/fare", []byte("reduced")), kv.Delete("r/fare"), kv.SetCounter("r/seats", 7), kv.SetMin("r/seats", -1),
 	} {
+		requireOverwrite(t, c, text, bulk.ImportOptions{}, bulk.ImportRepeat, nil)
 		clienttest.Commit(t, c, change)
-		requireOverwrite(t, c, text, bulk.ImportOptions{}, bulk.ImportNew, nil)
+		requireOverwrite(t, c, text, bulk.ImportOptions{}, bulk.ImportRepeat, bulk.ErrPossibleRepeat)
+		requireOverwrite(t, c, text, bulk.ImportOptions{ID: fmt.Sprint(index)}, bulk.ImportNew, nil)
 		requireExport(t, c, "r/", csvWriter.GetHeader()+"r/fare,,,,full,,\nr/seats,10,0,,,,\n")
+	}
+}
+
+func TestResumeSkipsNoRowThatHasBeenReplaced(t *testing.T) {
+	c := clienttest.Open(t, clustertest.Start(t, 1).GetConfig().Path)
+	for id, expectedErr := range map[string]error{"": bulk.ErrPossibleRepeat, "load": nil} {
+		prefix := "resume/" + id + "/"
+		source, err := inspectText(formatFile(prefix, 100))
+		if err != nil {
+			t.Fatal(err)
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		if _, err := bulk.Import(ctx, c, source, bulk.ImportOptions{ID: id, Overwrite: true, OnProgress: func(int) { cancel() }}); !errors.Is(err, context.Canceled) {
+			t.Fatalf("error %v, expected the cancellation", err)
+		}
+		cancel()
+		page, err := c.Scan(t.Context(), client.ScanRequest{Prefix: prefix, Limit: 1})
+		if err != nil {
+			t.Fatal(err)
+		}
+		clienttest.Commit(t, c, kv.SetCounter(page.Entries[0].Key, 7))
+		if result, err := bulk.Import(t.Context(), c, source, bulk.ImportOptions{ID: id, Overwrite: true}); result.Kind != bulk.ImportResume || !errors.Is(err, expectedErr) {
+			t.Errorf("ID %q: result %+v and error %v, expected a resume with the error %v", id, result, err, expectedErr)
+		}
+		clienttest.RequireCounter(t, c, page.Entries[0].Key, 7)
 	}
 }
 
@@ -115,7 +141,7 @@ func TestRepeatedOverwriteUndoesNoAdditionOrHold(t *testing.T) {
 		text := "key,counter\n" + key + ",10\n"
 		requireOverwrite(t, c, text, bulk.ImportOptions{}, bulk.ImportNew, nil)
 		clienttest.Commit(t, c, operations...)
-		requireOverwrite(t, c, text, bulk.ImportOptions{}, bulk.ImportNew, bulk.ErrPossibleRepeat)
+		requireOverwrite(t, c, text, bulk.ImportOptions{}, bulk.ImportRepeat, bulk.ErrPossibleRepeat)
 		clienttest.RequireCounter(t, c, key, 9)
 	}
 }

@@ -109,11 +109,11 @@ func TestTotalsAreFoundByLabelOrByALargeSum(t *testing.T) {
 		"w/a;100\nw/b;250\ntotal;7\n":                         `line 4: key "total" has 7 and the name of a total`,
 		"w/a;100\nGrand\u00a0Sub-total(EUR);7\n":              `line 3: key "Grand`,
 		"w/a;100\nNorth Total:;7\nw/b;250\n":                  `line 3: key "North Total:"`,
-		wallets + "Összesen:;4200\n":                          `line 5: key "Összesen:" has 4200, the sum of all rows above it`,
+		wallets + "Kaikki:;4200\n":                            `line 5: key "Kaikki:" has 4200, the sum of all rows above`,
 		wallets + "\"Suma; netto\";4200\nnote;;text\n":        `line 5: key "Suma; netto"`,
 		wallets + "w/d;4200\n":                                "",
 		wallets + "\"carol\";4200\n":                          "",
-		wallets + "carol;4200\nw/d;1\n":                       "",
+		wallets + "carol;4200\nw/d;1\n":                       `line 5: key "carol" has 4200, the sum`,
 		"alice;1000\nbob;2000\ncarol;3000\n":                  "",
 		"day;40\nsingle;2\ndouble;3\nbicycle;5\nwindow;50\n":  "",
 		"w/a;0\nw/b;0\nw/c;0\nrevenue;0\n":                    "",
@@ -144,6 +144,16 @@ func TestStaleTotalWithNonEnglishLabelIsRefused(t *testing.T) {
 			if total, isTotal := errors.AsType[*TotalError](err); !isTotal || !strings.HasSuffix(total.Key, label) {
 				t.Errorf("%q: error %v, expected a TotalError for %q", text, err, label)
 			}
+		}
+	}
+}
+
+func TestExactSumIsRefusedAtAnyPosition(t *testing.T) {
+	const rows = "Alice,1000\nBob,2500\nCarol,700\n"
+	for _, text := range []string{rows + "All,4200\nCount,3\n", "All,4200\n" + rows, rows + "All,4200\nDave,5\nEve,7\nSouth,12\n"} {
+		_, err := parseAll("key,counter\n"+text, Options{Format: FormatCSV})
+		if total, isTotal := errors.AsType[*TotalError](err); !isTotal || total.Key != "All" {
+			t.Errorf("%q: error %v, expected a TotalError for All", text, err)
 		}
 	}
 }
