@@ -164,7 +164,7 @@ func (t *Table) evaluateGuards(c *claim, joinsChain bool) Verdict {
 		r.Failure = failure
 	}
 	if r.Policy.OnFailure == FailureListsAll {
-		r.Failures = append(r.Failures, kv.Failure{Reason: failure.Reason, OperationIndex: failure.OperationIndex})
+		t.appendFailures(c, &failure)
 	}
 	if !r.keepsLocksOnFailure() {
 		return Failed

@@ -32,5 +32,6 @@ var holdMutations = []definition{
 	{name: "new-leader-trusts-the-faster-clock", promise: 1, test: "HoldClockJumpBesideASilentReplicaDoesNotShortenAHold", detectors: []*detector{scenarioDetector, simulatorDetector}},
 	{name: "deleted-hold-is-not-found", promise: 3, test: "DeletedHoldIsReportedAsAnExpiredID"},
 	{name: "expiry-learns-one-failure-of-a-shard", promise: 2, test: "ExpiryFindsTheFailedReversalsOfAllShardsInOneAttempt", detectors: []*detector{scenarioDetector, simulatorDetector}},
+	{name: "expiry-learns-one-failure-of-a-coach", promise: 2, test: "ExpiryFindsTheFailedReversalsOfOneCoachInOneAttempt"},
 	{name: "backup-omits-holds", promise: 1, detectors: []*detector{simulatorDetector}},
 }

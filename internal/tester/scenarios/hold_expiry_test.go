@@ -1,6 +1,7 @@
 package scenarios
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -55,4 +56,36 @@ func TestExpiriesThatWaitForASlowShardDelayNoClient(t *testing.T) {
 		votes.Remove()
 		f.waitUntil("all holds have expired", func() bool { return simulator.GetEngineStatus(f.FindLeader(0)).ActiveHoldCount == 0 })
 	})
+}
+
+func TestExpiryFindsTheFailedReversalsOfOneCoachInOneAttempt(t *testing.T) {
+	const claimCount = kv.MaxSelectionCount
+	for name, test := range map[string]struct {
+		buildChange func(coach string) kv.Operation
+		failedCount int
+	}{
+		"replaced": {func(coach string) kv.Operation { return kv.Put(coach, make([]byte, claimCount)) }, claimCount},
+		"deleted":  {kv.Delete, claimCount},
+		"released": {func(coach string) kv.Operation { return releaseSeatBits(coach, 1, 2, 5, 30) }, 4},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, newConfig(3), func(base *fixture) {
+				f := &holdFixture{fixture: base, holdID: base.NewTransactionID(0), keys: []string{base.createCounter("seats/", 2, 2)}}
+				coaches := f.createCoaches(1, 1, claimCount)
+				operations := append(slices.Repeat([]kv.Operation{claimAdjacentSeats(coaches, 1)}, claimCount), kv.Add(f.keys[0], -2), kv.Hold(holdTimeout))
+				f.deadline = f.GetTime() + holdTimeout
+				f.requireStatus(f.client.Commit(f.holdID, operations...), kv.StatusCommitted)
+				f.commitOperations(1, test.buildChange(coaches[0]))
+				prepareCount := 0
+				f.DelayMessages(20*time.Millisecond, simcluster.MatchName("prepare"), matchToShard(1), func(*simcluster.Message) bool {
+					prepareCount++
+					return true
+				})
+				f.requireTimelyExpiry()
+				failedCount := len(f.requireState(kv.HoldExpired).FailedReversals)
+				f.requireTrue(failedCount == test.failedCount, "%d reversals failed, expected %d", failedCount, test.failedCount)
+				f.requireTrue(prepareCount <= 2, "the expiry sent %d prepares for the coach, expected at most 2", prepareCount)
+			})
+		})
+	}
 }
