@@ -41,7 +41,7 @@ So a hold is not charged for an outage of its whole shard, in which its buyer co
 
 - One small log entry a second on an otherwise idle shard that has holds.
 - One byte in an active row, and up to five after outages, because the row has the difference of the two deadlines.
-- The hold clock starts at the wall clock. So the holds of a restored cluster or of an earlier format, whose second deadline is absent or from another shard, expire by the wall clocks as before.
+- The hold clock starts at the wall clock. So a hold of a restored cluster or of an earlier format, which has no second deadline, [uses its first one](bugs/restored-hold-expired-by-wall-clocks.md) on both clocks.
 
 A jump of the leader's own monotonic clock looks like a pause, after which a hold must expire. That has no fix.
 

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
 	"github.com/puckett-rail/puckett/internal/core/txn"
 	"github.com/puckett-rail/puckett/internal/core/wire"
@@ -46,13 +47,13 @@ func createStore(cluster *clusterfile.Config, self wire.Address) (*storage.Build
 	})
 }
 
-// WriteRow validates and copies a stored row or outcome row. Keys must ascend.
+// WriteRow validates and copies a stored row or outcome row of another cluster. Keys must ascend.
 func (b *ShardBuilder) WriteRow(key string, value []byte) error {
 	timestamp, err := txn.ValidateStoredRow(key, value)
 	if err != nil {
 		return fmt.Errorf("row %.100q: %w", key, err)
 	}
-	b.clock = max(b.clock, timestamp)
+	b.clock, value = max(b.clock, timestamp), format.RemoveClockDeadline(key, value)
 	for _, store := range b.stores {
 		if err := store.WriteRow(key, value); err != nil {
 			return err

@@ -20,7 +20,7 @@ const MaxStepCount = 3*kv.MaxOperationCount + kv.MaxReleaseCount*(kv.MaxHoldAddi
 type ActiveHold struct {
 	Deadline time.Time
 	// ClockDeadline is the deadline on the hold clock of the row's shard. The encoding rounds it up by less than a millisecond. It
-	// is zero in a feed, and in a row from before Version5.
+	// is zero in a feed, in a restored row, and in a row from before Version5.
 	ClockDeadline time.Time
 	Timeout       time.Duration
 	// Reversal is the result of BuildReversal. A stored row has no choices in it.

@@ -1,9 +1,11 @@
 package format
 
 import (
+	"strings"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -20,4 +22,18 @@ func SetHoldDeadline(operation *kv.Operation, timeoutStart int64, clockStart tim
 	}
 	// The spare capacity is for a usual ClockDeadline.
 	operation.Value = append(appendActiveHoldHeader(make([]byte, 0, len(operation.Value)+4), &hold), r.ReadRest()...)
+}
+
+// RemoveClockDeadline returns the valid stored value of key for another cluster, to whose hold clocks the ClockDeadline of
+// an active hold is unrelated. It returns the value of any other row unchanged.
+func RemoveClockDeadline(key string, value []byte) []byte {
+	if !strings.HasPrefix(key, keyspace.ActiveHoldPrefix) {
+		return value
+	}
+	row, _ := DecodeRow(value)
+	r := codec.NewReader(row.Value)
+	hold := readActiveHoldHeader(&r)
+	hold.ClockDeadline = time.Time{}
+	row.Value = append(appendActiveHoldHeader(nil, &hold), r.ReadRest()...)
+	return AppendRow(nil, &row)
 }

@@ -150,7 +150,11 @@ func (e *Expirer) restoreTimer(key string, value []byte) {
 	}
 	now := e.GetTime()
 	delay := max(hold.Deadline.Sub(shardTime), 0)
-	if !hold.ClockDeadline.IsZero() && !mutation.IsActive("new-leader-trusts-the-wall-clocks") {
+	if hold.ClockDeadline.IsZero() {
+		// The hold precedes the shard's hold clock, which has started at a wall clock.
+		hold.ClockDeadline = hold.Deadline
+	}
+	if !mutation.IsActive("new-leader-trusts-the-wall-clocks") {
 		delay = max(delay, hold.ClockDeadline.Sub(e.getSlotClockOrigin(key).Add(now)))
 	}
 	if !mutation.IsActive("late-clock-keeps-holds") {

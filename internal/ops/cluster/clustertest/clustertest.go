@@ -115,7 +115,7 @@ func PrintLogsAfterFailure(tb testing.TB, config *clusterfile.Config) {
 	}
 }
 
-// StartExisting starts the stopped cluster of the cluster file at path, such as a restored one. It ends with the test.
+// StartExisting starts the stopped cluster of the cluster file at path, such as a restored one, with fault injection enabled. It ends with the test.
 func StartExisting(tb testing.TB, path string) *cluster.Supervisor {
 	tb.Helper()
 	requireNoError := func(err error) {
@@ -125,7 +125,7 @@ func StartExisting(tb testing.TB, path string) *cluster.Supervisor {
 	}
 	config, err := clusterfile.Load(path)
 	requireNoError(err)
-	supervisor, err := cluster.NewSupervisor(config, cluster.Options{Executable: GetExecutable(tb)})
+	supervisor, err := cluster.NewSupervisor(config, cluster.Options{Executable: GetExecutable(tb), EnableFaultInjection: true})
 	requireNoError(err)
 	nodes := config.GetAllNodes()
 	tb.Cleanup(func() {
