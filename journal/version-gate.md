@@ -57,6 +57,10 @@ Until resharding was complete, a tag `nextformat` added an artificial format ins
 So no test now has an operation that only one shard's format supports, and only the transport's own tests negotiate different protocol versions.
 Twelve restarts of hosts and the finalization took 13 to 15 s on a busy machine. The older build's client had no failed call, and the longest stall of a shard was 107 ms.
 
+Since format 7, the first binary is built from the previous release's commit, d58e5dfc, and the tag is deleted. The tests start at format 6 and at format 5, because a cluster of that release may never have been finalized.
+For the same reason `MinPeerVersion` stays 5. They run both directions: that release's tester, gateway and `backup --follow` against the changing nodes, with and without agents, and this build's against the old nodes.
+The simulator's previous build has format 6, and half of its runs start at format 5.
+
 A quarter of the simulations start on the previous build, switch builds under faults, and may finalize. Both builds run the same code with another `MaxFormat`.
 The simulator finds the mutation `replica-accepts-inactive-format` at seed 71. It did not find `format-is-raised-by-followers-alone` within the time limit, because both followers must be activated before their leader. A scenario does.
 

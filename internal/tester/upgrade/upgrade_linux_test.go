@@ -12,7 +12,6 @@ import (
 	"github.com/puckett-rail/puckett/internal/node/admin"
 	"github.com/puckett-rail/puckett/internal/ops/cluster"
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
-	"github.com/puckett-rail/puckett/internal/tester/apiclient"
 )
 
 const oldBuildRefusal = "install the later build"
@@ -20,14 +19,14 @@ const oldBuildRefusal = "install the later build"
 func TestTwoBuilds(t *testing.T) {
 	builds := builds{old: clustertest.BuildPreviousExecutable(t), new: clustertest.GetExecutable(t)}
 	for name, runTest := range map[string]func(*fixture){
-		"finalize command with a gateway": func(f *fixture) {
-			f.runUpgrade(apiclient.ProtocolGRPCStream, func() {
+		"finalize command with the previous clients": func(f *fixture) {
+			f.runUpgrade(func(steps []func()) { RunUnderPreviousClients(f.T, f.getDirectory(), steps) }, func() {
 				f.requireOutput(fmt.Sprintf("Format %d is active", newFormat), f.new, "cluster", "finalize", f.getDirectory())
 			})
 		},
 		// The other hosts learn of the format only from the messages of their peers.
 		"active-format file on one host": func(f *fixture) {
-			f.runUpgrade("", func() { f.requireSuccess(f.hosts[1].GetConfig().SaveActiveFormat(newFormat)) })
+			f.runUpgrade(f.runUnderLoad, func() { f.requireSuccess(f.hosts[1].GetConfig().SaveActiveFormat(newFormat)) })
 		},
 		"refusals":                          checkRefusals,
 		"old build returns after the check": checkInterruptedFinalization,
@@ -43,14 +42,14 @@ func TestTwoBuilds(t *testing.T) {
 func TestUpgradeFromAnUnfinalizedCluster(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, builds{old: clustertest.BuildPreviousExecutable(t), new: clustertest.GetExecutable(t)}, format.MinPeerVersion)
-	f.runUpgrade("", func() {
+	f.runUpgrade(f.runUnderLoad, func() {
 		f.requireFailure("cluster finalize", f.new, f.getMigrationArguments()...)
 		f.requireOutput(fmt.Sprintf("Format %d is active", newFormat), f.new, "cluster", "finalize", f.getDirectory())
 	})
 }
 
 // runUpgrade performs an upgrade, a rollback, a second upgrade, finalize, a migration and a restart under load.
-func (f *fixture) runUpgrade(protocol apiclient.Protocol, finalize func()) {
+func (f *fixture) runUpgrade(runUnderLoad func(steps []func()), finalize func()) {
 	var steps []func()
 	addRestarts := func(executable string, check func()) {
 		for _, h := range f.hosts {
@@ -67,7 +66,7 @@ func (f *fixture) runUpgrade(protocol apiclient.Protocol, finalize func()) {
 	})
 	steps = append(steps, f.migrateSlots)
 	addRestarts(f.new, func() { f.waitForFormats(newFormat, newFormat) })
-	f.runUnderLoad(protocol, steps)
+	runUnderLoad(steps)
 	for _, h := range f.hosts {
 		f.waitForFormatFile(h)
 	}
