@@ -7,8 +7,8 @@ const (
 	exemptHoldBytes = 4 << 10
 )
 
-// HoldBudget limits the memory that transactions use for stored holds. A request has only the ID of such a hold, so
-// the limits on requests do not bound it. Nothing waits for the budget, so it cannot cause a deadlock.
+// HoldBudget limits the memory that transactions use for stored holds and other values that they read. A request only names
+// those, so the limits on requests do not bound them.
 type HoldBudget struct{ smallBytes, bulkBytes int }
 
 func (b *HoldBudget) selectCounter(byteCount int32) *int {
@@ -16,6 +16,11 @@ func (b *HoldBudget) selectCounter(byteCount int32) *int {
 		return &b.bulkBytes
 	}
 	return &b.smallBytes
+}
+
+// HasCapacity reports whether SetCharge would accept a further transaction of byteCount.
+func (b *HoldBudget) HasCapacity(byteCount int) bool {
+	return byteCount <= exemptHoldBytes || *b.selectCounter(int32(byteCount)) < MaxHoldBytes
 }
 
 // SetCharge replaces the charge of one transaction with byteCount. It returns false if the transaction must be refused,

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/puckett-rail/puckett/internal/base/mutation"
+	"github.com/puckett-rail/puckett/internal/core/cost"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -29,16 +30,18 @@ func (t *Table) newBitReservation(entry *Entry, kind kv.OperationKind, value []b
 func (r *Reservation) GetExactBits() []byte { return r.bits.value }
 
 // ReserveBits is ReserveAddition for a claim_bits or release_bits. It selects units that are free in every outcome, and needs
-// in memory only the candidates up to the chosen one.
-func (t *Table) ReserveBits(operation *kv.Operation) (reservation Reservation, isReserved bool) {
+// in memory only the candidates up to the chosen one. It subtracts the cost of its rows and units from costLimit, and fails once that is negative.
+func (t *Table) ReserveBits(operation *kv.Operation, costLimit *int) (reservation Reservation, isReserved bool) {
 	bits, keys := operation.GetBits(), operation.GetKeyList()
+	*costLimit -= cost.GetUnitBytes(bits.Count)
 	for suffix := range keys.ListSuffixes() {
 		t.keyScratch = t.keyScratch[:0]
 		entry := t.PinKey(appendKey(&t.keyScratch, keys.Prefix, suffix))
 		if entry.needsBits = true; !entry.hasFullRow() {
 			t.loadCachedRow(entry)
 		}
-		isUsable := entry.hasFullRow() && entry.row.CheckBitRow(operation) == kv.FailureNone && !entry.hasOtherModeThanDelta()
+		*costLimit -= cost.GetRowBytes(len(entry.row.Value))
+		isUsable := *costLimit >= 0 && entry.hasFullRow() && entry.row.CheckBitRow(operation) == kv.FailureNone && !entry.hasOtherModeThanDelta()
 		if mutation.IsActive("member-releases-on-replaced-row") {
 			isUsable = isUsable || entry.row.CheckBitRow(operation) == kv.FailureRowReplaced
 		}

@@ -58,10 +58,11 @@ func (e *Entry) reserveBits(c *claim, isReserved bool) {
 	}
 }
 
-// evaluateBits runs the exact bit operations of a delta claim on row, a copy of the entry's, up to the first that fails in every
-// outcome or that needs a reserved bit. The resulting value is valid until the next call.
-func (t *Table) evaluateBits(c *claim, row *kv.Row) (failure kv.Failure, isCertain bool) {
-	for step := range c.listSteps() {
+// evaluateBits runs the exact bit operations of a delta claim on row, a copy of the entry's, from firstStep up to the first that fails
+// in every outcome or that needs a reserved bit. The resulting value is valid until the next call.
+func (t *Table) evaluateBits(c *claim, firstStep int32, row *kv.Row) (failure kv.Failure, isCertain bool) {
+	for index := firstStep; index != noStep; index = c.request.Steps[index].next {
+		step := &c.request.Steps[index]
 		reason := row.CheckBitRow(&step.Operation)
 		if reason != kv.FailureNone {
 			return step.newFailure(reason), true
@@ -102,7 +103,7 @@ func checkReservedUnits(kind kv.OperationKind, bits *kv.Bits, value, reserved []
 // evaluateBitEscrow is evaluateEscrow for a claim with exact bit operations.
 func (t *Table) evaluateBitEscrow(c *claim) kv.Failure {
 	row := *t.GetRow(c.entry)
-	failure, isCertain := t.evaluateBits(c, &row)
+	failure, isCertain := t.evaluateBits(c, c.firstStep, &row)
 	if !isCertain {
 		if t.setNeedsUnits(c, true); c.isDecrease {
 			c.markScarce()

@@ -142,7 +142,8 @@ func (t *Table) addChoice(r *Request, stepIndex int) (stepCount int) {
 		s.candidates = append(s.candidates, candidate{key: key, claimIndex: c.entry.builderIndex})
 		if step.Kind == kv.OperationClaimBits {
 			c.raiseMode(true, true)
-			c.hasWrite, c.isDecrease, c.entry.needsBits = true, true, true
+			c.hasWrite, c.isDecrease = true, true
+			c.requestValue(false)
 		} else {
 			position := stepIndex + int(ch.candidateCount)
 			if ch.stepCount = ch.candidateCount + 1; position > stepIndex {
@@ -266,23 +267,26 @@ func (t *Table) resolveSteps(r *Request) (failure kv.Failure, hasSelected bool) 
 			failure, _ = t.projectCandidate(c, &lowest, &highest)
 		}
 	}
+	if len(t.projections) > 0 {
+		t.projections = map[*claim]projection{}
+	}
 	return failure, hasSelected
 }
 
 // projectCandidate sets lowest and highest to the row after the steps that c has so far, in the extreme outcomes of its undecided
-// additions. For a claim with bit operations it sets only lowest. They are valid if it returns no failure and candidateOpen.
+// additions. They are valid if it returns no failure and candidateOpen.
 func (t *Table) projectCandidate(c *claim, lowest, highest *kv.Row) (failure kv.Failure, state candidateState) {
 	entry, isCertain := c.entry, true
 	*lowest = *t.GetRow(entry)
 	switch holderMode := entry.getHolderMode(); {
 	case holderMode == ModeExclusive && c.canJoinChain():
-		*lowest = entry.getProjectedRow()
-		failure = c.applySteps(lowest, kv.UndecidedTimestamp)
+		failure, _ = t.projectSteps(c, lowest, true)
 		*highest = *lowest
 	case holderMode == ModeExclusive && !mutation.IsActive("choice-ignores-prepared-put"), holderMode == ModeDelta && c.mode != ModeDelta:
 		return failure, candidateLocked
-	case c.mode == ModeDelta && c.hasBits:
-		failure, isCertain = t.evaluateBits(c, lowest)
+	case c.hasBits:
+		failure, isCertain = t.projectSteps(c, lowest, false)
+		*highest = *lowest
 	default:
 		*highest = *lowest
 		lowest.Counter += entry.pendingDecrease

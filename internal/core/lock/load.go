@@ -3,6 +3,7 @@ package lock
 import (
 	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/base/pool"
+	"github.com/puckett-rail/puckett/internal/core/cost"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -107,6 +108,42 @@ func (r *Request) chargeValue(value []byte) (fitsBudget bool) {
 	}
 	r.ValueBudget -= int32(len(value))
 	return true
+}
+
+// requestValue makes loads keep the value of the claim's row: with needsValue in any case, and otherwise for bit operations.
+func (c *claim) requestValue(needsValue bool) {
+	c.entry.needsValue, c.entry.needsBits, c.request.readsValues = c.entry.needsValue || needsValue, c.entry.needsBits || c.hasBits, true
+}
+
+// ReadsValues reports whether a step of the built request may need the whole value of its row.
+func (r *Request) ReadsValues() bool { return r.readsValues }
+
+// MeasureRows returns the cost of the values that the steps of a built request load, search or log. It copies only those without a
+// cost, and omits those that only the disk has.
+func (t *Table) MeasureRows(r *Request) (byteCount int) {
+	for index := range r.claims {
+		c := &r.claims[index]
+		entry := c.entry
+		valueBytes := max(len(entry.row.Value), int(entry.omittedValueBytes))
+		if !entry.isLoaded && (entry.needsValue || entry.needsBits) && c.needsLoad() {
+			row, isCached := t.rows.GetCachedRow(entry.Key)
+			if valueBytes = len(row.Value); isCached && cost.GetRowBytes(valueBytes) == 0 {
+				t.setLoadedRow(entry, row, false)
+			}
+		}
+		if entry.needsValueOfSize(valueBytes) {
+			byteCount += cost.GetRowBytes(valueBytes)
+		}
+	}
+	return byteCount
+}
+
+// dropValue frees the large value of an entry that only its contention score keeps. The store has the same row.
+func (t *Table) dropValue(entry *Entry) {
+	entry.needsValue, entry.needsBits, entry.valueBuffer, entry.extension = false, false, nil, nil
+	if entry.hasFullRow() {
+		t.setLoadedRow(entry, entry.row, false)
+	}
 }
 
 // LoadCachedRows reports whether a built request has all the rows that it reads, after taking those

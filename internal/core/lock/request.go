@@ -102,6 +102,8 @@ type Request struct {
 	isWounded, hasWaiter bool
 	// isInvalidated is true if a predecessor in a hand-off chain did not commit.
 	isInvalidated bool
+	// readsValues is true if a step may need the whole value of its row.
+	readsValues bool
 	// pendingLoadCount is the number of rows that a loading request waits for.
 	pendingLoadCount int32
 
@@ -302,7 +304,11 @@ func (c *claim) isBlind() bool {
 
 // applySteps runs the claim's steps on row, up to the first that fails.
 func (c *claim) applySteps(row *kv.Row, timestamp uint64) kv.Failure {
-	for index := c.firstStep; index != noStep; {
+	return c.applyStepsFrom(c.firstStep, row, timestamp)
+}
+
+func (c *claim) applyStepsFrom(firstStep int32, row *kv.Row, timestamp uint64) kv.Failure {
+	for index := firstStep; index != noStep; {
 		step := &c.request.Steps[index]
 		if reason := row.Apply(&step.Operation, timestamp); reason != kv.FailureNone {
 			return step.newFailure(reason)

@@ -36,13 +36,3 @@ func DecodeControlRow(failure *kv.Failure) (timestamp uint64, value []byte) {
 	timestamp, byteCount := binary.Uvarint(encoded)
 	return timestamp, encoded[byteCount:]
 }
-
-// CountControlBytes returns the size of the values that a loaded request keeps of its control rows.
-func (t *Table) CountControlBytes(r *Request) (byteCount int) {
-	for index := range r.claims {
-		if entry := r.claims[index].entry; t.getTraits(entry.Key).IsControlRow {
-			byteCount += len(entry.row.Value)
-		}
-	}
-	return byteCount
-}

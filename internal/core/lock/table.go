@@ -68,9 +68,11 @@ type Table struct {
 	// ownValue and mergedValue are the memory of a row's value after a request's own bit operations, and with the reserved bits.
 	ownValue, mergedValue []byte
 	unitScratch           []int
-	keyScratch            []byte
-	prefetches            prefetch.Batch
-	bitOperationPool      pool.Pool[reservedBitOperation]
+	// projections is empty except while resolveSteps runs.
+	projections      map[*claim]projection
+	keyScratch       []byte
+	prefetches       prefetch.Batch
+	bitOperationPool pool.Pool[reservedBitOperation]
 }
 
 // requestReference refers to a request that its user may release and reuse in the meantime.
@@ -89,6 +91,7 @@ func (f requestReference) isInState(state requestState) bool {
 func NewTable(term uint64, rows RowSource, getTraits RowClassifier) *Table {
 	return &Table{
 		term: term, slotMap: &keyspace.Map{}, rows: rows, getTraits: getTraits, loads: map[*Entry][]requestReference{}, groupingWaiterCount: defaultGroupingWaiterCount,
+		projections: map[*claim]projection{},
 	}
 }
 
@@ -132,6 +135,8 @@ func (t *Table) UnpinEntry(entry *Entry) {
 			entry.valueBuffer, entry.row.Value, entry.extension = nil, nil, nil
 		}
 		t.pool.Put(entry)
+	} else if cap(entry.valueBuffer) > maxEagerValueBytes && entry.referenceCount == 1 && entry.contentionScore != 0 {
+		t.dropValue(entry)
 	}
 }
 
@@ -177,7 +182,9 @@ func (t *Table) BuildClaims(r *Request) {
 		c := t.getClaim(r, step.Key)
 		c.addStep(int32(index))
 		step.claimIndex = uint16(c.entry.builderIndex)
-		c.entry.needsValue, c.entry.needsBits = c.entry.needsValue || t.needsValue(step), c.entry.needsBits || c.hasBits
+		if needsValue := t.needsValue(step); needsValue || c.hasBits {
+			c.requestValue(needsValue)
+		}
 	}
 	for index := range r.claims {
 		c := &r.claims[index]

@@ -89,8 +89,8 @@ func TestUnappliedExtensionsCountInTheLimit(t *testing.T) {
 	for index := range 12 {
 		h.sendCommit(getKey(fmt.Sprint("extend", index, "-"), 0), extensions...)
 	}
-	if h.runFor(time.Millisecond); h.loggedBytes-initialBytes > maxWideHoldBytes || h.loggedBytes-initialBytes < maxWideHoldBytes/2 {
-		t.Errorf("one step logged %d bytes, expected %d to %d", h.loggedBytes-initialBytes, maxWideHoldBytes/2, maxWideHoldBytes)
+	if h.runFor(time.Millisecond); (h.loggedBytes-initialBytes)/(len(extensions)*wideHoldBytes) != 1 {
+		t.Errorf("one step logged %d bytes, expected the %d of one transaction", h.loggedBytes-initialBytes, len(extensions)*wideHoldBytes)
 	}
 }
 

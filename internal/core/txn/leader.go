@@ -137,6 +137,7 @@ func (l *leader) advanceTime() time.Duration {
 	l.sweeper.AdvanceRetention()
 	l.peers.SampleWallClocks()
 	l.barrierReader.AdvanceReads()
+	l.commits.AdvanceCostlyRequests()
 	for l.admission.GetQueuedCount() > 0 && l.admission.AdmitNext() {
 		l.locks.DispatchEvents()
 	}
@@ -172,7 +173,8 @@ func (l *leader) getNextDeadline() time.Duration {
 		next = min(next, dueTime)
 	}
 	return min(next, l.reader.GetNextDeadline(), l.stager.GetNextChunkTime(), l.admission.GetNextBulkTime(), l.barrierReader.GetNextDeadline(),
-		l.barriers.GetNextDeadline(), l.barrierRunner.GetNextDeadline(), l.expirer.GetNextDeadline(), l.commits.GetNextGroupTime(), l.migrator.GetNextDeadline())
+		l.barriers.GetNextDeadline(), l.barrierRunner.GetNextDeadline(), l.expirer.GetNextDeadline(), l.commits.GetNextGroupTime(), l.commits.GetNextCostlyStart(),
+		l.migrator.GetNextDeadline())
 }
 
 // stepDown answers every waiting client. The environment already has the new term and leader.

@@ -7,6 +7,8 @@ var (
 
 var flowMutations = []definition{
 	{name: "admission-counts-proposed-batches", promise: 6, detectors: []*detector{slowLinkDetector}},
+	{name: "costly-request-is-not-paced", promise: 6, detectors: []*detector{newTestDetector("cost tests", "./internal/core/txn", "-test.run", "TestWideSearches")}},
+	{name: "choice-repeats-earlier-steps", promise: 6, detectors: []*detector{newTestDetector("projection tests", "./internal/core/lock", "-test.run", "TestChoicesEvaluate")}},
 	{name: "round-trip-jump-counts-as-queueing", promise: 6, detectors: []*detector{newTestDetector("limit tests", "./internal/core/flow")}},
 	{name: "epoch-has-many-entries", promise: 6, detectors: []*detector{epochDetector}},
 	{name: "leader-awaits-overdue-epoch", promise: 6, detectors: []*detector{epochDetector}},

@@ -164,6 +164,7 @@ func drawConfig(seed uint64, random *rand.Rand) Config {
 			DeferAllReads:         random.IntN(3) == 0,
 			StagedChunkBytes:      simcluster.DrawOne(random, 0, 0, 0, 32),
 			CommitRounds:          simcluster.DrawOne(random, 1, 2, 2),
+			AddedRowBytes:         [...]int{1: 1 << 20, 5: 8 << 20, 7: 0}[seed%8],
 		},
 		History:    history.Config{Name: fmt.Sprint("simulation ", seed), ListPrefix: listPrefix, GetAssets: getAssets},
 		CrossCheck: random.IntN(6) == 0,

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/puckett-rail/puckett/internal/core/cost"
 	"github.com/puckett-rail/puckett/internal/core/flow"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/session/exchange"
@@ -53,7 +54,7 @@ type Summary struct {
 // SummarizeCommit may be called on any goroutine.
 func SummarizeCommit(options *exchange.Options, transactionID string, operations []kv.Operation) Summary {
 	hasVersionCheck := slices.ContainsFunc(operations, func(operation kv.Operation) bool { return operation.Kind == kv.OperationCheckVersion })
-	if options.Explain || options.Traceparent != "" || hasVersionCheck || countBytes(operations) >= flow.BulkBytes {
+	if options.Explain || options.Traceparent != "" || hasVersionCheck || countBytes(operations)+cost.MeasureOperations(operations) >= flow.BulkBytes {
 		return Summary{}
 	}
 	return Summary{slot: keyspace.GetTransactionSlot(transactionID), isPlain: true, endsHold: kv.EndsHold(operations)}
@@ -136,7 +137,7 @@ func (e *lookupError) Unwrap() error { return &e.cause }
 // logs them once instead of twice.
 func SelectCoordinator(shardMap keyspace.Map, request *wire.CommitRequest) keyspace.ShardID {
 	idShard, totalBytes := shardMap.GetTransactionShard(request.TransactionID), countBytes(request.Operations)
-	if totalBytes < flow.BulkBytes {
+	if totalBytes+cost.MeasureOperations(request.Operations) < flow.BulkBytes {
 		return idShard
 	}
 	shardBytes := make([]int, shardMap.GetShardCount())

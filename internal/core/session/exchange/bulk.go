@@ -5,6 +5,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/puckett-rail/puckett/internal/core/cost"
 	"github.com/puckett-rail/puckett/internal/core/flow"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/kv"
@@ -19,7 +20,14 @@ import (
 // blockedRetryInterval is the time after which a commit that has reached the limit of a blocking key tries again.
 const blockedRetryInterval = 20 * time.Millisecond
 
-func (e *exchange) isBulk() bool { return e.size >= flow.BulkBytes && e.method == wire.MethodCommit }
+func (e *exchange) isBulk() bool { return e.hasBulkCost }
+
+func hasBulkCost(request *wire.Request, byteCount int) bool {
+	if body, isDecoded := request.Body.(*wire.CommitRequest); isDecoded {
+		byteCount += cost.MeasureOperations(body.Operations)
+	}
+	return byteCount >= flow.BulkBytes && request.GetMethod() == wire.MethodCommit
+}
 
 // getInFlightList returns the list that holds e while it is in flight.
 func (r *route) getInFlightList(e *exchange) *exchangeList {
@@ -61,9 +69,11 @@ func (r *Router) needsBlockedKey(route *route, e *exchange) bool {
 		return false
 	}
 	for _, operation := range r.request.Body.(*wire.CommitRequest).Operations {
-		if keyHash := xxhash.Sum64String(operation.Key); route.waitingBytes[keyHash] >= maxInFlightBytes {
-			e.blockingKeyHash = keyHash
-			return true
+		for key := range operation.ListKeys() {
+			if keyHash := xxhash.Sum64String(key); route.waitingBytes[keyHash] >= maxInFlightBytes {
+				e.blockingKeyHash = keyHash
+				return true
+			}
 		}
 	}
 	return false

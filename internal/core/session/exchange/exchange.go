@@ -114,6 +114,8 @@ type exchange struct {
 	needsClockCheck bool
 	// isBulkWaiter is true while the exchange is in route.bulkWaiters.
 	isBulkWaiter bool
+	// hasBulkCost is true for a commit whose cost, without its rows, reaches flow.BulkBytes.
+	hasBulkCost bool
 }
 
 // isUnknown reports whether the exchange writes and cannot be reported as refused.
@@ -148,6 +150,7 @@ func (r *Router) StartExchange(spec Spec, request *wire.Request) {
 	}
 	e.payload = append(e.payload, r.buffer...)
 	e.size = int32(len(e.payload)) + int32(unsafe.Sizeof(*e))
+	e.hasBulkCost = hasBulkCost(request, int(e.size))
 	r.countQueuedBytes(e, int(e.size))
 	route.lastUseTime = now
 	switch {

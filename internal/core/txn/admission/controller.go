@@ -70,9 +70,9 @@ type Controller struct {
 	// queuedBytes sums the payloads of the transactions that have not started.
 	activeBytes, queuedBytes int
 	queuedCount              int
-	// lockWaits has the transactions of ClassLockWait. bulkWaits has those of ClassBulk that have waited, and bulkWaitBytes their size.
-	lockWaits, bulkWaits lockWaitTracker
-	bulkWaitBytes        int
+	// lockWaits has the transactions of ClassLockWait. bulkWaits has those of ClassBulk that have waited, bulkWaitBytes their size, and bulkWaitCost their cost.
+	lockWaits, bulkWaits        lockWaitTracker
+	bulkWaitBytes, bulkWaitCost int
 
 	// priority has the transactions that may hold advisory locks or end an earlier request.
 	priority, ordinary, bulk transactionQueue
@@ -122,6 +122,9 @@ func (a *Controller) GetLatency() time.Duration { return a.latency }
 // RecordSmallArrival makes bulk work yield, because a small transaction or prepare has arrived.
 func (a *Controller) RecordSmallArrival() { a.bulkPacer.RecordSmallArrival(a.Now) }
 
+// HasSmallArrivals reports whether bulk work must yield.
+func (a *Controller) HasSmallArrivals() bool { return a.bulkPacer.IsPacing(a.Now) }
+
 // transactionQueue holds transactions that have not started, in arrival order.
 type transactionQueue struct {
 	waiting []Candidate
@@ -140,9 +143,13 @@ func (a *Controller) hasCapacity(headroom int) bool {
 		otherBytes < headroom*maxActiveBytes && a.log.CountQueuedBatches() < headroom*maxQueuedBatchCount
 }
 
-// hasBulkCapacity does not count ignoredBytes of the started bulk transactions.
-func (a *Controller) hasBulkCapacity(ignoredBytes int) bool {
-	return a.hasCapacity(1) && a.classBytes[ClassBulk]-ignoredBytes < maxActiveBytes && a.bulkPacer.HasCapacityWithout(a.Now, ignoredBytes)
+// hasBulkCapacity with ignoresWaiters is for a transaction that needs no key for which a started one waits.
+func (a *Controller) hasBulkCapacity(ignoresWaiters bool) bool {
+	ignoredBytes, ignoredCost := 0, 0
+	if ignoresWaiters {
+		ignoredBytes, ignoredCost = min(a.bulkWaitBytes, maxBulkWaitBytes), min(a.bulkWaitCost, maxBulkWaitBytes)
+	}
+	return a.hasCapacity(1) && a.classBytes[ClassBulk]-ignoredCost < maxActiveBytes && a.bulkPacer.HasCapacityWithout(a.Now, ignoredBytes)
 }
 
 // hasClassCapacity adds the byte limit of bulk transactions to hasCapacity.
@@ -171,11 +178,14 @@ func (a *Controller) SubmitTransaction(t Candidate, hasPriority bool) {
 	}
 	if ticket.class != ClassBulk {
 		a.RecordSmallArrival()
+	} else if ticket.bulkBytes < flow.BulkBytes {
+		// An older client takes it for a small commit, which would keep the others out of its window.
+		a.reportBulkWait(t, 0)
 	}
 	switch {
 	case hasPriority:
 		a.startOrQueue(t, &a.priority, a.hasClassCapacity(ticket.class, priorityHeadroom))
-	case ticket.class == ClassBulk && len(a.bulk.waiting) == 0 && a.hasBulkCapacity(a.getIgnoredBulkBytes()):
+	case ticket.class == ClassBulk && len(a.bulk.waiting) == 0 && a.hasBulkCapacity(true):
 		a.passBulkWaiters(t)
 	case ticket.class == ClassBulk:
 		a.queueTransaction(t, &a.bulk)
@@ -250,7 +260,7 @@ func (a *Controller) queueTransaction(t Candidate, queue *transactionQueue) {
 	}
 	queue.waiting = append(queue.waiting, t)
 	queue.backlog.AddItem(a.Now)
-	a.queuedCount, a.queuedBytes = a.queuedCount+1, a.queuedBytes+int(ticket.payloadBytes)
+	a.queuedCount, a.queuedBytes = a.queuedCount+1, a.queuedBytes+ticket.getQueuedBytes()
 }
 
 func (a *Controller) refuseTransaction(t Candidate, queue *transactionQueue, retryDelay time.Duration) {
@@ -276,7 +286,7 @@ func (a *Controller) takeTransaction(queue *transactionQueue, hasCapacity bool) 
 		}
 		queue.waiting[0], queue.waiting = nil, queue.waiting[1:]
 		queue.backlog.RemoveItem(a.Now, !isExpired)
-		a.queuedCount, a.queuedBytes = a.queuedCount-1, a.queuedBytes-int(ticket.payloadBytes)
+		a.queuedCount, a.queuedBytes = a.queuedCount-1, a.queuedBytes-ticket.getQueuedBytes()
 		for aheadCount, next := range queue.waiting[:min(len(queue.waiting), PrefetchedCount)] {
 			next.PrefetchMemory(aheadCount)
 		}
@@ -294,11 +304,11 @@ func (a *Controller) AdmitNext() bool {
 		a.StartTransaction(t)
 		return true
 	}
-	if t := a.takeTransaction(&a.contendedBulk, a.hasBulkCapacity(0) || a.promoteUnblockedBulk()); t != nil {
+	if t := a.takeTransaction(&a.contendedBulk, a.hasBulkCapacity(false) || a.promoteUnblockedBulk()); t != nil {
 		a.StartTransaction(t)
 		return true
 	}
-	if t := a.takeTransaction(&a.bulk, a.hasBulkCapacity(a.getIgnoredBulkBytes())); t != nil {
+	if t := a.takeTransaction(&a.bulk, a.hasBulkCapacity(true)); t != nil {
 		a.passBulkWaiters(t)
 		return true
 	}

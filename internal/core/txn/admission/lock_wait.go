@@ -65,6 +65,7 @@ func (a *Controller) passLockWaitLimit(t Candidate) {
 func (a *Controller) beginBulkWait(ticket *Ticket, blockingKey string) {
 	if !ticket.isBulkWaiter {
 		ticket.isBulkWaiter, a.bulkWaitBytes = true, a.bulkWaitBytes+int(ticket.bulkBytes)
+		a.bulkWaitCost += int(ticket.payloadBytes)
 		a.bulkWaits.addTicket(ticket, blockingKey)
 		var keyHash uint64
 		if blockingKey != "" {
@@ -82,6 +83,7 @@ func (a *Controller) reportBulkWait(t Candidate, blockingKeyHash uint64) {
 func (a *Controller) endLockWait(ticket *Ticket) {
 	if ticket.isBulkWaiter {
 		ticket.isBulkWaiter, a.bulkWaitBytes = false, a.bulkWaitBytes-int(ticket.bulkBytes)
+		a.bulkWaitCost -= int(ticket.payloadBytes)
 		a.bulkWaits.removeTicket(ticket)
 		a.mayHaveUnblockedBulk = true
 	} else {
@@ -89,14 +91,11 @@ func (a *Controller) endLockWait(ticket *Ticket) {
 	}
 }
 
-// getIgnoredBulkBytes returns the bytes of waiters that do not delay a bulk transaction on other keys.
-func (a *Controller) getIgnoredBulkBytes() int { return min(a.bulkWaitBytes, maxBulkWaitBytes) }
-
 // passBulkWaiters starts t, for which there is capacity without the waiters. If it needs the key that blocks one of them, they count too.
 func (a *Controller) passBulkWaiters(t Candidate) {
 	if len(a.bulkWaits) > 0 && a.bulkWaits.markSharedKey(t) {
 		a.reportBulkWait(t, t.GetTicket().blockingHash)
-		a.startOrQueue(t, &a.contendedBulk, a.hasBulkCapacity(0))
+		a.startOrQueue(t, &a.contendedBulk, a.hasBulkCapacity(false))
 	} else {
 		a.StartTransaction(t)
 	}
@@ -105,7 +104,7 @@ func (a *Controller) passBulkWaiters(t Candidate) {
 // promoteUnblockedBulk moves the oldest transaction of contendedBulk that passBulkWaiters would now start to the
 // head of that queue. It returns false if there is none.
 func (a *Controller) promoteUnblockedBulk() bool {
-	if !a.mayHaveUnblockedBulk || !a.hasBulkCapacity(a.getIgnoredBulkBytes()) {
+	if !a.mayHaveUnblockedBulk || !a.hasBulkCapacity(true) {
 		return false
 	}
 	waiting := a.contendedBulk.waiting

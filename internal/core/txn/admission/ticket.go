@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"iter"
 	"time"
 
@@ -17,7 +18,7 @@ type Candidate interface {
 	GetReplyAddress() env.ReplyAddress
 	// FindBlockedShard returns a participant for which Controller.HasPeerCapacity is false, if there is one.
 	FindBlockedShard() (shard keyspace.ShardID, isBlocked bool)
-	// ListKeys yields the key of each operation.
+	// ListKeys yields all keys of each operation. A key is valid only until the next.
 	ListKeys() iter.Seq[string]
 	// HandleAdmission starts the transaction, which must later return its ticket and release its bytes.
 	HandleAdmission()
@@ -40,9 +41,9 @@ type Ticket struct {
 	blockingHash uint64
 	// lastBlockingHash is that of the last key for which the transaction has waited, or 0.
 	lastBlockingHash uint64
-	// payloadBytes is the memory of the request.
+	// payloadBytes is the cost of the request, without its rows.
 	payloadBytes int32
-	// bulkBytes is the size of a transaction of ClassBulk.
+	// bulkBytes is the encoded size of a transaction of ClassBulk.
 	bulkBytes int32
 	class     Class
 	// isStaged is true if most of its bytes are values that batchlog.Stager paces.
@@ -72,14 +73,17 @@ const (
 	ticketClassCount
 )
 
-// NewTicket returns the ticket of a request of requestBytes that arrives at now, and keeps payloadBytes of memory.
-func NewTicket(now, timeout time.Duration, requestBytes, payloadBytes int) Ticket {
-	ticket := Ticket{arrivalTime: now, deadline: now + timeout, payloadBytes: int32(payloadBytes)}
-	if requestBytes >= flow.BulkBytes {
+// NewTicket returns the ticket of a request of requestBytes that arrives at now, and has a cost of costBytes.
+func NewTicket(now, timeout time.Duration, requestBytes, costBytes int) Ticket {
+	ticket := Ticket{arrivalTime: now, deadline: now + timeout, payloadBytes: int32(costBytes)}
+	if costBytes >= flow.BulkBytes {
 		ticket.class, ticket.bulkBytes = ClassBulk, int32(requestBytes)
 	}
 	return ticket
 }
+
+// getQueuedBytes returns the memory of the transaction before its start.
+func (t *Ticket) getQueuedBytes() int { return int(cmp.Or(t.bulkBytes, t.payloadBytes)) }
 
 // GetDeadline returns the end of the client's timeout.
 func (t *Ticket) GetDeadline() time.Duration { return t.deadline }

@@ -22,6 +22,8 @@ import (
 const (
 	// sealBytes is the size at which the open batch is closed after the current transaction.
 	sealBytes = 1 << 20
+	// maxSharedBytes is the size of the rows of a transaction's release_bits operations.
+	maxSharedBytes = kv.MaxBitReleaseCount * kv.MaxBitRowBytes
 	// LazyFlushDelay is how long records that no client waits for stay in the open batch, so that
 	// they share a sync with the next request.
 	LazyFlushDelay = 20 * time.Millisecond
@@ -38,7 +40,8 @@ type batch struct {
 	data []byte
 	// entries are the pinned lock entries that get a row record, each once. A protocol.RecordCommit writes derivedEntries.
 	entries, derivedEntries []*lock.Entry
-	rowBytes                int
+	// sharedBytes is the part of rowBytes that does not make the batch full.
+	rowBytes, sharedBytes int
 	// releasedValues are the value records that the batch forgets after its rows.
 	releasedValues []protocol.StagedValue
 	// clock is the leader's when the batch was sealed.
@@ -148,6 +151,14 @@ func (log *Log) CountSealedBytes() (byteCount int) {
 
 // AddPendingBytes counts bytes that the open batch will receive when it is sealed.
 func (log *Log) AddPendingBytes(byteCount int) { log.open.rowBytes += byteCount }
+
+// ShareRows follows a commit that has added bit rows of byteCount. If they alone would fill the open batch, it stays open, so that
+// further commits on the same rows do not log them again.
+func (log *Log) ShareRows(byteCount int) {
+	if byteCount >= sealBytes && log.open.sharedBytes == 0 {
+		log.open.sharedBytes = min(byteCount, maxSharedBytes)
+	}
+}
 
 // AdvanceClock makes every later timestamp exceed timestamp.
 func (log *Log) AdvanceClock(timestamp uint64) { log.clock = max(log.clock, timestamp) }
@@ -264,7 +275,7 @@ func (log *Log) AddDerivedRow(entry *lock.Entry) {
 // SealIfFull closes a large open batch. It is called only between transactions, because the rows
 // and records of one transaction must be in one entry.
 func (log *Log) SealIfFull() {
-	if open := log.open; len(open.data)+open.rowBytes >= sealBytes {
+	if open := log.open; len(open.data)+open.rowBytes-open.sharedBytes >= sealBytes {
 		log.SealBatch()
 	}
 }

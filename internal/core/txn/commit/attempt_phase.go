@@ -32,7 +32,7 @@ const (
 	phaseFinished attemptPhase = iota
 	// phasePostponed waits for its return group, and holds nothing. See return_group.go.
 	phasePostponed
-	// phaseLoading waits for the coordinator's own rows.
+	// phaseLoading waits for its turn in the costPacer, and for the coordinator's own rows.
 	phaseLoading
 	// phaseLocking waits for the coordinator's own locks, and holds nothing on other shards.
 	phaseLocking
@@ -140,6 +140,6 @@ func (t *transaction) finishAttempt(end attemptEnd, result *protocol.DecisionRes
 	} else {
 		c.locks.ReleaseRequest(&t.locks)
 	}
-	c.releaseHoldRows(&t.holdBytes)
+	c.pacer.releaseRows(&t.cost, t.isInternal())
 	c.transactions.Remove(t.id.GetHash(), t)
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/base/mutation"
+	"github.com/puckett-rail/puckett/internal/core/cost"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/txn/batchlog"
 	"github.com/puckett-rail/puckett/internal/core/txn/env"
@@ -25,10 +26,9 @@ type branch struct {
 	// reportedDoubt is that of the attempt's recovery.
 	reportedDoubt kv.RefusalReason
 	// voteTimestamp and recordIndex are valid from branchRestoring or branchPrepared on.
-	voteTimestamp uint64
-	recordIndex   protocol.RecordIndex
-	// holdBytes is the charge in services.holdBudget.
-	holdBytes            int32
+	voteTimestamp        uint64
+	recordIndex          protocol.RecordIndex
+	cost                 costState
 	startTime, queryTime time.Duration
 	// staged is nil unless the values of the branch have records of their own.
 	staged *batchlog.StagedRequest
@@ -55,14 +55,16 @@ func (p *participant) newBranch(plan branchPlan, request []byte, records []batch
 			b.staged = batchlog.RestoreStagedRequest(staged, b.locks.Steps, records)
 		}
 	}
-	valueBytes := 0
+	valueBytes, meter := 0, cost.Meter{}
+	meter.AddKeys(len(b.locks.Reads))
 	for index := range b.locks.Steps {
 		step := &b.locks.Steps[index]
 		plan.hasHoldStep, valueBytes = plan.hasHoldStep || step.Kind.IsHoldKind(), valueBytes+len(step.Value)
+		meter.AddOperation(&step.Operation)
 	}
 	// The request of a restored branch lacks its staged values.
-	plan.budgetBytes = int32(max(len(request), valueBytes))
-	b.branchPlan = plan
+	plan.budgetBytes = int32(max(len(request), valueBytes) + meter.GetBytes())
+	b.branchPlan, b.cost = plan, costState{requestBytes: plan.budgetBytes}
 	return b, r.Finish()
 }
 
@@ -73,25 +75,47 @@ func (b *branch) isInternal() bool { return b.locks.Policy.OnFailure == lock.Fai
 func (b *branch) isInRecovery() bool { return b.id.GetShard() == b.participant.Shard }
 
 func (b *branch) loadRows() {
+	if b.cost.requestBytes < pacedCostBytes && !b.locks.ReadsValues() {
+		b.resumeLoading()
+	} else {
+		b.participant.pacer.submitRequest(b, costWaiter{id: b.id, isBranch: true, deadline: b.startTime + b.timeout})
+	}
+}
+
+func (b *branch) getCostState() (*costState, *lock.Request) { return &b.cost, &b.locks }
+
+func (b *branch) refuseAsOverloaded() {
+	b.declineAttempt(&protocol.Vote{Kind: protocol.VoteRefused, Refusal: kv.RefusalOverloaded})
+}
+
+func (b *branch) reportLongWait() { b.sendVote(&protocol.Vote{Kind: protocol.VoteLoading}) }
+
+func (b *branch) resumeLoading() {
 	switch p := b.participant; {
-	case p.locks.LoadCachedRows(&b.locks):
-		b.HandleLoaded()
+	case b.cost.hasRows || p.locks.LoadCachedRows(&b.locks):
+		b.acquireLocks()
 	case !p.loader.AcceptsLoad(b.timeout):
-		b.declineAttempt(&protocol.Vote{Kind: protocol.VoteRefused, Refusal: kv.RefusalOverloaded})
+		b.refuseAsOverloaded()
 	default:
 		if p.locks.BeginLoads(&b.locks); p.loader.IsQueueLong() {
-			b.sendVote(&protocol.Vote{Kind: protocol.VoteLoading})
+			b.reportLongWait()
 		}
 	}
 }
 
-// HandleLoaded asks for the locks of a new branch.
+// HandleLoaded continues with the rows from the disk, whose cost was unknown.
 func (b *branch) HandleLoaded() {
+	b.cost.hasRows = true
+	b.loadRows()
+}
+
+// acquireLocks asks for the locks of a new branch.
+func (b *branch) acquireLocks() {
 	p := b.participant
 	mayRedirect := !b.isPinned && !b.isInternal() && p.Options.Concurrency != env.ConcurrencyOptimistic
 	switch interval := p.checkReturnGroup(&b.locks, b.timeout); {
-	case p.locks.GetWaiterCount() >= env.MaxWaiterCount, b.hasHoldStep && !b.isInternal() && !p.chargeHoldRows(&b.locks, &b.holdBytes):
-		b.declineAttempt(&protocol.Vote{Kind: protocol.VoteRefused, Refusal: kv.RefusalOverloaded})
+	case p.locks.GetWaiterCount() >= env.MaxWaiterCount:
+		b.refuseAsOverloaded()
 	case interval > 0:
 		b.declineAttempt(&protocol.Vote{Kind: protocol.VoteGrouped, GroupInterval: interval})
 	case mayRedirect && b.locks.NeedsHotKey() && p.locks.AreReadsUsable(&b.locks):
@@ -109,7 +133,7 @@ func (b *branch) HandleLoaded() {
 		case verdict == lock.Waiting && b.locks.IsDeferred():
 			b.declineAttempt(&protocol.Vote{Kind: protocol.VoteDeferred})
 		case verdict == lock.Waiting && !p.budget.allowsWait(b):
-			b.declineAttempt(&protocol.Vote{Kind: protocol.VoteRefused, Refusal: kv.RefusalOverloaded})
+			b.refuseAsOverloaded()
 		default:
 			b.locks.EndDeferral()
 			b.HandleVerdict(verdict)

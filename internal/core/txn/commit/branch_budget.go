@@ -7,7 +7,7 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-// MaxBranchBytes limits the requests of a shard's bulk branches, and separately those of its other branches. Every
+// MaxBranchBytes limits the cost, without the rows, of a shard's bulk branches, and separately those of its other branches. Every
 // replica keeps their prepare records in memory, and copies them several times in each checkpoint.
 const MaxBranchBytes = 12 << 20
 

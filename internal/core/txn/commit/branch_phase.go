@@ -16,7 +16,7 @@ type branchPlan struct {
 	// coordinatorClock and timeout are 0 in a restored branch.
 	coordinatorClock uint64
 	timeout          time.Duration
-	// budgetBytes is the size that the branch has in participant.budget.
+	// budgetBytes is the cost, without the rows, that the branch has in participant.budget.
 	budgetBytes int32
 	// isPinned is protocol.BranchHeader.IsPinned.
 	isPinned bool
@@ -30,7 +30,7 @@ type branchPhase uint8
 const (
 	// branchFinished is not in participant.branches. It also precedes the first phase.
 	branchFinished branchPhase = iota
-	// branchLoading waits for its staged values to be logged, and for its rows.
+	// branchLoading waits for its staged values to be logged, for its turn in the costPacer, and for its rows.
 	branchLoading
 	// branchWaiting is in the queues of its keys, and has promised nothing.
 	branchWaiting
@@ -136,7 +136,7 @@ func (b *branch) releaseLocks(result *protocol.DecisionResult) {
 	if b.locks.GetDoubt() != kv.RefusalNone {
 		b.setDoubt(kv.RefusalNone)
 	}
-	if p.releaseHoldRows(&b.holdBytes); result == nil {
+	if p.pacer.releaseRows(&b.cost, b.isInternal()); result == nil {
 		p.locks.ReleaseRequest(&b.locks)
 		return
 	}

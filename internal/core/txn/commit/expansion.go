@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/core/flow"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
@@ -24,19 +23,6 @@ func (t *transaction) getHoldShard(operation *kv.Operation) keyspace.ShardID {
 		return t.outcomeShard
 	default:
 		return t.routing.GetTransactionShard(operation.Key)
-	}
-}
-
-// chargeHoldRows sets charge to the size of the hold rows of a loaded request, until releaseHoldRows, and reports whether the request may keep
-// them. Committed extensions occupy the log until they are applied, so its size counts too.
-func (s *services) chargeHoldRows(request *lock.Request, charge *int32) (isAccepted bool) {
-	byteCount := s.locks.CountControlBytes(request)
-	return s.holdBudget.SetCharge(charge, byteCount) && (byteCount < flow.BulkBytes || s.log.CountSealedBytes() < flow.MaxHoldBytes)
-}
-
-func (s *services) releaseHoldRows(charge *int32) {
-	if *charge != 0 {
-		s.holdBudget.SetCharge(charge, 0)
 	}
 }
 

@@ -135,6 +135,7 @@ func (p *participant) finishGroup(g *memberGroup) {
 	p.unlistGroup(g)
 	p.groups.Remove(hashGroup(g.timestamp), g)
 	p.budget.small.countBytes(g.getShard(), -int(g.budgetBytes))
+	p.chargeRows(g, -int(g.rowCharge))
 	if p.peers.EndWork(g.getShard()); cap(g.reservations) <= maxPooledReservationCount && cap(g.selections) <= maxPooledSelectionBytes {
 		p.groupPool.Put(g)
 	}

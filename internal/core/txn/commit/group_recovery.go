@@ -3,6 +3,7 @@ package commit
 import (
 	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/base/mutation"
+	"github.com/puckett-rail/puckett/internal/core/cost"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/txn/batchlog"
 	"github.com/puckett-rail/puckett/internal/core/txn/peer"
@@ -60,6 +61,13 @@ func (p *participant) restoreGroup(recordIndex protocol.RecordIndex, content *ba
 func (p *participant) restoreReservations() {
 	for _, reservation := range p.listReservations() {
 		p.locks.RestoreReservation(&reservation)
+	}
+	for _, g := range p.listGroups() {
+		for _, reservations := range g.listUndecided() {
+			for index := range reservations {
+				p.chargeRows(g, cost.GetRowBytes(reservations[index].GetEntry().CountBitRowBytes()))
+			}
+		}
 	}
 	p.locks.ReleaseRequest(&p.restoredRows)
 	p.restoredRows = lock.Request{}

@@ -58,7 +58,7 @@ func (t *transaction) checkLocks() error {
 	case phasePostponed:
 		isExpectedState = !locks.IsLoading() && !locks.IsWaiting() && !locks.IsHolding()
 	case phaseLoading:
-		isExpectedState = locks.IsLoading()
+		isExpectedState = locks.IsLoading() != t.cost.isQueued
 	case phaseLocking:
 		isExpectedState = locks.IsWaiting() && !locks.AwaitsVotes()
 	case phaseDeferred:

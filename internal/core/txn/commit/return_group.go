@@ -62,7 +62,7 @@ func (t *transaction) joinReturnGroup(interval time.Duration) {
 		return
 	}
 	c.Counters.GroupedReturns++
-	postponed := postponedAttempt{id: t.id, startTime: c.Now + boundary - wallClock, byteCount: len(t.payload)}
+	postponed := postponedAttempt{id: t.id, startTime: c.Now + boundary - wallClock, byteCount: int(t.cost.requestBytes)}
 	index, _ := slices.BinarySearchFunc(c.postponed, postponed.startTime+1, func(other postponedAttempt, startTime time.Duration) int {
 		return cmp.Compare(other.startTime, startTime)
 	})

@@ -19,6 +19,8 @@ type rowWriter struct {
 	observer writeObserver
 	// resolvedValue is the memory of the last put with selections.
 	resolvedValue []byte
+	// bitRowBytes sums the bit rows that the current commit has added to the open batch.
+	bitRowBytes int
 }
 
 // applyDecision applies a decision to the locks that an attempt holds on this shard, and releases them.
@@ -53,6 +55,7 @@ func (w *rowWriter) commitSteps(request *lock.Request, result *protocol.Decision
 			w.features.Holds.CommitStep(step, *result)
 		}
 	}
+	w.bitRowBytes = 0
 	w.locks.CommitWrites(request, result.Timestamp, func(write lock.Write, timestamp uint64) {
 		entry := write.GetEntry()
 		if write.GetLastOperation().Kind == kv.OperationExtendHold {
@@ -68,6 +71,7 @@ func (w *rowWriter) commitSteps(request *lock.Request, result *protocol.Decision
 			entry.DecisionBatch = w.log.GetOpenSequence()
 		}
 	})
+	w.log.ShareRows(w.bitRowBytes)
 }
 
 // writeOutcome writes the outcome row that request holds.
@@ -93,6 +97,7 @@ func (w *rowWriter) recordWrite(entry *lock.Entry, write lock.Write, timestamp u
 	if entry.WriteBatch != w.log.GetOpenSequence() {
 		// A bit operation has only its units, but the batch gets the whole row.
 		w.log.AddPendingBytes(entry.CountBitRowBytes())
+		w.bitRowBytes += entry.CountBitRowBytes()
 	}
 	w.log.AddRow(entry)
 }

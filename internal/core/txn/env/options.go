@@ -56,6 +56,8 @@ type Options struct {
 	// StagedChunkBytes replaces the size above which a transaction's values are logged in chunks, and the
 	// size of those chunks, so that tests stage small values.
 	StagedChunkBytes int `test:"staged_chunk_bytes"`
+	// AddedRowBytes is added to the cost of the rows of each attempt or branch that reads values, so that tests pace small ones.
+	AddedRowBytes int `test:"added_row_bytes"`
 	// DisableReleases keeps every migration in its copy, so that tests can inspect that.
 	DisableReleases bool `test:"disable_releases"`
 	// GroupingWaiterCount replaces the number of waiting choices from which their keys group returns, so that tests form many groups.

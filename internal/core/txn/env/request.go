@@ -12,8 +12,8 @@ type Request struct {
 	wire.Request
 	ReplyTo ReplyAddress
 	Payload []byte
-	// IsPaced is true for a fetch that the readPacer has admitted.
-	IsPaced bool
+	// PacedKeyBytes and PacedValueBytes are the costs of a read that the readPacer has admitted, or 0.
+	PacedKeyBytes, PacedValueBytes int
 }
 
 // DecodePayload overwrites the request with a copy of payload.
@@ -24,7 +24,7 @@ func (q *Request) DecodePayload(from wire.Address, payload []byte) error {
 	}
 	q.Payload = append(q.Payload[:0], payload...)
 	err := q.Decode(q.Payload)
-	q.ReplyTo, q.IsPaced = ReplyAddress{Client: from, Method: wire.PeekMethod(payload), RequestID: q.ID}, false
+	q.ReplyTo, q.PacedKeyBytes, q.PacedValueBytes = ReplyAddress{Client: from, Method: wire.PeekMethod(payload), RequestID: q.ID}, 0, 0
 	return err
 }
 

@@ -62,6 +62,9 @@ func (r *Reader) listKeys(request *env.Request) []string {
 // HandleRead evaluates a fetch, validation, bounds request or outcome query, now or after its rows are loaded.
 func (r *Reader) HandleRead(request *env.Request) {
 	keys := r.listKeys(request)
+	if !r.largeReads.admitKeys(request, len(keys)) {
+		return
+	}
 	if !r.AreOwnKeys(keys) && !mutation.IsActive("read-ignores-ownership") {
 		r.SendWrongShard(request.ReplyTo)
 		return
@@ -77,7 +80,7 @@ func (r *Reader) HandleRead(request *env.Request) {
 	case residency == lock.ResidencyFull:
 		r.evaluateRead(request)
 	default:
-		request.IsPaced = true
+		request.PacedValueBytes = valueBytes
 		r.deferRead(request, keys)
 	}
 }
@@ -88,6 +91,7 @@ func (r *Reader) deferRead(request *env.Request, keys []string) {
 		return
 	}
 	d := &deferredRead{reader: r, request: *request, arrivalTime: r.Now, remainingKeys: slices.Clone(keys)}
+	r.largeReads.countLoad(request, 1)
 	*request = env.Request{}
 	r.deferredReads = append(r.deferredReads, d)
 	d.beginStep()
@@ -96,7 +100,7 @@ func (r *Reader) deferRead(request *env.Request, keys []string) {
 // beginStep loads the rows of the next keys.
 func (d *deferredRead) beginStep() {
 	locks, step, keyCount := d.reader.locks, &lock.Request{Handler: d}, min(len(d.remainingKeys), LoadStepKeyCount)
-	if d.request.IsPaced {
+	if d.request.PacedValueBytes > 0 {
 		step.ValueBudget, keyCount = kv.MaxReadBytes, len(d.remainingKeys)
 	} else if d.request.ReplyTo.Method == wire.MethodFetch {
 		step.ValueBudget = int32(max(LargeReadBytes-d.valueBytes, 0))
@@ -137,6 +141,7 @@ func (d *deferredRead) HandleLoaded() {
 	}
 	index := slices.Index(r.deferredReads, d)
 	r.deferredReads = slices.Delete(r.deferredReads, index, index+1)
+	r.largeReads.countLoad(&d.request, -1)
 	switch d.request.Timeout = remainingTimeout; {
 	case isOversized:
 		r.RejectOversizedRead(d.request.ReplyTo)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/cost"
 	"github.com/puckett-rail/puckett/internal/core/flow"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/txn/batchlog"
@@ -13,7 +14,7 @@ import (
 )
 
 // Copying a large answer blocks the event loop, and many at once overflow the client's connection. So
-// fetches of more than flow.BulkBytes run at a limited rate. Clients take turns, and one that has not
+// reads whose keys or values cost more than flow.BulkBytes run at a limited rate. Clients take turns, and one that has not
 // read its last answers loses its turn. See journal/client-isolation.md.
 const (
 	// Fetches of more than LargeReadBytes have a slower queue of their own.
@@ -24,42 +25,65 @@ const (
 	readBurstTime = 2 * time.Millisecond
 	// maxQueuedPayloadBytes limits the requests in one queue.
 	maxQueuedPayloadBytes = 16 << 20
+	// maxLoadingBytes limits the cost of the reads that have left one queue, and wait for the disk.
+	maxLoadingBytes = 8 << 20
 	// backlogCheckInterval is the period at which blocked clients are checked again.
 	backlogCheckInterval = 2 * time.Millisecond
 )
 
-// readPacer has the queues of the medium and of the large fetches.
-type readPacer [2]readQueue
+// readPacer has the queues of the medium fetches, of the large ones, and of the reads of many keys.
+type readPacer [3]readQueue
 
 func newReadPacer(e *env.Environment, log *batchlog.Log, bulkPacer *flow.BulkPacer) readPacer {
 	medium := readQueue{Environment: e, log: log, bulkPacer: bulkPacer, sharedRate: sharedMediumReadRate, backlogLimit: 3 * kv.MaxReadBytes}
-	large := medium
+	large, wide := medium, medium
+	wide.countsKeys = true
 	large.sharedRate, large.backlogLimit = sharedLargeReadRate, kv.MaxReadBytes
-	return readPacer{medium, large}
+	return readPacer{medium, large, wide}
 }
 
 // admitRead reports whether a fetch of valueBytes may run now. Otherwise it queues or refuses it.
 func (p *readPacer) admitRead(request *env.Request, valueBytes int) bool {
-	switch {
-	case valueBytes <= flow.BulkBytes || request.IsPaced:
-		return true
-	case valueBytes <= LargeReadBytes:
-		return p[0].admitRead(request, valueBytes)
-	default:
-		return p[1].admitRead(request, valueBytes)
+	return valueBytes <= flow.BulkBytes || request.PacedValueBytes > 0 || p.selectValueQueue(valueBytes).admitRead(request, valueBytes)
+}
+
+// admitKeys is admitRead for the keys of any read. It precedes their lookup.
+func (p *readPacer) admitKeys(request *env.Request, keyCount int) bool {
+	keyBytes := cost.GetKeyBytes(keyCount)
+	if keyBytes > flow.BulkBytes && request.PacedKeyBytes == 0 {
+		request.PacedKeyBytes = keyBytes
+		return p.getKeyQueue().admitRead(request, keyBytes)
 	}
+	return true
+}
+
+func (p *readPacer) getKeyQueue() *readQueue { return &p[2] }
+
+func (p *readPacer) selectValueQueue(valueBytes int) *readQueue {
+	if valueBytes <= LargeReadBytes {
+		return &p[0]
+	}
+	return &p[1]
+}
+
+// countLoad adds request to the reads that wait for the disk with a sign of 1, and removes it with -1.
+func (p *readPacer) countLoad(request *env.Request, sign int) {
+	p.getKeyQueue().loadingBytes += sign * request.PacedKeyBytes
+	p.selectValueQueue(request.PacedValueBytes).loadingBytes += sign * request.PacedValueBytes
 }
 
 // takeDueRead returns a read whose turn has come, or nil.
 func (p *readPacer) takeDueRead() *env.Request {
-	if request := p[0].takeDueRead(); request != nil {
-		return request
+	for index := range p {
+		if request := p[index].takeDueRead(); request != nil {
+			return request
+		}
 	}
-	return p[1].takeDueRead()
+	return nil
 }
 
 func (p *readPacer) getNextStartTime() time.Duration {
-	return min(p[0].getNextStartTime(), p[1].getNextStartTime())
+	return min(p[0].getNextStartTime(), p[1].getNextStartTime(), p[2].getNextStartTime())
 }
 
 // removeClient discards the reads of a disconnected client.
@@ -70,14 +94,14 @@ func (p *readPacer) removeClient(address wire.Address) {
 }
 
 func (p *readPacer) stepDown() {
-	for _, client := range slices.Concat(p[0].clients, p[1].clients) {
+	for _, client := range slices.Concat(p[0].clients, p[1].clients, p[2].clients) {
 		for index := range client.reads {
 			p[0].SendNotLeader(client.reads[index].request.ReplyTo)
 		}
 	}
 }
 
-// readQueue holds fetches that wait for their turn. They hold no lock or row.
+// readQueue holds reads that wait for their turn. They hold no lock or row.
 type readQueue struct {
 	*env.Environment
 	log        *batchlog.Log
@@ -85,6 +109,9 @@ type readQueue struct {
 	sharedRate int
 	// A read starts only while the backlog of its client is below backlogLimit.
 	backlogLimit int
+	// countsKeys is true if the valueBytes of the reads are the cost of their keys.
+	countsKeys   bool
+	loadingBytes int
 
 	// clients have at least one read each, and are in the order of their turns.
 	clients      []*clientReads
@@ -132,9 +159,13 @@ func (q *readQueue) chargeRead(valueBytes int) {
 	q.nextStartTime = max(q.nextStartTime, q.Now-readBurstTime) + q.getPause(valueBytes)
 }
 
+func (q *readQueue) hasMemory(client wire.Address) bool {
+	return q.loadingBytes < maxLoadingBytes && q.log.CountBacklogBytes(client) < q.backlogLimit
+}
+
 func (q *readQueue) admitRead(request *env.Request, valueBytes int) bool {
 	address := request.ReplyTo.Client
-	if len(q.clients) == 0 && q.Now >= q.nextStartTime && q.log.CountBacklogBytes(address) < q.backlogLimit {
+	if len(q.clients) == 0 && q.Now >= q.nextStartTime && q.hasMemory(address) {
 		q.chargeRead(valueBytes)
 		return true
 	}
@@ -172,7 +203,7 @@ func (q *readQueue) takeDueRead() *env.Request {
 		return nil
 	}
 	q.clients = slices.DeleteFunc(q.clients, q.refuseExpiredReads)
-	index := slices.IndexFunc(q.clients, func(client *clientReads) bool { return q.log.CountBacklogBytes(client.address) < q.backlogLimit })
+	index := slices.IndexFunc(q.clients, func(client *clientReads) bool { return q.hasMemory(client.address) })
 	if index < 0 {
 		q.nextStartTime = q.Now + backlogCheckInterval
 		return nil
@@ -183,7 +214,9 @@ func (q *readQueue) takeDueRead() *env.Request {
 		q.clients = append(q.clients, client)
 	}
 	q.chargeRead(read.valueBytes)
-	read.request.IsPaced, read.request.Timeout = true, read.request.Timeout-(q.Now-read.arrivalTime)
+	if read.request.Timeout -= q.Now - read.arrivalTime; !q.countsKeys {
+		read.request.PacedValueBytes = read.valueBytes
+	}
 	return &read.request
 }
 

@@ -1,0 +1,271 @@
+package commit
+
+import (
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/base/mutation"
+	"github.com/puckett-rail/puckett/internal/base/pool"
+	"github.com/puckett-rail/puckett/internal/core/flow"
+	"github.com/puckett-rail/puckett/internal/core/lock"
+	"github.com/puckett-rail/puckett/internal/core/txn/admission"
+	"github.com/puckett-rail/puckett/internal/core/txn/batchlog"
+	"github.com/puckett-rail/puckett/internal/core/txn/env"
+	"github.com/puckett-rail/puckett/internal/core/txn/peer"
+	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
+)
+
+const (
+	// pacedCostBytes is the cost from which an attempt or branch passes the costPacer.
+	pacedCostBytes = 4 << 10
+	// From heavyCostBytes a wait says nothing about the shard's load, so it is outside the adaptive limits.
+	heavyCostBytes = 64 << 10
+	// maxHeavyWaiterCount keeps those waiters far below admission.MaxDiskWaitCount, which stops all transactions.
+	maxHeavyWaiterCount = 2048
+	// costRate is the cost that a queue starts in a second. It may spend up to costBurstTime at once.
+	costRate, costBurstTime = 1 << 30, 2 * time.Millisecond
+	// While small transactions arrive, a queue gets 1/sharedTimeDivisor of the event loop's time.
+	sharedTimeDivisor = 3
+	// maxCostPause limits the pause after an evaluation during which the process did not run.
+	maxCostPause = 250 * time.Millisecond
+	// Nothing starts while this many batches wait for their proposal, or this many bytes to be applied. Admission continues
+	// up to a higher number, so the prepares of other shards cannot exclude this shard's transactions.
+	maxPacedBatchCount, maxPacedLogBytes = 2, 8 << 20
+	// A queue refuses its requests once its budget has been full for two votes and budgetWaitTime, because the holders may be in doubt or
+	// wait for another shard's queue. While requests wait for a lock, which can take a whole lease, it does so after contendedWaitTime.
+	budgetWaitTime, contendedWaitTime = 500 * time.Millisecond, 100 * time.Millisecond
+)
+
+// costState is what the costPacer knows of an attempt or branch.
+type costState struct {
+	// requestBytes is the cost without the rows, and rowCharge that of the rows in a budget of the costPacer.
+	requestBytes, rowCharge int32
+	isQueued                bool
+	// hasRows is true once the rows have arrived from the disk.
+	hasRows bool
+}
+
+// pacedRequest is a transaction in phaseLoading or a branch in branchLoading.
+type pacedRequest interface {
+	getCostState() (*costState, *lock.Request)
+	isInternal() bool
+	// resumeLoading loads the rows, or with costState.hasRows asks for the locks.
+	resumeLoading()
+	reportLongWait()
+	refuseAsOverloaded()
+}
+
+// costWaiter refers to a pacedRequest, which may have ended since.
+type costWaiter struct {
+	id       protocol.AttemptID
+	isBranch bool
+	deadline time.Duration
+	// rowBytes is the cost that the rows had at the last measurement.
+	rowBytes int
+}
+
+type costQueue struct {
+	waiters []costWaiter
+	backlog flow.Backlog
+	// nextStart follows the last request that has started. budgetDeadline is 0 unless the first waiter lacks its budget.
+	nextStart, budgetDeadline time.Duration
+}
+
+// costPool has the requests of clients, or those of expiries, so that neither can exclude the other.
+type costPool struct {
+	budget flow.HoldBudget
+	// heavy also has the requests that wait for the budget.
+	medium, heavy costQueue
+}
+
+// costPacer decides when a costly attempt or branch loads and evaluates its rows. It bounds the time that they take of one iteration,
+// the rows that they keep, and so the log entries of their decisions. A waiter holds no lock, so to the protocol the wait is
+// one for the disk. See journal/request-cost.md.
+type costPacer struct {
+	*env.Environment
+	peers     *peer.Table
+	locks     *lock.Table
+	log       *batchlog.Log
+	admission *admission.Controller
+	// findRequest returns nil for a request that has ended.
+	findRequest      func(costWaiter) pacedRequest
+	client, internal costPool
+}
+
+func (p *costPacer) selectPool(isInternal bool) *costPool {
+	if isInternal {
+		return &p.internal
+	}
+	return &p.client
+}
+
+func (p *costPacer) measureRows(locks *lock.Request) int {
+	if !locks.ReadsValues() {
+		return 0
+	}
+	return p.locks.MeasureRows(locks) + p.Options.AddedRowBytes
+}
+
+// submitRequest resumes r now or later, or refuses it.
+func (p *costPacer) submitRequest(r pacedRequest, waiter costWaiter) {
+	state, locks := r.getCostState()
+	waiter.rowBytes = p.measureRows(locks)
+	requests, byteCount := p.selectPool(r.isInternal()), int(state.requestBytes)+waiter.rowBytes
+	if byteCount < pacedCostBytes || state.hasRows && waiter.rowBytes <= int(state.rowCharge) || mutation.IsActive("costly-request-is-not-paced") {
+		r.resumeLoading()
+		return
+	}
+	// Rows from the disk already take memory, so they cannot wait for the budget.
+	if state.hasRows && !requests.budget.SetCharge(&state.rowCharge, waiter.rowBytes) {
+		r.refuseAsOverloaded()
+		return
+	}
+	queue, hasBudget := &requests.medium, state.hasRows || requests.budget.HasCapacity(waiter.rowBytes)
+	if byteCount >= heavyCostBytes || !hasBudget {
+		queue = &requests.heavy
+	}
+	switch {
+	case hasBudget && p.mayStartAtOnce(queue):
+		p.startRequest(requests, queue, r, waiter.rowBytes)
+	case queue == &requests.heavy:
+		p.queueHeavyRequest(queue, r, waiter)
+	default:
+		p.queueRequest(queue, state, waiter)
+	}
+}
+
+func (p *costPacer) mayStartAtOnce(queue *costQueue) bool {
+	return len(queue.waiters) == 0 && p.isDue(queue)
+}
+
+func (p *costPacer) isDue(queue *costQueue) bool {
+	return p.Now >= queue.nextStart && p.log.CountQueuedBatches() < maxPacedBatchCount && p.log.CountSealedBytes() < maxPacedLogBytes
+}
+
+func (p *costPacer) queueRequest(queue *costQueue, state *costState, waiter costWaiter) {
+	state.isQueued, queue.waiters = true, append(queue.waiters, waiter)
+	queue.backlog.AddItem(p.Now)
+}
+
+func (p *costPacer) queueHeavyRequest(queue *costQueue, r pacedRequest, waiter costWaiter) {
+	if len(queue.waiters) >= maxHeavyWaiterCount || queue.backlog.CheckArrival(p.Now, waiter.deadline-p.Now) > 0 {
+		r.refuseAsOverloaded()
+		return
+	}
+	state, _ := r.getCostState()
+	p.queueRequest(queue, state, waiter)
+	r.reportLongWait()
+}
+
+// startRequest charges the time that r takes, if that is more than its cost predicts.
+func (p *costPacer) startRequest(requests *costPool, queue *costQueue, r pacedRequest, rowBytes int) {
+	state, _ := r.getCostState()
+	requests.budget.SetCharge(&state.rowCharge, rowBytes)
+	startTime, chargedTime := p.GetTime(), p.chargeCost(queue, int(state.requestBytes)+rowBytes)
+	queue.budgetDeadline = 0
+	r.resumeLoading()
+	duration := p.GetTime() - startTime
+	if p.admission.HasSmallArrivals() {
+		duration *= sharedTimeDivisor
+	}
+	queue.nextStart += max(min(duration, maxCostPause)-chargedTime, 0)
+}
+
+func (p *costPacer) chargeCost(queue *costQueue, byteCount int) (chargedTime time.Duration) {
+	chargedTime = time.Duration(byteCount) * time.Second / costRate
+	queue.nextStart = max(queue.nextStart, p.Now-costBurstTime) + chargedTime
+	return chargedTime
+}
+
+// releaseRows accompanies the release of a request's locks.
+func (p *costPacer) releaseRows(state *costState, isInternal bool) {
+	if state.isQueued, state.hasRows = false, false; state.rowCharge != 0 {
+		p.selectPool(isInternal).budget.SetCharge(&state.rowCharge, 0)
+	}
+}
+
+// getMemberLimit returns the cost up to which a prepare may become a member now. A member cannot wait.
+func (p *costPacer) getMemberLimit() int {
+	if requests := &p.client; p.mayStartAtOnce(&requests.medium) && requests.budget.HasCapacity(heavyCostBytes) {
+		return heavyCostBytes
+	}
+	return pacedCostBytes
+}
+
+// advanceQueues starts the requests whose turn has come.
+func (p *costPacer) advanceQueues() {
+	for _, requests := range [...]*costPool{&p.client, &p.internal} {
+		for _, queue := range [...]*costQueue{&requests.medium, &requests.heavy} {
+			for len(queue.waiters) > 0 && p.advanceQueue(requests, queue) {
+				p.locks.DispatchEvents()
+			}
+		}
+	}
+}
+
+// advanceQueue removes the first waiter, and returns false instead if that must stay.
+func (p *costPacer) advanceQueue(requests *costPool, queue *costQueue) (hasAdvanced bool) {
+	r := p.findRequest(queue.waiters[0])
+	if r == nil {
+		p.takeWaiter(queue, &costState{}, false)
+		return true
+	}
+	if !p.isDue(queue) {
+		return false
+	}
+	state, locks := r.getCostState()
+	waiter := &queue.waiters[0]
+	if requests.budget.HasCapacity(waiter.rowBytes) {
+		waiter.rowBytes = p.measureRows(locks)
+	}
+	switch {
+	case state.hasRows || requests.budget.HasCapacity(waiter.rowBytes):
+		p.startRequest(requests, queue, r, p.takeWaiter(queue, state, true).rowBytes)
+	case queue == &requests.medium:
+		p.queueHeavyRequest(&requests.heavy, r, p.takeWaiter(queue, state, false))
+	case queue.budgetDeadline == 0:
+		queue.budgetDeadline = p.Now + p.getBudgetWait()
+		return false
+	case p.Now < queue.budgetDeadline:
+		return false
+	default:
+		p.takeWaiter(queue, state, false)
+		r.refuseAsOverloaded()
+	}
+	return true
+}
+
+func (p *costPacer) getBudgetWait() time.Duration {
+	if p.locks.HasWaiters() {
+		return contendedWaitTime + 2*p.peers.GetVoteDelay()
+	}
+	return budgetWaitTime + 2*p.peers.GetVoteDelay()
+}
+
+func (p *costPacer) takeWaiter(queue *costQueue, state *costState, isServed bool) costWaiter {
+	state.isQueued = false
+	queue.backlog.RemoveItem(p.Now, isServed)
+	return pool.TakeFirst(&queue.waiters)
+}
+
+// getNextStart returns the end of the first pause that a request waits for. The log and the ticks end the other waits.
+func (p *costPacer) getNextStart() time.Duration {
+	nextStart := env.Never
+	for _, queue := range [...]*costQueue{&p.client.medium, &p.client.heavy, &p.internal.medium, &p.internal.heavy} {
+		if len(queue.waiters) > 0 && queue.nextStart > p.Now {
+			nextStart = min(nextStart, queue.nextStart)
+		}
+	}
+	return nextStart
+}
+
+// findQueuedRequest is costPacer.findRequest.
+func (m *Manager) findQueuedRequest(waiter costWaiter) pacedRequest {
+	if waiter.isBranch {
+		if b := m.participant.findBranch(waiter.id); b != nil && b.cost.isQueued {
+			return b
+		}
+	} else if t := m.coordinator.findTransaction(waiter.id); t != nil && t.cost.isQueued {
+		return t
+	}
+	return nil
+}

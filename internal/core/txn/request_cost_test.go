@@ -1,0 +1,214 @@
+package txn
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/flow"
+	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/txn/commit"
+	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// storeCoaches writes rowCount rows of kv.MaxBitRowBytes with one tag to the store of shard 1. Each byte is 1.
+func (h *harness) storeCoaches(rowCount int) []string {
+	keys := listKeys(1, rowCount, 4)
+	for _, key := range keys {
+		row := kv.Row{Kind: kv.RowBytes, Value: bytes.Repeat([]byte{1}, kv.MaxBitRowBytes), Version: kv.Version{Timestamp: 1}}
+		h.stores[1].Put(key, format.AppendRow(nil, &row))
+	}
+	return keys
+}
+
+func (h *harness) sendPinnedCommit(coordinator keyspace.ShardID, name string, operations ...kv.Operation) uint64 {
+	body := &wire.CommitRequest{TransactionID: getKey(name+"-", coordinator), Operations: operations, IsPinned: true}
+	return h.sendRequest(coordinator, wire.Request{Body: body})
+}
+
+func (h *harness) countResponses(requestIDs []uint64) (responseCount int) {
+	for _, id := range requestIDs {
+		if _, found := h.responses[id]; found {
+			responseCount++
+		}
+	}
+	return responseCount
+}
+
+func buildReleases(keys []string, unit int) (operations []kv.Operation) {
+	for _, key := range keys {
+		operations = append(operations, kv.ReleaseBits(key, 8, 1, []int{unit}))
+	}
+	return operations
+}
+
+func TestBitOperationsLogABoundedSizeInEachIteration(t *testing.T) {
+	for coordinator := range keyspace.ShardID(2) {
+		h := newHarness(t)
+		keys := h.storeCoaches(kv.MaxBitReleaseCount)
+		var requestIDs []uint64
+		for unit := range 12 {
+			requestIDs = append(requestIDs, h.sendPinnedCommit(coordinator, fmt.Sprint("refund", unit), buildReleases(keys, unit)...))
+		}
+		for h.countResponses(requestIDs) < len(requestIDs) && h.now < 10*time.Second {
+			initialCount := h.engines[1].env.Counters.Batches
+			if h.runFor(time.Millisecond); h.engines[1].env.Counters.Batches-initialCount > 2 {
+				t.Fatalf("coordinator %d: one iteration logged %d batches, expected at most 2", coordinator, h.engines[1].env.Counters.Batches-initialCount)
+			}
+		}
+		if commitCount := h.countCommits(requestIDs); commitCount != len(requestIDs) {
+			t.Errorf("coordinator %d: %d of %d transactions committed", coordinator, commitCount, len(requestIDs))
+		}
+	}
+}
+
+func TestPreparedBitOperationsCountTheirRows(t *testing.T) {
+	// A prepare with four rows can become a member.
+	for _, rowCount := range []int{4, kv.MaxBitReleaseCount} {
+		h := newHarness(t)
+		h.engines[0].env.Options.CommitRounds = 2
+		keys, rowBytes := h.storeCoaches(rowCount), rowCount*kv.MaxBitRowBytes
+		// No decision arrives, so every prepare that is granted stays.
+		h.isDropped = func(message envelope) bool {
+			kind := wire.Kind(message.payload[0])
+			return kind == protocol.KindDecision || kind == protocol.KindGroupCommits
+		}
+		preparedBytes, unit := 0, 0
+		// The leader of the second term restores the charges.
+		for term := range uint64(2) {
+			h.engines[1].SetLeader(h.now, 1+term, h.engines[1].env.Self.GetReplica(), true)
+			h.runFor(100 * time.Millisecond)
+			var requestIDs []uint64
+			for ; len(requestIDs) < flow.MaxHoldBytes*3/2/rowBytes; unit++ {
+				requestIDs = append(requestIDs, h.sendPinnedCommit(0, fmt.Sprint("refund", unit), buildReleases(keys, unit)...))
+			}
+			if preparedBytes += h.countCommits(requestIDs) * rowBytes; preparedBytes < flow.MaxHoldBytes || preparedBytes > flow.MaxHoldBytes+kv.MaxBitReleaseCount*kv.MaxBitRowBytes {
+				t.Errorf("%d rows: the prepared transactions would log %d bytes, expected about %d", rowCount, preparedBytes, flow.MaxHoldBytes)
+			}
+			h.expectStatus(h.sendPinnedCommit(0, fmt.Sprint("purchase", term), kv.Put(getKey(fmt.Sprint("order", term), 1), nil)), kv.StatusCommitted)
+		}
+		h.isDropped = func(envelope) bool { return false }
+		h.runFor(time.Second)
+		h.expectStatus(h.sendPinnedCommit(0, "later", buildReleases(keys, kv.MaxBitRowBytes-1)...), kv.StatusCommitted)
+	}
+}
+
+func TestCommitsOfOneBatchLogTheirLargeRowsOnce(t *testing.T) {
+	h := newHarness(t)
+	h.engines[0].env.Options.CommitRounds = 2
+	keys := h.storeCoaches(kv.MaxBitReleaseCount)
+	h.isDropped = func(message envelope) bool { return message.to.GetShard() == 0 }
+	var requestIDs []uint64
+	for unit := range 4 {
+		requestIDs = append(requestIDs, h.sendPinnedCommit(0, fmt.Sprint("refund", unit), buildReleases(keys, unit)...))
+	}
+	h.runFor(40 * time.Millisecond)
+	initialCount := h.engines[1].env.Counters.Batches
+	h.isDropped = func(envelope) bool { return false }
+	if commitCount := h.countCommits(requestIDs); commitCount != len(requestIDs) {
+		t.Fatalf("%d of %d transactions committed", commitCount, len(requestIDs))
+	}
+	if h.runFor(10 * time.Millisecond); h.engines[1].env.Counters.Batches-initialCount >= uint64(len(requestIDs)) {
+		t.Errorf("%d decisions took %d batches, expected that they share one", len(requestIDs), h.engines[1].env.Counters.Batches-initialCount)
+	}
+}
+
+func TestWideSearchesAreSpreadOverIterations(t *testing.T) {
+	for _, c := range []struct {
+		coordinator keyspace.ShardID
+		rowCount    int
+		isCold      bool
+	}{{1, 16, false}, {0, 16, false}, {1, kv.MaxCandidateCount, false}, {0, kv.MaxCandidateCount, false}, {1, 16, true}} {
+		h := newHarness(t)
+		claim := kv.ClaimBits(h.storeCoaches(c.rowCount), 8, 1, 2, 0)
+		if c.isCold {
+			h.evictRows()
+		}
+		var requestIDs []uint64
+		for index := range 80 {
+			requestIDs = append(requestIDs, h.sendPinnedCommit(c.coordinator, fmt.Sprint("claim", index), claim))
+		}
+		purchaseID := h.sendPinnedCommit(c.coordinator, "purchase", kv.Put(getKey("order", 1), nil))
+		for responseCount := 0; responseCount < len(requestIDs) && h.now < 10*time.Second; responseCount = h.countResponses(requestIDs) {
+			h.runFor(time.Millisecond)
+			if searchedBytes := (h.countResponses(requestIDs) - responseCount) * c.rowCount * kv.MaxBitRowBytes; searchedBytes > 8<<20 {
+				t.Fatalf("%+v: one iteration searched %d bytes, expected at most 8 MiB", c, searchedBytes)
+			}
+		}
+		if _, isAnswered := h.responses[purchaseID]; !isAnswered {
+			t.Errorf("%+v: the purchase has waited for all claims", c)
+		}
+		for _, id := range requestIDs {
+			h.expectStatus(id, kv.StatusRejected)
+		}
+	}
+}
+
+func TestSkippedKeysCountInTheBranchBudget(t *testing.T) {
+	h := newHarness(t)
+	h.engines[0].env.Options.CommitRounds = 2
+	keys := listKeys(1, kv.MaxCandidateCount, 1000)
+	puts := []kv.Operation{kv.PutCounter(keys[len(keys)-1], 1000, 0, 1000)}
+	for _, key := range keys[:len(keys)-1] {
+		puts = append(puts, kv.PutCounter(key, 0, 0, 0))
+	}
+	h.expectStatus(h.sendPinnedCommit(1, "fares", puts...), kv.StatusCommitted)
+	h.isDropped = func(message envelope) bool { return wire.Kind(message.payload[0]) == protocol.KindDecision }
+	var requestIDs []uint64
+	for index := range 100 {
+		requestIDs = append(requestIDs, h.sendPinnedCommit(0, fmt.Sprint("fare", index), kv.AddFirst(keys, -1)))
+	}
+	commitCount := h.countCommits(requestIDs)
+	if recordBytes := len(h.engines[1].EncodeMetadata()); commitCount == 0 || recordBytes > commit.MaxBranchBytes {
+		t.Errorf("the records of %d prepared transactions have %d bytes, expected at most %d", commitCount, recordBytes, commit.MaxBranchBytes)
+	}
+}
+
+func TestWaitersOfALaterCandidateLeaveAdmissionOpen(t *testing.T) {
+	h := newHarness(t)
+	keys := listKeys(1, 2, 1)
+	h.expectStatus(h.sendPinnedCommit(1, "fares", kv.PutCounter(keys[0], 0, 0, 0), kv.PutCounter(keys[1], 1e6, 0, 1e6)), kv.StatusCommitted)
+	h.engines[1].env.Options.Concurrency = ConcurrencyLocking
+	h.waitForResponse(h.sendRequest(1, wire.Request{Body: &wire.FetchRequest{Keys: keys[1:], Lock: wire.LockExclusive, AbortCount: 5}}))
+	for index := range 3000 {
+		h.sendPinnedCommit(1, fmt.Sprint("fare", index), kv.AddFirst(keys, -1))
+	}
+	h.runFor(5 * time.Millisecond)
+	if status := h.engines[1].GetStatus(h.now); status.WaiterCount == 0 || status.WaiterCount > 1024 {
+		t.Errorf("%d transactions wait for the lock, expected 1 to 1024", status.WaiterCount)
+	}
+}
+
+func TestReadsOfManyKeysAreSpreadOverIterations(t *testing.T) {
+	for _, isCold := range []bool{false, true} {
+		h := newHarness(t)
+		keys, disk := h.storeRows("row", kv.MaxOperationCount, 1), &coldDisk{}
+		if isCold {
+			disk = h.evictRows()
+			disk.isPaused = true
+		}
+		var requestIDs []uint64
+		for index := range 40 {
+			offset := index * 100
+			requestIDs = append(requestIDs, h.sendRequest(1, wire.Request{Body: &wire.BoundsRequest{Keys: slices.Concat(keys[offset:], keys[:offset])}}))
+		}
+		h.runFor(3 * time.Millisecond)
+		if responseCount := h.countResponses(requestIDs); responseCount > 8 {
+			t.Errorf("isCold %t: %d reads of %d keys were answered in 3 ms, expected at most 8", isCold, responseCount, len(keys))
+		}
+		if h.runFor(100 * time.Millisecond); len(disk.pausedReads) > 1000 {
+			t.Errorf("%d rows are being loaded, expected at most 1000", len(disk.pausedReads))
+		}
+		disk.resumeReads()
+		for _, id := range requestIDs {
+			if response := h.waitForResponse(id); len(response.Bounds) != len(keys) {
+				t.Fatalf("isCold %t: code %d with %d bounds, expected %d", isCold, response.Code, len(response.Bounds), len(keys))
+			}
+		}
+	}
+}
