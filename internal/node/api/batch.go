@@ -21,6 +21,9 @@ import (
 // its class. Only bounds reads of more than 100,000 keys exceed it.
 const maxBatchBytes = admission.MaxClassBytes * 7 / 8
 
+// maxPartSelectionBytes limits the selections for which a message reserves memory at once.
+const maxPartSelectionBytes = 4 << 20
+
 const typicalResultBytes = 80
 
 // resultQueue passes results from the SDK's goroutines to the goroutine of their call.
@@ -76,6 +79,7 @@ type batchRunner struct {
 	counter   resultCounter
 	scratch   commitScratch
 	nextIndex uint64
+	isStream  bool
 }
 
 func newBatchRunner(service *Service, kind itemKind, procedure string) *batchRunner {
@@ -85,8 +89,9 @@ func newBatchRunner(service *Service, kind itemKind, procedure string) *batchRun
 	}
 }
 
-// startRequests starts all requests of message, or none if it fails. It first calls reserveBytes with
-// the sum of their reservedBytes. A message without a timeout has defaultTimeout.
+// startRequests starts the requests of message. It first calls reserveBytes with the sum of their reservedBytes, and starts none if that
+// fails. A message with large selections has several such parts. If a later one fails, a batch refuses the remaining
+// requests, and a stream ends. A message without a timeout has defaultTimeout.
 func (r *batchRunner) startRequests(ctx context.Context, message []byte, defaultTimeout time.Duration, reserveBytes func(int64) error) error {
 	arrivalTime := time.Now()
 	var batch apiwire.Batch
@@ -97,28 +102,43 @@ func (r *batchRunner) startRequests(ctx context.Context, message []byte, default
 	if err != nil {
 		return err
 	}
-	itemBytes, totalBytes := make([]int64, len(batch.Elements)), int64(0)
-	for index, request := range batch.Elements {
-		itemBytes[index] = int64(r.estimateBytes(request))
-		totalBytes += itemBytes[index]
-	}
-	if totalBytes > maxBatchBytes {
-		return fmt.Errorf("%w: the results of %d requests need %d bytes, the limit for one message is %d", kv.ErrInvalid, len(batch.Elements), totalBytes, maxBatchBytes)
-	}
 	timeout := min(cmp.Or(batch.Timeout, defaultTimeout), maxCallTimeout)
-	if err := reserveBytes(totalBytes); err != nil {
-		if r.isTransaction {
-			store.ReportRefusals(client.CallOptions{Timeout: timeout}, len(batch.Elements))
+	submitter := itemSubmitter{store: store, queue: &r.queue, excess: &r.service.excess}
+	itemBytes, startRequest := make([]int64, 0, len(batch.Elements)), r.startRequest
+	for remaining := batch.Elements; len(remaining) > 0; remaining = remaining[len(itemBytes):] {
+		var totalBytes int64
+		if itemBytes, totalBytes = r.estimatePart(remaining, itemBytes[:0]); totalBytes > maxBatchBytes {
+			return fmt.Errorf("%w: the results of %d requests need %d bytes, the limit for one message is %d", kv.ErrInvalid, len(itemBytes), totalBytes, maxBatchBytes)
 		}
-		return err
-	}
-	timeout -= time.Since(arrivalTime)
-	submitter := itemSubmitter{store: store, queue: &r.queue, timeout: cmp.Or(min(timeout, cmp.Or(computeCallTimeout(ctx), timeout)), -1)}
-	for index, request := range batch.Elements {
-		r.startRequest(&submitter, batchItem{index: r.nextIndex, reservedBytes: itemBytes[index]}, request)
-		r.nextIndex++
+		if err == nil {
+			err = reserveBytes(totalBytes)
+		}
+		if err != nil && (r.isStream || len(remaining) == len(batch.Elements)) {
+			if r.isTransaction {
+				store.ReportRefusals(client.CallOptions{Timeout: timeout}, len(remaining))
+			}
+			return err
+		} else if err != nil {
+			startRequest = r.refuseRequest
+		}
+		remainingTime := timeout - time.Since(arrivalTime)
+		submitter.timeout = cmp.Or(min(remainingTime, cmp.Or(computeCallTimeout(ctx), remainingTime)), -1)
+		for index, byteCount := range itemBytes {
+			startRequest(&submitter, batchItem{index: r.nextIndex, reservedBytes: byteCount}, remaining[index])
+			r.nextIndex++
+		}
 	}
 	return nil
+}
+
+// estimatePart appends the reservedBytes of the first requests, up to the one whose selections reach maxPartSelectionBytes.
+func (r *batchRunner) estimatePart(requests [][]byte, itemBytes []int64) (_ []int64, totalBytes int64) {
+	for index, partSelectionBytes := 0, 0; index < len(requests) && partSelectionBytes < maxPartSelectionBytes; index++ {
+		requestBytes, selectionBytes := r.estimateBytes(requests[index])
+		itemBytes, partSelectionBytes = append(itemBytes, int64(requestBytes+selectionBytes)), partSelectionBytes+selectionBytes
+		totalBytes += itemBytes[index]
+	}
+	return itemBytes, totalBytes
 }
 
 func (r *batchRunner) encodeResponse(results []itemResult) []byte {
@@ -127,6 +147,7 @@ func (r *batchRunner) encodeResponse(results []itemResult) []byte {
 		message, label := r.buildMessage(&results[index], &r.scratch)
 		response = apiwire.AppendMessageElement(response, message)
 		r.counter.addResult(label)
+		r.service.excess.releaseResult(&results[index])
 	}
 	r.counter.flushRun()
 	return response
@@ -138,7 +159,14 @@ func newBatchMethod[Request, Response proto.Message](
 ) func(context.Context, *apiwire.Encoded[Request]) (*apiwire.Encoded[Response], error) {
 	return func(ctx context.Context, request *apiwire.Encoded[Request]) (*apiwire.Encoded[Response], error) {
 		runner := newBatchRunner(service, kind, procedure)
-		err := runner.startRequests(ctx, request.Data, cmp.Or(computeCallTimeout(ctx), session.DefaultTimeout), admission.GetCall(ctx).ReserveItems)
+		var totalBytes int64
+		err := runner.startRequests(ctx, request.Data, cmp.Or(computeCallTimeout(ctx), session.DefaultTimeout), func(byteCount int64) error {
+			// The only call of a class gets any reservation.
+			if totalBytes += byteCount; totalBytes > maxBatchBytes {
+				return session.ErrOverloaded
+			}
+			return admission.GetCall(ctx).ReserveItems(byteCount)
+		})
 		if err != nil {
 			return nil, err
 		}

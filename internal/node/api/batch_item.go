@@ -27,7 +27,9 @@ type batchItem struct {
 // goroutines write in turn costs several CPU cache misses. See journal/api-streams.md.
 type itemResult struct {
 	batchItem
-	err error
+	// excessBytes is the charge in an excessBudget.
+	excessBytes int64
+	err         error
 	// transactionID, outcome and retryToken are set for a commit, and keys and bounds for a bounds read.
 	transactionID string
 	outcome       kv.Outcome
@@ -42,7 +44,9 @@ type itemKind struct {
 	// streamClass has the requests of a stream, whose route names only the class of its overhead.
 	streamClass admission.Class
 	// estimateBytes returns the memory of a request from its start until its result is sent.
-	estimateBytes func(request []byte) int
+	estimateBytes func(request []byte) (requestBytes, selectionBytes int)
+	// refuseRequest adds a result that refuses request as overloaded. It is nil if selectionBytes is always 0.
+	refuseRequest func(submitter *itemSubmitter, item batchItem, request []byte)
 	// startRequest adds one result to the submitter's queue, on any goroutine. It does not retain request.
 	startRequest func(submitter *itemSubmitter, item batchItem, request []byte)
 	// buildMessage returns a message that is valid until the next use of scratch, and its label in metrics.
@@ -53,6 +57,7 @@ type itemKind struct {
 type itemSubmitter struct {
 	store   *client.Client
 	queue   *resultQueue
+	excess  *excessBudget
 	timeout time.Duration
 	// commit is reused for each request.
 	commit apiwire.CommitRequest

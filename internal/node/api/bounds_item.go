@@ -17,8 +17,8 @@ const boundsBytes = 256
 
 var boundsKind = itemKind{streamClass: admission.ClassBoundsBatch, estimateBytes: estimateBoundsBytes, startRequest: startBoundsRead, buildMessage: buildBoundsMessage}
 
-func estimateBoundsBytes(request []byte) int {
-	return itemOverheadBytes + 2*len(request) + boundsBytes*apiwire.CountKeys(request)
+func estimateBoundsBytes(request []byte) (requestBytes, selectionBytes int) {
+	return itemOverheadBytes + 2*len(request) + boundsBytes*apiwire.CountKeys(request), 0
 }
 
 func startBoundsRead(submitter *itemSubmitter, item batchItem, encoded []byte) {

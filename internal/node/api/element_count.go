@@ -16,23 +16,29 @@ const (
 	maxListLength = 2 * kv.MaxOperationCount
 	// minObjectBytes is below the mean size of the objects of a valid operation in JSON, such as {"delete":{"key":"k"}}.
 	minObjectBytes = 10
-	// maxJSONValueCount exceeds the keys of a batch of bounds reads. Every other value takes more than minValueBytes.
+	// maxJSONValueCount exceeds the keys of a batch of bounds reads. Every other value but a unit takes more than minValueBytes.
 	maxJSONValueCount, minValueBytes = 1 << 17, 8
 )
 
 // checkJSONElementCount rejects data that has more objects or values than a valid request of its size. It does not check the syntax.
 func checkJSONElementCount(data []byte) error {
 	objectCount, separatorCount, isInString := 0, 0, false
+	// A unit takes two bytes or more, and only four once it is decoded. Any other element in that list ends the decoding.
+	stringStart, stringEnd, isInUnits := 0, 0, false
 	for index := 0; index < len(data); index++ {
 		switch character := data[index]; {
+		case character == '"' && isInString:
+			isInString, stringEnd = false, index
 		case character == '"':
-			isInString = !isInString
+			isInString, stringStart = true, index+1
 		case isInString && character == '\\':
 			index++
 		case isInString:
+		case character == '[' || character == ']':
+			isInUnits = character == '[' && string(data[stringStart:stringEnd]) == "units"
 		case character == '{':
 			objectCount++
-		case character == ',':
+		case character == ',' && !isInUnits:
 			separatorCount++
 		}
 	}

@@ -52,6 +52,7 @@ type Service struct {
 	metrics      *callMetrics
 	feeds        *feedserver.Server
 	watchUpdates updateCache
+	excess       excessBudget
 	// draining ends at EndStreams.
 	draining      context.Context
 	beginDraining context.CancelFunc

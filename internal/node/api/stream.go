@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// maxResponseItemBytes limits the reservedBytes of the items in one response of a stream. The
+	// maxResponseItemBytes limits the reservedBytes and excessBytes of the items in one response of a stream. The
 	// encoding is smaller, and far below the 4 MiB that gRPC clients accept by default.
 	maxResponseItemBytes = 1 << 20
 	// A heavy stream sends one response each sendInterval.
@@ -49,6 +49,7 @@ func newStreamHandler[Request, Response proto.Message](kind itemKind) handlerFac
 				batchRunner: newBatchRunner(service, kind, procedure), call: admission.GetCall(ctx), connection: stream.Conn(),
 				window: streamWindow{changed: make(chan struct{}, 1)},
 			}
+			s.isStream = true
 			return s.serveStream(ctx)
 		}, codecOptions))
 	}
@@ -133,9 +134,9 @@ func (s *itemStream[Request, Response]) receiveRequests(ctx context.Context) err
 // sendResults ends the reservations of results. It returns the first error of sending, after which it sends nothing.
 func (s *itemStream[Request, Response]) sendResults(results []itemResult, sendErr error) error {
 	for len(results) > 0 {
-		resultCount, reservedBytes := 0, int64(0)
-		for ; resultCount < len(results) && reservedBytes < maxResponseItemBytes; resultCount++ {
-			reservedBytes += results[resultCount].reservedBytes
+		resultCount, reservedBytes, excessBytes := 0, int64(0), int64(0)
+		for ; resultCount < len(results) && reservedBytes+excessBytes < maxResponseItemBytes; resultCount++ {
+			reservedBytes, excessBytes = reservedBytes+results[resultCount].reservedBytes, excessBytes+results[resultCount].excessBytes
 		}
 		if response := s.encodeResponse(results[:resultCount]); sendErr == nil {
 			sendErr = s.connection.Send(&apiwire.Encoded[Response]{Data: response})

@@ -81,8 +81,8 @@ func encodeEmptyRequest(contentType string) (message []byte) {
 	return message
 }
 
-// limitResponse reserves the memory of a response before Connect encodes it. It never refuses an
-// Outcome, which may report a commit, nor the results of a batch, which are reserved already.
+// limitResponse reserves the memory of a response before Connect encodes it. It never refuses a small
+// Outcome or that of a new commit, nor the results of a batch, which are reserved already.
 func (s *Service) limitResponse(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		call := admission.GetCall(ctx)
@@ -97,11 +97,17 @@ func (s *Service) limitResponse(next connect.UnaryFunc) connect.UnaryFunc {
 		if err != nil {
 			return nil, convertError(err)
 		}
-		switch response.Any().(type) {
-		case *puckettv1.Outcome, apiwire.EncodedMessage:
+		isNewCommit := false
+		switch message := response.Any().(type) {
+		case apiwire.EncodedMessage:
 			return response, nil
+		case *puckettv1.Outcome:
+			if len(message.Selections) == 0 || proto.Size(message) < admission.CallOverheadBytes/2 {
+				return response, nil
+			}
+			isNewCommit = !message.Duplicate && request.Spec().Procedure == puckettv1connect.StoreServiceCommitProcedure
 		}
-		if err := call.ReserveResponse(proto.Size(response.Any().(proto.Message))); err != nil {
+		if err := call.ReserveResponse(proto.Size(response.Any().(proto.Message))); err != nil && !isNewCommit {
 			return nil, convertError(err)
 		}
 		return response, nil

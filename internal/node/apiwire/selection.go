@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	puckettv1 "github.com/puckett-rail/puckett/api/puckett/v1"
+	"github.com/puckett-rail/puckett/internal/core/cost"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -68,6 +69,36 @@ func decodeSelection(kindTag uint64, data []byte) (kv.Operation, error) {
 	default:
 		return kv.ClaimUnits(lastKey, unitBits, mask, units), nil
 	}
+}
+
+// MeasureResult returns at least the cost of the selections that the commit of an encoded CommitRequest has.
+func MeasureResult(commitRequest []byte) (byteCount int) {
+	selectionCount := 0
+	for request := (fieldReader{data: commitRequest}); request.readField(); {
+		for operation := (fieldReader{data: request.content}); request.tag == tagOperations && operation.readField(); {
+			if (operation.tag == tagClaimBits || operation.tag == tagAddFirst) && selectionCount < kv.MaxSelectionCount {
+				selectionCount, byteCount = selectionCount+1, byteCount+measureSelection(operation.content)
+			}
+		}
+	}
+	return byteCount
+}
+
+func measureSelection(data []byte) int {
+	keyBytes, unitCount := 0, 0
+	for reader := (fieldReader{data: data}); reader.readField(); {
+		switch reader.tag {
+		case tagKey:
+			keyBytes = max(keyBytes, len(reader.content))
+		case tagCount:
+			unitCount += int(min(uint32(reader.integer), kv.MaxUnitCount))
+		case tagUnit:
+			unitCount++
+		case tagPackedUnits:
+			unitCount += len(reader.content)
+		}
+	}
+	return cost.GetSelectionBytes(min(keyBytes, kv.MaxKeyBytes), min(unitCount, kv.MaxUnitCount))
 }
 
 func appendUnit(units []int, encoded uint64) []int {
