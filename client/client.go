@@ -67,7 +67,7 @@ type Config struct {
 	// kv.RefusalOverloaded. The default is 384 MiB, about 1,000,000 purchases, or half as many with assigned seats.
 	MaxQueuedBytes int
 	// IsGateway marks a client that forwards the requests of other clients, which retry through any server. It does
-	// not remember the IDs that it has reported as unknown, so each status describes one request.
+	// not remember the IDs that it has reported as unknown, so each status describes one request. It refuses watches beyond 96 MiB of rows.
 	IsGateway bool
 	// Logger, if set, gets a warning with the stages of each commit that takes SlowCommitTime or longer: ten at once, and then one
 	// a second. The default time is DefaultSlowCommitTime.
@@ -95,7 +95,7 @@ func Open(path string, config Config) (*Client, error) {
 		return nil, err
 	}
 	credentials := pki.ClientOptions{GetNodeCertificate: config.GetNodeCertificate, Token: config.Token, TokenPath: config.TokenFile}
-	c := &Client{clusterID: uint64(cluster.ClusterID), initialMap: cluster.GetKeyspace().GetInitialMap(), defaultTimeout: config.Timeout, watches: newWatchTable()}
+	c := &Client{clusterID: uint64(cluster.ClusterID), initialMap: cluster.GetKeyspace().GetInitialMap(), defaultTimeout: config.Timeout, watches: newWatchTable(config.IsGateway)}
 	poolConfig := driver.Config{Credentials: credentials, LoopCount: config.LoopCount, MaxQueuedBytes: config.MaxQueuedBytes, SlowCommits: newSlowCommitLog(&config)}
 	if !config.IsGateway {
 		c.unknownIDs = newUnknownIDSet(unknownIDGenerationSize)

@@ -122,9 +122,10 @@ type publication struct {
 type sharedWatch struct {
 	loop   *driver.Loop
 	latest atomic.Pointer[publication]
-	// watch belongs to the goroutine of loop, and readerCount to watchTable.mutex.
-	watch       *watch.Watch
-	readerCount int
+	// watch and chargedBytes belong to the goroutine of loop, and readerCount to watchTable.mutex.
+	watch        *watch.Watch
+	chargedBytes int64
+	readerCount  int
 }
 
 // publishState is the watch.Callback.
@@ -157,9 +158,36 @@ type watchTable struct {
 	watches map[string]*sharedWatch
 	// readerCount is the sum over all watches.
 	readerCount atomic.Int64
+	// chargedBytes is that sum too. It is limited only in a gateway, whose clients choose the prefixes.
+	chargedBytes atomic.Int64
+	isGateway    bool
 }
 
-func newWatchTable() *watchTable { return &watchTable{watches: map[string]*sharedWatch{}} }
+// A gateway keeps maxWatchedBytes of the prefixes above smallWatchBytes. The limit on its streams bounds the others.
+const maxWatchedBytes, smallWatchBytes = 96 << 20, 16 << 10
+
+func newWatchTable(isGateway bool) *watchTable {
+	return &watchTable{watches: map[string]*sharedWatch{}, isGateway: isGateway}
+}
+
+// chargeRows replaces the charge of shared with byteCount, and returns an error if it has grown past the limit.
+func (t *watchTable) chargeRows(shared *sharedWatch, byteCount int64) error {
+	if byteCount <= smallWatchBytes || !t.isGateway {
+		byteCount = 0
+	}
+	addedBytes := byteCount - shared.chargedBytes
+	if shared.chargedBytes = byteCount; addedBytes != 0 && t.chargedBytes.Add(addedBytes) > maxWatchedBytes && addedBytes > 0 {
+		return fmt.Errorf("the server has its limit of %d bytes of watched rows; use another server: %w", maxWatchedBytes, &RefusedError{Reason: kv.RefusalOverloaded})
+	}
+	return nil
+}
+
+// stopWatch runs on the goroutine of shared.loop.
+func (t *watchTable) stopWatch(shared *sharedWatch) {
+	shared.watch.Stop()
+	t.chargedBytes.Add(-shared.chargedBytes)
+	shared.chargedBytes = 0
+}
 
 // joinWatch starts a watch unless prefix has one that has not failed. leaveWatch must follow.
 func (t *watchTable) joinWatch(c *Client, prefix string) *sharedWatch {
@@ -172,7 +200,13 @@ func (t *watchTable) joinWatch(c *Client, prefix string) *sharedWatch {
 		t.watches[prefix] = shared
 		if err := shared.loop.PostTask(func(s *session.Session) {
 			shared.watch = s.StartWatch(prefix, func(state *watch.State, err error) {
-				s.SetWatchReaderCount(int(t.readerCount.Load()))
+				if s.SetWatchReaderCount(int(t.readerCount.Load())); err == nil {
+					err = t.chargeRows(shared, int64(state.Rows.GetBytes()))
+				}
+				// A closed session calls this before StartWatch returns.
+				if err != nil && shared.watch != nil {
+					t.stopWatch(shared)
+				}
 				shared.publishState(c.clusterID, state, err)
 			})
 		}); err != nil {
@@ -195,6 +229,6 @@ func (t *watchTable) leaveWatch(prefix string, shared *sharedWatch) {
 		delete(t.watches, prefix)
 	}
 	if shared.latest.Load().err == nil {
-		_ = shared.loop.PostTask(func(*session.Session) { shared.watch.Stop() }) // A closed client has no watches.
+		_ = shared.loop.PostTask(func(*session.Session) { t.stopWatch(shared) }) // A closed client has no watches.
 	}
 }

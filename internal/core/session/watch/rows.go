@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 	"strings"
+	"unsafe"
 
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/wire"
@@ -61,7 +62,18 @@ const maxChunkLength = 32
 // train's departures.
 type Rows struct {
 	// chunks are not empty.
-	chunks [][]kv.Entry
+	chunks    [][]kv.Entry
+	byteCount int
+}
+
+// GetBytes returns the memory of the rows.
+func (r Rows) GetBytes() int { return r.byteCount }
+
+func countEntryBytes(entries []kv.Entry) (byteCount int) {
+	for index := range entries {
+		byteCount += int(unsafe.Sizeof(entries[index])) + len(entries[index].Key) + len(entries[index].Row.Value)
+	}
+	return byteCount
 }
 
 // ListEntries returns all rows in new memory.
@@ -72,17 +84,17 @@ func (r Rows) applyChanges(received []kv.Entry, hasAllRows bool) (merged Rows, c
 	switch {
 	case len(r.chunks) == 0:
 		entries := slices.DeleteFunc(received, func(entry kv.Entry) bool { return !entry.Row.Exists() })
-		return Rows{appendChunks(nil, entries)}, entries
+		return Rows{appendChunks(nil, entries), countEntryBytes(entries)}, entries
 	case hasAllRows:
 		entries, changes := mergeRows(r.ListEntries(), received, hasAllRows, nil)
-		return Rows{appendChunks(nil, entries)}, changes
+		return Rows{appendChunks(nil, entries), countEntryBytes(entries)}, changes
 	case len(received) == 0:
 		return r, nil
 	}
 	chunks, changes := make([][]kv.Entry, 0, len(r.chunks)+1), make([]kv.Entry, 0, len(received))
-	for remaining := r.chunks; ; remaining = remaining[1:] {
+	for remaining, byteCount := r.chunks, r.byteCount; ; remaining = remaining[1:] {
 		if len(received) == 0 {
-			return Rows{append(chunks, remaining...)}, changes
+			return Rows{append(chunks, remaining...), byteCount}, changes
 		}
 		// A key belongs to the last chunk that begins at or below it, or else to the first.
 		index := sort.Search(len(remaining)-1, func(index int) bool { return remaining[index+1][0].Key > received[0].Key })
@@ -90,6 +102,7 @@ func (r Rows) applyChanges(received []kv.Entry, hasAllRows bool) (merged Rows, c
 		count := sort.Search(len(received), func(index int) bool { return len(remaining) > 1 && received[index].Key >= remaining[1][0].Key })
 		var entries []kv.Entry
 		entries, changes = mergeRows(remaining[0], received[:count], false, changes)
+		byteCount += countEntryBytes(entries) - countEntryBytes(remaining[0])
 		chunks, received = appendChunks(chunks, entries), received[count:]
 	}
 }
