@@ -14,6 +14,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/node/monitor"
 	"github.com/puckett-rail/puckett/internal/ops/agent"
 	"github.com/puckett-rail/puckett/internal/ops/cluster"
 	"github.com/puckett-rail/puckett/internal/ops/controller"
@@ -164,42 +165,72 @@ func newClusterUpCommand() *cobra.Command {
 	var timeout time.Duration
 	command := newHostCommand("up", "Start this host's nodes in the background, and wait until they serve", &options,
 		func(command *cobra.Command, supervisor *cluster.Supervisor, nodes cluster.LocalNodes) error {
-			if err := supervisor.CheckDirectoryIsCurrent(command.Context()); err != nil {
-				return err
-			}
-			if _, err := cluster.DeleteRemovedNodes(supervisor.GetConfig(), func(host string) bool { return slices.Contains(nodes.Hosts, host) }); err != nil {
-				return err
-			}
-			ctx, cancel := context.WithTimeout(command.Context(), timeout)
-			defer cancel()
-			if err := supervisor.StartDestinations(ctx, supervisor.GetConfig(), nodes.Destinations); err != nil {
-				return err
-			}
-			if len(nodes.Destinations) > 0 {
-				fmt.Fprintf(command.OutOrStdout(), "%d nodes are running as the destinations of moves.\n", len(nodes.Destinations))
-			}
-			if len(nodes.Instances) == 0 {
-				return nil
-			}
-			return startInstances(ctx, command.OutOrStdout(), supervisor, nodes.Instances)
+			return startHost(command, supervisor, nodes, timeout)
 		})
 	addSupervisorFlags(command, &options)
 	command.Flags().DurationVar(&timeout, "timeout", 10*time.Minute, "longest wait for the nodes to serve")
 	return command
 }
 
+// startHost starts the nodes of the members even with an outdated cluster file, because their shards may need them. It then fails.
+func startHost(command *cobra.Command, supervisor *cluster.Supervisor, nodes cluster.LocalNodes, timeout time.Duration) error {
+	topology, topologyErr := supervisor.CheckTopology(command.Context())
+	if errors.Is(topologyErr, clusterfile.ErrOutdated) {
+		nodes.Destinations, nodes.Instances = nil, slices.DeleteFunc(nodes.Instances, func(node wire.Address) bool { return int(node.GetShard()) >= topology.GetShardCount() })
+		return errors.Join(startLocalNodes(command, supervisor, nodes, timeout), topologyErr)
+	} else if topologyErr != nil {
+		return topologyErr
+	}
+	// A removed node can have the ports of an added one. But the logs that confirm its removal may need the nodes of this host.
+	deletionErr := supervisor.DeleteHostNodes(command.Context(), nodes.Hosts)
+	if deletionErr != nil && !errors.Is(deletionErr, monitor.ErrRemovalUnconfirmed) {
+		return deletionErr
+	}
+	if err := startLocalNodes(command, supervisor, nodes, timeout); err != nil {
+		return errors.Join(err, deletionErr)
+	}
+	if deletionErr != nil {
+		deletionErr = supervisor.DeleteHostNodes(command.Context(), nodes.Hosts)
+	}
+	if errors.Is(deletionErr, monitor.ErrRemovalUnconfirmed) {
+		fmt.Fprintf(command.ErrOrStderr(), "Warning: %v; repeat this command once all shards serve.\n", deletionErr)
+	} else if deletionErr != nil {
+		return deletionErr
+	}
+	if topology != nil && topology.GetShardCount() == 0 {
+		_, topologyErr = supervisor.CheckTopology(command.Context())
+	}
+	return topologyErr
+}
+
+func startLocalNodes(command *cobra.Command, supervisor *cluster.Supervisor, nodes cluster.LocalNodes, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(command.Context(), timeout)
+	defer cancel()
+	if err := supervisor.StartDestinations(ctx, supervisor.GetConfig(), nodes.Destinations); err != nil {
+		return err
+	}
+	if len(nodes.Destinations) > 0 {
+		fmt.Fprintf(command.OutOrStdout(), "%d nodes are running as the destinations of moves.\n", len(nodes.Destinations))
+	}
+	if len(nodes.Instances) == 0 {
+		return nil
+	}
+	return startInstances(ctx, command.OutOrStdout(), supervisor, nodes.Instances)
+}
+
 func startInstances(ctx context.Context, output io.Writer, supervisor *cluster.Supervisor, nodes []wire.Address) error {
-	initialConfig, initialCount := supervisor.GetConfig(), len(nodes)
+	initialConfig, initialCount := supervisor.GetInitialConfig(), len(nodes)
 	absentHosts, err := supervisor.StartHostNodes(ctx, nodes)
 	if err != nil {
 		return err
 	}
 	config := supervisor.GetConfig()
 	nodes = slices.DeleteFunc(slices.Clone(nodes), func(address wire.Address) bool {
-		return supervisor.HasMoved(address) || config.Nodes[address].Location != initialConfig.Nodes[address].Location
+		instance := config.FindNode(address)
+		return instance == nil || supervisor.HasMoved(address) || instance.Location != initialConfig.Nodes[address].Location
 	})
 	if movedCount := initialCount - len(nodes); movedCount > 0 {
-		fmt.Fprintf(output, "%d nodes have moved to other hosts or been replaced, and no longer run here.\n", movedCount)
+		fmt.Fprintf(output, "%d nodes have moved to other hosts or been replaced or removed, and no longer run here.\n", movedCount)
 	}
 	if len(nodes) == 0 {
 		return nil

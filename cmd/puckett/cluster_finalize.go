@@ -50,5 +50,13 @@ func finalizeCluster(ctx context.Context, directory string) error {
 		return err
 	}
 	nodes.RefreshPlacement(ctx)
-	return cluster.FinalizeFormat(ctx, format.CurrentVersion, nodes)
+	if _, err := nodes.CheckTopology(ctx); err != nil {
+		return fmt.Errorf("nothing was changed: %w", err)
+	}
+	if err := cluster.FinalizeFormat(ctx, format.CurrentVersion, nodes); err != nil {
+		return err
+	}
+	// The first check passes while no shard has a leader.
+	_, err = nodes.CheckTopology(ctx)
+	return err
 }

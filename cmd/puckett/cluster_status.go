@@ -77,6 +77,8 @@ func newClusterStatusCommand() *cobra.Command {
 
 func checkServing(overview *monitor.Overview) error {
 	switch shardCount := len(overview.Shards); {
+	case overview.UnlistedShardCount > 0:
+		return fmt.Errorf("%w: it lacks %d of %d shards", clusterfile.ErrOutdated, overview.UnlistedShardCount, shardCount+overview.UnlistedShardCount)
 	case overview.FullShardCount > 0:
 		return fmt.Errorf("%d of %d shards cannot serve, because disks are full", overview.FullShardCount, shardCount)
 	case overview.ServingShardCount < shardCount:

@@ -13,9 +13,9 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
 )
 
-// A delayed command must not give an epoch two shard counts. So the count of the next epoch is fixed before any shard hears of
-// it, and that change then precedes every other: a growth by the existence of its groups, and a removal by the retirement of the
-// highest shard.
+// Neither a delayed command nor a second planner with other groups may give an epoch two shard counts. So the log of the highest
+// member decides the next change before any other shard hears of it: it logs either the epoch of a growth or its own retirement,
+// and then refuses the other. That change precedes every other.
 //
 // Growth: the groups are created, every member logs the epoch, and only then the new shards are activated.
 // Removal: the shards give up their slots, and retire once nothing needs them. The others log the epoch, and the groups are deleted.
@@ -61,7 +61,7 @@ func (p *planner) planMembershipChange() error {
 	case p.addEpochCommands(migration.ActionActivate, members, members):
 		p.Status = "activating the new shards"
 	case slices.ContainsFunc(others, isJoining):
-		return p.planNextEpoch(len(p.reports))
+		return p.planGrowth()
 	default:
 		if p.Status = p.describeRemovalObstacle(len(members)); p.Status == "" {
 			p.ObsoleteGroupCount, p.Status = len(others), fmt.Sprintf("deleting %d groups", len(others))
@@ -98,6 +98,24 @@ func (p *planner) addEpochCommands(action migration.Action, members, predecessor
 		}
 	}
 	return hasAdded
+}
+
+// planGrowth requires all reports. If the removal of another planner has come first, a cancellation deletes the new groups.
+func (p *planner) planGrowth() error {
+	highestMember := keyspace.ShardID(p.Map.GetShardCount() - 1)
+	switch shard := slices.IndexFunc(p.reports, func(report *txn.ShardReport) bool { return report.Role == protocol.RoleRetired }); {
+	case shard >= 0 && shard <= int(highestMember) && p.goal.ShardCount == 0 && p.goal.Slots == nil:
+		p.ObsoleteGroupCount = len(p.reports) - p.Map.GetShardCount()
+		p.Status = fmt.Sprintf("deleting %d groups", p.ObsoleteGroupCount)
+		return nil
+	case shard >= 0:
+		return fmt.Errorf("%w: another command has retired shard %d, so the new groups cannot join", ErrInvalidGoal, shard)
+	}
+	err := p.planNextEpoch(len(p.reports))
+	if !mutation.IsActive("growth-bypasses-the-highest-member") {
+		p.Commands = slices.DeleteFunc(p.Commands, func(command txn.ShardCommand) bool { return command.Shard != highestMember })
+	}
+	return err
 }
 
 // planNextEpoch requires all reports.

@@ -135,6 +135,14 @@ func (c *Config) GetKeyspace() keyspace.Map {
 	return keyspace.NewInitialMap(c.InitialShardCount)
 }
 
+// FindNode returns the instance of node, or nil if its shard has been removed. An address from an earlier content of the file needs it.
+func (c *Config) FindNode(node wire.Address) *Node {
+	if int(node) >= len(c.Nodes) {
+		return nil
+	}
+	return &c.Nodes[node]
+}
+
 // GetLocations returns the location of every node, indexed by wire.Address.
 func (c *Config) GetLocations() []placement.Location {
 	locations := make([]placement.Location, len(c.Nodes))

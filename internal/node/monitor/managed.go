@@ -5,33 +5,31 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-
-	"golang.org/x/sync/errgroup"
+	"slices"
 
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/node/admin"
 )
 
 // CheckDirectoryIsCurrent fails if a node answers that agents run the cluster, and the cluster directory is a copy from before
 // the adoption. A command that trusted it would bypass the catalog. Nodes answer even while their agents are down.
 func (m *Monitor) CheckDirectoryIsCurrent(ctx context.Context) error {
-	config := m.GetConfig()
-	if _, err := os.Stat(filepath.Join(config.GetDirectory(), clusterfile.CatalogFileName)); err == nil {
-		return nil
+	_, err := m.queryUnmanagedTopology(ctx)
+	return err
+}
+
+// queryUnmanagedTopology is CheckDirectoryIsCurrent. It returns no topology after an error, or if the directory has a catalog.
+func (m *Monitor) queryUnmanagedTopology(ctx context.Context) (*Topology, error) {
+	directory := m.GetConfig().GetDirectory()
+	if _, err := os.Stat(filepath.Join(directory, clusterfile.CatalogFileName)); err == nil {
+		return nil, nil
 	}
-	group, groupContext := errgroup.WithContext(ctx)
-	for _, node := range config.Nodes {
-		group.Go(func() error {
-			queryContext, cancel := context.WithTimeout(groupContext, statusTimeout)
-			defer cancel()
-			// Any node of the cluster counts, because config may have outdated generations.
-			if status, err := m.newClient(node.HTTPAddress).GetStatus(queryContext); err == nil && status.IsManaged && status.ClusterID == config.ClusterID.String() {
-				return fmt.Errorf("agents run this cluster, but %s has no %s; run 'puckett cluster adopt' on that directory, and repeat the command", config.GetDirectory(), clusterfile.CatalogFileName)
-			}
-			return nil
-		})
+	topology := m.QueryTopology(ctx)
+	if slices.ContainsFunc(topology.statuses, func(status *admin.Status) bool { return status != nil && status.IsManaged }) {
+		return nil, fmt.Errorf("agents run this cluster, but %s has no %s; run 'puckett cluster adopt' on that directory, and repeat the command", directory, clusterfile.CatalogFileName)
 	}
-	if err := group.Wait(); err != nil {
-		return err
+	if err := ctx.Err(); err != nil {
+		return nil, err
 	}
-	return ctx.Err()
+	return topology, nil
 }

@@ -53,9 +53,13 @@ func New(config *clusterfile.Config, credentials *pki.Credentials) *Monitor {
 // GetConfig returns the cluster's configuration.
 func (m *Monitor) GetConfig() *clusterfile.Config { return m.config.Load() }
 
-// GetClient returns the administrative client of node.
+// GetClient returns the administrative client of node. All its calls fail if the shard has been removed.
 func (m *Monitor) GetClient(node wire.Address) admin.Client {
-	return m.newClient(m.GetConfig().Nodes[node].HTTPAddress)
+	instance := m.GetConfig().FindNode(node)
+	if instance == nil {
+		return admin.Client{HTTPClient: m.httpClient}
+	}
+	return m.newClient(instance.HTTPAddress)
 }
 
 // GetInstanceClient is GetClient for any instance of a replica, such as either end of a move.
@@ -70,11 +74,11 @@ func (m *Monitor) newClient(httpAddress string) admin.Client {
 // GetStatus returns the status of node. It fails if another cluster, node or instance answers at its
 // address. With ErrIncompatible it returns the status too.
 func (m *Monitor) GetStatus(ctx context.Context, node wire.Address) (admin.Status, error) {
-	config := m.GetConfig()
-	if int(node) >= len(config.Nodes) {
+	instance := m.GetConfig().FindNode(node)
+	if instance == nil {
 		return admin.Status{}, fmt.Errorf("the shard of node %v has been removed", node)
 	}
-	return m.queryStatus(ctx, m.newClient(config.Nodes[node].HTTPAddress), node, config.Nodes[node].Generation)
+	return m.queryStatus(ctx, m.newClient(instance.HTTPAddress), node, instance.Generation)
 }
 
 // GetInstanceStatus is GetStatus for any instance of a replica.

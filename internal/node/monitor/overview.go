@@ -53,6 +53,8 @@ type Overview struct {
 	HotSlots []HotSlot `json:"hot_slots,omitempty"`
 	// FullShardCount shards do not serve, and have a replica with a full disk.
 	FullShardCount int `json:"full_shard_count"`
+	// UnlistedShardCount members are in no cluster file that the observer has seen, so Shards lacks them.
+	UnlistedShardCount int `json:"unlisted_shard_count,omitempty"`
 	// InDoubtCount counts an attempt once, however many shards it blocks. InDoubt has the oldest.
 	InDoubtCount int              `json:"in_doubt_count"`
 	InDoubt      []InDoubtAttempt `json:"in_doubt"`
@@ -138,6 +140,7 @@ func buildOverview(config *clusterfile.Config, previous, current []nodeSample) *
 	}
 	overview.classifyShards()
 	overview.classifyFeeds()
+	overview.addUnlistedShards(config, current)
 	overview.addCredentialWarnings(config, current)
 	overview.addDiskSpaceWarnings(config, current)
 	overview.addMoves(config, current)
@@ -194,6 +197,10 @@ func (o *Overview) addShard(config *clusterfile.Config, id keyspace.ShardID, cur
 	}
 	if leader.Shard != nil && leader.Shard.Obstacle != "" {
 		shard.State, shard.Reason = ShardUnavailable, leader.Shard.Obstacle
+		return
+	}
+	if isRecreatedGroup(leader, current) {
+		shard.State, shard.Reason = ShardUnavailable, "it owns slots, but its replicas have started empty from the cluster file of its growth"
 		return
 	}
 	o.addLeader(shard, &leader.Txn)

@@ -76,6 +76,11 @@ func (s *Sampler) GetOverview() *Overview {
 	}
 	s.takeSamples()
 	s.overview = buildOverview(s.config, s.previous, s.samples)
+	if s.overview.UnlistedShardCount > 0 && len(s.monitor.GetConfig().Nodes) > len(s.samples) {
+		// The groups were added during the sample.
+		s.takeSamples()
+		s.overview = buildOverview(s.config, s.previous, s.samples)
+	}
 	return s.overview
 }
 

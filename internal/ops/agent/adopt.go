@@ -46,6 +46,9 @@ func Adopt(ctx context.Context, path string) (*catalog.Document, error) {
 	} else if err != nil {
 		return nil, err
 	}
+	if err := nodes.QueryTopology(ctx).CheckFileIsCurrent(); err != nil {
+		return nil, err
+	}
 	if err := mergeDescriptions(document, statuses, descriptions); err != nil {
 		return nil, err
 	}

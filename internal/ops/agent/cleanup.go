@@ -20,7 +20,7 @@ func (a *agent) deleteFormerInstances(ctx context.Context) {
 		return
 	}
 	var deleted []catalog.InstanceID
-	err := a.deleteEarlierCatalogs()
+	err := a.deleteEarlierCatalogs(ctx, current)
 	for _, id := range current.ListReplicas() {
 		for _, former := range current.GetReplica(id).FormerInstances {
 			if former.HostID != a.hostID {
@@ -39,7 +39,7 @@ func (a *agent) deleteFormerInstances(ctx context.Context) {
 			}
 		}
 	}
-	removed, removalErr := cluster.DeleteRemovedNodes(current.configs[catalog.DataGroup], func(host string) bool { return host == a.address })
+	removed, removalErr := cluster.DeleteRemovedNodes(ctx, current.configs[catalog.DataGroup], &a.credentials.Credentials, func(host string) bool { return host == a.address })
 	for _, instance := range removed {
 		deleted = append(deleted, catalog.InstanceID{ReplicaID: catalog.ReplicaID{Group: catalog.DataGroup, Address: instance.Address}, Generation: instance.Generation})
 	}
@@ -78,19 +78,26 @@ func (a *agent) deleteNodeKey() error {
 	return nil
 }
 
-// deleteEarlierCatalogs stops and deletes each catalog that a recovery has replaced.
-func (a *agent) deleteEarlierCatalogs() (err error) {
+// deleteEarlierCatalogs stops each catalog that a recovery has replaced, and deletes it once its successor has committed a document.
+func (a *agent) deleteEarlierCatalogs(ctx context.Context, current *view) (err error) {
 	for _, config := range a.listEarlierCatalogs() {
 		path := config.GetDirectory()
 		_, stopErr := cluster.StopAllInstances(path)
 		for _, instance := range config.Nodes {
 			stopErr = errors.Join(stopErr, cluster.RemoveInstanceFiles(config, instance.Address, instance.Generation))
 		}
-		if err = errors.Join(err, stopErr); stopErr == nil {
+		if err = errors.Join(err, stopErr); stopErr == nil && config.ClusterID != current.Catalog.ClusterID && current.hasCommittedDocument(ctx) {
 			err = errors.Join(err, os.RemoveAll(path))
 		}
 	}
 	return err
+}
+
+func (v *view) hasCommittedDocument(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	_, err := v.store.Load(ctx)
+	return err == nil
 }
 
 // deleteUnusedCatalogs deletes the catalogs that failed or concurrent commands have prepared for the epoch of document, or

@@ -145,7 +145,8 @@ func (a *agent) reconcileProcesses() {
 // hasMoved reports whether a node of this host has recorded a successor of instance. The source of a move exits
 // before the controller has seen its end, so the document lists it for some seconds more.
 func (v *view) hasMoved(instance localInstance) bool {
-	return v.configs[instance.Group].Reload().Nodes[instance.Address].Generation > instance.Generation
+	latest := v.configs[instance.Group].Reload().FindNode(instance.Address)
+	return latest == nil || latest.Generation > instance.Generation
 }
 
 func (k processKey) getRevisionPath() string {

@@ -22,7 +22,7 @@ func (s *Supervisor) CancelMoves(ctx context.Context) (cancelledCount int, unrea
 	}
 	defer unlock()
 	s.RefreshPlacement(ctx)
-	if err := s.CheckDirectoryIsCurrent(ctx); err != nil {
+	if _, err := s.CheckTopology(ctx); err != nil {
 		return 0, nil, err
 	}
 	config := s.GetConfig()

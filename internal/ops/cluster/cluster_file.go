@@ -40,7 +40,7 @@ func (s *Supervisor) updateClusterFile(ctx context.Context, change func(*cluster
 		return nil, err
 	}
 	for node := range settings {
-		if config.Nodes[node].Location != known.Nodes[node].Location {
+		if instance := config.FindNode(wire.Address(node)); instance == nil || instance.Location != known.Nodes[node].Location {
 			settings[node] = clusterfile.InstanceSettings{}
 		}
 	}

@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 
@@ -27,7 +26,10 @@ func (s *Supervisor) ForceRejoin(ctx context.Context, node wire.Address) (result
 		return result, lockErr
 	}
 	s.RefreshPlacement(ctx)
-	if err := cmp.Or(s.CheckDirectoryIsCurrent(ctx), s.CheckListening(ctx, node)); err != nil {
+	if _, err := s.CheckTopology(ctx); err != nil {
+		return result, err
+	}
+	if err := s.CheckListening(ctx, node); err != nil {
 		return result, err
 	}
 	if err := s.GetClient(node).ForceRejoin(ctx); err != nil {

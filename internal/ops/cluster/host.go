@@ -139,7 +139,6 @@ func (s *Supervisor) StartHostNodes(ctx context.Context, nodes []wire.Address) (
 // completeStart is waitUntilStarted, but also starts each node outside of launched that exits meanwhile
 // without having moved, and adds it to launched. Such a node may have been shutting down.
 func (s *Supervisor) completeStart(ctx context.Context, nodes []wire.Address, launched *[]wire.Address) ([]string, error) {
-	initialConfig := s.GetConfig()
 	for preexisting := excludeNodes(nodes, *launched); ; {
 		var exited []wire.Address
 		var watcher sync.WaitGroup
@@ -158,7 +157,8 @@ func (s *Supervisor) completeStart(ctx context.Context, nodes []wire.Address, la
 		preexisting = excludeNodes(preexisting, exited)
 		s.ReloadConfig()
 		exited = slices.DeleteFunc(exited, func(node wire.Address) bool {
-			return s.GetConfig().Nodes[node].Location != initialConfig.Nodes[node].Location
+			instance := s.GetConfig().FindNode(node)
+			return instance == nil || instance.Location != s.config.Nodes[node].Location
 		})
 		if err := s.checkCanStart(exited); err != nil {
 			return nil, err
@@ -180,6 +180,17 @@ func (s *Supervisor) HasMoved(node wire.Address) bool {
 	return process != nil && process.hasMoved()
 }
 
+// isRemoved reports whether a resharding has deleted the group of node since s was created. It saves the cluster file before it stops a node.
+func (s *Supervisor) isRemoved(node wire.Address) bool {
+	config, initial := s.GetConfig(), s.config.FindNode(node)
+	if instance := config.FindNode(node); instance != nil && initial != nil {
+		// A later growth can have added the shard again.
+		return config.GetGroups().IsAfter(s.config.GetGroups()) && instance.Generation > initial.Generation
+	}
+	// Until the monitor has reloaded the file, it also lacks the nodes that a growth has added.
+	return initial != nil && !s.config.GetGroups().IsAfter(config.GetGroups())
+}
+
 // waitUntilStarted waits for a node that has moved for at most peerStartTimeout, because its new host may be down or unknown.
 func (s *Supervisor) waitUntilStarted(ctx context.Context, nodes []wire.Address) (absentHosts []string, err error) {
 	err = s.waitForNodes(ctx, nodes, func(ctx context.Context, node wire.Address) error {
@@ -198,7 +209,7 @@ func (s *Supervisor) waitUntilStarted(ctx context.Context, nodes []wire.Address)
 		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
 			return nil, err
 		}
-		nodes = slices.DeleteFunc(slices.Clone(nodes), s.HasMoved)
+		nodes = slices.DeleteFunc(slices.Clone(nodes), func(node wire.Address) bool { return s.HasMoved(node) || s.isRemoved(node) })
 		if err := s.checkRunningNodes(ctx, nodes); err != nil {
 			return nil, err
 		}
@@ -224,10 +235,10 @@ func (s *Supervisor) findAbsentHosts(ctx context.Context, nodes []wire.Address) 
 			}
 		}
 		for _, peer := range dependencies {
-			if host := s.GetConfig().Nodes[peer].Host; !slices.Contains(checkedHosts, host) {
-				checkedHosts = append(checkedHosts, host)
+			if instance := s.GetConfig().FindNode(peer); instance != nil && !slices.Contains(checkedHosts, instance.Host) {
+				checkedHosts = append(checkedHosts, instance.Host)
 				if s.CheckListening(ctx, peer) != nil {
-					absentHosts = append(absentHosts, host)
+					absentHosts = append(absentHosts, instance.Host)
 				}
 			}
 		}

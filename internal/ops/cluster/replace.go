@@ -31,7 +31,7 @@ func (s *Supervisor) ReplaceHost(ctx context.Context, replacement Replacement) (
 	}
 	defer unlockClusterFile()
 	s.RefreshPlacement(ctx)
-	if err := s.CheckDirectoryIsCurrent(ctx); err != nil {
+	if _, err := s.CheckTopology(ctx); err != nil {
 		return nil, err
 	}
 	snapshot, err := InspectReplacement(ctx, catalog.NewDocument(s.GetConfig()), s.credentials, replacement)

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,12 +35,18 @@ func (s *Supervisor) Reshard(ctx context.Context, goal *clusterfile.ShardingGoal
 	}
 	defer unlock()
 	s.RefreshPlacement(ctx)
-	if err := s.CheckDirectoryIsCurrent(ctx); err != nil {
+	topology, err := s.CheckTopology(ctx)
+	if err != nil {
 		return err
 	}
 	config, err := s.updateClusterFile(ctx, func(current *clusterfile.Config) (*clusterfile.Config, error) {
 		if len(current.Incoming) > 0 {
 			return nil, fmt.Errorf("%w: %s has %d pending moves of '%v'", ErrMoveInProgress, current.Path, len(current.Incoming), current.GetResize())
+		}
+		if topology != nil && !goal.IsCancelled {
+			if err := cmp.Or(topology.CheckNoOtherResharding(), topology.CheckNoMove()); err != nil {
+				return nil, err
+			}
 		}
 		document := catalog.NewDocument(current)
 		if err := controller.SetShardingGoal(ctx, document, s.credentials, goal); err != nil {
@@ -50,7 +57,9 @@ func (s *Supervisor) Reshard(ctx context.Context, goal *clusterfile.ShardingGoal
 	if err != nil {
 		return err
 	}
-	if err := s.pursueGoal(ctx, config, options); err != nil {
+	if err := s.pursueGoal(ctx, config, options); errors.Is(err, clusterfile.ErrOutdated) {
+		return err
+	} else if err != nil {
 		return fmt.Errorf("%w; repeat 'cluster %v' to continue", err, goal)
 	}
 	defer s.ReloadConfig()
@@ -84,7 +93,9 @@ func (s *Supervisor) pursueGoal(ctx context.Context, config *clusterfile.Config,
 		}
 		round, err := resharder.RunRound(ctx)
 		if err == nil && len(round.Alerts) > 0 {
-			err = errors.New(round.Alerts[0])
+			// Another copy of the file may have changed the shard count first.
+			_, err = s.CheckTopology(ctx)
+			err = cmp.Or(err, errors.New(round.Alerts[0]))
 		}
 		if err == nil && round.Resharding != nil {
 			options.OnProgress(round.DescribeResharding())
@@ -98,7 +109,7 @@ func (s *Supervisor) pursueGoal(ctx context.Context, config *clusterfile.Config,
 
 // FollowGroupsOnLoopback deletes the removed nodes of config on loopback addresses, and starts the added ones. They can only be on this machine.
 func (s *Supervisor) FollowGroupsOnLoopback(ctx context.Context, config *clusterfile.Config) error {
-	if _, err := DeleteRemovedNodes(config, clusterfile.IsLoopback); err != nil {
+	if err := s.DeleteLoopbackNodes(ctx, config); err != nil {
 		return err
 	}
 	next := s.WithConfig(config)

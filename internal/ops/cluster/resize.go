@@ -78,6 +78,10 @@ func (s *Supervisor) finishResize(ctx context.Context, planned *clusterfile.Conf
 	if err := s.waitForAllShards(ctx, options); err != nil {
 		return err
 	}
+	// A growth that began with another copy of the file may have added nodes to the removed hosts.
+	if _, err := s.CheckTopology(ctx); err != nil {
+		return err
+	}
 	if err := s.checkNoOtherMove(ctx, s.GetConfig(), false); err != nil {
 		return err
 	}
@@ -152,7 +156,7 @@ func (s *Supervisor) lockForResize() (unlock func(), err error) {
 // planResize returns the saved plan of resize, without the moves that are complete.
 func (s *Supervisor) planResize(ctx context.Context, resize clusterfile.Resize, basePort int) (*clusterfile.Config, error) {
 	s.RefreshPlacement(ctx)
-	if err := s.CheckDirectoryIsCurrent(ctx); err != nil {
+	if err := s.checkNoResharding(ctx); err != nil {
 		return nil, err
 	}
 	config := s.GetConfig()
@@ -178,6 +182,18 @@ func (s *Supervisor) planResize(ctx context.Context, resize clusterfile.Resize, 
 		}
 		return planned, err
 	})
+}
+
+// checkNoResharding is CheckTopology for a change of the hosts. Pending moves may always finish, because Reshard refuses them.
+func (s *Supervisor) checkNoResharding(ctx context.Context) error {
+	topology, err := s.CheckTopology(ctx)
+	if err != nil || topology == nil || len(s.GetConfig().Incoming) > 0 {
+		return err
+	}
+	if goal := s.GetConfig().GetSharding().GetGoal(); goal != nil {
+		return fmt.Errorf("%s has the unfinished 'cluster %v'; repeat that command, or run 'cluster reshard --cancel'", s.GetConfig().Path, goal)
+	}
+	return topology.CheckNoOtherResharding()
 }
 
 // checkNoOtherMove fails if a node is part of a move that config does not plan, or if isEveryNodeRequired

@@ -37,7 +37,7 @@ func (s *Supervisor) RestartRolling(ctx context.Context, nodes []wire.Address, o
 		return err
 	}
 	defer unlock()
-	if err := s.CheckDirectoryIsCurrent(ctx); err != nil {
+	if _, err := s.CheckTopology(ctx); err != nil {
 		return err
 	}
 	if len(s.FilterRunning(nodes, true)) == 0 {

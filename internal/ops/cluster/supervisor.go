@@ -98,6 +98,9 @@ func (s *Supervisor) WithConfig(config *clusterfile.Config) *Supervisor {
 	return &next
 }
 
+// GetInitialConfig returns the configuration of the processes. Unlike GetConfig, it follows no change of the cluster file.
+func (s *Supervisor) GetInitialConfig() *clusterfile.Config { return s.config }
+
 // NewSupervisor returns a supervisor for config. It starts nothing.
 func NewSupervisor(config *clusterfile.Config, options Options) (*Supervisor, error) {
 	credentials, err := options.Credentials.loadCredentials(config)

@@ -31,15 +31,22 @@ func (s *Supervisor) waitUntilServingTogether(ctx context.Context, nodes []wire.
 		if err := s.WaitUntilServing(ctx, nodes...); err != nil {
 			return retry.MarkPermanent(err)
 		}
-		return forEachNode(nodes, func(node wire.Address) error { return s.CheckServing(ctx, node) })
+		return forEachNode(nodes, func(node wire.Address) error {
+			if s.isRemoved(node) {
+				return nil
+			}
+			return s.CheckServing(ctx, node)
+		})
 	})
 }
 
-// findExitedChild describes the first of nodes that this supervisor has started, and that has exited without having moved.
+// findExitedChild describes the first of nodes that this supervisor has started, and that has exited although it has neither moved nor been removed.
 func (s *Supervisor) findExitedChild(nodes []wire.Address) error {
 	for _, node := range nodes {
 		if process := s.getChild(node); process != nil && !s.IsRunning(node) && !process.hasMoved() {
-			return s.DescribeExit(node)
+			if s.ReloadConfig(); !s.isRemoved(node) {
+				return s.DescribeExit(node)
+			}
 		}
 	}
 	return nil
@@ -57,7 +64,9 @@ func (s *Supervisor) waitForNodes(ctx context.Context, nodes []wire.Address, che
 				return retry.MarkPermanent(err)
 			}
 			// A node that has moved records its new location before it exits.
-			s.ReloadConfig()
+			if s.ReloadConfig(); s.isRemoved(pending) {
+				return nil
+			}
 			if err := s.findExitedChild(nodes[index:]); err != nil {
 				return retry.MarkPermanent(err)
 			}

@@ -15,6 +15,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/core/txn"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/net/placement"
 	"github.com/puckett-rail/puckett/internal/node/admin"
 	"github.com/puckett-rail/puckett/internal/ops/catalog"
@@ -164,6 +165,10 @@ func (p *planner) checkDocumentIsCurrent() error {
 		}
 		if status := p.getStatus(id); id.Group == catalog.CatalogGroup && status != nil && format.GetRecoveryEpoch(status.Term) > 0 {
 			return fmt.Errorf("node %v has accepted a loss", id)
+		}
+		if status := p.getStatus(id); id.Group == catalog.DataGroup && status != nil && status.Shard != nil &&
+			clusterfile.CheckListsAllShards(p.GetSlotMap(), p.CountGroups(), status.Shard.Map) != nil {
+			return fmt.Errorf("the log of node %v has %d shards, and the catalog has only %d", id, status.Shard.Map.GetShardCount(), p.CountGroups())
 		}
 	}
 	return nil

@@ -54,9 +54,8 @@ var errShardNotReady = errors.New("the cluster is not ready")
 func checkShardingGoal(document *catalog.Document, snapshot Snapshot, goal *clusterfile.ShardingGoal) error {
 	p := &planner{Document: document, Observations: &Observations{Snapshot: snapshot}}
 	reports, leaders := p.collectShardReports()
-	maxEpoch := document.GetSlotMap().GetEpoch()
-	if document.Sharding.GetGoal() != nil {
-		maxEpoch++
+	if err := p.checkFollowsLogs(reports); err != nil {
+		return err
 	}
 	for shard, report := range reports {
 		switch status := p.Nodes[leaders[shard]]; {
@@ -66,12 +65,22 @@ func checkShardingGoal(document *catalog.Document, snapshot Snapshot, goal *clus
 			return fmt.Errorf("%w: shard %d has not logged format %d, which all three replicas must have activated; start them, or repeat 'cluster finalize'", errShardNotReady, shard, status.ActiveFormat)
 		case status != nil && report == nil:
 			return fmt.Errorf("shard %d has format %d, expected at least %d; finish the upgrade with 'cluster finalize'", shard, status.Txn.FormatVersion, format.FeatureMigrations)
-		case report != nil && report.Map.GetEpoch() > maxEpoch && !document.IsManaged():
-			return fmt.Errorf("the shard count has changed to %d since this cluster file was written; copy the one with which that was done", report.Map.GetShardCount())
 		}
 	}
 	_, err := reshard.PlanStep(p.convertGoal(goal), reports)
 	return err
+}
+
+// checkFollowsLogs fails if another copy of a cluster file has changed the shard count. A catalog has no copies.
+func (p *planner) checkFollowsLogs(reports []*txn.ShardReport) error {
+	for _, report := range reports {
+		if report != nil && !p.IsManaged() {
+			if err := p.Sharding.CheckFollowsLog(report.Map); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // collectShardReports returns the report and the instance of the leader of each group. Both are zero if it has none.
@@ -106,11 +115,14 @@ func (p *planner) advanceResharding(pendingNodes map[catalog.HostID]catalog.Repl
 	progress := &ReshardingProgress{Goal: goal.String()}
 	p.decision.Resharding = progress
 	reports, leaders := p.collectShardReports()
-	if p.Sharding.NewGroups != nil {
+	var step reshard.Step
+	err := p.checkFollowsLogs(reports)
+	if err == nil && p.Sharding.NewGroups != nil {
 		progress.Status = p.advanceNewGroups(reports, pendingNodes)
 		return
+	} else if err == nil {
+		step, err = reshard.PlanStep(p.convertGoal(goal), reports)
 	}
-	step, err := reshard.PlanStep(p.convertGoal(goal), reports)
 	if err == nil && step.Map.GetShardCount() > 0 && step.Map.GetShardCount() <= p.CountGroups() {
 		var merged keyspace.Map
 		if merged, _, err = p.Sharding.SlotMap.MergeWith(step.Map); err == nil {

@@ -40,6 +40,8 @@ var migrationMutations = []definition{
 	{name: "history-keeps-slot-versions", promise: 6, test: "HandoverEndsWithARelease"},
 	{name: "import-outlives-the-history-of-its-source", promise: 1, test: "HandoverEndsWithARelease"},
 	{name: "activation-precedes-all-members", promise: 1, test: "MembershipActivates"},
+	{name: "growth-bypasses-the-highest-member", promise: 6, test: "MembershipRefusesAGrowth"},
+	{name: "retired-shard-accepts-a-growth", promise: 6, test: "MembershipRefusesAGrowth"},
 	{name: "activation-omits-clock", promise: 1, test: "MembershipActivates"},
 	{name: "joining-shard-serves", promise: 1, test: "MembershipActivates"},
 	{name: "activation-omits-feeds", promise: 1, test: "MembershipChangesUnderLoad"},

@@ -95,7 +95,7 @@ func (n *Nemesis) followGroups(ctx context.Context, config *clusterfile.Config) 
 		node.setAbsent(true)
 		return nil
 	})
-	if _, err := cluster.DeleteRemovedNodes(config, clusterfile.IsLoopback); err != nil {
+	if err := n.Supervisor.DeleteLoopbackNodes(ctx, config); err != nil {
 		return err
 	}
 	processSupervisor := n.Supervisor.WithConfig(config)

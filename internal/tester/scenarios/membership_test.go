@@ -66,10 +66,11 @@ func TestMembershipActivatesAShardAboveAllClocks(t *testing.T) {
 	runSeeds(t, newHandoverConfig(2), 2, func(f *fixture) {
 		f.createCounter("counter/", 0, 10)
 		f.createGroups(3)
-		f.advanceClock(1, 1<<30)
-		appends, resharder := f.deferAppends(1), f.StartResharder(reshard.Goal{})
+		// The highest member logs the epoch first, so shard 0 is the one that can lag.
+		f.advanceClock(0, 1<<30)
+		appends, resharder := f.deferAppends(0), f.StartResharder(reshard.Goal{})
 		f.RunFor(100 * time.Millisecond)
-		f.requireTrue(f.getReport(0).Map.GetEpoch() == 1 && f.getReport(2).Role == protocol.RoleJoining, "shard 2 has the report %+v, expected RoleJoining", f.getReport(2))
+		f.requireTrue(f.getReport(1).Map.GetEpoch() == 1 && f.getReport(2).Role == protocol.RoleJoining, "shard 2 has the report %+v, expected RoleJoining", f.getReport(2))
 		responses := f.ObserveMessages(matchFromShard(2), simcluster.MatchTo(f.client.Address))
 		request := wire.Request{ID: 1 << 40, Timeout: time.Second, Epoch: 1, Body: &wire.FeedListRequest{}}
 		f.client.Send(f.FindLeader(2).Address, request.Append(nil))
@@ -79,7 +80,7 @@ func TestMembershipActivatesAShardAboveAllClocks(t *testing.T) {
 		f.requireTrue(err == nil && response.Code == wire.CodeWrongShard, "the joining shard answers %+v, expected CodeWrongShard", response)
 		appends.Release()
 		f.reachGoal(resharder)
-		f.requireTrue(f.getReport(2).Watermarks.Clock >= 1<<30, "shard 2 has the report %+v, expected the clock of shard 1", f.getReport(2))
+		f.requireTrue(f.getReport(2).Watermarks.Clock >= 1<<30, "shard 2 has the report %+v, expected the clock of shard 0", f.getReport(2))
 	})
 }
 

@@ -139,6 +139,9 @@ func (m *Migrator) setMembers(command *Command) error {
 	if isActivation != (o.Role == protocol.RoleJoining) || command.Map.GetEpoch() <= o.Map.GetEpoch() {
 		return nil
 	}
+	if o.Role == protocol.RoleRetired && !mutation.IsActive("retired-shard-accepts-a-growth") {
+		return fmt.Errorf("shard %d has retired, so it cannot be a member in epoch %d", m.Shard, command.Map.GetEpoch())
+	}
 	merged, _, err := o.Map.MergeWith(*command.Map)
 	if err != nil {
 		return err

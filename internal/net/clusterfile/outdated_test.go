@@ -1,0 +1,50 @@
+package clusterfile
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+)
+
+// newMapAfter returns the map of a cluster that was created with one shard, and has had each of shardCounts since.
+func newMapAfter(t *testing.T, shardCounts ...int) keyspace.Map {
+	slotMap := keyspace.NewInitialMap(1)
+	for _, shardCount := range shardCounts {
+		var err error
+		if slotMap, err = slotMap.WithShardCount(shardCount); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return slotMap
+}
+
+func TestShardingFollowsOnlyTheChangeOfItsOwnGoal(t *testing.T) {
+	stored := newMapAfter(t, 3)
+	finished := &Sharding{GroupCount: 3, SlotMap: stored}
+	growing := &Sharding{GroupCount: 5, SlotMap: stored, Goal: &ShardingGoal{ShardCount: 5}}
+	shrinking := &Sharding{GroupCount: 3, SlotMap: stored, Goal: &ShardingGoal{ShardCount: 2}}
+	for name, c := range map[string]struct {
+		sharding   *Sharding
+		logged     keyspace.Map
+		isOutdated bool
+	}{
+		"no report":                 {finished, keyspace.Map{}, false},
+		"no change":                 {nil, newMapAfter(t), false},
+		"first change":              {nil, stored, true},
+		"same epoch":                {finished, stored, false},
+		"same epoch, another count": {finished, newMapAfter(t, 2), true},
+		"stale report":              {&Sharding{GroupCount: 2, SlotMap: newMapAfter(t, 3, 2)}, stored, false},
+		"change without a goal":     {finished, newMapAfter(t, 3, 2), true},
+		"own growth":                {growing, newMapAfter(t, 3, 5), false},
+		"another growth":            {growing, newMapAfter(t, 3, 4), true},
+		"shrink during a growth":    {growing, newMapAfter(t, 3, 2), true},
+		"two changes":               {growing, newMapAfter(t, 3, 2, 5), true},
+		"own shrink":                {shrinking, newMapAfter(t, 3, 2), false},
+		"growth during a shrink":    {shrinking, newMapAfter(t, 3, 4), true},
+	} {
+		if err := c.sharding.CheckFollowsLog(c.logged); errors.Is(err, ErrOutdated) != c.isOutdated {
+			t.Errorf("%s: the error is %v, expected ErrOutdated: %t", name, err, c.isOutdated)
+		}
+	}
+}

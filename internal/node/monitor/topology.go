@@ -1,0 +1,184 @@
+package monitor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/replica"
+	"github.com/puckett-rail/puckett/internal/core/txn"
+	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/node/admin"
+)
+
+// ErrRemovalUnconfirmed means that the logs do not show, or do not yet show, that the files of a node may be deleted.
+var ErrRemovalUnconfirmed = errors.New("no log confirms the removal")
+
+// Topology is the result of one poll of all nodes. The logs of the shards decide which groups are members, and a cluster file
+// is only a copy of that.
+type Topology struct {
+	config *clusterfile.Config
+	// statuses is indexed by wire.Address. An element is nil unless a node of the cluster, with any generation, has answered there.
+	statuses []*admin.Status
+	// slotMap is the map with the highest epoch that a leader has reported. It is the zero value if none has.
+	slotMap keyspace.Map
+}
+
+func newTopology(config *clusterfile.Config, statuses []*admin.Status) *Topology {
+	topology := &Topology{config: config, statuses: statuses}
+	for _, status := range statuses {
+		if status != nil && status.Shard != nil && status.Shard.Map.GetEpoch() >= topology.slotMap.GetEpoch() {
+			topology.slotMap = status.Shard.Map
+		}
+	}
+	return topology
+}
+
+// QueryTopology polls the nodes of the current configuration.
+func (m *Monitor) QueryTopology(ctx context.Context) *Topology {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	config := m.GetConfig()
+	statuses := make([]*admin.Status, len(config.Nodes))
+	var requests sync.WaitGroup
+	for index, node := range config.Nodes {
+		requests.Go(func() {
+			if status, err := m.newClient(node.HTTPAddress).GetStatus(ctx); err == nil && status.ClusterID == config.ClusterID.String() {
+				statuses[index] = &status
+			}
+		})
+	}
+	requests.Wait()
+	return newTopology(config, statuses)
+}
+
+// CheckTopology is the precondition of every command that changes a cluster without agents. It is CheckDirectoryIsCurrent, and
+// also fails with clusterfile.ErrOutdated if a leader reports a change of the shard count that the configuration lacks. It passes
+// if no leader answers, so that a cluster can start and recover. The result is nil only if ctx has ended, or agents run the cluster.
+func (m *Monitor) CheckTopology(ctx context.Context) (*Topology, error) {
+	topology, err := m.queryUnmanagedTopology(ctx)
+	switch {
+	case topology == nil:
+		return nil, err
+	case m.FollowsGroups:
+		// Followed groups come without their goal, and with the slot map of any time.
+		return topology, topology.checkListsAllShards()
+	default:
+		return topology, topology.CheckFileIsCurrent()
+	}
+}
+
+// CheckFileIsCurrent is clusterfile.Sharding.CheckFollowsLog for the polled configuration.
+func (t *Topology) CheckFileIsCurrent() error {
+	return t.config.GetSharding().CheckFollowsLog(t.slotMap)
+}
+
+func (t *Topology) checkListsAllShards() error {
+	return clusterfile.CheckListsAllShards(t.config.GetKeyspace(), t.config.ShardCount, t.slotMap)
+}
+
+// GetShardCount returns the number of members in the logs, or 0 if no leader has reported it.
+func (t *Topology) GetShardCount() int { return t.slotMap.GetShardCount() }
+
+// CheckNoOtherResharding fails if the logs show a resharding or a migration, although the cluster file has no goal.
+func (t *Topology) CheckNoOtherResharding() error {
+	const advice = "a command with another copy of the cluster file is unfinished; let it finish, or run 'cluster reshard --cancel'"
+	for _, status := range t.statuses {
+		switch {
+		case status == nil || status.Shard == nil || t.config.GetSharding().GetGoal() != nil:
+		case status.Shard.Role == protocol.RoleRetired:
+			return fmt.Errorf("shard %d has retired, so %s", status.Address.GetShard(), advice)
+		case status.Shard.Phase == protocol.MigrationExporting:
+			return fmt.Errorf("shard %d is migrating slots, so %s", status.Address.GetShard(), advice)
+		}
+	}
+	return nil
+}
+
+// CheckNoMove fails if a node is part of a move.
+func (t *Topology) CheckNoMove() error {
+	for _, status := range t.statuses {
+		if status != nil && status.Move.Phase.IsSource() {
+			return fmt.Errorf("node %v is moving to %s; finish that command, or run 'cluster cancel-moves'", status.Address, status.Move.Destination.Host)
+		}
+	}
+	return nil
+}
+
+// getStatus returns nil unless the instance of node in the configuration has answered.
+func (t *Topology) getStatus(node wire.Address) *admin.Status {
+	if instance := t.config.FindNode(node); instance != nil {
+		if status := t.statuses[node]; status != nil && status.Address == node && status.Generation == instance.Generation {
+			return status
+		}
+	}
+	return nil
+}
+
+// findConfirmedReport returns the report of the leader of shard, or nil. A deposed leader can still claim to serve, so
+// a majority must have its term. A leader with an obstacle may have lost a change of the members.
+func (t *Topology) findConfirmedReport(shard keyspace.ShardID) *txn.ShardReport {
+	for index := range keyspace.ReplicaCount {
+		leader := t.getStatus(wire.GetNodeAddress(shard, index))
+		if leader == nil || leader.Shard == nil || leader.Shard.Obstacle != "" {
+			continue
+		}
+		for _, peer := range leader.Address.ListPeers() {
+			if status := t.getStatus(peer); status != nil && status.Term == leader.Term {
+				return leader.Shard
+			}
+		}
+	}
+	return nil
+}
+
+// ConfirmRemoval returns nil only if the logs show that the instance of node with generation belongs to no member: the leaders
+// of all members omit its shard, or a later instance has the data of a group that they have admitted. The error wraps
+// clusterfile.ErrOutdated or ErrRemovalUnconfirmed.
+func (t *Topology) ConfirmRemoval(node wire.Address, generation replica.Generation) error {
+	if err := t.CheckFileIsCurrent(); err != nil {
+		return err
+	}
+	if t.GetShardCount() == 0 || t.slotMap.GetEpoch() < t.config.GetKeyspace().GetEpoch() {
+		return fmt.Errorf("%w: no leader with epoch %d answers", ErrRemovalUnconfirmed, t.config.GetKeyspace().GetEpoch())
+	}
+	if shard := node.GetShard(); t.slotMap.HasShard(shard) {
+		report, successor := t.findConfirmedReport(shard), t.getStatus(node)
+		if report == nil || report.Role == protocol.RoleJoining || successor == nil || successor.Generation <= generation || !successor.HasRejoined {
+			return fmt.Errorf("%w: shard %d is a member, and no later instance of node %v has its data", ErrRemovalUnconfirmed, shard, node)
+		}
+		return nil
+	}
+	for shard := range keyspace.ShardID(t.GetShardCount()) {
+		if t.findConfirmedReport(shard) == nil {
+			return fmt.Errorf("%w: shard %d has no serving leader", ErrRemovalUnconfirmed, shard)
+		}
+	}
+	return nil
+}
+
+// isRecreatedGroup reports whether leader has a joining group, although another shard has given it slots. Three empty
+// machines create such a group from a cluster file of the time of its growth.
+func isRecreatedGroup(leader *admin.Status, samples []nodeSample) bool {
+	return leader.Shard != nil && leader.Shard.Role == protocol.RoleJoining && slices.ContainsFunc(samples, func(sample nodeSample) bool {
+		report := sample.status.Shard
+		return report != nil && report.Map.GetEpoch() > leader.Shard.Map.GetEpoch() && report.Map.GetShardSlots(leader.Address.GetShard()).CountSlots() > 0
+	})
+}
+
+// addUnlistedShards counts the members that config lacks.
+func (o *Overview) addUnlistedShards(config *clusterfile.Config, samples []nodeSample) {
+	statuses := make([]*admin.Status, len(samples))
+	for index := range samples {
+		statuses[index] = &samples[index].status
+	}
+	topology := newTopology(config, statuses)
+	if err := topology.checkListsAllShards(); err != nil {
+		o.UnlistedShardCount, o.Warnings = topology.GetShardCount()-config.ShardCount, append(o.Warnings, err.Error())
+	}
+}
