@@ -14,7 +14,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/ops/cluster"
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
 )
 
@@ -30,6 +32,17 @@ func TestGatewayIsReadyWhileAnyShardAnswers(t *testing.T) {
 		if code, body := e.sendRequest(http.MethodGet, "/healthz", ""); code != 200 {
 			t.Errorf("health with %d shards down: %d %s, expected 200", index+1, code, body)
 		}
+	}
+}
+
+func TestGatewayIsReadyWithoutAShardThatHasSlotsOfAllInitialShards(t *testing.T) {
+	testCluster := clustertest.Start(t, 2)
+	goal := &clusterfile.ShardingGoal{Slots: keyspace.NewSlotSet(0), Target: 1}
+	requireNoError(t, testCluster.Reshard(t.Context(), goal, cluster.ReshardOptions{FollowGroups: testCluster.FollowGroupsOnLoopback, OnProgress: func(string) {}}))
+	_, e := startGateway(t, testCluster)
+	requireNoError(t, testCluster.Kill(testCluster.GetConfig().GetLastShardNodes()...))
+	if code, body := e.sendRequest(http.MethodGet, "/readyz", ""); code != http.StatusOK {
+		t.Errorf("readiness without shard 1: %d %s, expected 200", code, body)
 	}
 }
 

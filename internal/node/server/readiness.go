@@ -4,11 +4,13 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"strconv"
 	"time"
 
 	"golang.org/x/sync/singleflight"
 
 	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/node/admin"
 	"github.com/puckett-rail/puckett/internal/node/api"
 	"github.com/puckett-rail/puckett/internal/node/httpserver"
@@ -18,6 +20,8 @@ const (
 	readinessTimeout = 2 * time.Second
 	// minReadinessInterval limits the work that callers without a token can cause.
 	minReadinessInterval = 50 * time.Millisecond
+	// minReadinessSlotCount spreads a check over the shards that a growth has added to a small cluster.
+	minReadinessSlotCount = 16
 	// readinessPrefix selects the rows that a readiness check reads. Usually there are none.
 	readinessPrefix = "puckett/readiness"
 )
@@ -79,10 +83,11 @@ func (s *Server) checkClusterAnswers(ctx context.Context) error {
 		return err
 	}
 	store = store.WithOptions(client.CallOptions{Timeout: readinessTimeout})
-	results := make(chan error, store.GetShardCount())
-	for shard := range cap(results) {
+	prefixes := listReadinessPrefixes(max(store.GetShardCount(), minReadinessSlotCount))
+	results := make(chan error, len(prefixes))
+	for _, prefix := range prefixes {
 		go func() {
-			_, err := store.ScanShard(ctx, shard, client.ScanRequest{Prefix: readinessPrefix, Limit: 1})
+			_, err := store.Scan(ctx, client.ScanRequest{Prefix: prefix, Limit: 1})
 			results <- err
 		}()
 	}
@@ -91,5 +96,18 @@ func (s *Server) checkClusterAnswers(ctx context.Context) error {
 			return nil
 		}
 	}
-	return fmt.Errorf("the gateway is not ready: none of %d shards answers: %w", cap(results), err)
+	return fmt.Errorf("the gateway is not ready: no shard answers: %w", err)
+}
+
+// listReadinessPrefixes returns a prefix with a hash tag in each of rangeCount equal ranges of slots. A scan of such a prefix
+// needs one shard, whichever owns the slot. A scan of an initial shard needs every shard that now has one of its slots.
+func listReadinessPrefixes(rangeCount int) []string {
+	prefixes, ranges := make([]string, rangeCount), keyspace.NewInitialMap(rangeCount)
+	for tag, missingCount := 0, rangeCount; missingCount > 0; tag++ {
+		prefix := readinessPrefix + "{" + strconv.Itoa(tag) + "}"
+		if index := ranges.GetShard(prefix); prefixes[index] == "" {
+			prefixes[index], missingCount = prefix, missingCount-1
+		}
+	}
+	return prefixes
 }
