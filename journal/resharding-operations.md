@@ -48,4 +48,3 @@ The growth was then reopening nodes for their memory budgets while faults paused
 
 - A shard is the source of one migration at a time, and each scans it twice. Spreading ten hot slots takes nine in a row.
 - Without agents, no host confirms a deletion, so the cluster file keeps listing removed nodes on other machines.
-- `erasure_time` does not cover the leftover copy of a cancelled move once its shard is removed.

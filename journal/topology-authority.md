@@ -20,7 +20,7 @@
 | A node of a removed or never admitted group | As above, with and without agents |
 | A former instance, by an agent | All three current replicas report that they have rejoined |
 | The source of a move | Its destination has taken over |
-| The leftover of a move or a restore | The current instance has rejoined on other files |
+| The leftover of a move or a restore | The current instance has rejoined on other files, or the leaders of all members omit its shard |
 | A replaced catalog | Its successor has committed a document. Before, the agent's cache sufficed. |
 | An incomplete copy, a staged directory of a new node, a catalog without a cluster file | No replica has run on them |
 

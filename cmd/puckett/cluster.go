@@ -212,10 +212,11 @@ func startLocalNodes(command *cobra.Command, supervisor *cluster.Supervisor, nod
 	if len(nodes.Destinations) > 0 {
 		fmt.Fprintf(command.OutOrStdout(), "%d nodes are running as the destinations of moves.\n", len(nodes.Destinations))
 	}
-	if len(nodes.Instances) == 0 {
-		return nil
+	instances, err := supervisor.ExcludeBlockedNewNodes(nodes.Instances)
+	if len(instances) == 0 {
+		return err
 	}
-	return startInstances(ctx, command.OutOrStdout(), supervisor, nodes.Instances)
+	return errors.Join(startInstances(ctx, command.OutOrStdout(), supervisor, instances), err)
 }
 
 func startInstances(ctx context.Context, output io.Writer, supervisor *cluster.Supervisor, nodes []wire.Address) error {

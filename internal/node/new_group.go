@@ -13,6 +13,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
 	"github.com/puckett-rail/puckett/internal/core/txn"
 	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/disk/datadir"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 )
 
@@ -21,7 +22,12 @@ import (
 func initializeNewGroupDirectory(cluster *clusterfile.Config, self wire.Address) error {
 	directory, groups := cluster.Nodes[self].DataDirectory, cluster.FindNewGroups(&cluster.Nodes[self])
 	if _, err := os.Lstat(directory); groups == nil || !errors.Is(err, fs.ErrNotExist) {
-		return nil
+		return checkNewGroupLog(cluster, self)
+	}
+	// The directory may be absent because its disk is.
+	machine := newMachine(cluster)
+	if _, err := inspectDirectory(machine, &machine.Instances[self], datadir.RoleReplica); err != nil {
+		return err
 	}
 	staging := *cluster
 	staging.Nodes = slices.Clone(cluster.Nodes)
@@ -41,6 +47,20 @@ func initializeNewGroupDirectory(cluster *clusterfile.Config, self wire.Address)
 	}
 	if err != nil {
 		return fmt.Errorf("create %s for a new shard: %w", directory, err)
+	}
+	return nil
+}
+
+// checkNewGroupLog fails if the node of an added group has the log of a removed group with the same shard ID. All terms of that
+// group are below the first term of the added one.
+func checkNewGroupLog(cluster *clusterfile.Config, self wire.Address) error {
+	instance := &cluster.Nodes[self]
+	groups := cluster.FindNewGroups(instance)
+	if groups == nil {
+		return nil
+	}
+	if term := datadir.FindLastWrite(self, instance.DataDirectory).Term; term > 0 && term < groups.Term {
+		return fmt.Errorf("%s has the log of a removed shard, with term %d, expected at least %d; move it away", instance.DataDirectory, term, groups.Term)
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -42,7 +43,7 @@ func checkStart(cluster *clusterfile.Config, nodes []wire.Address, role datadir.
 	machine := newMachine(cluster)
 	var errs []error
 	for _, self := range nodes {
-		if err := checkDirectory(machine, &machine.Instances[self], role); err != nil {
+		if err := cmp.Or(checkDirectory(machine, &machine.Instances[self], role), checkNewGroupLog(cluster, self)); err != nil {
 			errs = append(errs, fmt.Errorf("node %v: %w", self, err))
 		}
 	}
@@ -71,6 +72,11 @@ func inspectDirectory(machine *datadir.Machine, instance *datadir.Instance, role
 		_, err = inspection.Classify()
 	}
 	return inspection, err
+}
+
+// CheckDataDiskIsMounted fails if the default directory of a new instance would be below the mount point of an absent disk.
+func CheckDataDiskIsMounted(cluster *clusterfile.Config) error {
+	return newMachine(cluster).CheckParentIsMounted(filepath.Join(cluster.GetDataPath(), "new"))
 }
 
 // CheckRunningDirectory fails if the data directory of instance, whose node is running, has a used log but is not the one

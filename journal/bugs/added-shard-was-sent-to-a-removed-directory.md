@@ -8,6 +8,6 @@
 
 **Fix.** The directories that the cluster file lists under `removed_nodes` are no candidates.
 
-**Limit.** A log does not identify its group. An operator who gives a node the files of a removed one still causes the wait.
+**Limit.** A log does not identify its group. The files of a removed node in the directory of an added one are [recognized by their term](added-node-ran-on-the-log-of-a-removed-shard.md).
 
 **Test.** `TestNodeOfAnAddedShardIgnoresTheDirectoryOfARemovedOne` in `internal/node`.

@@ -127,6 +127,7 @@ func (p *planner) planNextEpoch(shardCount int) error {
 	}
 	p.Map = next
 	p.addEpochCommands(migration.ActionSetMembers, p.reports[:shardCount], p.reports[shardCount:])
+	p.IsChangingMembers = true
 	p.Map, p.Status = current, fmt.Sprintf("changing the shard count to %d", shardCount)
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/txn"
@@ -43,6 +44,8 @@ type Step struct {
 	RemainingSlotCount, MigrationCount int
 	// Status says what the step does or waits for. It is empty if IsDone.
 	Status string
+	// IsChangingMembers is true from the first command that has a new epoch until all members have that. Feeds and cuts wait meanwhile.
+	IsChangingMembers bool
 	// IsDone is true if the goal is reached. Former owners may still be deleting their copies of rows.
 	IsDone bool
 }
@@ -92,6 +95,9 @@ func PlanStep(goal Goal, reports []*txn.ShardReport) (Step, error) {
 		p.planCancellation()
 	}
 	p.IsDone = p.Status == ""
+	p.IsChangingMembers = p.IsChangingMembers || slices.ContainsFunc(reports[:p.Map.GetShardCount()], func(report *txn.ShardReport) bool {
+		return report != nil && report.Map.GetEpoch() < p.Map.GetEpoch()
+	})
 	return p.Step, err
 }
 

@@ -35,6 +35,8 @@ type Inspection struct {
 	instance Instance
 	// foreignErr explains Directory.IsForeign.
 	foreignErr error
+	// unmountedErr explains Directory.IsUnmounted, unless the instance's own record does.
+	unmountedErr error
 	// otherPath is the Instance.DataPath of Directory.Other.
 	otherPath string
 }
@@ -57,6 +59,11 @@ func (m *Machine) CollectEvidence(instance *Instance, role Role) (*Inspection, e
 		i.findOtherData(role)
 		latest := i.MachineRecord.GetLatestLocation()
 		i.Directory.IsUnmounted = role != RoleDestination && latest.Path == instance.DataPath && findMountPoint(latest.MountPoint) != latest.MountPoint
+		// Only 'cluster init' and a restore create generation 0, on the disk that the operator has chosen.
+		if !i.Directory.IsUnmounted && instance.Generation > 0 {
+			i.unmountedErr = m.CheckParentIsMounted(instance.DataPath)
+			i.Directory.IsUnmounted = i.unmountedErr != nil
+		}
 	}
 	return i, nil
 }
@@ -152,6 +159,9 @@ func (i *Inspection) explainRefusal(state rejoin.DiskState) error {
 	case rejoin.DiskMisplaced:
 		return i.explainOtherDirectory()
 	case rejoin.DiskUnmounted:
+		if i.unmountedErr != nil {
+			return i.unmountedErr
+		}
 		return fmt.Errorf("%s has no data, and node %v last used it on the file system at %s, which is not mounted; mount that disk or an empty replacement, or delete %s",
 			directory, address, latest.MountPoint, recordPath)
 	case rejoin.DiskSuperseded:

@@ -1,7 +1,9 @@
 package driver
 
 import (
+	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -53,6 +55,8 @@ type Loop struct {
 	cluster        *clusterfile.Config
 	pool           *Pool
 	nextReloadTime time.Duration
+	// refusingShards wait for the map of shard 0.
+	refusingShards []keyspace.ShardID
 }
 
 // shardCounters is replaced when the cluster grows. A caller may know of a shard that it lacks.
@@ -160,10 +164,32 @@ func (h *eventHandler) HandleMessage(from wire.Address, payload []byte) {
 
 func (h *eventHandler) HandleDisconnect(peer wire.Address) {
 	h.session.HandleDisconnect(peer)
-	if err := h.getShardRefusal(peer.GetShard()); err != nil && h.session.GetKeyspace().HasShard(peer.GetShard()) {
-		h.session.HandleDenial(peer.GetShard(), err.Error())
+	if shard := peer.GetShard(); shard != 0 && errors.Is(h.getShardRefusal(shard), transport.ErrWrongCluster) {
+		h.denyAfterMapRefresh(shard)
+	} else {
+		h.denyIfRefused(shard)
 	}
 	(*Loop)(h).reloadAddresses()
+}
+
+func (h *eventHandler) denyIfRefused(shard keyspace.ShardID) {
+	if err := h.getShardRefusal(shard); err != nil && h.session.GetKeyspace().HasShard(shard) {
+		h.session.HandleDenial(shard, err.Error())
+	}
+}
+
+// denyAfterMapRefresh first asks shard 0, which is never removed, because other nodes can have the ports of a removed shard.
+func (h *eventHandler) denyAfterMapRefresh(shard keyspace.ShardID) {
+	const refreshTimeout = time.Second
+	if slices.Contains(h.refusingShards, shard) || !h.session.GetKeyspace().HasShard(shard) {
+		return
+	}
+	h.refusingShards = append(h.refusingShards, shard)
+	h.session.RefreshShardCount(session.Options{Timeout: refreshTimeout}, func(error) {
+		h.refusingShards = slices.DeleteFunc(h.refusingShards, func(other keyspace.ShardID) bool { return other == shard })
+		// The router may be visiting its calls. It ends them itself if the loop is closed.
+		_ = (*Loop)(h).PostTask(func(*session.Session) { h.denyIfRefused(shard) })
+	})
 }
 
 // getShardRefusal returns why a majority of the shard's replicas refuse this client, or nil. One

@@ -32,6 +32,8 @@ type Monitor struct {
 	// FollowsGroups, if it is set before the first call, makes RefreshPlacement also add and remove the groups of 'cluster reshard'.
 	// A process that starts or deletes nodes must follow only its cluster file.
 	FollowsGroups bool
+	// MaxConnectionCount, if it is set before the first call, limits the connections of QueryTopology. A node has few spare descriptors.
+	MaxConnectionCount int
 
 	config atomic.Pointer[clusterfile.Config]
 	// mergeMutex serializes the changes of config.

@@ -140,7 +140,7 @@ func buildOverview(config *clusterfile.Config, previous, current []nodeSample) *
 	}
 	overview.classifyShards()
 	overview.classifyFeeds()
-	overview.addUnlistedShards(config, current)
+	overview.addMembership(config, current)
 	overview.addCredentialWarnings(config, current)
 	overview.addDiskSpaceWarnings(config, current)
 	overview.addMoves(config, current)

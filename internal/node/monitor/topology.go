@@ -1,11 +1,13 @@
 package monitor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/replica"
@@ -41,19 +43,24 @@ func newTopology(config *clusterfile.Config, statuses []*admin.Status) *Topology
 
 // QueryTopology polls the nodes of the current configuration.
 func (m *Monitor) QueryTopology(ctx context.Context) *Topology {
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
-	defer cancel()
 	config := m.GetConfig()
 	statuses := make([]*admin.Status, len(config.Nodes))
-	var requests sync.WaitGroup
+	var requests errgroup.Group
+	requests.SetLimit(cmp.Or(m.MaxConnectionCount, -1))
 	for index, node := range config.Nodes {
-		requests.Go(func() {
+		requests.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+			defer cancel()
 			if status, err := m.newClient(node.HTTPAddress).GetStatus(ctx); err == nil && status.ClusterID == config.ClusterID.String() {
 				statuses[index] = &status
 			}
+			if m.MaxConnectionCount > 0 {
+				m.CloseConnections()
+			}
+			return nil
 		})
 	}
-	requests.Wait()
+	_ = requests.Wait() // A node that does not answer has no status.
 	return newTopology(config, statuses)
 }
 
@@ -171,8 +178,8 @@ func isRecreatedGroup(leader *admin.Status, samples []nodeSample) bool {
 	})
 }
 
-// addUnlistedShards counts the members that config lacks.
-func (o *Overview) addUnlistedShards(config *clusterfile.Config, samples []nodeSample) {
+// addMembership counts the members that config lacks, and those that lack the latest epoch.
+func (o *Overview) addMembership(config *clusterfile.Config, samples []nodeSample) {
 	statuses := make([]*admin.Status, len(samples))
 	for index := range samples {
 		statuses[index] = &samples[index].status
@@ -180,5 +187,11 @@ func (o *Overview) addUnlistedShards(config *clusterfile.Config, samples []nodeS
 	topology := newTopology(config, statuses)
 	if err := topology.checkListsAllShards(); err != nil {
 		o.UnlistedShardCount, o.Warnings = topology.GetShardCount()-config.ShardCount, append(o.Warnings, err.Error())
+	}
+	if index := slices.IndexFunc(statuses, func(status *admin.Status) bool {
+		return status.Shard != nil && topology.slotMap.HasShard(status.Address.GetShard()) && status.Shard.Map.GetEpoch() < topology.slotMap.GetEpoch()
+	}); index >= 0 {
+		o.Warnings = append(o.Warnings, fmt.Sprintf("feeds, snapshots and backups wait, because shard %d has not logged the change to %d shards; "+
+			"unless 'cluster reshard' or the agents are running, repeat that command", statuses[index].Address.GetShard(), topology.GetShardCount()))
 	}
 }

@@ -7,10 +7,13 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/puckett-rail/puckett/internal/base/fileutil"
+	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/disk/datadir"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
@@ -37,13 +40,13 @@ type unusedDirectory struct {
 }
 
 // EraseUnusedDirectories deletes the rows that an interrupted move or the copy of a restored cluster has left on this
-// machine, if their replica has rejoined its shard on other files.
+// machine, if their replica has rejoined its shard on other files, or the logs confirm that its shard is removed.
 func EraseUnusedDirectories(ctx context.Context, cluster *clusterfile.Config, machine *datadir.Machine, logger *slog.Logger) error {
 	return errors.Join(finishDirectoryErasures(machine), eraseSupersededDirectories(ctx, cluster, machine, logger))
 }
 
 func finishDirectoryErasures(machine *datadir.Machine) (err error) {
-	for _, instance := range machine.Instances {
+	for _, instance := range listLatestInstances(machine) {
 		err = errors.Join(err, finishDirectoryErasure(machine.GetDefaultDirectory(instance.Address.String())))
 	}
 	return err
@@ -90,16 +93,24 @@ func eraseSupersededDirectories(ctx context.Context, cluster *clusterfile.Config
 		return err
 	}
 	observer := monitor.New(cluster, &credentials.Credentials)
+	observer.MaxConnectionCount = directoryErasureConcurrency
 	defer observer.CloseConnections()
 	observer.RefreshPlacement(ctx)
+	getTopology := sync.OnceValue(func() *monitor.Topology { return observer.QueryTopology(ctx) })
 	var group errgroup.Group
 	group.SetLimit(directoryErasureConcurrency)
 	for _, directory := range directories {
 		group.Go(func() error {
-			instance := observer.GetConfig().Nodes[directory.node].GetEntry()
-			status, err := observer.GetInstanceStatus(ctx, instance)
-			observer.CloseConnections() // The descriptor budget of a node has no connection for each other node.
-			if err == nil && directory.isSupersededBy(instance.Location, &status) {
+			defer observer.CloseConnections() // The descriptor budget of a node has no connection for each other node.
+			instance := observer.GetConfig().FindNode(directory.node)
+			if instance == nil {
+				// A shard that is a member again, which the file lacks, has no successor that could confirm a generation.
+				if err := getTopology().ConfirmRemoval(directory.node, replica.MaxGeneration); errors.Is(err, clusterfile.ErrOutdated) {
+					return err
+				} else if err == nil {
+					return directory.eraseFiles(machine, logger)
+				}
+			} else if status, err := observer.GetInstanceStatus(ctx, instance.GetEntry()); err == nil && directory.isSupersededBy(instance.Location, &status) {
 				return directory.eraseFiles(machine, logger)
 			}
 			return nil
@@ -108,9 +119,29 @@ func eraseSupersededDirectories(ctx context.Context, cluster *clusterfile.Config
 	return group.Wait()
 }
 
+// listLatestInstances returns the current instances, and for each node of a removed shard the highest generation of which the machine has files.
+func listLatestInstances(machine *datadir.Machine) []datadir.Instance {
+	names := machine.ListRecordedNames()
+	entries, _ := os.ReadDir(machine.ResolvePath(machine.DataPath)) // An absent directory has no entries.
+	for _, entry := range entries {
+		names = append(names, strings.TrimSuffix(entry.Name(), erasedDirectorySuffix))
+	}
+	generations := map[wire.Address]replica.Generation{}
+	for _, name := range names {
+		if address, generation, err := clusterfile.ParseInstanceName(name); err == nil && int(address) >= len(machine.Instances) && generation <= replica.MaxGeneration {
+			generations[address] = max(generations[address], generation)
+		}
+	}
+	instances := slices.Clone(machine.Instances)
+	for address, generation := range generations {
+		instances = append(instances, datadir.Instance{Address: address, Generation: generation})
+	}
+	return instances
+}
+
 // listUnusedDirectories examines the default and the recorded directories of each generation, including that of a planned move.
 func listUnusedDirectories(machine *datadir.Machine) (directories []unusedDirectory) {
-	for _, current := range machine.Instances {
+	for _, current := range listLatestInstances(machine) {
 		var paths []string
 		for instance := (clusterfile.Node{Address: current.Address}); instance.Generation <= current.Generation+1; instance.Generation++ {
 			defaultDirectory := machine.GetDefaultDirectory(instance.GetName())

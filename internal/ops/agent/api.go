@@ -8,11 +8,8 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"path/filepath"
 	"strings"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/disk/datadir"
@@ -206,14 +203,11 @@ func (a *agent) getStatus() Status {
 	if deleted := a.deletedInstances.Load(); deleted != nil {
 		status.DeletedInstances = *deleted
 	}
-	// The data directory of a new host does not exist yet.
-	config := current.configs[catalog.DataGroup]
-	for path := config.ResolvePath(config.GetDataPath()); ; path = filepath.Dir(path) {
-		if usage, err := vfs.Default.GetDiskUsage(path); err == nil || path == filepath.Dir(path) {
-			status.FreeBytes = usage.AvailBytes
-			return status
-		}
+	var err error
+	if status.FreeBytes, err = measureFreeBytes(current.configs[catalog.DataGroup]); err != nil {
+		status.Problems = append(status.Problems, err.Error())
 	}
+	return status
 }
 
 func (a *agent) getCachedDocument(context.Context) (*catalog.Document, error) {

@@ -11,8 +11,11 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/puckett-rail/puckett/internal/base/fileutil"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/node"
 	"github.com/puckett-rail/puckett/internal/ops/catalog"
 	"github.com/puckett-rail/puckett/internal/ops/cluster"
 )
@@ -141,6 +144,19 @@ func writeIfChanged(path string, content []byte) error {
 		return err
 	}
 	return fileutil.WriteFile(path, content, mode)
+}
+
+// measureFreeBytes returns controller.HostStatus.FreeBytes. It fails while the data disk is not mounted.
+func measureFreeBytes(config *clusterfile.Config) (uint64, error) {
+	if err := node.CheckDataDiskIsMounted(config); err != nil {
+		return 0, fmt.Errorf("cannot receive a replica: %w", err)
+	}
+	// The data directory of a new host does not exist yet.
+	for path := config.ResolvePath(config.GetDataPath()); ; path = filepath.Dir(path) {
+		if usage, err := vfs.Default.GetDiskUsage(path); err == nil || path == filepath.Dir(path) {
+			return usage.AvailBytes, nil
+		}
+	}
 }
 
 // listCatalogDirectories returns the cluster directory of each catalog that the host has known.

@@ -67,7 +67,8 @@ func openInstallation(t *testing.T, directory string) *installation {
 
 func (i *installation) runCommand(subcommand string, arguments ...string) (output string, err error) {
 	arguments = slices.Concat([]string{"cluster"}, strings.Fields(subcommand), []string{i.directory}, arguments)
-	content, err := exec.CommandContext(newContext(i.t), clustertest.GetExecutable(i.t), arguments...).CombinedOutput()
+	executable := clustertest.GetExecutable(i.t) // The first call builds it, which must not count against the command.
+	content, err := exec.CommandContext(newContext(i.t), executable, arguments...).CombinedOutput()
 	return string(content), err
 }
 

@@ -136,6 +136,19 @@ func (s *Supervisor) StartHostNodes(ctx context.Context, nodes []wire.Address) (
 	return absentHosts, nil
 }
 
+// ExcludeBlockedNewNodes returns nodes without those of an unfinished growth, and the reason, if one of these cannot start.
+// The other shards do not need them.
+func (s *Supervisor) ExcludeBlockedNewNodes(nodes []wire.Address) ([]wire.Address, error) {
+	added := slices.DeleteFunc(s.FilterRunning(nodes, false), func(node wire.Address) bool { return s.config.FindNewGroups(&s.config.Nodes[node]) == nil })
+	if len(added) == 0 {
+		return nodes, nil
+	}
+	if err := s.checkCanStart(added); err != nil {
+		return excludeNodes(nodes, added), fmt.Errorf("the nodes of the added shards were not started: %w", err)
+	}
+	return nodes, nil
+}
+
 // completeStart is waitUntilStarted, but also starts each node outside of launched that exits meanwhile
 // without having moved, and adds it to launched. Such a node may have been shutting down.
 func (s *Supervisor) completeStart(ctx context.Context, nodes []wire.Address, launched *[]wire.Address) ([]string, error) {

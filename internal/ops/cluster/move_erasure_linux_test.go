@@ -121,3 +121,22 @@ func TestSealedSourceRetiresWithoutFreeSpace(t *testing.T) {
 	m.waitForErasure(m.getSourceDirectory())
 	m.verifyKeys()
 }
+
+func TestCopyOfACancelledMoveIsErasedAfterTheRemovalOfItsShard(t *testing.T) {
+	i := newInstallation(t, 2, 3)
+	i.requireCommand("up")
+	i.requireCommand("reshard", "--shards", "1")
+	destination := i.config.Nodes[3]
+	destination.Generation++
+	destination.DataDirectory = filepath.Join(i.directory, "data", destination.GetName())
+	m := &pendingMove{installation: i, destination: destination}
+	m.writeFinishingRecord(false)
+	m.writePartialCopy()
+	i.requireCommand("down")
+	i.expectNoErasure(destination.DataDirectory)
+	i.requireCommand("up")
+	waitUntil(newContext(t), t, func() bool {
+		i.requireCommand("erase-unused")
+		return !hasReplicaFiles(destination.DataDirectory)
+	})
+}

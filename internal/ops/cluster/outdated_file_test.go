@@ -1,6 +1,10 @@
 package cluster_test
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strconv"
 	"testing"
 
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
@@ -55,4 +59,23 @@ func TestCommandsRefuseAFileFromBeforeAGrowth(t *testing.T) {
 
 	saveWithGoal(t, grown, 1, func(*catalog.Document) {})
 	i.expectFailure("has the unfinished 'cluster reshard --shards 1'", "add-hosts", "--hosts", "127.0.0.4")
+}
+
+func TestClientFollowsAShrinkAlthoughOtherNodesHaveTheRemovedPorts(t *testing.T) {
+	i := newInstallation(t, 2, 3)
+	i.requireCommand("up")
+	i.requireCommand("reshard", "--shards", "1")
+	other := &installation{t: t, directory: t.TempDir()}
+	other.requireCommand("init", "--shards", "1", "--hosts", firstHosts, "--base-port", strconv.Itoa(i.config.Nodes[3].HTTPPort))
+	openInstallation(t, other.directory).requireCommand("up")
+
+	outdated := &installation{t: t, directory: t.TempDir()}
+	content, err := i.config.Encode()
+	requireNoError(t, errors.Join(err, os.WriteFile(filepath.Join(outdated.directory, clusterfile.FileName), content, 0o600)))
+	key := "key"
+	for i.config.GetKeyspace().GetShard(key) != 1 {
+		key += "1"
+	}
+	_, err = openClient(t, outdated.loadConfig()).Read(newContext(t), key)
+	requireNoError(t, err)
 }

@@ -18,6 +18,9 @@ import (
 // AddedNodeInterval is the time between the starts of two added nodes. Simultaneous starts would delay the serving ones.
 const AddedNodeInterval = 40 * time.Millisecond
 
+// memberChangeTimeout is how long Reshard continues a change of the members after its context has ended.
+const memberChangeTimeout = 10 * time.Second
+
 // ReshardOptions configure Reshard.
 type ReshardOptions struct {
 	// FollowGroups receives the saved cluster file at the start, and whenever its groups have changed. It starts the
@@ -80,7 +83,14 @@ func (s *Supervisor) pursueGoal(ctx context.Context, config *clusterfile.Config,
 	resharder := controller.New(catalog.NewFileStore(config, catalog.DefaultSettings), s.credentials, nil)
 	defer resharder.Close()
 	resharder.Planner = controller.PlanResharding
-	for followedCount := 0; ; {
+	// Feeds, snapshots and backups wait from the first command of a change of the members to its last. So an interruption lets that finish.
+	roundContext, cancelRounds := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancelRounds()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(memberChangeTimeout, cancelRounds) })()
+	for followedCount, isChangingMembers := 0, false; ; {
+		if ctx.Err() != nil && !isChangingMembers {
+			return context.Cause(ctx)
+		}
 		s.ReloadConfig()
 		if config = config.Reload(); config.ShardCount != followedCount {
 			if err := options.FollowGroups(ctx, config); err != nil {
@@ -91,7 +101,8 @@ func (s *Supervisor) pursueGoal(ctx context.Context, config *clusterfile.Config,
 		if config.GetSharding().GetGoal() == nil {
 			return nil
 		}
-		round, err := resharder.RunRound(ctx)
+		round, err := resharder.RunRound(roundContext)
+		isChangingMembers = round.Resharding != nil && round.Resharding.IsChangingMembers
 		if err == nil && len(round.Alerts) > 0 {
 			// Another copy of the file may have changed the shard count first.
 			_, err = s.CheckTopology(ctx)
@@ -99,10 +110,10 @@ func (s *Supervisor) pursueGoal(ctx context.Context, config *clusterfile.Config,
 		}
 		if err == nil && round.Resharding != nil {
 			options.OnProgress(round.DescribeResharding())
-			err = retry.Sleep(ctx, movePollInterval)
+			err = retry.Sleep(roundContext, movePollInterval)
 		}
 		if err != nil {
-			return err
+			return cmp.Or(context.Cause(ctx), err)
 		}
 	}
 }
@@ -111,6 +122,10 @@ func (s *Supervisor) pursueGoal(ctx context.Context, config *clusterfile.Config,
 func (s *Supervisor) FollowGroupsOnLoopback(ctx context.Context, config *clusterfile.Config) error {
 	if err := s.DeleteLoopbackNodes(ctx, config); err != nil {
 		return err
+	}
+	// A cancellation must not need the nodes that it deletes.
+	if goal := config.GetSharding().GetGoal(); goal != nil && goal.IsCancelled {
+		return nil
 	}
 	next := s.WithConfig(config)
 	added := slices.DeleteFunc(config.GetAllNodes(), func(node wire.Address) bool {

@@ -116,6 +116,6 @@ func (p *planner) planManagedMoves(isRestarting bool) {
 
 // isStable reports whether host may take part in balancing. A node that does not answer would keep its move planned, and its zone busy.
 func (p *planner) isStable(host *catalog.Host) bool {
-	return hasLasted(p.availabilityTimes, host.ID, min(p.Settings.ReplaceAfter, maxBalancingDelay), p.now) &&
+	return p.hasFreeBytes(host, reservedBytesPerNode) && hasLasted(p.availabilityTimes, host.ID, min(p.Settings.ReplaceAfter, maxBalancingDelay), p.now) &&
 		!slices.ContainsFunc(listHostNodes(p.Document, host.ID), func(node wire.Address) bool { return p.getStatus(getDataID(node)) == nil })
 }

@@ -11,7 +11,7 @@ import (
 
 // HostStatus is an agent's description of its host.
 type HostStatus struct {
-	// FreeBytes is the free space of the file system on which a new data node would start.
+	// FreeBytes is the free space of the file system on which a new data node would start, or 0 if that is not mounted.
 	FreeBytes uint64 `json:"free_bytes"`
 	// OutdatedInstances have a process that started before catalog.Document.RestartRevision.
 	OutdatedInstances []catalog.InstanceID `json:"outdated_instances,omitempty"`

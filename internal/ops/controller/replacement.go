@@ -114,10 +114,16 @@ func (p *planner) reportMissingCapacity(id catalog.ReplicaID) {
 	p.raiseAlert("replicas of zone %d must leave their host, but there is no spare, and no other host of the zone has a running agent and capacity; add a host", id.Address.GetReplica())
 }
 
+// hasFreeBytes reports whether the agent of host answers, and its data disk is mounted and has byteCount free. Every choice of a host for a new instance needs it.
+func (p *planner) hasFreeBytes(host *catalog.Host, byteCount uint64) bool {
+	status := p.Agents[host.ID]
+	return status != nil && status.FreeBytes >= byteCount
+}
+
 // canReceive reports whether host could run a new instance of id.
 func (p *planner) canReceive(host *catalog.Host, id catalog.ReplicaID) bool {
-	status, load := p.Agents[host.ID], p.loads[host.ID]
-	if status == nil || host.State != catalog.HostActive || host.ID == p.GetReplica(id).Instance.HostID || host.Zone != catalog.NoZone && host.Zone != id.Address.GetReplica() {
+	load := p.loads[host.ID]
+	if host.State != catalog.HostActive || host.ID == p.GetReplica(id).Instance.HostID || host.Zone != catalog.NoZone && host.Zone != id.Address.GetReplica() {
 		return false
 	}
 	var replicaBytes uint64
@@ -127,7 +133,7 @@ func (p *planner) canReceive(host *catalog.Host, id catalog.ReplicaID) bool {
 		}
 	}
 	// The copies in progress are assumed to have the same size, and not to have begun.
-	hasSpace := status.FreeBytes >= uint64(load.copyCount+1)*(replicaBytes+reservedBytesPerNode)
+	hasSpace := p.hasFreeBytes(host, uint64(load.copyCount+1)*(replicaBytes+reservedBytesPerNode))
 	return hasSpace && (id.Group == catalog.CatalogGroup || host.MaxNodeCount == 0 || load.nodeCount < host.MaxNodeCount)
 }
 

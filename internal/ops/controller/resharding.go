@@ -29,6 +29,8 @@ type ReshardingProgress struct {
 	Goal               string `json:"goal"`
 	Status             string `json:"status"`
 	RemainingSlotCount int    `json:"remaining_slot_count"`
+	// IsChangingMembers is that of reshard.Step.
+	IsChangingMembers bool `json:"-"`
 }
 
 // String returns the status and the remaining slots.
@@ -134,7 +136,7 @@ func (p *planner) advanceResharding(pendingNodes map[catalog.HostID]catalog.Repl
 		p.raiseAlert("'cluster %v' cannot continue: %v", goal, err)
 		return
 	}
-	progress.Status, progress.RemainingSlotCount = step.Status, step.RemainingSlotCount
+	progress.Status, progress.RemainingSlotCount, progress.IsChangingMembers = step.Status, step.RemainingSlotCount, step.IsChangingMembers
 	for _, command := range step.Commands {
 		p.addCall(Call{Kind: CallExecuteShardCommand, Target: leaders[command.Shard], ShardCommand: &command})
 	}
@@ -214,7 +216,7 @@ func (p *planner) selectNewNodeHost(id catalog.ReplicaID, spread *placement.Spre
 		// The only host of a cluster has no zone.
 		isInZone := host.Zone == id.Address.GetReplica() || p.CheckHasZones() != nil
 		hasCapacity := host.MaxNodeCount == 0 || p.loads[host.ID].nodeCount < host.MaxNodeCount
-		if isInZone && hasCapacity && host.State == catalog.HostActive && (!p.IsManaged() || p.Agents[host.ID] != nil) {
+		if isInZone && hasCapacity && host.State == catalog.HostActive && (!p.IsManaged() || p.hasFreeBytes(&host, reservedBytesPerNode)) {
 			candidates = append(candidates, index)
 		}
 	}

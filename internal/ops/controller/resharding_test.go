@@ -66,6 +66,21 @@ func TestMigrationsWaitForLowerMemoryBudgets(t *testing.T) {
 	}
 }
 
+// A host whose data disk is not mounted reports no free space.
+func TestHostWithoutFreeSpaceReceivesNoReplica(t *testing.T) {
+	m := newModel(t, 4, 3)
+	host := m.addHost(0)
+	m.hosts[host].freeBytes = 0
+	m.setGoal(clusterfile.ShardingGoal{ShardCount: 6})
+	m.runUntil("the end of the growth", func(d *catalog.Document) bool { return d.Sharding.Goal == nil })
+	m.runFor(2 * maxBalancingDelay)
+	for id, process := range m.processes {
+		if process.host == host {
+			t.Errorf("%+v is on the host without free space", id)
+		}
+	}
+}
+
 func TestCancellationDeletesGroupsThatCannotStart(t *testing.T) {
 	m := newModel(t, 2, 3)
 	m.setGoal(clusterfile.ShardingGoal{ShardCount: 3})
