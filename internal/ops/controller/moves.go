@@ -110,7 +110,7 @@ func (p *planner) cancelStrayReservation(id catalog.ReplicaID) {
 const nodesPerReopening = 16
 
 // lowerMemoryBudgets has the nodes of a host that receives others reopen their files with less memory, while their peers
-// serve. It returns a node of each host that still has to.
+// serve. It returns a node of each host that still has to, also during a pause, which only suppresses the calls.
 func (p *planner) lowerMemoryBudgets() (pendingNodes map[catalog.HostID]catalog.ReplicaID) {
 	pendingNodes = map[catalog.HostID]catalog.ReplicaID{}
 	callCounts := map[catalog.HostID]int{}
@@ -121,7 +121,7 @@ func (p *planner) lowerMemoryBudgets() (pendingNodes map[catalog.HostID]catalog.
 			continue
 		}
 		pendingNodes[host] = id
-		if callCounts[host] < max(p.Settings.CopiesPerHost, nodeCount/nodesPerReopening) && !p.isShardBusy(id) && p.explainUnready(id.ListShardReplicas()...) == "" {
+		if !p.Settings.IsPaused && callCounts[host] < max(p.Settings.CopiesPerHost, nodeCount/nodesPerReopening) && !p.isShardBusy(id) && p.explainUnready(id.ListShardReplicas()...) == "" {
 			callCounts[host]++
 			p.addCall(Call{Kind: CallShareMemory, Target: p.GetInstanceID(id), NodeCount: nodeCount})
 		}

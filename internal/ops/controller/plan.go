@@ -135,9 +135,8 @@ func Plan(document *catalog.Document, observations *Observations, now time.Durat
 		p.removeDrainedHosts()
 		p.startReplacements()
 	}
-	var pendingNodes map[catalog.HostID]catalog.ReplicaID
+	pendingNodes := p.lowerMemoryBudgets()
 	if !p.Settings.IsPaused {
-		pendingNodes = p.lowerMemoryBudgets()
 		p.startMoves(pendingNodes)
 		if p.IsManaged() {
 			p.planManagedMoves(p.restartNodes(restartBatchSize))

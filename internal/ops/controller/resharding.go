@@ -172,6 +172,8 @@ func (p *planner) advanceNewGroups(reports []*txn.ShardReport, pendingNodes map[
 	}
 	if memoryWait == "" {
 		p.Sharding.NewGroups = nil
+	} else if p.Settings.IsPaused {
+		memoryWait += ", which needs is_paused=false"
 	}
 	return cmp.Or(memoryWait, "the new groups have started")
 }

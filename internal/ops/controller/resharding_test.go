@@ -66,6 +66,24 @@ func TestMigrationsWaitForLowerMemoryBudgets(t *testing.T) {
 	}
 }
 
+func TestPausedGrowthWaitsForLowerMemoryBudgets(t *testing.T) {
+	m := newModel(t, 12, 3)
+	setPaused := func(isPaused bool) {
+		m.updateDocument(func(d *catalog.Document) error {
+			d.Settings.IsPaused = isPaused
+			return nil
+		})
+	}
+	setPaused(true)
+	m.setGoal(clusterfile.ShardingGoal{ShardCount: 24})
+	m.runFor(maxBalancingDelay)
+	if m.loadDocument().Sharding.NewGroups == nil {
+		t.Fatal("the new groups were admitted, although no node has lowered its memory budget")
+	}
+	setPaused(false)
+	m.expectShardCount(24)
+}
+
 // A host whose data disk is not mounted reports no free space.
 func TestHostWithoutFreeSpaceReceivesNoReplica(t *testing.T) {
 	m := newModel(t, 4, 3)
