@@ -79,15 +79,35 @@ func (s Service) Restock(ctx context.Context, transactionID string, legs ...Leg)
 	return s.commitInMode(ctx, transactionID, new(Builder).BuildRestock(legs))
 }
 
-func (s Service) commitInMode(ctx context.Context, transactionID string, operations []kv.Operation) (kv.Outcome, error) {
+func (s Service) commitInMode(ctx context.Context, transactionID string, operations []kv.Operation) (outcome kv.Outcome, err error) {
 	if s.Mode == ModeDelta {
-		return s.Client.Commit(ctx, transactionID, operations...)
+		outcome, err = s.Client.Commit(ctx, transactionID, operations...)
+	} else {
+		outcome, err = s.commitAfterReads(ctx, transactionID, operations)
 	}
+	// To the cluster, a plain commit and a read-then-write transaction are never the same request.
+	if mismatch, isMismatch := errors.AsType[*client.MismatchError](err); isMismatch {
+		hash, fingerprint := identifyOperations(operations)
+		if recorded := mismatch.Outcome; !recorded.IsInteractive && recorded.RequestHash == hash || format.IsRerun(&recorded, format.HashFingerprint(fingerprint)) {
+			recorded.IsDuplicate = true
+			return recorded, nil
+		}
+	}
+	return outcome, err
+}
+
+// identifyOperations returns what an outcome records of operations, in ModeDelta and in the other modes. The hash is that
+// of the stored format, so both are the same after an upgrade.
+func identifyOperations(operations []kv.Operation) (requestHash uint64, fingerprint string) {
+	requestHash, _ = format.HashRequest(nil, operations, nil)
+	return requestHash, strconv.FormatUint(requestHash, 16)
+}
+
+func (s Service) commitAfterReads(ctx context.Context, transactionID string, operations []kv.Operation) (kv.Outcome, error) {
 	keys := AppendReadKeys(nil, operations, s.Mode)
-	// The hash is that of the stored format, so the fingerprint is the same after an upgrade.
-	operationHash, _ := format.HashRequest(nil, operations, nil)
+	_, fingerprint := identifyOperations(operations)
 	return s.Client.Transact(ctx, transactionID, func(txn *client.Txn) error {
-		txn.SetFingerprint(strconv.FormatUint(operationHash, 16))
+		txn.SetFingerprint(fingerprint)
 		rows, err := txn.GetMany(keys...)
 		if err == nil {
 			txn.Write(ApplyMode(operations, s.Mode, rows)...)

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/puckett-rail/puckett/client"
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
 	"github.com/puckett-rail/puckett/internal/tester/clienttest"
 	"github.com/puckett-rail/puckett/kv"
@@ -119,4 +120,23 @@ func testOrderStates(t *testing.T, s rail.Service) {
 	expectResult(duplicate)(s.Purchase(ctx, bought, newOrder(600)))
 	clienttest.RequireCounter(t, s.Client, wallet, 1000)
 	clienttest.RequireCounter(t, s.Client, stock, 10)
+}
+
+func TestRetryInAnotherModeIsADuplicate(t *testing.T) {
+	c, wallet := clienttest.Open(t, clustertest.Start(t, 1).GetConfig().Path), rail.FormatWalletKey(0)
+	clienttest.Commit(t, c, kv.PutCounter(wallet, 0, 0, math.MaxInt64))
+	modes := []rail.Mode{rail.ModeDelta, rail.ModeReadThenDelta, rail.ModeReadModifyWrite}
+	for _, firstMode := range modes {
+		for index, mode := range append([]rail.Mode{firstMode}, modes...) {
+			s := rail.Service{Client: c, Mode: mode}
+			if outcome, err := s.TopUp(t.Context(), firstMode.String(), wallet, 100); outcome.Status != kv.StatusCommitted || outcome.IsDuplicate != (index > 0) {
+				t.Errorf("call %d, in %v after %v: outcome %+v and error %v, expected a commit", index, mode, firstMode, outcome, err)
+			}
+			_, err := s.TopUp(t.Context(), firstMode.String(), wallet, 101)
+			if _, isMismatch := errors.AsType[*client.MismatchError](err); !isMismatch {
+				t.Errorf("another amount in %v after %v: error %v, expected a mismatch", mode, firstMode, err)
+			}
+		}
+	}
+	clienttest.RequireCounter(t, c, wallet, 300)
 }

@@ -141,8 +141,10 @@ function convertCallError(reason: unknown): Error {
   const error = ConnectError.from(reason);
   const [recorded] = error.findDetails(api.OutcomeSchema);
   const [retryAfter] = error.findDetails(DurationSchema);
+  // The library gives that code to a truncated response too, which has no status of the server.
+  const isTruncated = error.code === Code.InvalidArgument && !error.metadata.has("grpc-status");
   return convertError(
-    codeToString(error.code),
+    codeToString(isTruncated ? Code.Internal : error.code),
     error.rawMessage,
     convertDelay(retryAfter),
     recorded && convertFinalOutcome(recorded),

@@ -51,7 +51,15 @@ export class FakeNode {
   /** The min_position of each Watch. It gets one update, whose position is the node's address, and then silence. */
   readonly watchPositions: string[] = [];
 
-  readonly #server = createServer(connectNodeAdapter({ routes: (router) => this.#addRoutes(router) }));
+  /** The number of further Fetch calls whose response ends inside its message. */
+  truncatedFetchCount = 0;
+
+  readonly #adapter = connectNodeAdapter({ routes: (router) => this.#addRoutes(router) });
+  readonly #server = createServer((request, response) => {
+    if (request.url.endsWith("/Fetch") && this.truncatedFetchCount-- > 0)
+      response.writeHead(200, { "content-type": "application/grpc" }).end(Buffer.from([0, 0, 0, 0, 9, 1]));
+    else this.#adapter(request, response);
+  });
   readonly #sessions: Http2Session[] = [];
 
   private constructor(public script: readonly Step[]) {}

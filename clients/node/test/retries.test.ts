@@ -316,3 +316,12 @@ test("a retry aborts its ID before it reports the expired ID of a hold", async (
   );
   assert.deepEqual([...node.resolvedIds], ["order"]);
 });
+
+test("a request with a truncated response is repeated", async (context) => {
+  const { node, client } = await startClient(context, COMMITTED);
+  node.truncatedFetchCount = 1;
+  const outcome = await client.transact("order", (transaction) => transaction.read(["seats"]).then(() => OPERATIONS), {
+    timeoutMs: LONG_TIMEOUT_MS,
+  });
+  assert.deepEqual([outcome.status, node.truncatedFetchCount < 0], ["committed", true]);
+});

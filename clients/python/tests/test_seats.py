@@ -155,3 +155,17 @@ def test_slow_reader_of_a_watch_skips_to_the_current_rows(client: Client, prefix
         commit_all(client, f"{prefix}{value}", put(key, str(value)))
         time.sleep(0.25)
     assert next(updates).reset
+
+
+def test_mismatch_has_an_outcome_with_large_selections(client: Client, prefix: str) -> None:
+    coaches = [f"{prefix}{index}/{'x' * 500}" for index in range(32)]
+    commit_all(client, prefix + "load", *(put(coach, bytes(256)) for coach in coaches))
+    claims = [puckett.claim_bits([coach], unit_bits=8, mask=1, count=256) for coach in coaches]
+    outcome = commit_all(client, prefix, *claims)
+
+    def refuse_sale(_: puckett.Transaction) -> list[Operation]:
+        raise KeyError("sold out")
+
+    with pytest.raises(puckett.MismatchError) as raised:
+        client.transact(prefix, refuse_sale)
+    assert raised.value.outcome.selections == outcome.selections

@@ -26,6 +26,8 @@ _SERVICE_PATH = "/puckett.v1.StoreService/"
 _WORK_TIMEOUT_HEADER = "puckett-timeout-ms"
 _CHANNEL_OPTIONS = [
     ("grpc.max_receive_message_length", -1),
+    # The trailer of a mismatch has the recorded outcome, whose selections can exceed the default of 8 KiB.
+    ("grpc.max_metadata_size", 1 << 20),
     ("grpc.enable_http_proxy", 0),
     # Otherwise a new channel inherits the reconnection backoff of an earlier one to the same address.
     ("grpc.use_local_subchannel_pool", 1),
