@@ -26,6 +26,8 @@ class Attempt implements Transaction {
   #token: Uint8Array | undefined;
   /** The last Fetch. Each waits for the previous one, so that the token has all reads, and fails if that has failed. */
   #lastFetch: Promise<unknown> = Promise.resolve();
+  /** The token has FAILED_RUN_FINGERPRINT, so no later run may continue it. */
+  hasFailedRunToken = false;
 
   constructor(
     private readonly call: WriteCall,
@@ -73,7 +75,9 @@ class Attempt implements Transaction {
    */
   async #ensureToken(fingerprint: string): Promise<void> {
     const token = this.fingerprint === "" && this.call.wasUnknown ? this.retryToken : undefined;
-    if (this.#token === undefined && (fingerprint !== "" || token)) await this.#sendFetch({ keys: [], token, fingerprint });
+    if (this.#token !== undefined || (fingerprint === "" && !token)) return;
+    this.hasFailedRunToken = fingerprint !== this.fingerprint && !token;
+    await this.#sendFetch({ keys: [], token, fingerprint });
   }
 
   #sendFetch<Keys extends readonly string[]>(request: {
@@ -129,11 +133,12 @@ export async function runTransaction(
   let result: Outcome | ConfirmedError | undefined;
   let retryToken: Uint8Array | undefined;
   while (result === undefined) {
+    const attempt = new Attempt(call, fingerprint, tracing, retryToken);
     try {
-      result = await new Attempt(call, fingerprint, tracing, retryToken).runFunction(transactionFunction);
+      result = await attempt.runFunction(transactionFunction);
     } catch (error) {
-      if (error instanceof AttemptError) retryToken = error.details.retryToken;
-      else result = call.convertToOutcome(error);
+      if (!(error instanceof AttemptError)) result = call.convertToOutcome(error);
+      else if (!attempt.hasFailedRunToken) retryToken = error.details.retryToken;
     }
   }
   if ("error" in result) throw result.error;

@@ -39,6 +39,8 @@ export class FakeNode {
   resolvedStatus = api.Status.aborted;
   /** The answer of Validate for a resolved ID. */
   validationError: ConnectError | undefined;
+  /** The number of further Validate calls that are refused. */
+  refusedValidationCount = 0;
   readonly commits: api.CommitRequest[] = [];
   readonly commitTimes: number[] = [];
   batchCount = 0;
@@ -107,6 +109,10 @@ export class FakeNode {
         return { rows: keys.map((key) => ({ key })), token: Buffer.from(`fetch ${this.fetchTokens.length}`) };
       },
       validate: ({ transactionId }) => {
+        if (this.refusedValidationCount-- > 0)
+          return {
+            outcome: { status: api.Status.refused, refusal: api.RefusalReason.unavailable, retryToken: Buffer.from("retry") },
+          };
         if (!this.resolvedIds.has(transactionId)) return { valid: true };
         if (this.validationError) throw this.validationError;
         return { outcome: { status: this.resolvedStatus } };

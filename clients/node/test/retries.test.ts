@@ -325,3 +325,18 @@ test("a request with a truncated response is repeated", async (context) => {
   });
   assert.deepEqual([outcome.status, node.truncatedFetchCount < 0], ["committed", true]);
 });
+
+test("no run continues the token of one that failed before a read", async (context) => {
+  const { node, client } = await startClient(context, COMMITTED);
+  node.refusedValidationCount = 1;
+  const outcome = await client.transact(
+    "order",
+    async (transaction) => {
+      if (node.fetchTokens.length === 0) throw new Error("the price service has failed");
+      await transaction.read(["seats"]);
+      return OPERATIONS;
+    },
+    { timeoutMs: LONG_TIMEOUT_MS },
+  );
+  assert.deepEqual([outcome.status, node.fetchTokens], ["committed", ["", ""]]);
+});

@@ -34,6 +34,8 @@ class FakeNode:
         self.resolved_status = api.aborted
         self.is_resolved_id_reused = False
         """Validate answers already_exists for a resolved ID."""
+        self.refused_validation_count = 0
+        """The number of further Validate calls that are refused."""
         self.resolve_timeouts: list[float] = []
         self._stop_event = threading.Event()
         self.commits: list[api.CommitRequest] = []
@@ -81,6 +83,10 @@ class FakeNode:
         return self.node_list.SerializeToString()
 
     def _handle_validate(self, encoded: bytes, context: grpc.ServicerContext) -> bytes:
+        self.refused_validation_count -= 1
+        if self.refused_validation_count >= 0:
+            refusal = api.Outcome(status=api.refused, refusal=api.unavailable, retry_token=b"retry")
+            return api.ValidateResponse(outcome=refusal).SerializeToString()
         if api.ValidateRequest.FromString(encoded).transaction_id not in self.resolved_ids:
             return api.ValidateResponse(valid=True).SerializeToString()
         outcome = api.Outcome(status=self.resolved_status)

@@ -384,3 +384,18 @@ def test_retry_aborts_its_id_before_it_reports_the_expired_id_of_a_hold(start_no
     with Client.connect(node.url) as client, pytest.raises(puckett.IdExpiredError):
         client.transact("order", lambda _: OPERATIONS, timeout=LONG_TIMEOUT, was_unknown=True, fingerprint="1 seat")
     assert node.resolved_ids == ["order"]
+
+
+def test_no_run_continues_the_token_of_one_that_failed_before_a_read(start_node: StartNode) -> None:
+    node = start_node()
+    node.refused_validation_count = 1
+
+    def buy_seat(transaction: puckett.Transaction) -> list[puckett.Operation]:
+        if not node.fetch_tokens:
+            raise ValueError("the price service has failed")
+        transaction.read(["seats"])
+        return OPERATIONS
+
+    with Client.connect(node.url) as client:
+        outcome = client.transact("order", buy_seat, timeout=LONG_TIMEOUT)
+    assert (outcome.status, node.fetch_tokens) == ("committed", [b"", b""])

@@ -27,6 +27,8 @@ class AsyncTransaction:
         """The token of the last successful Fetch."""
         self._fetch_error: AttemptError | PuckettError | None = None
         """It ends the run, even if the function catches it."""
+        self._has_failed_run_token = False
+        """The token has _FAILED_RUN_FINGERPRINT, so no later run may continue it."""
         self._read_lock = threading.Lock()
 
     async def read(self, keys: Iterable[str]) -> list[Row]:
@@ -61,6 +63,7 @@ class AsyncTransaction:
         """
         token = self._retry_token if not self._fingerprint and self._call.was_unknown else b""
         if (fingerprint or token) and not self._token:
+            self._has_failed_run_token = fingerprint != self._fingerprint and not token
             request = api.FetchRequest(token=token, fingerprint=fingerprint)
             await self._call.call_unary("Fetch", request, api.FetchResponse, self._accept_rows)
 
@@ -119,12 +122,12 @@ async def run_transaction(
 ) -> Outcome:
     retry_token = b""
     while True:
+        transaction = AsyncTransaction(call, fingerprint, retry_token, explain, traceparent)
         try:
-            result = await AsyncTransaction(call, fingerprint, retry_token, explain, traceparent)._run_function(
-                function
-            )
+            result = await transaction._run_function(function)
         except AttemptError as error:
-            retry_token = error.retry_token
+            if not transaction._has_failed_run_token:
+                retry_token = error.retry_token
             continue
         except PuckettError as error:
             return call.convert_to_outcome(error)
