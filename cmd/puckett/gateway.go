@@ -39,7 +39,10 @@ time to notice, finishes the requests that it has started and exits.`,
 				if config.Cluster, err = clusterfile.Load(clusterPath); err != nil {
 					return err
 				}
-				config.Logger, config.FollowTokens = logger, agent.FollowTokens
+				if err := agent.FollowTokens(command.Context(), clusterPath, logger); err != nil {
+					return err
+				}
+				config.Logger = logger
 				return node.RunGateway(command.Context(), config)
 			})
 		},

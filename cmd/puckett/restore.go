@@ -104,6 +104,8 @@ func printRestoration(output io.Writer, verb string, opened *backup.Backup, conf
 		switch {
 		case options.OmitsFeeds:
 			fmt.Fprintf(output, "Omitted feed %s and its undelivered transactions.\n", feed.Name)
+		case len(feed.IntactPartitions) > 0:
+			fmt.Fprintf(output, "%s feed %s with the undelivered transactions of its partitions %v. The others had expired.\n", verb, feed.Name, feed.IntactPartitions)
 		case feed.IsExpired:
 			fmt.Fprintf(output, "%s feed %s, which had expired.\n", verb, feed.Name)
 		default:

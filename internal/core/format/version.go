@@ -65,6 +65,9 @@ const (
 	FeatureGroups    = Feature(Version5)
 
 	FeatureMigrations = Feature(Version6)
+
+	// FeatureBackupDetails lets a backup record that it is continuous, and which partitions of an expired feed are intact.
+	FeatureBackupDetails = Feature(Version7)
 )
 
 // GetOperationFeature returns the feature that operations of kind need.

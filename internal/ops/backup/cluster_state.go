@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/format"
@@ -32,6 +33,8 @@ type FeedState struct {
 	MaxBytes  int64    `json:"max_bytes"`
 	Start     uint64   `json:"start"`
 	IsExpired bool     `json:"expired,omitzero"`
+	// IntactPartitions, which count from 1, are exempt from IsExpired. They need format.FeatureBackupDetails.
+	IntactPartitions []int `json:"intact_partitions,omitempty"`
 	// Acknowledged has an element for each partition.
 	Acknowledged []format.FeedCheckpoint `json:"acknowledged"`
 }
@@ -61,9 +64,13 @@ func readClusterState(ctx context.Context, loop *driver.Loop, options session.Op
 				feed.Acknowledged[partition] = end
 			}
 		}
-		state.Feeds = append(state.Feeds, FeedState{
+		feedState := FeedState{
 			Name: feed.Name, Prefixes: feed.Prefixes, MaxBytes: feed.MaxBytes, Start: feed.ID, IsExpired: feed.State == kv.FeedExpired, Acknowledged: feed.Acknowledged,
-		})
+		}
+		if catalog.Format.Supports(format.FeatureBackupDetails) {
+			feedState.IntactPartitions = catalog.ListIntactPartitions(&feed)
+		}
+		state.Feeds = append(state.Feeds, feedState)
 	}
 	return state, nil
 }
@@ -78,8 +85,9 @@ func (s *ClusterState) checkDataFormat() error {
 
 // getShardFeed returns the state of the feed on one shard of a restored cluster.
 func (f *FeedState) getShardFeed(shard int) format.Feed {
+	index := shard % len(f.Acknowledged)
 	return format.Feed{
 		Feed:      kv.Feed{Name: f.Name, Prefixes: f.Prefixes, PartitionCount: len(f.Acknowledged), MaxBytes: f.MaxBytes},
-		IsExpired: f.IsExpired, RecordingStart: f.Start, Start: f.Start, Acknowledged: f.Acknowledged[shard%len(f.Acknowledged)],
+		IsExpired: f.IsExpired && !slices.Contains(f.IntactPartitions, index+1), RecordingStart: f.Start, Start: f.Start, Acknowledged: f.Acknowledged[index],
 	}
 }

@@ -104,7 +104,9 @@ func (c *creation) writeCopy(ctx context.Context) error {
 	if err := c.set.confirmLock(ctx); err != nil {
 		return err
 	}
-	c.manifest.CompletedAt = time.Now().UTC()
+	if c.manifest.CompletedAt = time.Now().UTC(); c.manifest.DataFormat.Supports(format.FeatureBackupDetails) {
+		c.manifest.FormatVersion, c.manifest.IsContinuous = detailsFormatVersion, c.ownFeedName == ""
+	}
 	version, err := c.set.writeManifest(ctx, &c.manifest)
 	if err != nil {
 		return err

@@ -46,7 +46,7 @@ func (r *restoration) restoreFeeds(ctx context.Context, feeds []FeedState) error
 	for shard := range r.states {
 		for _, feed := range feeds {
 			shardFeed := feed.getShardFeed(shard)
-			if r.states[shard].Feeds = append(r.states[shard].Feeds, shardFeed); !feed.IsExpired {
+			if r.states[shard].Feeds = append(r.states[shard].Feeds, shardFeed); !shardFeed.IsExpired {
 				lowestAcknowledged = min(lowestAcknowledged, shardFeed.Acknowledged.Timestamp)
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/ops/backup"
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
@@ -87,5 +88,24 @@ func testLostCursor(t *testing.T, source, restored *client.Client) {
 	_, cursor, _ = strings.Cut(err.Error(), "continue with the cursor ")
 	if actual, _ := clienttest.ReadFeed(t, restored, client.FeedPosition{Name: "ledger", Cursor: cursor}); !slices.Equal(actual, []string{"later"}) {
 		t.Errorf("the cursor in %q delivers %q, expected only the later transaction", err, actual)
+	}
+}
+
+func TestIntactPartitionOfAnExpiredFeedContinuesAfterRestore(t *testing.T) {
+	t.Parallel()
+	const maxBytes = 10_000
+	source := clustertest.Start(t, 2).GetConfig()
+	c := clienttest.Open(t, source.Path)
+	requireNoError(t, c.CreateFeed(t.Context(), kv.Feed{Name: "mail", PartitionCount: 2, MaxBytes: maxBytes}))
+	for index, valueBytes := 0, []int{maxBytes, 1}; index < 20; index++ {
+		// The key has the slot of the ID, so one shard records the transaction.
+		transactionID := fmt.Sprint("order-", index)
+		shard := keyspace.NewInitialMap(2).GetTransactionShard(transactionID)
+		requireCommit(t, c, transactionID, kv.FailureNone, kv.Put("order/{"+transactionID+"}", make([]byte, valueBytes[shard])))
+	}
+	restored := clienttest.Open(t, startRestored(t, createBackup(t, source), 3).GetConfig().Path)
+	requireSameDeliveries(t, c, restored, client.FeedPosition{Name: "mail", Partition: 2})
+	if feeds, err := restored.ListFeeds(t.Context()); len(feeds) != 1 || feeds[0].State != kv.FeedExpired {
+		t.Errorf("the feeds are %+v with error %v, expected one that has expired", feeds, err)
 	}
 }

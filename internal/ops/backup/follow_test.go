@@ -291,6 +291,23 @@ func TestContinuousBackupRepeatsAFullCopyDuringWhichItsFeedExpired(t *testing.T)
 	}
 }
 
+func TestContinuousBackupWithoutItsLogIsDamagedAndResumes(t *testing.T) {
+	t.Parallel()
+	source, directory := clustertest.Start(t, 1).GetConfig(), filepath.Join(t.TempDir(), "backup")
+	c := clienttest.Open(t, source.Path)
+	killFollower := startFollower(t, source, directory)
+	waitForPoint(t, directory)
+	commitRound(t, c, 0)
+	killFollower()
+	for _, path := range findFiles(t, directory, "changes*") {
+		requireNoError(t, os.Remove(path))
+	}
+	requireCommandOutput(t, false, "changes.json", "backup", directory, "--verify")
+	requireCommandOutput(t, false, "the newest intact state is the full copy", "restore", directory, t.TempDir())
+	startFollower(t, source, directory)
+	requireRestoredState(t, waitForPoint(t, directory), 1, describeState(t, c))
+}
+
 func testLogDamage(t *testing.T, directory string) {
 	changes := map[string]func(path string, content []byte) error{
 		"removed":   func(path string, _ []byte) error { return os.Remove(path) },

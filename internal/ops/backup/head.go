@@ -110,11 +110,10 @@ func (g *backupSet) readHead(ctx context.Context) (stored storedHead, _ error) {
 	name := g.getObjectName(headName)
 	content, version, err := g.readObject(ctx, name)
 	if errors.Is(err, fs.ErrNotExist) && !g.isExpected {
-		entries, listErr := g.listDirectory(ctx, g.directory)
-		if !slices.ContainsFunc(entries, func(entry objectstore.Entry) bool { return isLogName(entry.Name) }) {
-			return stored, listErr
+		if needsHead, err := g.needsHead(ctx); !needsHead {
+			return stored, err
 		}
-		// A follower may have created the head and a segment meanwhile.
+		// A follower may have created the head and the other objects meanwhile.
 		content, version, err = g.readObject(ctx, name)
 	}
 	if stored.version = version; err != nil {
@@ -122,6 +121,27 @@ func (g *backupSet) readHead(ctx context.Context) (stored storedHead, _ error) {
 	}
 	err = decodeChecked(content, &stored.head)
 	return stored, wrapDamage(g.getPath(name), err)
+}
+
+// needsHead reports whether g has an object that only a continuous backup writes, which it does after the head.
+func (g *backupSet) needsHead(ctx context.Context) (bool, error) {
+	entries, err := g.listDirectory(ctx, g.directory)
+	hasManifest, isOneOfSeveral := false, g.number > 0 || g.descriptor.SetNumber > 0
+	for _, entry := range entries {
+		if isLogName(entry.Name) {
+			return true, nil
+		}
+		_, isSet := parseSetDirectory(entry.Name)
+		hasManifest, isOneOfSeveral = hasManifest || entry.Name == manifestName, isOneOfSeveral || isSet
+	}
+	if !hasManifest || isOneOfSeveral {
+		return hasManifest, err
+	}
+	manifest, err := g.readManifest(ctx)
+	if errors.Is(err, ErrDamaged) {
+		return false, nil // A reader of the copy reports it.
+	}
+	return err == nil && manifest.IsContinuous, err
 }
 
 var feedNamePattern = regexp.MustCompile(`^backup-[a-z2-7]{8}$`)

@@ -26,6 +26,8 @@ const (
 	minFormatVersion, formatVersion = 1, 5
 	// slotMapFormatVersion is that of a manifest with a SlotMap. Only a resharded cluster has one, so earlier builds read all others.
 	slotMapFormatVersion = 6
+	// detailsFormatVersion is that of a manifest of a cluster with format.FeatureBackupDetails.
+	detailsFormatVersion = 7
 	manifestName         = "manifest.json"
 	// A restored cluster holds balances, so only its owner can read it.
 	directoryMode = 0o700
@@ -46,6 +48,8 @@ type Manifest struct {
 	// Timestamp is the cut: the backup holds exactly the transactions at or below it.
 	Timestamp uint64 `json:"timestamp"`
 	ClusterState
+	// IsContinuous says that the backup set has a head, whose absence is then damage. It needs format.FeatureBackupDetails.
+	IsContinuous bool `json:"continuous,omitzero"`
 	// IsSecure reports whether the source cluster uses TLS and tokens, and Sources are its own sources.
 	IsSecure bool                 `json:"tls,omitzero"`
 	Sources  []clusterfile.Source `json:"restored_from,omitempty"`
@@ -113,8 +117,8 @@ func (g *backupSet) readManifest(ctx context.Context) (*Manifest, error) {
 	if err := json.Unmarshal(content, &manifest); err != nil {
 		return nil, fmt.Errorf("%w: %s: %w", ErrDamaged, path, err)
 	}
-	if manifest.FormatVersion < minFormatVersion || manifest.FormatVersion > slotMapFormatVersion {
-		return nil, fmt.Errorf("%s has format_version %d, expected %d to %d", path, manifest.FormatVersion, minFormatVersion, slotMapFormatVersion)
+	if manifest.FormatVersion < minFormatVersion || manifest.FormatVersion > detailsFormatVersion {
+		return nil, fmt.Errorf("%s has format_version %d, expected %d to %d", path, manifest.FormatVersion, minFormatVersion, detailsFormatVersion)
 	}
 	if checksum, err := computeChecksum(manifest); err != nil || checksum != manifest.Checksum {
 		return nil, fmt.Errorf("%w: %s does not match its checksum", ErrDamaged, path)

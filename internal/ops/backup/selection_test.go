@@ -105,6 +105,48 @@ func TestIntactCopyBesideADamagedLogIsNamedAndRestorable(t *testing.T) {
 	requireSelection(t, directory, completionTime, 50, "")
 }
 
+func deleteMatchingFiles(t *testing.T, directory, pattern string) {
+	paths, err := filepath.Glob(filepath.Join(directory, pattern))
+	requireSuccess(t, err)
+	for _, path := range paths {
+		requireSuccess(t, os.Remove(path))
+	}
+}
+
+func requireMissingObject(t *testing.T, directory, name string) {
+	t.Helper()
+	report, err := Verify(t.Context(), Location{Path: directory})
+	if err != nil || !errors.Is(report.Damage, ErrDamaged) || !strings.Contains(report.Damage.Error(), filepath.Join(directory, name)) {
+		t.Errorf("report %+v and error %v, expected damage that names %s", report, err, name)
+	}
+}
+
+// These manifests lack IsContinuous, like those of earlier formats.
+func TestAbsentLogsOfSeveralBackupSetsAreDamage(t *testing.T) {
+	directory := t.TempDir()
+	writeTestBackupSet(t, directory, 0, 10, 10, newTestPoint(12, 0))
+	setDirectory := writeTestBackupSet(t, directory, 1, 50, 12, newTestPoint(52, 1))
+	deleteMatchingFiles(t, directory, "changes*")
+	requireMissingObject(t, directory, headName)
+	requireSelection(t, directory, time.Time{}, 52, "")
+
+	deleteMatchingFiles(t, setDirectory, "changes*")
+	completionTime := getTestTime(50).Add(1500 * time.Millisecond)
+	for _, location := range []string{directory, setDirectory} {
+		requireMissingObject(t, location, headName)
+		requireSelection(t, location, time.Time{}, 0, "which is --until "+FormatTime(completionTime))
+		requireSelection(t, location, completionTime, 50, "")
+	}
+}
+
+func TestAbsentManifestThatAPointNamesIsDamage(t *testing.T) {
+	directory := t.TempDir()
+	writeTestBackupSet(t, directory, 0, 10, 10, newTestPoint(12, 0))
+	writeTestBackupSet(t, directory, 1, 0, 12, newTestPoint(13, 0), newTestPoint(14, 1))
+	requireMissingObject(t, directory, path.Join(getSetDirectory(1), manifestName))
+	requireSelection(t, directory, time.Time{}, 14, "")
+}
+
 func TestNoTimeSelectsAProlongedPoint(t *testing.T) {
 	directory, first, prolonged, last := t.TempDir(), newTestPoint(12, 0), newTestPoint(13, 0), newTestPoint(21, 0)
 	prolonged.End = getTestTime(20)

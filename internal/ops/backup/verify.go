@@ -69,6 +69,7 @@ func verifyBackupSets(backupSets []*backupSet) *Report {
 			if pointIndex == 0 || point.copyNumber != g.loadLog().points[pointIndex-1].copyNumber {
 				_, _, chainErr = findChain(backupSets[:index+1], point.copyNumber)
 				report.addDamage(chainErr)
+				report.addDamage(checkManifestExists(backupSets, point.copyNumber))
 			}
 			if chainErr == nil && !point.IsProlonged() {
 				report.addPoint(point.RestorePoint)
@@ -76,6 +77,17 @@ func verifyBackupSets(backupSets []*backupSet) *Report {
 		}
 	}
 	return report
+}
+
+// checkManifestExists fails if the backup set with copyNumber, whose copy a restore point has named as complete, has no manifest.
+// An earlier copy can replace it only until that is pruned.
+func checkManifestExists(backupSets []*backupSet, copyNumber int) (err error) {
+	for _, g := range backupSets {
+		if g.number == copyNumber && !g.hasManifest() {
+			_, err = g.loadManifest()
+		}
+	}
+	return err
 }
 
 func (r *Report) addDamage(err error) {

@@ -40,6 +40,8 @@ type Summary struct {
 	// startedCount is the number of shards on which the feed has start.
 	start        uint64
 	startedCount int
+	// isPartitionExpired has an element for each partition.
+	isPartitionExpired []bool
 }
 
 // DescribeFeeds needs an answer from every shard.
@@ -62,6 +64,7 @@ func (c *Client) describeFeeds(scope exchange.Scope, requiredShards []keyspace.S
 				catalog.Feeds = append(catalog.Feeds, Summary{
 					FeedStatus: kv.FeedStatus{Feed: feed.Feed.Feed, State: kv.FeedIncomplete}, HasOutcomes: feed.HasOutcomes,
 					Acknowledged: make([]format.FeedCheckpoint, max(feed.PartitionCount, 1)), start: feed.Start,
+					isPartitionExpired: make([]bool, max(feed.PartitionCount, 1)),
 				})
 			}
 			catalog.findFeed(feed.Name).addShard(shard, &feed, len(round.shards))
@@ -114,10 +117,23 @@ func (f *Summary) addShard(shard keyspace.ShardID, feed *wire.FeedStatus, shardC
 		f.ID, f.startedCount = max(f.ID, f.start), f.startedCount+1
 	}
 	if feed.IsExpired {
-		f.State = kv.FeedExpired
+		f.State, f.isPartitionExpired[int(shard)%len(f.isPartitionExpired)] = kv.FeedExpired, true
 	} else if f.State == kv.FeedIncomplete && f.startedCount == shardCount {
 		f.State = kv.FeedActive
 	}
+}
+
+// ListIntactPartitions returns the partitions, counted from 1, that can still be read although feed has expired.
+func (c *Catalog) ListIntactPartitions(feed *Summary) (partitions []int) {
+	if feed.State != kv.FeedExpired || feed.startedCount < c.ShardMap.GetShardCount() {
+		return nil
+	}
+	for index, isExpired := range feed.isPartitionExpired {
+		if !isExpired {
+			partitions = append(partitions, index+1)
+		}
+	}
+	return partitions
 }
 
 // ListFeeds returns the feeds in order of their names.
