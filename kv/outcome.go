@@ -158,6 +158,6 @@ type Outcome struct {
 
 // MayDifferInSource reports whether the outcome denies a commit or a hold's confirmation that a restore may have lost.
 func (o *Outcome) MayDifferInSource() bool {
-	return o.Status == StatusNotFound || o.Status == StatusAborted || o.Hold != nil && o.Hold.State != HoldConfirmed ||
-		o.Failure.Reason.IsHoldReason() && o.Failure.Reason != FailureHoldConfirmed
+	return o.Status == StatusNotFound || o.Status == StatusAborted || o.Status == StatusRejected || o.IsIDChecked ||
+		o.Hold != nil && o.Hold.State != HoldConfirmed
 }

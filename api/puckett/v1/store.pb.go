@@ -1859,8 +1859,8 @@ type Outcome struct {
 	// Set for a read-then-write transaction without a final status. Pass it to the first Fetch of the
 	// retry, which then keeps its priority and queues for the contended rows.
 	RetryToken []byte `protobuf:"bytes,8,opt,name=retry_token,json=retryToken,proto3,oneof" json:"retry_token,omitempty"`
-	// Set in a cluster that was restored from a backup: for not_found and aborted, for a hold that is
-	// not confirmed, and for a rejection by such a hold. The source cluster may have committed the ID,
+	// Set in a cluster that was restored from a backup: for not_found, aborted and rejected, with
+	// id_checked, and for a hold that is not confirmed. The source cluster may have committed the ID,
 	// or confirmed the hold, after this time.
 	RestorePoint *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=restore_point,json=restorePoint,proto3" json:"restore_point,omitempty"`
 	// The outcome is a duplicate from an attempt with other reads or operations than this request.

@@ -98,7 +98,7 @@ export class Call {
 export class WriteCall extends Call {
   /** A request of this call, and not only an earlier one, may have had an effect. */
   #hasUnknownRequest = false;
-  #isIdChecked = false;
+  #idCheck: AttemptError["details"]["idCheck"];
 
   constructor(
     pool: NodePool,
@@ -121,7 +121,7 @@ export class WriteCall extends Call {
       (connection, timeoutMs) => connection.commit(request, timeoutMs, this.deadline),
       ({ details }) => {
         this.#hasUnknownRequest ||= details.refusal === undefined;
-        this.#isIdChecked ||= details.isIdChecked === true;
+        this.#idCheck ??= details.idCheck;
       },
     );
   }
@@ -143,7 +143,7 @@ export class WriteCall extends Call {
     const { refusal, retryAfterMs, message: detail } = error;
     // This call had no effect, so its ID is not added. Otherwise refusals would keep the set full.
     if (this.unknownIds.mayHaveId(this.transactionId)) return { status: "unknown", retryAfterMs, detail };
-    return { status: "refused", refusal, idChecked: this.#isIdChecked, retryAfterMs, detail };
+    return { status: "refused", refusal, idChecked: this.#idCheck !== undefined, ...this.#idCheck, retryAfterMs, detail };
   }
 
   reportUnknown(error: PuckettError): Extract<Outcome, { status: "unknown" }> {

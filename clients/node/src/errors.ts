@@ -55,8 +55,8 @@ export class AttemptError extends Error {
     readonly details: {
       /** Undefined if the request may have had an effect. */
       readonly refusal?: Refusal;
-      /** The shard of the transaction ID has confirmed that it has no outcome. */
-      readonly isIdChecked?: boolean;
+      /** Set if the shard of the transaction ID has confirmed that it has no outcome. */
+      readonly idCheck?: { readonly restorePoint?: Date | undefined } | undefined;
       readonly retryAfterMs?: number;
       /** Set if a read-then-write transaction must start again, with this token. */
       readonly retryToken?: Uint8Array;

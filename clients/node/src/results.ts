@@ -104,7 +104,7 @@ interface Restorable {
 export type FinalOutcome =
   | (Recorded &
       CommitDetails & { readonly status: "committed"; /** Set by `getOutcome` for a hold. */ readonly hold?: HoldStatus })
-  | (Recorded & { readonly status: "rejected"; readonly failure: Failure })
+  | (Recorded & Restorable & { readonly status: "rejected"; readonly failure: Failure })
   | (Restorable & { readonly status: "aborted" });
 
 /**
@@ -118,6 +118,8 @@ export type Outcome =
       readonly refusal: Refusal;
       /** The ID's shard has confirmed, during the call, that the ID has no outcome. Otherwise an earlier call may have committed. */
       readonly idChecked: boolean;
+      /** Set with `idChecked` in a restored cluster, whose source may have committed the ID after this time. */
+      readonly restorePoint?: Date | undefined;
       readonly retryAfterMs: number;
       readonly detail: string;
     }
@@ -204,10 +206,10 @@ export function convertRefusal(
   reason: api.RefusalReason,
   retryAfter: Duration | undefined,
   retryToken: Uint8Array | undefined,
-  isIdChecked = false,
+  idCheck?: Restorable,
 ): AttemptError {
   const refusal = api.RefusalReason[reason] as Refusal;
-  return new AttemptError(`refused: ${refusal}`, { refusal, isIdChecked, retryAfterMs: convertDelay(retryAfter), retryToken });
+  return new AttemptError(`refused: ${refusal}`, { refusal, idCheck, retryAfterMs: convertDelay(retryAfter), retryToken });
 }
 
 /** @internal */
@@ -242,7 +244,7 @@ export function convertFinalOutcome(message: api.Outcome | undefined): FinalOutc
   }
   if (message?.status === api.Status.aborted) return { status: "aborted", ...convertRestorePoint(message) };
   if (message?.status === api.Status.refused && message.refusal)
-    throw convertRefusal(message.refusal, message.retryAfter, message.retryToken, message.idChecked);
+    throw convertRefusal(message.refusal, message.retryAfter, message.retryToken, convertIdCheck(message));
   throw new AttemptError("the node could not determine the outcome", { retryAfterMs: convertDelay(message?.retryAfter) });
 }
 
@@ -290,6 +292,10 @@ function convertExplanation({ explanation }: api.Outcome): Pick<Recorded, "expla
       coordinator,
     },
   };
+}
+
+function convertIdCheck(message: api.Outcome): Restorable | undefined {
+  return message.idChecked ? convertRestorePoint(message) : undefined;
 }
 
 function convertRestorePoint({ restorePoint }: api.Outcome): Restorable {

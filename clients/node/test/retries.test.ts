@@ -40,6 +40,14 @@ async function waitForTicks(tickCount: number): Promise<void> {
   for (let tick = 0; tick < tickCount; tick++) await sleep(TICK_MS);
 }
 
+test("a refusal with a checked ID has the restore point", async (context) => {
+  const refusal = { status: Status.refused, refusal: RefusalReason.unreachable, retryAfter: { seconds: 3600n } };
+  const { client } = await startClient(context, { outcome: { ...refusal, idChecked: true, restorePoint: { seconds: 60n } } });
+  const outcome = await client.commit("lost", OPERATIONS, { timeoutMs: LONG_TIMEOUT_MS });
+  assert(outcome.status === "refused");
+  assert.deepEqual([outcome.idChecked, outcome.restorePoint], [true, new Date(60_000)]);
+});
+
 test("the retry delay is honored", async (context) => {
   const { node, client } = await startClient(context, OVERLOADED, COMMITTED, OVERLOADED);
   assert.equal((await client.commit("first", OPERATIONS)).status, "committed");

@@ -115,6 +115,18 @@ def is_connected_to(client: Client, node: FakeNode) -> bool:
     return connection is not None and connection.url == node.url and not connection.is_lost
 
 
+def test_refusal_with_checked_id_has_restore_point(start_node: StartNode) -> None:
+    node = start_node()
+    refusal = api.Outcome(status=api.refused, refusal=api.unreachable, id_checked=True)
+    refusal.retry_after.seconds, refusal.restore_point.seconds = 3600, 60
+    node.script = [api.CommitResult(outcome=refusal)]
+    with Client.connect(node.url) as client:
+        outcome = client.commit("lost", OPERATIONS, timeout=LONG_TIMEOUT)
+    assert outcome.id_checked
+    assert outcome.restore_point is not None
+    assert outcome.restore_point.timestamp() == 60
+
+
 def test_retry_delay_is_honored(start_node: StartNode) -> None:
     node = start_node()
     node.script = [OVERLOADED, COMMITTED, OVERLOADED]

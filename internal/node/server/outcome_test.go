@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"encoding/base64"
+	"encoding/json"
 	"net/http"
 	"strings"
 	"testing"
@@ -14,7 +15,16 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-func TestRestorePointAccompaniesNotFoundAndAborted(t *testing.T) {
+// commitOutdatedRead returns a refusal with id_checked.
+func commitOutdatedRead(e endpoint) string {
+	var fetched struct{ Token string }
+	requireNoError(e.t, json.Unmarshal([]byte(e.expectCall("Fetch", `{"keys":["read"]}`, 200, `"token"`)), &fetched))
+	e.expectCommit("overwrite", `{"put":{"key":"read","value":"v"}}`, 200, `"committed"`)
+	request := `{"transaction_id":"outdated","token":"` + fetched.Token + `","operations":[{"delete":{"key":"read"}}]}`
+	return e.expectCall("Commit", request, 200, `"id_checked":true`)
+}
+
+func TestRestorePointAccompaniesEachUncommittedAnswer(t *testing.T) {
 	const operation, field = `{"delete":{"key":"a"}}`, `"restore_point":"2027-03-01T09:00:00Z"`
 	for _, restorePoint := range []time.Time{{}, time.Date(2027, time.March, 1, 9, 0, 0, 0, time.UTC)} {
 		e := newEndpoint(t, clustertest.StartLayout(t, clusterfile.Layout{ShardCount: 1, RestorePoint: restorePoint}).GetConfig())
@@ -23,6 +33,9 @@ func TestRestorePointAccompaniesNotFoundAndAborted(t *testing.T) {
 			e.expectCall("ResolveOutcome", `{"transaction_id":"lost"}`, 200, `"aborted"`),
 			e.expectCall("GetOutcome", `{"transaction_id":"lost"}`, 200, `"aborted"`),
 			e.expectCommit("lost", operation, 200, `"aborted"`),
+			e.expectCommit("guarded", `{"add":{"key":"absent","delta":1}}`, 200, `"rejected"`),
+			e.expectCall("GetOutcome", `{"transaction_id":"guarded"}`, 200, `"rejected"`),
+			commitOutdatedRead(e),
 		} {
 			if strings.Contains(response, "restore_point") == restorePoint.IsZero() || strings.Contains(response, field) == restorePoint.IsZero() {
 				t.Errorf("with the restore point %v, the response is %s", restorePoint, response)

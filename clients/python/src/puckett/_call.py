@@ -127,7 +127,7 @@ class WriteCall(Call):
     With `has_unknown_call`, the caller knows of an earlier request that may have had an effect.
     """
 
-    __slots__ = ("_has_unknown_call", "_has_unknown_request", "_is_id_checked", "_unknown_ids", "transaction_id")
+    __slots__ = ("_has_unknown_call", "_has_unknown_request", "_id_check", "_unknown_ids", "transaction_id")
 
     def __init__(
         self, pool: NodePool, timeout: float, transaction_id: str, unknown_ids: UnknownIdSet, has_unknown_call: bool
@@ -138,7 +138,7 @@ class WriteCall(Call):
         self._has_unknown_call = has_unknown_call
         self._has_unknown_request = False
         """A request of this call, and not only an earlier one, may have had an effect."""
-        self._is_id_checked = False
+        self._id_check: AttemptError | None = None
 
     @property
     def was_unknown(self) -> bool:
@@ -180,7 +180,8 @@ class WriteCall(Call):
             refusal=error.refusal,
             retry_after=error.retry_after,
             detail=str(error),
-            id_checked=self._is_id_checked,
+            id_checked=self._id_check is not None,
+            restore_point=self._id_check.restore_point if self._id_check else None,
         )
 
     def remember_id(self) -> None:
@@ -194,4 +195,5 @@ class WriteCall(Call):
 
     def _observe_commit_error(self, error: AttemptError) -> None:
         self._has_unknown_request |= error.refusal is None
-        self._is_id_checked |= error.is_id_checked
+        if error.is_id_checked:
+            self._id_check = error

@@ -5,6 +5,8 @@ from __future__ import annotations
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
+    from datetime import datetime
+
     from ._results import Outcome, Refusal
 
 
@@ -82,6 +84,7 @@ class AttemptError(Exception):
         self.retry_token = retry_token
         self.is_connection_lost = is_connection_lost
         self.is_id_checked = is_id_checked
+        self.restore_point: datetime | None = None
 
 
 def is_cluster_mismatch(code: str, message: str) -> bool:

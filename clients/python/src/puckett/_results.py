@@ -253,7 +253,9 @@ def convert_final_outcome(message: api.Outcome) -> Outcome:
     if status == api.aborted:
         return Outcome("aborted", restore_point=_convert_restore_point(message))
     if status == api.refused:
-        raise convert_refusal(message, message.retry_token, message.id_checked)
+        error = convert_refusal(message, message.retry_token, message.id_checked)
+        error.restore_point = _convert_restore_point(message)
+        raise error
     raise AttemptError("the node could not determine the outcome", retry_after=convert_delay(message.retry_after))
 
 

@@ -59,8 +59,8 @@ func (r *Router) newIDCheckHandler(e *exchange) Handler {
 				if recorded.Status != kv.StatusAborted && recorded.RequestHash != requestHash {
 					result.Code = wire.CodeMismatch
 				}
-			} else {
-				result.Outcome.IsIDChecked = lookup.Code == wire.CodeOK
+			} else if lookup.Code == wire.CodeOK {
+				result.Outcome.IsIDChecked, result.Outcome.RestorePoint = true, lookup.Outcome.RestorePoint
 			}
 			handler.HandleResponse(groupIndex, &result, false)
 		})

@@ -35,7 +35,7 @@ func DecodeOutcome(response *wire.Response, wasUnknown bool) (outcome kv.Outcome
 		outcome = response.Outcome
 	case wire.CodeRefused:
 		outcome = NewRefusedOutcome(NewRefusedError(&response.Outcome), wasUnknown)
-		outcome.IsIDChecked = response.Outcome.IsIDChecked
+		outcome.IsIDChecked, outcome.RestorePoint = response.Outcome.IsIDChecked, response.Outcome.RestorePoint
 	case wire.CodeMismatch:
 		return kv.Outcome{}, GetError(response)
 	default:

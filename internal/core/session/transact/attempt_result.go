@@ -64,7 +64,9 @@ func (r *ReadSet) applyLookup(result attemptResult, lookup *wire.Response, ident
 	if lookup.Code == wire.CodeOK && lookup.Outcome.Status.IsFinal() {
 		return r.matchOutcome(lookup.Outcome, identity)
 	}
-	result.outcome.IsIDChecked = lookup.Code == wire.CodeOK && result.outcome.Status == kv.StatusRefused
+	if result.outcome.IsIDChecked = lookup.Code == wire.CodeOK && result.outcome.Status == kv.StatusRefused; result.outcome.IsIDChecked {
+		result.outcome.RestorePoint = lookup.Outcome.RestorePoint
+	}
 	return result
 }
 
