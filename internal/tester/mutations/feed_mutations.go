@@ -11,6 +11,8 @@ var feedMutations = []definition{
 	{name: "feed-trims-to-fastest-consumer", promise: 1, detectors: []*detector{simulatorDetector}},
 	{name: "expired-feed-has-gap", promise: 1, detectors: []*detector{simulatorDetector}},
 	{name: "expired-feed-forgets-its-start", promise: 1, detectors: []*detector{feedExpiryDetector}},
+	{name: "unstarted-feed-expires-alone", promise: 1, detectors: []*detector{feedExpiryDetector}},
+	{name: "deposed-leader-expires-feed", promise: 1, detectors: []*detector{feedExpiryDetector}},
 	{name: "feed-expiry-ignores-identity", promise: 1, detectors: []*detector{feedExpiryDetector}},
 	{name: "feed-expiry-reaches-other-partitions", promise: 1, detectors: []*detector{feedExpiryDetector}},
 	{name: "removal-completes-feed", promise: 1, test: "RemovalOfAShardWithoutAFeedExpiresItsPartition"},

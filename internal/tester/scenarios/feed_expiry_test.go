@@ -82,3 +82,48 @@ func TestRuleDelayedExpiryKeepsALaterFeed(t *testing.T) {
 		f.createCounter("counter/", 1, 5)
 	})
 }
+
+// expireUnstartedFeed expires a feed on shard 0, which the last round of the creation has not reached.
+func (f *fixture) expireUnstartedFeed(isStartLost func(*simcluster.Message) bool) {
+	starts := f.DropMessages(simcluster.MatchName("feed-start-request"), isStartLost)
+	f.advanceClock(1, 1<<30)
+	f.awaitFeedCall(false, func(done func(error)) {
+		f.client.CreateFeed(kv.Feed{Name: "all", MaxBytes: expiringFeedBytes}, time.Second, done)
+	})
+	starts.Remove()
+	f.advanceClock(0, 1<<21)
+	f.exceedFeedLimitOnShard0()
+}
+
+func TestExpiredFeedNotifiesItsPartitionWithoutAStart(t *testing.T) {
+	for name, isStartLost := range map[string]func(*simcluster.Message) bool{"on one shard": matchToShard(0), "on any shard": func(*simcluster.Message) bool { return true }} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, newConfig(2), func(f *fixture) {
+				f.expireUnstartedFeed(isStartLost)
+				f.waitUntil("the feed has expired on shard 1", func() bool { return f.getFeedStatus(1).IsExpired })
+				f.RunFor(time.Second)
+				answers := f.ObserveMessages(matchFromShard(1), simcluster.MatchName("feed-expiry-acknowledge"))
+				f.RunFor(3 * time.Second)
+				f.requireTrue(len(answers.Messages) == 0, "%d answers follow the expiry, expected none", len(answers.Messages))
+			})
+		})
+	}
+}
+
+// Rule: a leader that has missed the deletion of its expired feed does not expire a later one.
+func TestRuleDelayedExpiryQueryKeepsALaterFeed(t *testing.T) {
+	runScenario(t, newConfig(2), func(f *fixture) {
+		queries := f.DeferMessages(simcluster.MatchName("feed-expiry"))
+		f.expireUnstartedFeed(matchToShard(0))
+		f.waitForMessage(queries)
+		deposed, _ := f.deposeLeader(0)
+		deposed.Pause()
+		f.awaitFeedCall(true, func(done func(error)) { f.client.DeleteFeed("all", waitTimeout, done) })
+		f.createFeed()
+		queries.Release()
+		f.RunFor(100 * time.Millisecond)
+		deposed.Resume()
+		f.RunFor(2 * time.Second)
+		f.createCounter("counter/", 1, 5)
+	})
+}

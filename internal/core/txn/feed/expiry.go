@@ -20,10 +20,13 @@ const expiryResendInterval = time.Second
 // expiryNotice tells the other shards of a partition that their feed has expired here. A consumer needs every shard of its
 // partition, so none could read their entries any more. The other partitions remain complete, and continue.
 // A notice is not logged: each leader sends its own.
+//
+// A feed whose creation was interrupted has no start to identify it. Its notice has the start 0, and is a query that repeats for as
+// long as the feed exists. A shard that records a feed with the name answers with its RecordingStart, and gets a notice with that.
 type expiryNotice struct {
 	name  string
 	start uint64
-	// pendingShards have not acknowledged the notice.
+	// pendingShards have not acknowledged the notice, or have not answered the last query.
 	pendingShards []keyspace.ShardID
 	nextSendTime  time.Duration
 }
@@ -39,19 +42,34 @@ func (f *Log) ExpireAllFeeds() {
 // SendExpiryNotices sends the notices that are due. Only an applied expiry has one, because a later leader may lack another.
 func (f *Log) SendExpiryNotices() {
 	f.notices = slices.DeleteFunc(f.notices, func(notice expiryNotice) bool {
-		return !slices.ContainsFunc(f.store.feeds, func(feed format.Feed) bool { return feed.Name == notice.name && feed.Start == notice.start })
+		return !slices.ContainsFunc(f.store.feeds, func(feed format.Feed) bool {
+			return feed.IsExpired && feed.Name == notice.name && feed.Start == notice.start
+		})
 	})
 	for index := range f.store.feeds {
-		if feed := &f.store.feeds[index]; feed.IsExpired && feed.Start != 0 && f.findNotice(feed.Name, feed.Start) == nil {
+		feed := &f.store.feeds[index]
+		if !feed.IsExpired || feed.Start == 0 && mutation.IsActive("unstarted-feed-expires-alone") {
+			continue
+		}
+		if f.findNotice(feed.Name, feed.Start) == nil {
 			f.notices = append(f.notices, expiryNotice{name: feed.Name, start: feed.Start, pendingShards: f.listPartitionPeers(feed)})
 		}
-	}
-	for index := range f.notices {
-		if notice := &f.notices[index]; len(notice.pendingShards) > 0 && f.Now >= notice.nextSendTime {
-			notice.nextSendTime = f.Now + expiryResendInterval
+		if notice := f.findNotice(feed.Name, feed.Start); notice.isPending() && f.Now >= notice.nextSendTime {
+			if notice.nextSendTime = f.Now + expiryResendInterval; notice.start == 0 {
+				notice.pendingShards = f.listPartitionPeers(feed)
+			}
 			f.sendNotice(notice)
 		}
 	}
+}
+
+func (n *expiryNotice) isPending() bool { return len(n.pendingShards) > 0 || n.start == 0 }
+
+// removePendingShard reports whether shard was pending.
+func (n *expiryNotice) removePendingShard(shard keyspace.ShardID) bool {
+	pendingCount := len(n.pendingShards)
+	n.pendingShards = slices.DeleteFunc(n.pendingShards, func(pending keyspace.ShardID) bool { return pending == shard })
+	return len(n.pendingShards) < pendingCount
 }
 
 func (f *Log) findNotice(name string, start uint64) *expiryNotice {
@@ -95,7 +113,7 @@ func (f *Log) encodeExpiryMessage(kind wire.Kind, name string, start uint64) []b
 func (f *Log) GetNextDeadline() time.Duration {
 	next := env.Never
 	for index := range f.notices {
-		if notice := &f.notices[index]; len(notice.pendingShards) > 0 {
+		if notice := &f.notices[index]; notice.isPending() {
 			next = min(next, notice.nextSendTime)
 		}
 	}
@@ -113,6 +131,11 @@ func (f *Log) HandleExpiryMessage(from wire.Address, payload []byte) {
 	switch kind, name, start := wire.Kind(r.ReadUint8()), r.ReadString(), r.ReadUint(); {
 	case r.Finish() != nil:
 		f.Counters.MalformedMessages++
+	case kind == protocol.KindFeedExpiry && start == 0:
+		// A RecordingStart that is not applied may be lost, and then exceed that of a later feed.
+		if index := slices.IndexFunc(f.store.feeds, func(feed format.Feed) bool { return feed.Name == name && !feed.IsExpired }); index >= 0 {
+			f.Sender.Send(from, f.encodeExpiryMessage(protocol.KindFeedExpiryAcknowledge, name, f.store.feeds[index].RecordingStart))
+		}
 	case kind == protocol.KindFeedExpiry:
 		// As in a deletion, a later feed with the same name has a higher RecordingStart.
 		feed := f.findFeed(name)
@@ -121,9 +144,23 @@ func (f *Log) HandleExpiryMessage(from wire.Address, payload []byte) {
 			f.logFeeds()
 		}
 		f.log.SendAfterBatch(from, f.encodeExpiryMessage(protocol.KindFeedExpiryAcknowledge, name, start), batchlog.LazyFlushDelay)
+	case start == 0:
+		// The previous release acknowledges a query.
+	case f.findNotice(name, start) != nil:
+		f.findNotice(name, start).removePendingShard(from.GetShard())
 	default:
-		if notice := f.findNotice(name, start); notice != nil {
-			notice.pendingShards = slices.DeleteFunc(notice.pendingShards, func(shard keyspace.ShardID) bool { return shard == from.GetShard() })
+		f.handleQueryAnswer(from, name, start)
+	}
+}
+
+// handleQueryAnswer expires the feed with recordingStart. The batch proves that this shard still had its expired feed after that one
+// existed, so that no deletion and later creation have both succeeded.
+func (f *Log) handleQueryAnswer(from wire.Address, name string, recordingStart uint64) {
+	if query, feed := f.findNotice(name, 0), f.findFeed(name); query != nil && feed != nil && feed.IsExpired && query.removePendingShard(from.GetShard()) {
+		notice := f.encodeExpiryMessage(protocol.KindFeedExpiry, name, recordingStart)
+		if mutation.IsActive("deposed-leader-expires-feed") {
+			f.Sender.Send(from, notice)
 		}
+		f.log.SendAfterBatch(from, notice, batchlog.LazyFlushDelay)
 	}
 }

@@ -66,7 +66,7 @@ type Log struct {
 	trimBatch uint64
 	// deletionCount is the number of deletion requests in this term.
 	deletionCount uint64
-	// notices has an element for each started feed whose expiry is applied.
+	// notices has an element for each feed whose expiry is applied.
 	notices []expiryNotice
 	// isErasing is true while EraseEntries has a page in the store's queue.
 	isErasing bool
