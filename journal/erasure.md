@@ -26,3 +26,17 @@ there, tombstones included. A deletion of range keys, which the store does not o
 `TestDeletedDataLeavesAllFilesOfAnIdleCluster` searches every file of a cluster for the deleted bytes. With `erasure_time=3s` they were gone after 1.4 s.
 
 A rewrite takes Pebble's only compaction slot, so checkpoints accumulate meanwhile. The pacing then speeds it up. This is not measured on a store of many gigabytes.
+
+## Migrations
+
+The outbox of a source has every value that its slots get during the copy, and a target has rows that the source has since deleted.
+
+| Option | Result |
+|---|---|
+| Rewrite the outbox without replaced values | The key of a deletion must stay until the target has it, and so must the target's copy of the row. |
+| Read the outbox between the pages, and trim it | Not built. A slow copy could then outlast the limit, but an unreachable target needs the limit anyway. A page must then wait for a replica that has reached the target's offset, and an import that an accepted loss has set back needs the trimmed chunks. |
+| The source cancels an export with an outbox after a twelfth of `erasure_time` | Chosen. The files need four sixths and two rewrites of an eighth, which leaves a twelfth. The planner begins the migration again. |
+| A target without answers cancels its import | Loses rows: the source may have released the slots, and would take the cancellation for an adoption. |
+| It resets its cursor, and deletes the rows | Chosen. The source keeps the rows and the whole outbox until the adoption. |
+
+The age is logged as a wall clock, because frequent changes of leader would otherwise reset it.

@@ -68,6 +68,8 @@ const (
 
 	// FeatureBackupDetails lets a backup record that it is continuous, and which partitions of an expired feed are intact.
 	FeatureBackupDetails = Feature(Version7)
+	// FeatureMigrationTime keeps the age of a migration through a change of leader.
+	FeatureMigrationTime = Feature(Version7)
 )
 
 // GetOperationFeature returns the feature that operations of kind need.

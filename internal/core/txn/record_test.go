@@ -99,6 +99,7 @@ func getSampleRecords() map[protocol.RecordKind][]byte {
 		protocol.RecordGroupCommits:       build(protocol.RecordGroupCommits, 0, codec.AppendBytes([]byte{7, 1}, commits)),
 		protocol.RecordMigration:          migration.AppendRecord(nil),
 		protocol.RecordOwnership:          ownership.AppendRecord(nil),
+		protocol.RecordMigrationTime:      build(protocol.RecordMigrationTime, 5000),
 		protocol.RecordOutboxSize:         build(protocol.RecordOutboxSize, 4000),
 	}
 }

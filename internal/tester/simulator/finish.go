@@ -37,6 +37,7 @@ func (s *Scenario) checkHistory() error {
 	s.awaitIdleness()
 	s.recordFinalState()
 	audits := s.awaitIdleness()
+	s.checkErasure()
 	if err := s.Err(); err != nil {
 		return err
 	}

@@ -62,8 +62,8 @@ func (m *Migrator) beginExport(migration protocol.Migration) error {
 		return err
 	}
 	m.unfreezeSlots()
-	migration.SourceEpoch, m.exportState, m.purgeState = format.GetRecoveryEpoch(m.Term), exportState{}, purgeState{}
-	m.logStep(protocol.MigrationRecord{LastID: migration.ID, Phase: protocol.MigrationExporting, Migration: migration, HasForeignRows: m.current.HasForeignRows})
+	migration.SourceEpoch, m.exportState = format.GetRecoveryEpoch(m.Term), exportState{}
+	m.logCopyStart(protocol.MigrationRecord{LastID: migration.ID, Phase: protocol.MigrationExporting, Migration: migration, HasForeignRows: m.current.HasForeignRows})
 	return nil
 }
 
@@ -98,7 +98,7 @@ func (m *Migrator) advanceExport() {
 	case !m.Shards.HasShard(migration.Target):
 		m.beginPurge()
 	case m.current.Phase == protocol.MigrationReleased:
-	case m.Applied.OutboxBytes >= maxOutboxBytes:
+	case m.Applied.OutboxBytes >= maxOutboxBytes, m.Applied.OutboxBytes > 0 && m.isCopyTooOld() && !mutation.IsActive("outbox-outlives-erasure-time"):
 		m.beginPurge()
 	case m.isFrozen:
 		m.advanceDrain()

@@ -43,8 +43,8 @@ func (m *Migrator) handleOffer(from wire.Address, migration *protocol.Migration)
 			m.nextStepTime = m.Now
 		}
 	case mayImport && (record.Phase == protocol.MigrationIdle || record.Phase == protocol.MigrationPurging && mutation.IsActive("import-over-old-rows")):
-		m.importState, m.purgeState = importState{}, purgeState{}
-		m.logStep(protocol.MigrationRecord{LastID: migration.ID, Phase: protocol.MigrationImporting, Migration: *migration})
+		m.importState = importState{}
+		m.logCopyStart(protocol.MigrationRecord{LastID: migration.ID, Phase: protocol.MigrationImporting, Migration: *migration})
 	case mayImport && record.Phase == protocol.MigrationPurging:
 	default:
 		// Two sources that offer each other their slots would otherwise wait forever.
@@ -89,7 +89,12 @@ func (m *Migrator) handleData(from wire.Address, data *protocol.SlotData) {
 	if record.Phase != protocol.MigrationImporting || !isCurrent || m.verification != nil || data.Cursor != record.Cursor && !mutation.IsActive("import-accepts-any-cursor") {
 		return
 	}
-	m.isPulling, m.nextStepTime = false, m.Now+pollInterval
+	if m.isErasingImport() {
+		return
+	}
+	if m.isPulling, m.nextStepTime = false, m.Now+pollInterval; data.Status != protocol.PullUnavailable {
+		m.answerTime = m.Now
+	}
 	//exhaustive:enforce
 	switch data.Status {
 	case protocol.PullServed:

@@ -64,13 +64,16 @@ type Migrator struct {
 	exportState
 	importState
 	purgeState
+	erasureState
 	// verification is nil unless the shard may have lost a change of its slots.
 	verification *verification
 }
 
 // NewMigrator returns the migrator of a leader that begins its term.
 func NewMigrator(e *env.Environment, d Dependencies) *Migrator {
-	return &Migrator{Environment: e, Dependencies: d, current: d.Applied.MigrationRecord, ownership: *d.Applied.Ownership, hasSlots: d.Applied.Ownership.Slots.CountSlots() > 0}
+	m := &Migrator{Environment: e, Dependencies: d, current: d.Applied.MigrationRecord, ownership: *d.Applied.Ownership, hasSlots: d.Applied.Ownership.Slots.CountSlots() > 0}
+	m.continueCopyAge()
+	return m
 }
 
 // AdmitRequest reports whether the shard's state allows a request, and otherwise answers it. A shard without slots decides no
@@ -139,7 +142,7 @@ func (m *Migrator) sendToReplicas(shard keyspace.ShardID, message []byte) {
 // logStep replaces the shard's record.
 func (m *Migrator) logStep(record protocol.MigrationRecord) {
 	if record.Phase != m.current.Phase {
-		m.nextStepTime = m.Now
+		m.nextStepTime, m.purgeState = m.Now, purgeState{}
 	}
 	m.current = record
 	m.logRecords(record.AppendRecord(nil))
@@ -225,10 +228,13 @@ func (m *Migrator) AdvanceMigration() {
 	case m.current.Phase == protocol.MigrationIdle:
 	case m.current.Phase == protocol.MigrationExporting || m.current.Phase == protocol.MigrationReleased:
 		m.advanceExport()
-	case isDue && m.current.Phase == protocol.MigrationImporting:
-		m.sendPull()
-	case isDue:
+	case !isDue:
+	case m.current.Phase == protocol.MigrationPurging || m.isErasingImport():
 		m.purgePage()
+	case m.mustEraseImport():
+		m.beginImportErasure()
+	default:
+		m.sendPull()
 	}
 }
 

@@ -18,9 +18,10 @@ type purgeState struct {
 }
 
 // mayExport reports whether the shard is idle, or has only rows of other shards left to purge. The next purge then deletes
-// those too, so a busy shard that gives slots to several others scans its rows once less for each.
+// those too, so a busy shard that gives slots to several others scans its rows once less for each. A series of exports would
+// delay that purge without a limit, which Options.ErasureTime does not permit.
 func (m *Migrator) mayExport() bool {
-	return m.current.Phase == protocol.MigrationIdle ||
+	return m.current.Phase == protocol.MigrationIdle || m.Options.ErasureTime == 0 &&
 		m.current.Phase == protocol.MigrationPurging && len(m.remainingRanges) > 0 && (m.remainingRanges[0].Slots != nil || mutation.IsActive("export-over-old-outbox"))
 }
 
@@ -54,9 +55,9 @@ func (m *Migrator) purgePage() {
 	selection := m.remainingRanges[0]
 	// A step has only the keys of its page.
 	selection.RowLimit, selection.ByteLimit, m.nextStepTime = min(max(m.getStepBytes()/usualKeyBytes, minPurgedRowCount), pageRowCount), env.MaxPageBytes, env.Never
-	id := m.current.Migration.ID
+	id, phase := m.current.Migration.ID, m.current.Phase
 	m.Rows.BeginScan(selection, func(page rowstore.Page) {
-		if m.current.Phase != protocol.MigrationPurging || m.current.Migration.ID != id {
+		if m.current.Phase != phase || m.current.Migration.ID != id {
 			return
 		}
 		var records []byte
@@ -69,8 +70,12 @@ func (m *Migrator) purgePage() {
 		if m.remainingRanges[0].StartKey = page.NextKey; page.NextKey == "" {
 			m.remainingRanges = m.remainingRanges[1:]
 		}
-		if len(m.remainingRanges) == 0 {
+		switch {
+		case len(m.remainingRanges) > 0:
+		case phase == protocol.MigrationImporting:
 			m.remainingRanges = nil
+			m.logCopyStart(m.current)
+		default:
 			m.logStep(protocol.MigrationRecord{LastID: m.current.LastID})
 		}
 	})

@@ -26,6 +26,8 @@ type State struct {
 	protocol.MigrationRecord
 	// OutboxBytes is the size of all chunks of a source, and so the offset of the next.
 	OutboxBytes uint64
+	// StartTime is that of the migration's last protocol.RecordMigrationTime, or 0.
+	StartTime uint64
 	// Ownership is replaced by each record, and never modified. Before the first, it is that of SetInitialOwnership.
 	Ownership         *protocol.Ownership
 	isOwnershipLogged bool
@@ -49,12 +51,14 @@ func (s *State) ApplyRecord(kind protocol.RecordKind, r *codec.Reader) {
 	switch kind {
 	case protocol.RecordOutboxSize:
 		s.OutboxBytes = r.ReadUint()
+	case protocol.RecordMigrationTime:
+		s.StartTime = r.ReadUint()
 	case protocol.RecordOwnership:
 		s.Ownership, s.isOwnershipLogged = new(protocol.ReadOwnership(r)), true
 	default:
 		previousID := s.Migration.ID
 		if s.MigrationRecord = protocol.ReadMigrationRecord(r); s.Migration.ID != previousID {
-			s.OutboxBytes = 0
+			s.OutboxBytes, s.StartTime = 0, 0
 		}
 	}
 }
@@ -66,6 +70,9 @@ func (s *State) AppendMetadata(buffer []byte) []byte {
 	}
 	if s.OutboxBytes != 0 && !mutation.IsActive("checkpoint-omits-outbox-size") {
 		buffer = codec.AppendUint(append(buffer, byte(protocol.RecordOutboxSize)), s.OutboxBytes)
+	}
+	if s.StartTime != 0 && !mutation.IsActive("checkpoint-omits-migration-time") {
+		buffer = protocol.AppendTimeRecord(buffer, protocol.RecordMigrationTime, s.StartTime)
 	}
 	if s.isOwnershipLogged && !mutation.IsActive("checkpoint-omits-ownership") {
 		buffer = s.Ownership.AppendRecord(buffer)

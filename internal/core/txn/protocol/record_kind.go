@@ -71,6 +71,9 @@ const (
 
 	// RecordCutMap has the map of the cut whose RecordCutOpen follows, after its timestamp. A cut without one has the initial map.
 	RecordCutMap RecordKind = 44
+
+	// RecordMigrationTime has the Unix time, in milliseconds, since which the shard has kept the outbox or the imported rows of its migration.
+	RecordMigrationTime RecordKind = 55
 )
 
 // Component is the part of a shard's replicated state that applies a record.
@@ -126,6 +129,7 @@ var recordDescriptors = [0x80]RecordDescriptor{
 	RecordGroupProgress:      {"group-progress", ComponentLog, format.FeatureGroups, true},
 	RecordGroupCommits:       {"group-commits", ComponentLog, format.FeatureGroups, true},
 	RecordMigration:          {"migration", ComponentMigration, format.FeatureMigrations, true},
+	RecordMigrationTime:      {"migration-time", ComponentMigration, format.FeatureMigrationTime, true},
 	RecordOutboxSize:         {"outbox-size", ComponentMigration, format.FeatureMigrations, true},
 	RecordOwnership:          {"ownership", ComponentMigration, format.FeatureMigrations, true},
 }
