@@ -83,8 +83,8 @@ func TestBackup(t *testing.T) {
 	t.Run("failed restore leaves nothing", func(t *testing.T) { testFailedRestore(t, opened) })
 	t.Run("damage is refused", func(t *testing.T) { testDamage(t, directory) })
 	// An earlier release would report a newer encoding as damage.
-	if version := opened.Manifest.FormatVersion; version != 5 {
-		t.Errorf("format_version is %d, expected 5", version)
+	if version := opened.Manifest.FormatVersion; version != 7 {
+		t.Errorf("format_version is %d, expected 7", version)
 	}
 }
 
