@@ -100,7 +100,7 @@ Random losses during migrations failed 5 of the first 300 seeds. 5,000 seeds fou
 The price is that the shard waits for all other leaders, also in a cluster that has never migrated a slot. That stays, because no cheaper proof is safe. Its own log may have lost the first migration,
 and a cluster file without `sharding` may be an outdated copy. A flag that all shards log before the first migration would let one answer suffice, but adds a step to every goal for a faster recovery from two faults at once.
 
-Not covered: two successive losses that each hit the few milliseconds between a release and its adoption.
+Two losses between a release and its adoption need [three more rules](bugs/two-losses-during-a-handover.md).
 
 ## Evidence
 

@@ -23,6 +23,12 @@ func GetRecoveryEpoch(term uint64) RecoveryEpoch { return RecoveryEpoch(term >> 
 // GetFirstTerm returns the lowest term of the recovery epoch.
 func (h RecoveryEpoch) GetFirstTerm() uint64 { return uint64(h) << electionCountBits }
 
+// GetFirstDeltaCount returns the lowest delta count that the recovery epoch gives to a counter of an earlier one.
+func (h RecoveryEpoch) GetFirstDeltaCount() uint64 {
+	const deltaCountShift = 32
+	return uint64(h) << deltaCountShift
+}
+
 // GetTime returns the start of the minute that h stands for in GetNext, or the zero time for 0.
 func (h RecoveryEpoch) GetTime() time.Time {
 	if h == 0 {

@@ -112,6 +112,18 @@ func (m Map) WithMigration(id MigrationID, slots *SlotSet, target ShardID) (Map,
 	return m.validateOwners()
 }
 
+// WithoutMigration returns a map in which source has slots with the highest version below id, which must be their version in m.
+func (m Map) WithoutMigration(id MigrationID, slots *SlotSet, source ShardID) (Map, error) {
+	m.table = m.copyTable()
+	for slot := range slots.IterateSlots() {
+		if version := m.table.versions[slot]; version != id || id == 0 {
+			return Map{}, fmt.Errorf("migration ID is %d, expected the version %d of slot %d, and at least 1", id, version, slot)
+		}
+		m.table.owners[slot], m.table.versions[slot] = source, id-1
+	}
+	return m.validateOwners()
+}
+
 // WithShardCount returns the map of the next epoch. The shards that it removes must own no slot.
 func (m Map) WithShardCount(shardCount int) (Map, error) {
 	if shardCount < 1 || shardCount > SlotCount {

@@ -17,8 +17,6 @@ const (
 	minRecoveryEpochClockAdvance = 1 << 40
 	// recoveryEpochClockStep, 66 s, then separates consecutive recovery epochs that continue the same log.
 	recoveryEpochClockStep = 1 << 36
-	// deltaCountShift turns a recovery epoch into the lowest delta count that it gives to a counter of an earlier one.
-	deltaCountShift = 32
 )
 
 // continueRecoveryEpoch prepares a leader whose applied log ends in the recovery epoch that start describes. If the term belongs to a later
@@ -35,7 +33,7 @@ func (l *leader) continueRecoveryEpoch(start protocol.RecoveryEpochStart) {
 			l.feeds.ExpireAllFeeds()
 		}
 	}
-	gap := lock.DeltaCountGap{EndTimestamp: start.Timestamp, EndCount: uint64(start.RecoveryEpoch) << deltaCountShift}
+	gap := lock.DeltaCountGap{EndTimestamp: start.Timestamp, EndCount: start.RecoveryEpoch.GetFirstDeltaCount()}
 	l.locks.SetDeltaCountGap(gap.MergeWith(l.migrator.Applied.Ownership.Gap))
 }
 

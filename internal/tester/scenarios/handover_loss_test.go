@@ -33,21 +33,31 @@ func runHandoverLossScenario(t *testing.T, script func(f *fixture, counter strin
 
 // stopSurvivor stops a follower of shard. The result replaces the two other replicas, so that the shard loses all later entries.
 func (f *fixture) stopSurvivor(shard keyspace.ShardID) (acceptLoss func()) {
-	f.RunFor(200 * time.Millisecond)
-	survivor := f.getPeers(f.FindLeader(shard))[0]
-	survivor.Crash()
+	survivor := f.crashFollower(shard)
 	return func() {
-		for _, node := range f.getPeers(survivor) {
-			node.ReplaceAcceptingLoss()
-		}
-		for _, node := range f.GetGroup(shard) {
-			node.Start()
-		}
+		f.replacePeersAcceptingLoss(survivor)
 		f.waitUntil("the shard has verified its slots", func() bool {
 			leader := f.FindLeader(shard)
 			return leader != nil && leader.GetShardReport().Obstacle == ""
 		})
 		f.AwaitReadiness()
+	}
+}
+
+// crashFollower lets the follower apply the whole log first.
+func (f *fixture) crashFollower(shard keyspace.ShardID) *simcluster.Node {
+	f.RunFor(200 * time.Millisecond)
+	follower := f.getPeers(f.FindLeader(shard))[0]
+	follower.Crash()
+	return follower
+}
+
+func (f *fixture) replacePeersAcceptingLoss(survivor *simcluster.Node) {
+	for _, node := range f.getPeers(survivor) {
+		node.ReplaceAcceptingLoss()
+	}
+	for _, node := range f.GetGroup(survivor.Address.GetShard()) {
+		node.Start()
 	}
 }
 

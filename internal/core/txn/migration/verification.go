@@ -29,6 +29,16 @@ type verification struct {
 	answeredEpochs map[keyspace.ShardID]keyspace.MembershipEpoch
 	// released, unless it is nil, is a migration to this shard whose source still has the rows.
 	released *protocol.Migration
+	// queryEpochs has the recovery epoch of each shard that verifies its own slots meanwhile.
+	queryEpochs map[keyspace.ShardID]format.RecoveryEpoch
+}
+
+// resetVerification discards all answers.
+func (m *Migrator) resetVerification(queryEpochs map[keyspace.ShardID]format.RecoveryEpoch) {
+	m.verification = &verification{
+		recoveryEpoch: format.GetRecoveryEpoch(m.Term), shards: m.ownership.Map, lastID: m.current.LastID,
+		answeredEpochs: map[keyspace.ShardID]keyspace.MembershipEpoch{}, queryEpochs: queryEpochs,
+	}
 }
 
 // BeginVerification starts a verification if the term's recovery epoch has had none. It follows each rise of the log's format.
@@ -37,7 +47,7 @@ func (m *Migrator) BeginVerification() {
 	if m.verification != nil || recoveryEpoch <= m.ownership.VerifiedEpoch || !m.Log.GetFormatVersion().Supports(format.FeatureMigrations) || mutation.IsActive("history-keeps-its-slots") {
 		return
 	}
-	m.verification = &verification{recoveryEpoch: recoveryEpoch, shards: m.ownership.Map, lastID: m.current.LastID, answeredEpochs: map[keyspace.ShardID]keyspace.MembershipEpoch{}}
+	m.resetVerification(map[keyspace.ShardID]format.RecoveryEpoch{})
 	if m.SetFrozenSlots(m.ownership.Slots); m.current.Phase == protocol.MigrationExporting {
 		// The target may have changes that this log has lost.
 		m.beginPurge()
@@ -80,6 +90,11 @@ func (m *Migrator) advanceVerification() {
 
 // handleOwnershipQuery answers after a batch, so that no later leader has changed the slots before.
 func (m *Migrator) handleOwnershipQuery(from wire.Address, query *protocol.OwnershipMessage) {
+	// The sender may have lost what it has answered, and this shard's answer lets it keep a slot that it had released.
+	if v := m.verification; v != nil && query.RecoveryEpoch > v.queryEpochs[from.GetShard()] && !mutation.IsActive("verification-keeps-abandoned-answer") {
+		v.queryEpochs[from.GetShard()] = query.RecoveryEpoch
+		m.resetVerification(v.queryEpochs)
+	}
 	answer, migration := m.newOwnershipMessage(query.RecoveryEpoch), m.current.Migration
 	switch answer.IsAnswer = true; {
 	case m.current.Phase == protocol.MigrationImporting && migration.Source == from.GetShard() && migration.SourceEpoch < query.RecoveryEpoch:
@@ -89,6 +104,12 @@ func (m *Migrator) handleOwnershipQuery(from wire.Address, query *protocol.Owner
 		}
 	case m.current.Phase == protocol.MigrationReleased && migration.Target == from.GetShard() && !mutation.IsActive("history-adopts-before-the-last-rows"):
 		answer.Released = &migration
+	case m.current.Phase == protocol.MigrationReleased && migration.Target != from.GetShard() && !mutation.IsActive("verification-spreads-unadopted-release"):
+		// If this shard loses the release, it takes one in the log of another for proof of an adoption. An error means that
+		// a verification has found a later owner.
+		if earlier, err := answer.Map.WithoutMigration(migration.ID, migration.Slots, m.Shard); err == nil {
+			answer.Map = earlier
+		}
 	}
 	m.Log.SendAfterBatch(from, answer.AppendMessage(nil), 0)
 }
@@ -96,6 +117,10 @@ func (m *Migrator) handleOwnershipQuery(from wire.Address, query *protocol.Owner
 func (m *Migrator) handleOwnershipAnswer(from wire.Address, answer *protocol.OwnershipMessage) {
 	v := m.verification
 	if v == nil || answer.RecoveryEpoch != v.recoveryEpoch {
+		return
+	}
+	// A lower gap shows a delayed answer from before the sender's loss.
+	if answer.Watermarks.Gap.EndCount < v.queryEpochs[from.GetShard()].GetFirstDeltaCount() && !mutation.IsActive("verification-accepts-abandoned-answer") {
 		return
 	}
 	merged, _, err := v.shards.MergeWith(answer.Map)
@@ -150,7 +175,9 @@ func (m *Migrator) raiseSlotVersions() {
 	for slot := range keyspace.Slot(keyspace.SlotCount) {
 		lastID = max(lastID, o.Map.GetSlotVersion(slot), m.Shards.GetSlotVersion(slot))
 	}
-	if raised, err := o.Map.WithMigration(lastID+lostIDCount, o.Slots, m.Shard); err == nil && lastID > 0 && !mutation.IsActive("history-keeps-slot-versions") {
+	// A shard with a gap has had a loss too, so both parties may have lost the first migration.
+	mayHaveMigrated := lastID > 0 || m.verification.watermarks.Gap.EndCount > 0 && !mutation.IsActive("verification-trusts-two-lost-logs")
+	if raised, err := o.Map.WithMigration(lastID+lostIDCount, o.Slots, m.Shard); err == nil && mayHaveMigrated && !mutation.IsActive("history-keeps-slot-versions") {
 		o.Map = raised
 	}
 }
