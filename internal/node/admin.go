@@ -71,6 +71,9 @@ func (n *node) GetStatus(ctx context.Context) (admin.Status, error) {
 func (l *eventLoop) getStatus() admin.Status {
 	now := l.getTime()
 	replicaStatus := l.Replica.GetStatus(now)
+	if l.Engine.IsRecoveryEpochInherited(replicaStatus.RecoveryEpoch) {
+		replicaStatus.RecoveryEpoch = 0
+	}
 	status := admin.Status{
 		HasOpenedFiles: true,
 		HasData:        l.log.IsInitialized() || replicaStatus.LastIndex > 0,

@@ -8,6 +8,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/txn/batchlog"
 	"github.com/puckett-rail/puckett/internal/core/txn/feed"
 	"github.com/puckett-rail/puckett/internal/core/txn/migration"
+	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
 )
 
 // InitialState builds the replicated state of a restored or new shard, which has no transaction in progress.
@@ -56,5 +57,9 @@ func (s *InitialState) FinishFeeds(writeRow func(key string, value []byte)) erro
 // EncodeMetadata returns the checkpoint metadata of the shard, whose clock starts at clock.
 func (s *InitialState) EncodeMetadata(clock uint64) []byte {
 	state := shardState{log: batchlog.NewRestoredState(s.GetFormatVersion(), clock, s.MinIDTime), feeds: s.builder.GetStore(s.Feeds), migration: s.migration}
-	return state.encodeMetadata()
+	metadata := state.encodeMetadata()
+	if recoveryEpoch := format.GetRecoveryEpoch(s.term); recoveryEpoch > 0 {
+		metadata = (&protocol.RecoveryEpochStart{RecoveryEpoch: recoveryEpoch, Timestamp: inheritedEpochTimestamp}).AppendRecord(metadata)
+	}
+	return metadata
 }

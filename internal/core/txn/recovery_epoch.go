@@ -17,7 +17,14 @@ const (
 	minRecoveryEpochClockAdvance = 1 << 40
 	// recoveryEpochClockStep, 66 s, then separates consecutive recovery epochs that continue the same log.
 	recoveryEpochClockStep = 1 << 36
+	// inheritedEpochTimestamp is the start of a recovery epoch that an added shard has only because its terms exceed those of a removed one.
+	inheritedEpochTimestamp = 0
 )
+
+// IsRecoveryEpochInherited reports whether the shard was created with recoveryEpoch, which then stands for no loss of its own.
+func (e *Engine) IsRecoveryEpochInherited(recoveryEpoch format.RecoveryEpoch) bool {
+	return e.state.log.GetRecoveryEpochStart() == protocol.RecoveryEpochStart{RecoveryEpoch: recoveryEpoch, Timestamp: inheritedEpochTimestamp}
+}
 
 // continueRecoveryEpoch prepares a leader whose applied log ends in the recovery epoch that start describes. If the term belongs to a later
 // one, other shards and clients may know timestamps, versions and feed positions that this log lacks. The first batch then

@@ -8,6 +8,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/reshard"
+	"github.com/puckett-rail/puckett/internal/core/txn"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
 	"github.com/puckett-rail/puckett/internal/tester/simcluster"
 	"github.com/puckett-rail/puckett/internal/tester/simulator"
@@ -194,4 +195,26 @@ func TestHandoverOutlivesTheLossOfTheFormatRecord(t *testing.T) {
 	f.requireTrue(rejoining.OverrideRejoin() == nil, "node %v refuses the override", rejoining.Address)
 	f.waitUntil("shard 0 has a leader", func() bool { return f.FindLeader(0) != nil })
 	f.requireCounter(counter, 9)
+}
+
+func TestAddedShardTellsAnInheritedRecoveryEpochFromALoss(t *testing.T) {
+	runHandoverLossScenario(t, func(f *fixture, _ string) {
+		requireInherited := func(expected bool) {
+			f.RunFor(time.Second)
+			for _, node := range f.GetGroup(1) {
+				recoveryEpoch := node.Replica.GetRecoveryEpoch()
+				actual := node.Engine.(*txn.Engine).IsRecoveryEpochInherited(recoveryEpoch)
+				f.requireTrue(recoveryEpoch > 0 && actual == expected, "node %v has recovery epoch %d, inherited %v, expected inherited %v", node.Address, recoveryEpoch, actual, expected)
+			}
+		}
+		f.stopSurvivor(1)()
+		requireInherited(false)
+		for _, shardCount := range []int{1, 2} {
+			f.reachGoal(f.StartResharder(reshard.Goal{ShardCount: shardCount}))
+		}
+		f.restartFromCheckpoints(1)
+		requireInherited(true)
+		f.stopSurvivor(1)()
+		requireInherited(false)
+	})
 }
