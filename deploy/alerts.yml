@@ -239,5 +239,5 @@ groups:
         for: 1m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $value }} servers cannot read a token or certificate file, and would not start again"
-          action: Correct the file that 'puckett cluster status' names. Until then, no revocation takes effect.
+          summary: "{{ $value }} servers cannot read a token or certificate file, or cannot follow the tokens"
+          action: Correct what 'puckett cluster status', or a gateway's /admin/credentials, names. Until then, a revoked token may work there, and a server with an invalid file cannot start.

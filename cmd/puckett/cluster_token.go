@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/net/tokens"
 	"github.com/puckett-rail/puckett/internal/node/monitor"
+	"github.com/puckett-rail/puckett/internal/node/server"
 	"github.com/puckett-rail/puckett/internal/ops/agent"
 )
 
@@ -115,13 +117,14 @@ func newTokenListCommand() *cobra.Command {
 }
 
 func listTokens(ctx context.Context, config *clusterfile.Config) ([]tokens.Entry, error) {
-	overview, err := getManagedOverview(ctx, config.Path)
+	if !agent.IsManaged(config.Path) {
+		return config.GetTokenDirectory().ListEntries()
+	}
+	managed, err := agent.OpenCluster(config.Path)
 	if err != nil {
 		return nil, err
-	} else if overview != nil {
-		return overview.Document.Tokens, nil
 	}
-	return config.GetTokenDirectory().ListEntries()
+	return managed.ListTokens(ctx)
 }
 
 func formatAcceptingHosts(nodes []monitor.NodeCredentials, name string) string {
@@ -131,7 +134,7 @@ func formatAcceptingHosts(nodes []monitor.NodeCredentials, name string) string {
 func newTokenRevokeCommand() *cobra.Command {
 	var timeout time.Duration
 	var isLocal bool
-	command := newCredentialsCommand("revoke DIR NAME", "Revoke a token; exit with 1 until every node has confirmed that it refuses it",
+	command := newCredentialsCommand("revoke DIR NAME", "Revoke a token; exit with 1 until every node and agent has confirmed that it refuses it",
 		func(command *cobra.Command, config *clusterfile.Config, arguments []string) error {
 			clusterMonitor, err := openNodeMonitor(command.Context(), config)
 			if err != nil {
@@ -144,13 +147,12 @@ func newTokenRevokeCommand() *cobra.Command {
 			if err := directory.RevokeToken(name); err != nil {
 				return err
 			}
-			if err := waitUntilTokenRefused(command.Context(), clusterMonitor, name, timeout); err != nil {
-				return fmt.Errorf("%w: copy %s to those hosts and to every gateway, and run this command again", err, directory.GetListPath())
+			if err := confirmRevocation(command, clusterMonitor, name, timeout, func() error { return nil }); err != nil {
+				return fmt.Errorf("%w: copy %s to those hosts, and run this command again", err, directory.GetListPath())
 			}
-			fmt.Fprintf(command.OutOrStdout(), "Revoked token %q. %d nodes refuse it. A gateway refuses it once it has %s.\n", name, len(config.Nodes), directory.GetListPath())
 			return nil
 		})
-	command.Flags().DurationVar(&timeout, "timeout", 5*time.Second, "longest wait for the nodes to refuse the token")
+	command.Flags().DurationVar(&timeout, "timeout", 5*time.Second, "longest wait for the nodes and agents to refuse the token")
 	command.Flags().BoolVar(&isLocal, "local", false, "with agents, change only this host's file, as is possible while the catalog is down")
 	revokeInFiles := command.RunE
 	return addManagedAction(command, func(command *cobra.Command, managed *agent.Cluster, arguments []string) error {
@@ -163,7 +165,8 @@ func newTokenRevokeCommand() *cobra.Command {
 
 func revokeInCatalog(command *cobra.Command, managed *agent.Cluster, arguments []string, timeout time.Duration) error {
 	name := arguments[1]
-	if err := managed.RevokeToken(command.Context(), name); err != nil {
+	version, err := managed.RevokeToken(command.Context(), name)
+	if err != nil {
 		return err
 	}
 	config, err := clusterfile.Load(arguments[0])
@@ -172,24 +175,34 @@ func revokeInCatalog(command *cobra.Command, managed *agent.Cluster, arguments [
 	}
 	clusterMonitor, err := openNodeMonitor(command.Context(), config)
 	if err == nil {
-		err = waitUntilTokenRefused(command.Context(), clusterMonitor, name, timeout)
+		err = confirmRevocation(command, clusterMonitor, name, timeout, func() error { return managed.CheckRevocationIsStored(command.Context(), version) })
 	}
 	if err != nil {
 		return fmt.Errorf("%w; each agent applies the revocation once it reaches the catalog or another agent", err)
 	}
-	fmt.Fprintf(command.OutOrStdout(), "Revoked token %q. %d nodes refuse it. A gateway follows only if its directory has catalog.json and it reaches an agent.\n", name, len(config.Nodes))
 	return nil
 }
 
-// waitUntilTokenRefused returns the result of checkTokenRefused once that is nil, or after timeout.
-func waitUntilTokenRefused(ctx context.Context, clusterMonitor *monitor.Monitor, name string, timeout time.Duration) error {
+// confirmRevocation reports the revocation once checkAgents and checkTokenRefused succeed, and otherwise returns their errors after timeout.
+func confirmRevocation(command *cobra.Command, clusterMonitor *monitor.Monitor, name string, timeout time.Duration, checkAgents func() error) error {
 	const pollInterval = 100 * time.Millisecond
-	for deadline := time.Now().Add(timeout); ; {
-		err := checkTokenRefused(clusterMonitor.GetConfig(), clusterMonitor.QueryCredentials(ctx), name)
-		if err == nil || time.Now().After(deadline) || retry.Sleep(ctx, pollInterval) != nil {
+	ctx, deadline := command.Context(), time.Now().Add(timeout)
+	for {
+		err := errors.Join(checkAgents(), checkTokenRefused(clusterMonitor.GetConfig(), clusterMonitor.QueryCredentials(ctx), name))
+		if err == nil {
+			break
+		}
+		if time.Now().After(deadline) || retry.Sleep(ctx, pollInterval) != nil {
 			return err
 		}
 	}
+	// Each gateway asks the nodes again within this time.
+	if err := retry.Sleep(ctx, 2*server.RevocationInterval); err != nil {
+		return err
+	}
+	_, err := fmt.Fprintf(command.OutOrStdout(), "Revoked token %q. %d nodes refuse it. Gateways follow the nodes; one that cannot sets puckett_credentials_reload_failed.\n",
+		name, len(clusterMonitor.GetConfig().Nodes))
+	return err
 }
 
 // checkTokenRefused fails unless each node of config has answered, and none of answers accepts the token called name.

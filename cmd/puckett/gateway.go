@@ -39,10 +39,7 @@ time to notice, finishes the requests that it has started and exits.`,
 				if config.Cluster, err = clusterfile.Load(clusterPath); err != nil {
 					return err
 				}
-				if err := agent.FollowTokens(command.Context(), clusterPath, logger); err != nil {
-					return err
-				}
-				config.Logger = logger
+				config.Logger, config.FollowTokens = logger, agent.FollowTokens
 				return node.RunGateway(command.Context(), config)
 			})
 		},

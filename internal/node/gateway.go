@@ -11,6 +11,7 @@ import (
 	"github.com/puckett-rail/puckett/client"
 	"github.com/puckett-rail/puckett/internal/base/hostmemory"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/net/pki"
 	"github.com/puckett-rail/puckett/internal/node/server"
 )
 
@@ -40,6 +41,8 @@ type GatewayConfig struct {
 	// DrainTime is that of server.Server.Drain.
 	DrainTime time.Duration
 	Logger    *slog.Logger
+	// FollowTokens, if it is set, keeps the token list of a cluster with TLS current until ctx ends, and reports its failures to credentials.
+	FollowTokens func(ctx context.Context, config *clusterfile.Config, credentials *pki.ServerCredentials)
 }
 
 // RunGateway serves until ctx ends, then drains, and lets the calls in progress finish. It changes settings
@@ -61,6 +64,10 @@ func RunGateway(ctx context.Context, config GatewayConfig) error {
 	}
 	httpServer := server.New(serverConfig)
 	go serverConfig.Credentials.WatchFiles(ctx)
+	if config.FollowTokens != nil && config.Cluster.IsSecure() {
+		go config.FollowTokens(ctx, config.Cluster, serverConfig.Credentials)
+	}
+	httpServer.FollowRevocations(ctx)
 	config.Logger.Info("gateway started", "address", listener.Addr().String(), "cluster_id", config.Cluster.ClusterID.String(), "core_count", runtime.GOMAXPROCS(0))
 	serverResult := make(chan error, 1)
 	go func() { serverResult <- httpServer.Serve(listener) }()

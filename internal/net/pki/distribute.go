@@ -98,10 +98,10 @@ func NewPinnedDialTLS(fingerprint string) *tls.Config {
 	}
 }
 
-// DeleteNodeKey is for a machine that has left its cluster. It keeps a key beside the CA key, with which an operator renews its certificate.
-func (f *Files) DeleteNodeKey() error {
-	if !f.IsSecure() || !isFileAbsent(f.getCredentialPath(caKeyFile)) || isFileAbsent(f.getCredentialPath(nodeKeyFile)) {
+// DeleteSecrets deletes the role files and the node key of a machine that has left its cluster. It keeps those beside the CA key, which are an operator's.
+func (f *Files) DeleteSecrets() error {
+	if !f.IsSecure() || !isFileAbsent(f.getCredentialPath(caKeyFile)) || isFileAbsent(f.CredentialsDirectory) {
 		return nil
 	}
-	return errors.Join(os.Remove(f.getCredentialPath(nodeKeyFile)), fileutil.SyncDirectory(f.CredentialsDirectory))
+	return errors.Join(f.GetTokenDirectory().DeleteRoleFiles(), os.RemoveAll(f.getCredentialPath(nodeKeyFile)), fileutil.SyncDirectory(f.CredentialsDirectory))
 }

@@ -7,7 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -35,6 +37,10 @@ type ServerCredentials struct {
 	loadCertificate func() (tls.Certificate, error)
 	certificate     atomic.Pointer[tls.Certificate]
 	status          atomic.Pointer[CredentialStatus]
+
+	taskMutex sync.Mutex
+	// taskErrors has the failures of RecordTaskResult, by task.
+	taskErrors map[string]error
 }
 
 // CredentialStatus describes the credentials that a server uses. It is zero in a cluster without TLS.
@@ -42,7 +48,9 @@ type CredentialStatus struct {
 	CertificateExpiry time.Time `json:"certificate_expiry"`
 	CAExpiry          time.Time `json:"ca_expiry"`
 	TokenNames        []string  `json:"token_names"`
-	// ReloadError says why the server still uses an earlier content of the files.
+	// RevokedNames are those of the server's token list. Gateways follow them.
+	RevokedNames []string `json:"revoked_names,omitempty"`
+	// ReloadError says why the server's tokens or certificate may be outdated.
 	ReloadError string `json:"reload_error,omitempty"`
 }
 
@@ -120,11 +128,42 @@ func (s *ServerCredentials) AuthenticateToken(token string) *tokens.Identity {
 	return identity
 }
 
+// RevokeTokens is tokens.Authenticator.RevokeTokens.
+func (s *ServerCredentials) RevokeTokens(names []string) {
+	if s.authenticator != nil && len(names) > 0 {
+		s.authenticator.RevokeTokens(names)
+	}
+}
+
+// RecordTaskResult takes the latest result of a task that keeps the tokens current. task is a verb phrase.
+// From the next reload, a failure is in the log and in CredentialStatus.ReloadError.
+func (s *ServerCredentials) RecordTaskResult(task string, err error) {
+	s.taskMutex.Lock()
+	defer s.taskMutex.Unlock()
+	if err == nil {
+		delete(s.taskErrors, task)
+		return
+	}
+	if s.taskErrors == nil {
+		s.taskErrors = map[string]error{}
+	}
+	s.taskErrors[task] = fmt.Errorf("cannot %s: %w", task, err)
+}
+
+func (s *ServerCredentials) joinTaskErrors() (err error) {
+	s.taskMutex.Lock()
+	defer s.taskMutex.Unlock()
+	for _, task := range slices.Sorted(maps.Keys(s.taskErrors)) {
+		err = errors.Join(err, s.taskErrors[task])
+	}
+	return err
+}
+
 // GetStatus reads no file.
 func (s *ServerCredentials) GetStatus() (status CredentialStatus) {
 	if s.authenticator != nil {
 		status = *s.status.Load()
-		status.TokenNames = s.authenticator.ListNames()
+		status.TokenNames, status.RevokedNames = s.authenticator.ListNames(), s.authenticator.ListRevokedNames()
 	}
 	return status
 }
@@ -140,7 +179,7 @@ func (s *ServerCredentials) WatchFiles(ctx context.Context) {
 func (s *ServerCredentials) reloadFiles() {
 	previous := s.status.Load()
 	status := CredentialStatus{CertificateExpiry: previous.CertificateExpiry, CAExpiry: previous.CAExpiry}
-	if err := errors.Join(s.authenticator.ReloadTokens(), s.reloadCertificates(&status)); err != nil {
+	if err := errors.Join(s.authenticator.ReloadTokens(), s.reloadCertificates(&status), s.joinTaskErrors()); err != nil {
 		if status.ReloadError = err.Error(); status.ReloadError != previous.ReloadError {
 			s.logger.Warn("cannot reload the credentials; the previous ones stay in use", "error", err)
 		}

@@ -22,6 +22,9 @@ type Identity struct {
 	Validity context.Context
 }
 
+// IsToken is false for NodeIdentity and OpenIdentity.
+func (i *Identity) IsToken() bool { return i.Validity.Done() != nil }
+
 var (
 	// NodeIdentity is a caller that has the node key.
 	NodeIdentity = &Identity{Name: NodeName, Role: wire.RoleAdmin, Validity: context.Background()}
@@ -42,18 +45,25 @@ type Authenticator struct {
 	logger    *slog.Logger
 	// accepted is indexed by Entry.Digest. The time of a lookup reveals nothing about a secret.
 	accepted atomic.Pointer[map[string]*acceptedToken]
+	// listedRevocations has the names that directory lists as revoked.
+	listedRevocations atomic.Pointer[[]string]
 	// reloadCount counts the reloads that have started.
 	reloadCount atomic.Uint64
 
 	mutex     sync.Mutex
 	hasList   bool
 	reloadErr error
+	// entries is the last valid content of directory.
+	entries []Entry
+	// revokedNames has the arguments of RevokeTokens.
+	revokedNames map[string]bool
 }
 
 // NewEmptyAuthenticator returns an Authenticator that refuses every token.
 func NewEmptyAuthenticator() *Authenticator {
-	a := &Authenticator{logger: slog.New(slog.DiscardHandler)}
+	a := &Authenticator{logger: slog.New(slog.DiscardHandler), revokedNames: map[string]bool{}}
 	a.accepted.Store(&map[string]*acceptedToken{})
+	a.listedRevocations.Store(new([]string))
 	return a
 }
 
@@ -92,6 +102,22 @@ func (a *Authenticator) ListNames() (names []string) {
 	return names
 }
 
+// ListRevokedNames returns the names that the directory lists as revoked. The caller must not modify the result.
+func (a *Authenticator) ListRevokedNames() []string { return *a.listedRevocations.Load() }
+
+// RevokeTokens refuses the tokens with names from now on, whatever the directory has. It writes no file.
+func (a *Authenticator) RevokeTokens(names []string) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	previousCount := len(a.revokedNames)
+	for _, name := range names {
+		a.revokedNames[name] = true
+	}
+	if len(a.revokedNames) > previousCount {
+		a.applyEntries(a.entries)
+	}
+}
+
 // ReloadTokens applies the current content of the directory. After an error the tokens are unchanged.
 // Concurrent calls share a reload that starts after all of them.
 func (a *Authenticator) ReloadTokens() error {
@@ -124,10 +150,11 @@ func (a *Authenticator) readEntries() ([]Entry, error) {
 }
 
 func (a *Authenticator) applyEntries(entries []Entry) {
+	a.entries = entries
 	previous, current := *a.accepted.Load(), map[string]*acceptedToken{}
 	for _, entry := range entries {
 		// Of role files with one secret, the lowest role applies.
-		if entry.IsRevoked || current[entry.Digest] != nil {
+		if entry.IsRevoked || a.revokedNames[entry.Name] || current[entry.Digest] != nil {
 			continue
 		}
 		token := previous[entry.Digest]
@@ -138,6 +165,7 @@ func (a *Authenticator) applyEntries(entries []Entry) {
 		}
 		current[entry.Digest] = token
 	}
+	a.listedRevocations.Store(new(ListRevokedNames(entries)))
 	a.accepted.Store(&current)
 	for digest, token := range previous {
 		if current[digest] != token {

@@ -221,6 +221,16 @@ func RevokeEntry(entries *[]Entry, name string) error {
 	return nil
 }
 
+// ListRevokedNames returns the names of the revoked tokens of entries.
+func ListRevokedNames(entries []Entry) (names []string) {
+	for _, entry := range entries {
+		if entry.IsRevoked {
+			names = append(names, entry.Name)
+		}
+	}
+	return names
+}
+
 // MergeEntries returns the union of both lists, in which a revocation wins. It fails for a name with two different active tokens.
 func MergeEntries(entries, others []Entry) ([]Entry, error) {
 	merged := slices.Clone(entries)
@@ -244,6 +254,22 @@ func (d Directory) ReplaceEntries(entries []Entry) error {
 		stored.Tokens, err = MergeEntries(entries, slices.DeleteFunc(stored.Tokens, func(entry Entry) bool { return !entry.IsRevoked }))
 		return err
 	})
+}
+
+// AddEntries is MergeEntries for the list of the directory.
+func (d Directory) AddEntries(entries []Entry) error {
+	return d.editList(func(stored *list) (err error) {
+		stored.Tokens, err = MergeEntries(stored.Tokens, entries)
+		return err
+	})
+}
+
+// DeleteRoleFiles deletes the secrets in the directory. The caller syncs it.
+func (d Directory) DeleteRoleFiles() (err error) {
+	for role := wire.RoleRead; role <= wire.RoleAdmin; role++ {
+		err = errors.Join(err, os.RemoveAll(d.GetRolePath(role)))
+	}
+	return err
 }
 
 // AddToken is AddEntry for the list of the directory.

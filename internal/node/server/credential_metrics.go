@@ -27,7 +27,7 @@ func newCredentialCollectors(config Config) []prometheus.Collector {
 		}, func() float64 { return float64(config.Credentials.DenialCount.Load()) }),
 		newGauge(describeExpiry("server"), func(status pki.CredentialStatus) int64 { return status.CertificateExpiry.Unix() }),
 		newGauge(describeExpiry("ca"), func(status pki.CredentialStatus) int64 { return status.CAExpiry.Unix() }),
-		newGauge(prometheus.GaugeOpts{Name: "credentials_reload_failed", Help: "1 while a token or certificate file is invalid, and an earlier content is in use."},
+		newGauge(prometheus.GaugeOpts{Name: "credentials_reload_failed", Help: "1 while a token or certificate file is invalid, or a gateway cannot follow the tokens, and earlier ones are in use."},
 			func(status pki.CredentialStatus) int64 { return int64(min(len(status.ReloadError), 1)) }),
 	}
 }

@@ -82,7 +82,7 @@ func (a *agent) listRoutes() []route {
 		{"GET " + publicPath, wire.RoleRead, 0, encodeResult(a.getPublicDocument)},
 		{"GET " + cachePath, wire.RoleAdmin, 0, encodeResult(a.getCachedDocument)},
 		{"PUT " + cachePath, wire.RoleAdmin, catalog.MaxEncodedBytes, decodeArgument(a.requireNodeKey(func(_ context.Context, document *catalog.Document) error { return a.applyDocument(document) }))},
-		{"GET " + catalogPath, wire.RoleAdmin, 0, encodeResult(a.Load)},
+		{"GET " + catalogPath, wire.RoleAdmin, 0, encodeResult(a.loadCatalog)},
 		{"PUT " + catalogPath, wire.RoleAdmin, catalog.MaxEncodedBytes + maxSmallRequestBytes, a.serveChange},
 		{"POST " + preparePath, wire.RoleAdmin, catalog.MaxEncodedBytes, decodeArgument(a.requireNodeKey(a.prepareCatalog))},
 		{"POST " + backupPartPath, wire.RoleAdmin, maxSmallRequestBytes, a.serveBackupPart},
@@ -168,7 +168,7 @@ func (r *route) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	switch response, err := r.handle(request.Context(), body); {
 	case errors.Is(err, catalog.ErrConflict):
 		http.Error(writer, err.Error(), http.StatusConflict)
-	case errors.Is(err, catalog.ErrInvalidInvitation), errors.Is(err, errNeedsNodeKey):
+	case errors.Is(err, catalog.ErrInvalidInvitation), errors.Is(err, errNeedsNodeKey), errors.Is(err, errTokenRevoked):
 		http.Error(writer, err.Error(), http.StatusForbidden)
 	case errors.Is(err, kv.ErrInvalid):
 		http.Error(writer, err.Error(), http.StatusUnprocessableEntity)

@@ -16,11 +16,28 @@ import (
 
 var errNeedsNodeKey = errors.New("this needs node-key.pem, and a token does not suffice")
 
+var errTokenRevoked = errors.New("the token has been revoked")
+
 // callerKey is the context key of the *tokens.Identity of a request.
 type callerKey struct{}
 
 func (a *agent) hasFullAccess(ctx context.Context) bool {
 	return !a.files.IsSecure() || ctx.Value(callerKey{}) == tokens.NodeIdentity
+}
+
+// isCallerRevoked reports whether document, which may be later than the agent's tokens, revokes the caller of a request.
+func isCallerRevoked(ctx context.Context, document *catalog.Document) bool {
+	caller, _ := ctx.Value(callerKey{}).(*tokens.Identity)
+	return caller != nil && caller.IsToken() && slices.Contains(tokens.ListRevokedNames(document.Tokens), caller.Name)
+}
+
+// loadCatalog is Load on behalf of the caller of a request.
+func (a *agent) loadCatalog(ctx context.Context) (*catalog.Document, error) {
+	document, err := a.Load(ctx)
+	if err == nil && isCallerRevoked(ctx, document) {
+		return nil, errTokenRevoked
+	}
+	return document, err
 }
 
 // requireNodeKey is for a command that replaces the whole document.
@@ -63,6 +80,8 @@ func (a *agent) changeCatalog(ctx context.Context, transactionID string, next *c
 		return err
 	case previous.Version != next.Version:
 		return current.store.ResolveConflict(ctx, transactionID)
+	case isCallerRevoked(ctx, previous):
+		return errTokenRevoked
 	case previous.Certificates != next.Certificates || !slices.Equal(previous.Invitations, next.Invitations):
 		return fmt.Errorf("change the certificates or invitations: %w", errNeedsNodeKey)
 	}

@@ -73,7 +73,7 @@ func (a *agent) deleteNodeKey() error {
 		return err
 	}
 	if path, err := filepath.Rel(string(a.directory), config.CredentialsDirectory); err == nil && filepath.IsLocal(path) {
-		return config.DeleteNodeKey()
+		return config.DeleteSecrets()
 	}
 	return nil
 }

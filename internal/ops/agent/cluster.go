@@ -146,10 +146,15 @@ func (c *Cluster) rememberDocument(document *catalog.Document) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(c.directory.saveDocument(document), saveClusterFile(config)); err != nil && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EROFS) {
-		return err
+	return ignoreReadOnlyError(errors.Join(c.directory.saveDocument(document), saveClusterFile(config), c.saveTokens()))
+}
+
+// ignoreReadOnlyError lets a command work in a directory that it cannot write.
+func ignoreReadOnlyError(err error) error {
+	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) {
+		return nil
 	}
-	return nil
+	return err
 }
 
 // CompareAndSwap implements catalog.Store. It follows a Load. It repeats the change under one transaction ID, through

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/net/pki"
@@ -45,13 +46,55 @@ func (c *Cluster) AddToken(ctx context.Context, name, roleName string) (secret s
 	})
 }
 
-// RevokeToken revokes a token in the catalog, and deletes its role file in the directory if it has one.
-func (c *Cluster) RevokeToken(ctx context.Context, name string) error {
+// RevokeToken revokes a token in the catalog, and returns the version of a document with the revocation.
+func (c *Cluster) RevokeToken(ctx context.Context, name string) (catalog.Version, error) {
 	document, err := c.updateCredentials(ctx, func(document *catalog.Document) error { return tokens.RevokeEntry(&document.Tokens, name) })
+	if err != nil {
+		return catalog.Version{}, err
+	}
+	// The agent of a host's own directory may be down.
+	return document.Version, c.saveTokens()
+}
+
+// CheckRevocationIsStored fails unless the agent of each host has installed the tokens of version, a result of RevokeToken.
+// It ignores a removed host that does not answer.
+func (c *Cluster) CheckRevocationIsStored(ctx context.Context, version catalog.Version) error {
+	overview, err := c.GetOverview(ctx)
 	if err != nil {
 		return err
 	}
-	return c.config.GetTokenDirectory().ReplaceEntries(document.Tokens)
+	isInstallProblem := func(problem string) bool { return strings.HasPrefix(problem, "cannot "+installTask) }
+	for _, host := range overview.Hosts {
+		switch status := host.Status; {
+		case status == nil && host.State == catalog.HostRemoved:
+		case status == nil:
+			err = errors.Join(err, fmt.Errorf("the agent of %s does not answer; start it, or run 'cluster remove-hosts' if that machine is gone", host.Address))
+		case version.IsAfter(status.Version) || slices.ContainsFunc(status.Problems, isInstallProblem):
+			err = errors.Join(err, fmt.Errorf("the agent of %s has not stored the revocation; see 'cluster status'", host.Address))
+		}
+	}
+	return err
+}
+
+// ListTokens returns the latest tokens that an agent has. If one confirms them, it also saves them in an operator's directory.
+func (c *Cluster) ListTokens(ctx context.Context) ([]tokens.Entry, error) {
+	overview, err := c.GetOverview(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if slices.ContainsFunc(overview.Hosts, func(host HostOverview) bool { return host.Status != nil && host.Status.Version == c.known.Version }) {
+		err = c.rememberDocument(c.known)
+	}
+	return c.known.Tokens, err
+}
+
+// saveTokens writes the tokens of the known document, because a restore and a new gateway get theirs from a copy of the
+// directory. It deletes the role file of a revoked token.
+func (c *Cluster) saveTokens() error {
+	if !c.config.IsSecure() {
+		return nil
+	}
+	return c.config.GetTokenDirectory().ReplaceEntries(c.known.Tokens)
 }
 
 // RenewCertificates is pki.Files.RenewNodeCertificate for all hosts.

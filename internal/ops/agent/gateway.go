@@ -2,11 +2,14 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"log/slog"
+	"io/fs"
 	"slices"
 	"sync"
 
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/net/pki"
 	"github.com/puckett-rail/puckett/internal/net/tokens"
 	"github.com/puckett-rail/puckett/internal/ops/catalog"
 )
@@ -26,24 +29,45 @@ func (a *agent) getPublicDocument(context.Context) (*catalog.Document, error) {
 	return document, nil
 }
 
-// FollowTokens keeps the token list of a gateway's cluster directory current, until ctx ends. It does nothing in a cluster
-// without agents or TLS, and in the directory of a host, whose agent writes that list.
-func FollowTokens(ctx context.Context, path string, logger *slog.Logger) error {
-	if d, err := newDirectory(path); err != nil || !d.hasFile(documentFileName) || d.hasFile(hostFileName) {
-		return err
-	}
-	c, err := OpenCluster(path)
-	if err != nil || !c.config.IsSecure() {
-		return err
-	}
-	follower, problems := &tokenFollower{Cluster: c}, problemSet{logger: logger}
-	go repeatUntilDone(ctx, refreshInterval, func() { problems.recordResult("follow the tokens of the agents", follower.refreshTokens(ctx)) })
-	return nil
+// FollowTokens keeps the token list of a gateway's cluster directory current while that has catalog.json, until ctx ends.
+// credentials authenticate the gateway, and receive each failure.
+func FollowTokens(ctx context.Context, config *clusterfile.Config, credentials *pki.ServerCredentials) {
+	follower := &tokenFollower{Cluster: &Cluster{directory: directory(config.GetDirectory()), config: config, client: NewClient(&credentials.Credentials)}}
+	repeatUntilDone(ctx, refreshInterval, func() { credentials.RecordTaskResult("follow the tokens of the agents", follower.followAgents(ctx)) })
 }
 
 type tokenFollower struct {
 	*Cluster
 	hasInstalledTokens bool
+	// lastErr is the last result of refreshTokens.
+	lastErr error
+}
+
+// followAgents reads catalog.json until an agent of the known document answers, because the file may arrive or be replaced at any time.
+func (c *tokenFollower) followAgents(ctx context.Context) error {
+	if c.known == nil || c.lastErr != nil {
+		switch document, err := c.directory.loadDocument(); {
+		case err != nil && c.known != nil: // The known document still names the agents.
+		case errors.Is(err, fs.ErrNotExist):
+			return nil
+		case err != nil:
+			return err
+		case document.Data.ClusterID != c.config.ClusterID:
+			return fmt.Errorf("%s belongs to cluster %v, expected %v; replace or delete it", c.directory.getPath(documentFileName), document.Data.ClusterID, c.config.ClusterID)
+		case c.known == nil || document.Version.IsAfter(c.known.Version):
+			c.known, c.hasInstalledTokens = document, false
+		}
+	}
+	c.lastErr = c.refreshTokens(ctx)
+	return c.lastErr
+}
+
+// installTokens removes no token from the directory of a host, whose agent may have installed a later or a complete list.
+func (c *tokenFollower) installTokens(entries []tokens.Entry) error {
+	if c.directory.hasFile(hostFileName) {
+		return c.config.GetTokenDirectory().AddEntries(entries)
+	}
+	return c.config.GetTokenDirectory().ReplaceEntries(entries)
 }
 
 // refreshTokens asks every agent for its version, so that one which is cut off from the catalog delays no revocation.
@@ -66,7 +90,7 @@ func (c *tokenFollower) refreshTokens(ctx context.Context) error {
 		}
 		document, err := c.client.queryDocument(ctx, &hosts[index], publicPath)
 		if err == nil {
-			err = c.config.GetTokenDirectory().ReplaceEntries(document.Tokens)
+			err = c.installTokens(document.Tokens)
 		}
 		if installErr = err; err == nil {
 			c.known, c.hasInstalledTokens = document, true

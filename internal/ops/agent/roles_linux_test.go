@@ -1,16 +1,28 @@
 package agent_test
 
 import (
+	"crypto/tls"
 	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/internal/base/fileutil"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/net/pki"
 	"github.com/puckett-rail/puckett/internal/net/tokens"
 	"github.com/puckett-rail/puckett/internal/node/admin"
 	"github.com/puckett-rail/puckett/internal/node/monitor"
+	"github.com/puckett-rail/puckett/internal/ops/agent"
+	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
 )
 
 func TestCatalogNodesAcceptOnlyTheNodeKey(t *testing.T) {
@@ -38,4 +50,171 @@ func TestCatalogNodesAcceptOnlyTheNodeKey(t *testing.T) {
 	}
 	// A command in the catalog's directory, such as force-rejoin, presents the node key.
 	(&testCluster{t: t, directory: directory}).waitForCommand("3 of 3 nodes ready", "status")
+}
+
+// blockFile makes each replacement of the file at path fail, as a full disk does.
+func blockFile(t *testing.T, path string) {
+	requireNoError(t, errors.Join(os.Remove(path), os.Mkdir(path, 0o700)))
+}
+
+func TestAgentThatCannotStoreARevocationRefusesTheToken(t *testing.T) {
+	c := startManagedCluster(t, 1, 3, "--tls")
+	c.joinMachine("--spare")
+	spare := c.machines[3]
+	token := strings.TrimSpace(c.requireCommand("token add", "on-call", "--role", "admin"))
+	document := c.loadDocument()
+	host, err := document.GetHostByAddress(spare.address)
+	requireNoError(t, err)
+	config, err := clusterfile.Load(c.directory)
+	requireNoError(t, err)
+	credentials, err := config.LoadClientCredentialsWithOptions(pki.ClientOptions{Token: token})
+	requireNoError(t, err)
+	cachePath := filepath.Join(spare.directory, clusterfile.CatalogFileName)
+	blockFile(t, cachePath)
+
+	c.expectFailure("the agent of 127.0.0.4 has not stored the revocation", "token revoke", "on-call", "--timeout", "0s")
+	c.waitUntil(func() error {
+		if _, err := agent.NewClient(credentials).GetStatus(t.Context(), host); !errors.Is(err, admin.ErrDenied) {
+			return fmt.Errorf("the request with the revoked token has the error %v, expected %v", err, admin.ErrDenied) //nolint:errorlint // err may be nil.
+		}
+		return nil
+	})
+	requireNoError(t, os.Remove(cachePath))
+	c.requireCommand("token revoke", "on-call", "--timeout", "1m")
+}
+
+// testGateway is a gateway with its own directory, certificate and token.
+type testGateway struct {
+	cluster   *testCluster
+	directory string
+	client    admin.Client
+}
+
+func (c *testCluster) prepareGateway() *testGateway {
+	t, g := c.t, &testGateway{cluster: c, directory: c.t.TempDir()}
+	g.client.Token = strings.TrimSpace(c.requireCommand("token add", "gateway-1", "--role", "write"))
+	c.requireCommand("certificate issue", g.directory, "--names", "localhost")
+	requireNoError(t, os.Mkdir(filepath.Join(g.directory, "credentials"), 0o700))
+	g.copyFiles("cluster.yaml", "credentials/ca.pem", "credentials/tokens.json")
+	return g
+}
+
+func (g *testGateway) startProcess() {
+	t, token := g.cluster.t, g.client.Token
+	config, err := clusterfile.Load(g.cluster.directory)
+	requireNoError(t, err)
+	credentials, err := config.LoadClientCredentials()
+	requireNoError(t, err)
+	address := fmt.Sprint("127.0.0.1:", config.Nodes[0].HTTPPort-1)
+	process := exec.CommandContext(t.Context(), clustertest.GetExecutable(t), "gateway", "--cluster", ".", "--cores", "1",
+		"--listen", address, "--tls-certificate", "gateway.pem", "--tls-key", "gateway-key.pem")
+	process.Dir, process.Env, process.Stderr = g.directory, []string{pki.TokenVariable + "=" + token, "GOGC=100"}, t.Output()
+	requireNoError(t, process.Start())
+	t.Cleanup(func() { _ = process.Wait() }) // The end of the test has killed it.
+	g.client = admin.Client{BaseURL: "https://" + address, Token: token, HTTPClient: &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: credentials.DialTLS.RootCAs}}}}
+}
+
+func (g *testGateway) copyFiles(names ...string) {
+	for _, name := range names {
+		content, err := os.ReadFile(filepath.Join(g.cluster.directory, name))
+		requireNoError(g.cluster.t, errors.Join(err, fileutil.WriteFile(filepath.Join(g.directory, name), content, 0o600)))
+	}
+}
+
+// waitForStatus waits until the gateway accepts exactly expectedNames, and its reload error has expectedErrorText, or is empty like that.
+func (g *testGateway) waitForStatus(expectedErrorText string, expectedNames ...string) {
+	g.cluster.t.Helper()
+	g.cluster.waitUntil(func() error {
+		status, err := g.client.GetCredentialStatus(g.cluster.t.Context())
+		names := slices.DeleteFunc(status.TokenNames, func(name string) bool { return slices.Contains(tokens.RoleNames, name) })
+		if err == nil && (!slices.Equal(names, expectedNames) || !strings.Contains(status.ReloadError, expectedErrorText) || expectedErrorText == "" && status.ReloadError != "") {
+			err = fmt.Errorf("the gateway accepts %v with the error %q, expected %v and %q", names, status.ReloadError, expectedNames, expectedErrorText)
+		}
+		return err
+	})
+}
+
+func TestGatewayRefusesRevokedTokensWhateverItsFiles(t *testing.T) {
+	c := startUnmanagedCluster(t, 1, 3, "--tls")
+	for _, name := range []string{"checkout-1", "checkout-2"} {
+		c.requireCommand("token add", name, "--role", "write")
+	}
+	g := c.prepareGateway()
+	for _, m := range c.machines {
+		content, err := os.ReadFile(filepath.Join(c.directory, "credentials", tokens.ListFileName))
+		requireNoError(t, errors.Join(err, fileutil.WriteFile(filepath.Join(m.directory, "credentials", tokens.ListFileName), content, 0o600)))
+	}
+	g.startProcess()
+	g.waitForStatus("", "checkout-1", "checkout-2", "gateway-1")
+
+	c.adoptCluster()
+	c.requireCommand("token revoke", "checkout-1", "--timeout", "1m")
+	g.waitForStatus("", "checkout-2", "gateway-1")
+
+	foreign := c.loadDocument()
+	foreign.Data.ClusterID++
+	content, err := foreign.Encode()
+	requireNoError(t, errors.Join(err, fileutil.WriteFile(filepath.Join(g.directory, clusterfile.CatalogFileName), content, 0o600)))
+	c.requireCommand("token revoke", "checkout-2", "--timeout", "1m")
+	g.waitForStatus("catalog.json belongs to cluster", "gateway-1")
+
+	// With host.json, the directory is like a copy of a host's.
+	requireNoError(t, os.WriteFile(filepath.Join(g.directory, "host.json"), []byte(c.machines[0].readHostFile()), 0o600))
+	g.copyFiles(clusterfile.CatalogFileName)
+	c.requireCommand("token add", "checkout-3", "--role", "write")
+	g.waitForStatus("", "checkout-3", "gateway-1")
+}
+
+func TestGatewayReportsThatItCannotFollowTheRevocations(t *testing.T) {
+	c := startManagedCluster(t, 1, 3, "--tls")
+	g := c.prepareGateway()
+	config, err := clusterfile.Load(g.directory)
+	requireNoError(t, err)
+	// The port is reserved for the cluster, and no process listens on it.
+	closedPort := config.Nodes[0].HTTPPort + 2*clusterfile.PortsPerNode
+	content, err := os.ReadFile(config.Path)
+	requireNoError(t, errors.Join(err, os.WriteFile(config.Path, regexp.MustCompile(`http_port: \d+`).ReplaceAll(content, fmt.Append(nil, "http_port: ", closedPort)), 0o600)))
+	g.startProcess()
+	g.waitForStatus("cannot follow the revocations", "gateway-1")
+}
+
+func TestOperatorDirectoryHasTheTokensOfTheCatalog(t *testing.T) {
+	c := startManagedCluster(t, 1, 3, "--tls")
+	expectEntries := func(operator *testCluster) {
+		t.Helper()
+		config, err := clusterfile.Load(operator.directory)
+		requireNoError(t, err)
+		entries, err := config.GetTokenDirectory().ListEntries()
+		if expected := c.copyDirectory().loadDocument().Tokens; err != nil || !slices.Equal(entries, expected) {
+			t.Errorf("the directory has the tokens %v with the error %v, expected %v", entries, err, expected)
+		}
+	}
+	other := c.copyDirectory()
+	c.requireCommand("token add", "checkout", "--role", "write")
+	expectEntries(c)
+	other.requireCommand("token revoke", "write", "--timeout", "1m")
+	// An earlier build has updated only this file.
+	content, err := os.ReadFile(filepath.Join(other.directory, clusterfile.CatalogFileName))
+	requireNoError(t, errors.Join(err, os.WriteFile(filepath.Join(c.directory, clusterfile.CatalogFileName), content, 0o600)))
+	c.requireCommand("token list")
+	expectEntries(c)
+}
+
+func TestRemovedHostDeletesItsTokenFiles(t *testing.T) {
+	c := startManagedCluster(t, 1, 3, "--tls")
+	c.joinMachine("--spare")
+	removed := c.machines[3]
+	paths := []string{"read.token", "write.token", "admin.token"}
+	for index, name := range paths {
+		paths[index] = filepath.Join(removed.directory, "credentials", name)
+		content, err := os.ReadFile(filepath.Join(c.directory, "credentials", name))
+		requireNoError(t, errors.Join(err, fileutil.WriteFile(paths[index], content, 0o600)))
+	}
+	c.requireCommand("remove-hosts", "--hosts", removed.address)
+	requireNoError(t, removed.agent.Wait())
+	for _, path := range paths {
+		if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
+			t.Errorf("%s has the error %v, expected %v", path, err, os.ErrNotExist)
+		}
+	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/puckett-rail/puckett/client"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/net/placement"
+	"github.com/puckett-rail/puckett/internal/net/tokens"
 	"github.com/puckett-rail/puckett/internal/node/admin"
 	"github.com/puckett-rail/puckett/internal/node/monitor"
 	"github.com/puckett-rail/puckett/internal/ops/catalog"
@@ -53,6 +54,7 @@ func (v *view) getNodeStatus(ctx context.Context, id catalog.ReplicaID) (admin.S
 // applyDocument makes document the current one, unless that is at least as recent. The cache is synced first, so the
 // derived files are never ahead of the document from which the agent would write them again.
 func (a *agent) applyDocument(document *catalog.Document) error {
+	a.applyRevocations(document)
 	a.applyMutex.Lock()
 	defer a.applyMutex.Unlock()
 	previous := a.current.Load()
@@ -100,6 +102,13 @@ func (a *agent) applyDocument(document *catalog.Document) error {
 		previous.close(next)
 	}
 	return nil
+}
+
+// applyRevocations needs no file, so the agent refuses a revoked token while its disk is full.
+func (a *agent) applyRevocations(document *catalog.Document) {
+	if document.Data.ClusterID.String() == a.files.ClusterID {
+		a.credentials.RevokeTokens(tokens.ListRevokedNames(document.Tokens))
+	}
 }
 
 // installCredentials reports a failure as a problem, because nodes keep working with their earlier credentials.
