@@ -13,8 +13,10 @@ const auditSuffix = ".audit"
 
 // auditEvent describes a record. Those that name a token are the audit log.
 type auditEvent struct {
-	tokenName, deletedPrefix string
-	hasToken, isDeletion     bool
+	tokenName, deletedPrefix        string
+	hasToken, hasAction, isDeletion bool
+	// receipt is nil unless the action can be refused.
+	receipt *receipt
 }
 
 func parseAuditEvent(record *slog.Record) (event auditEvent) {
@@ -23,6 +25,7 @@ func parseAuditEvent(record *slog.Record) (event auditEvent) {
 		case "token":
 			event.tokenName, event.hasToken = attribute.Value.String(), true
 		case "action":
+			event.hasAction = true
 			event.deletedPrefix, event.isDeletion = strings.CutPrefix(attribute.Value.String(), "delete-prefix ")
 		}
 	}
@@ -52,26 +55,29 @@ func openAuditFiles(mainLog *Log, path string) *auditFiles {
 	return a
 }
 
-// enqueueEntry retains entry. The main log omits it only if it is a deletion that reaches its file.
-func (a *auditFiles) enqueueEntry(entry []byte, event auditEvent) {
-	isInMainLog := !event.isDeletion || a.deletionLimiter.AllowEntry(event.tokenName)
-	var isQueued bool
-	if event.isDeletion {
-		isQueued = a.deletionQueue.tryEnqueue(len(entry), func() {
-			if err := a.writeDeletion(entry, event.tokenName); err != nil && !isInMainLog {
-				a.mainLog.enqueueEntry(entry)
-			}
-		})
-	} else {
-		isQueued = a.eventQueue.tryEnqueue(len(entry), func() {
-			if a.eventFile != nil {
-				_, _ = a.eventFile.Write(entry) // The main log has it too.
-			}
-		})
+// enqueueEntry omits entry from the main log only if it is a deletion that reaches its file.
+func (a *auditFiles) enqueueEntry(entry *auditEntry) {
+	isInMainLog := !entry.isDeletion || a.deletionLimiter.AllowEntry(entry.tokenName)
+	if isInMainLog {
+		a.mainLog.enqueueAuditEntry(entry)
 	}
-	if isInMainLog || !isQueued {
-		a.mainLog.enqueueEntry(entry)
+	if !entry.isDeletion {
+		entry.enqueueCopy(a.eventQueue, a.writeEvent)
+		return
 	}
+	entry.enqueueCopy(a.deletionQueue, func(content []byte) (int, error) {
+		if err := a.writeDeletion(content, entry.tokenName); err != nil && !isInMainLog {
+			a.mainLog.enqueueAuditEntry(entry)
+		}
+		return len(content), nil
+	})
+}
+
+func (a *auditFiles) writeEvent(content []byte) (int, error) {
+	if a.eventFile == nil {
+		return len(content), nil // The main log has it too.
+	}
+	return a.eventFile.Write(content)
 }
 
 // writeDeletion keeps no file open, because the number of tokens has no limit.

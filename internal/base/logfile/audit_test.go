@@ -1,9 +1,12 @@
 package logfile
 
 import (
+	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -87,4 +90,63 @@ func TestEveryDeletionIsInTheFileOfItsTokenOrInTheMainLog(t *testing.T) {
 	if fileCount != deletionCount || mainLogCount != deletionCount {
 		t.Errorf("the token's file has %d entries and the main log %d, expected %d each", fileCount, mainLogCount, deletionCount)
 	}
+}
+
+func TestAuditEntriesOutlastAStalledLog(t *testing.T) {
+	const entryCount = 2 * maxQueuedTaskCount
+	reader, writer, err := os.Pipe()
+	requireNoError(t, err)
+	defer reader.Close()
+	log, err := Open(Options{Output: writer})
+	requireNoError(t, err)
+	for range entryCount {
+		log.GetLogger().Info("entry")
+		log.GetLogger().Info(auditMessage, "token", "on-call", "action", "backup")
+	}
+	go func() {
+		log.queue.waitForTasks(t.Context())
+		_ = writer.Close() // The reader would otherwise report no end.
+	}()
+	content, err := io.ReadAll(reader)
+	if writtenCount := strings.Count(string(content), auditMessage); err != nil || writtenCount != entryCount {
+		t.Errorf("the log has %d audit entries with the error %v, expected %d", writtenCount, err, entryCount)
+	}
+}
+
+// failingOutput is a destination that takes half of each write while isFull is set.
+type failingOutput struct {
+	isFull atomic.Bool
+	text   strings.Builder
+}
+
+func (f *failingOutput) Write(content []byte) (int, error) {
+	if f.isFull.Load() {
+		f.text.Write(content[:len(content)/2])
+		return len(content) / 2, unix.ENOSPC
+	}
+	return f.text.Write(content)
+}
+
+func TestFailingLogRetainsEachAuditEntryOrRefusesItsAction(t *testing.T) {
+	log, err := Open(Options{})
+	requireNoError(t, err)
+	output := &failingOutput{}
+	output.isFull.Store(true)
+	log.output = output
+	action, acceptedCount := strings.Repeat("x", 1<<10), 0
+	for ; err == nil && acceptedCount <= maxBacklogBytes>>10; acceptedCount++ {
+		err = WriteAuditEntry(log.GetLogger(), auditMessage, "token", "script", "action", action)
+	}
+	if acceptedCount--; !errors.Is(err, ErrAuditLogFull) {
+		t.Fatalf("after %d entries the error is %v, expected %v", acceptedCount, err, ErrAuditLogFull)
+	}
+	requireNoError(t, QueueAuditEntry(log.GetLogger(), auditMessage, "token", "on-call", "action", "backup"))
+	log.queue.waitForTasks(t.Context())
+	output.isFull.Store(false)
+	log.queue.waitForTasks(t.Context())
+	text := output.text.String()
+	if writtenCount := strings.Count(text, "action="+action+"\n"); writtenCount != acceptedCount || !strings.Contains(text, "token=on-call action=backup\n") {
+		t.Errorf("the log has %d whole entries of the first token, expected %d and the entry of the second", writtenCount, acceptedCount)
+	}
+	requireNoError(t, WriteAuditEntry(log.GetLogger(), auditMessage, "token", "script", "action", action))
 }

@@ -8,10 +8,16 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
-// A token writes at most one summary in summaryInterval, with maxSummaryBytes of prefixes.
-const summaryInterval, maxSummaryBytes = 10 * time.Second, 16 << 10
+const (
+	// A summary is written after summaryInterval, with up to maxSummaryBytes of prefixes.
+	summaryInterval, maxSummaryBytes = 10 * time.Second, 16 << 10
+	// A full one is written at once, for each token burstSummaryCount times, and then once in each fullSummaryInterval.
+	burstSummaryCount, fullSummaryInterval = 10, 4 * time.Second
+)
 
 // deletionSummaries bounds what the deletions of one token add to a log without audit files. Those that a Limiter
 // does not allow are merged, so a token can displace only its own entries. The zero value is ready.
@@ -20,6 +26,8 @@ type deletionSummaries struct {
 
 	mutex   sync.Mutex
 	byToken map[string]*deletionSummary
+	// fullLimiters limits the full summaries of each token.
+	fullLimiters map[string]*rate.Limiter
 }
 
 // deletionSummary has the deletions of one token that are not yet in the log.
@@ -28,45 +36,65 @@ type deletionSummary struct {
 	handler  slog.Handler
 	timer    *time.Timer
 	prefixes map[string]struct{}
-	// omittedCount of deletionCount are those whose prefix would have taken byteCount past maxSummaryBytes.
+	// omittedCount of deletionCount are those that could be neither listed nor refused.
 	deletionCount, omittedCount, byteCount int
 }
 
 // mergeDeletion returns false if event should have an entry of its own. Otherwise handler later receives a summary with it.
-func (d *deletionSummaries) mergeDeletion(event auditEvent, handler slog.Handler) (isMerged bool) {
+// It returns ErrAuditLogFull for an event with a receipt whose prefix no summary can take.
+func (d *deletionSummaries) mergeDeletion(event auditEvent, handler slog.Handler) (isMerged bool, _ error) {
 	if d.limiter.AllowEntry(event.tokenName) {
-		return false
-	}
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	summary := d.byToken[event.tokenName]
-	if summary == nil {
-		summary = &deletionSummary{handler: handler, prefixes: map[string]struct{}{}, timer: time.AfterFunc(summaryInterval, func() { d.writeSummary(event.tokenName) })}
-		if d.byToken == nil {
-			d.byToken = map[string]*deletionSummary{}
-		}
-		d.byToken[event.tokenName] = summary
-	}
-	summary.deletionCount++
-	if _, isListed := summary.prefixes[event.deletedPrefix]; isListed {
-		return true
+		return false, nil
 	}
 	encoded, _ := json.Marshal(event.deletedPrefix) // It cannot fail for a string.
-	if summary.byteCount+len(encoded) > maxSummaryBytes {
-		summary.omittedCount++
-	} else {
-		summary.prefixes[event.deletedPrefix], summary.byteCount = struct{}{}, summary.byteCount+len(encoded)
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	summary := d.openSummary(event.tokenName, handler)
+	_, isListed := summary.prefixes[event.deletedPrefix]
+	switch {
+	case isListed:
+		summary.deletionCount++
+		return true, nil
+	case summary.byteCount+len(encoded) <= maxSummaryBytes:
+	case d.fullLimiters[event.tokenName].Allow():
+		d.writeSummary(event.tokenName)
+		summary = d.openSummary(event.tokenName, handler)
+	case event.receipt != nil:
+		return false, ErrAuditLogFull
+	default:
+		summary.deletionCount, summary.omittedCount = summary.deletionCount+1, summary.omittedCount+1
+		return true, nil
 	}
-	return true
+	summary.prefixes[event.deletedPrefix] = struct{}{}
+	summary.deletionCount, summary.byteCount = summary.deletionCount+1, summary.byteCount+len(encoded)
+	return true, nil
 }
 
+// openSummary returns the token's summary, which it begins if there is none. The caller holds mutex.
+func (d *deletionSummaries) openSummary(tokenName string, handler slog.Handler) *deletionSummary {
+	if d.byToken == nil {
+		d.byToken, d.fullLimiters = map[string]*deletionSummary{}, map[string]*rate.Limiter{}
+	}
+	if d.fullLimiters[tokenName] == nil {
+		d.fullLimiters[tokenName] = rate.NewLimiter(rate.Every(fullSummaryInterval), burstSummaryCount)
+	}
+	if d.byToken[tokenName] == nil {
+		d.byToken[tokenName] = &deletionSummary{handler: handler, prefixes: map[string]struct{}{}, timer: time.AfterFunc(summaryInterval, func() {
+			d.mutex.Lock()
+			defer d.mutex.Unlock()
+			d.writeSummary(tokenName)
+		})}
+	}
+	return d.byToken[tokenName]
+}
+
+// writeSummary only queues the entry. The caller holds mutex.
 func (d *deletionSummaries) writeSummary(tokenName string) {
-	d.mutex.Lock()
 	summary := d.byToken[tokenName]
-	delete(d.byToken, tokenName)
-	if d.mutex.Unlock(); summary == nil {
+	if summary == nil {
 		return
 	}
+	delete(d.byToken, tokenName)
 	summary.timer.Stop()
 	prefixes, _ := json.Marshal(slices.Sorted(maps.Keys(summary.prefixes))) // It cannot fail for strings.
 	slog.New(summary.handler).LogAttrs(context.Background(), slog.LevelInfo, "deletions by prefix", slog.String("token", tokenName),
@@ -76,9 +104,8 @@ func (d *deletionSummaries) writeSummary(tokenName string) {
 // writeAllSummaries does not wait for their interval.
 func (d *deletionSummaries) writeAllSummaries() {
 	d.mutex.Lock()
-	tokenNames := slices.Collect(maps.Keys(d.byToken))
-	d.mutex.Unlock()
-	for _, tokenName := range tokenNames {
+	defer d.mutex.Unlock()
+	for tokenName := range d.byToken {
 		d.writeSummary(tokenName)
 	}
 }

@@ -1,5 +1,8 @@
-// Package logfile is the log of a server process. No call that logs waits for a destination, or fails with it:
+// Package logfile is the log of a server process. No call of a logger waits for a destination, or fails with it:
 // goroutines do all I/O, and entries that a destination cannot take are counted and dropped. Files are rotated.
+//
+// Entries that name a token are the audit log. They are retained until they are written, up to a limit for each
+// token, at which WriteAuditEntry and QueueAuditEntry tell their caller to refuse the action.
 package logfile
 
 import (
@@ -41,6 +44,7 @@ type Log struct {
 	audit atomic.Pointer[auditFiles]
 	// summaries applies while audit is nil.
 	summaries deletionSummaries
+	backlogs  auditBacklogs
 }
 
 // Open fails only if options.Path cannot be opened. If that takes longer than ioTimeout, as with a named pipe that
@@ -98,15 +102,21 @@ func (l *Log) enqueueEntry(entry []byte) {
 	}
 }
 
+func (l *Log) enqueueAuditEntry(entry *auditEntry) { entry.enqueueCopy(l.queue, l.writeOutput) }
+
 func (l *Log) writeEntry(entry []byte) {
-	if _, err := l.output.Write(entry); err != nil {
+	if _, err := l.writeOutput(entry); err != nil {
 		l.droppedCount.Add(1)
-		return
 	}
+}
+
+func (l *Log) writeOutput(entry []byte) (int, error) {
+	byteCount, err := l.output.Write(entry)
 	// In an empty queue, the warning is not dropped itself.
-	if l.queue.queuedBytes.Load() == 0 && l.droppedCount.Load() > 0 {
+	if err == nil && l.queue.queuedBytes.Load() == 0 && l.droppedCount.Load() > 0 {
 		l.logger.Warn("log entries were dropped, because their destination was stalled or failed", "count", l.droppedCount.Swap(0))
 	}
+	return byteCount, err
 }
 
 // Flush waits for up to ioTimeout until the earlier entries are written. Call it before the process exits.
@@ -129,12 +139,18 @@ type entryRouter struct {
 	event auditEvent
 }
 
-func (r *entryRouter) Write(entry []byte) (int, error) {
-	if audit := r.log.audit.Load(); audit != nil && r.event.hasToken {
-		audit.enqueueEntry(bytes.Clone(entry), r.event)
-		return len(entry), nil
+func (r *entryRouter) Write(content []byte) (int, error) {
+	if !r.event.hasToken {
+		return r.log.Write(content)
 	}
-	return r.log.Write(entry)
+	entry := r.log.backlogs.retainEntry(bytes.Clone(content), r.event)
+	defer entry.releaseReference()
+	if audit := r.log.audit.Load(); audit != nil {
+		audit.enqueueEntry(entry)
+	} else {
+		r.log.enqueueAuditEntry(entry)
+	}
+	return len(content), nil
 }
 
 // routingHandler is a formatter that writes to router.
@@ -145,8 +161,18 @@ type routingHandler struct {
 
 func (h routingHandler) Handle(ctx context.Context, record slog.Record) error {
 	event, log := parseAuditEvent(&record), h.router.log
-	if event.isDeletion && log.audit.Load() == nil && log.summaries.mergeDeletion(event, h) {
-		return nil
+	event.receipt, _ = ctx.Value(receiptKey{}).(*receipt)
+	// Entries without an action need no limit: they are changes of the tokens, and summaries of admitted deletions.
+	if event.hasToken && event.hasAction && log.backlogs.isFull(event.tokenName) {
+		if event.receipt == nil {
+			log.droppedCount.Add(1)
+		}
+		return ErrAuditLogFull
+	}
+	if event.isDeletion && log.audit.Load() == nil {
+		if isMerged, err := log.summaries.mergeDeletion(event, h); isMerged || err != nil {
+			return err
+		}
 	}
 	h.router.mutex.Lock()
 	defer h.router.mutex.Unlock()

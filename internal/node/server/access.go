@@ -39,7 +39,10 @@ func (s *Server) requireRole(required wire.Role, handler http.Handler) http.Hand
 		}
 		caller := api.GetCaller(request.Context())
 		if caller != nil && required == wire.RoleAdmin {
-			s.logAdministrativeRequest(caller, request)
+			if err := s.logAdministrativeRequest(caller, request); err != nil {
+				api.WriteError(writer, request, connect.CodeUnavailable, err)
+				return
+			}
 		}
 		switch {
 		case required == wire.RoleNone:
@@ -72,13 +75,13 @@ const maxAuditedActionBytes = 256
 
 // logAdministrativeRequest precedes the action, which may end the process. It omits the thousands of
 // requests with which a node copies a replica.
-func (s *Server) logAdministrativeRequest(caller *tokens.Identity, request *http.Request) {
-	isToken, isAllowed := caller.Validity.Done() != nil, caller.Role == wire.RoleAdmin
+func (s *Server) logAdministrativeRequest(caller *tokens.Identity, request *http.Request) error {
+	isToken, isAllowed := caller.IsToken(), caller.Role == wire.RoleAdmin
 	if !isToken && admin.IsReplicaCopyPath(request.URL.Path) || !isAllowed && !s.denials.AllowEntry(caller.Name) {
-		return
+		return nil
 	}
 	action := request.Method + " " + request.URL.Path
-	s.config.Logger.Info(admin.AuditMessage, "token", caller.Name, "action", action[:min(len(action), maxAuditedActionBytes)], "allowed", isAllowed, "remote", request.RemoteAddr)
+	return admin.AuditRequest(s.config.Logger, caller, action[:min(len(action), maxAuditedActionBytes)], request.RemoteAddr, isAllowed)
 }
 
 // getToken returns the bearer token or, for a browser, the password of basic authentication.

@@ -20,7 +20,9 @@ func TestDeniedRequestsCannotFillTheAuditLog(t *testing.T) {
 		caller.Validity = t.Context()
 		log.Reset()
 		for range requestCount {
-			s.logAdministrativeRequest(caller, request)
+			if err := s.logAdministrativeRequest(caller, request); err != nil {
+				t.Fatal(err)
+			}
 		}
 		entryCount := strings.Count(log.String(), "\n")
 		if entryCount < logfile.BurstEntryCount || (entryCount == requestCount) != (caller.Role == wire.RoleAdmin) || log.Len() > entryCount*2*maxAuditedActionBytes {

@@ -21,6 +21,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/puckett-rail/puckett/internal/base/logfile"
 	"github.com/puckett-rail/puckett/internal/base/retry"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/net/pki"
@@ -91,6 +92,7 @@ type agent struct {
 	management managementCache
 	// joinLimiter limits the reads of the catalog for secrets that the cached document lacks.
 	joinLimiter *rate.Limiter
+	denials     logfile.Limiter
 	stop        context.CancelCauseFunc
 }
 

@@ -144,15 +144,28 @@ func (a *agent) serveAPI(ctx context.Context, listener net.Listener) error {
 func (a *agent) requireRole(role wire.Role, handler http.Handler) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		caller := a.authenticateCaller(request)
+		if err := a.auditRequest(caller, role, request); err != nil {
+			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
 		if role != wire.RoleNone && (caller == nil || caller.Role < role) {
 			http.Error(writer, fmt.Sprintf("%s needs a token with the role %s", request.Pattern, tokens.RoleNames[role]), http.StatusForbidden)
 			return
 		}
-		if caller != nil && request.Method != http.MethodGet {
-			a.Logger.Info(admin.AuditMessage, "token", caller.Name, "action", request.Pattern, "remote", request.RemoteAddr)
-		}
 		handler.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), callerKey{}, caller)))
 	}
+}
+
+// auditRequest logs a change that needs the admin role. It limits the entries of a token with a lower one, which could otherwise fill the log.
+func (a *agent) auditRequest(caller *tokens.Identity, role wire.Role, request *http.Request) error {
+	if caller == nil || role != wire.RoleAdmin || request.Method == http.MethodGet {
+		return nil
+	}
+	isAllowed := caller.Role >= role
+	if !isAllowed && !a.denials.AllowEntry(caller.Name) {
+		return nil
+	}
+	return admin.AuditRequest(a.Logger, caller, request.Pattern, request.RemoteAddr, isAllowed)
 }
 
 func (r *route) ServeHTTP(writer http.ResponseWriter, request *http.Request) {

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"os/exec"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/puckett-rail/puckett/client"
 	"github.com/puckett-rail/puckett/internal/base/fileutil"
+	"github.com/puckett-rail/puckett/internal/base/logfile"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/net/pki"
@@ -216,5 +218,45 @@ func TestRemovedHostDeletesItsTokenFiles(t *testing.T) {
 		if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
 			t.Errorf("%s has the error %v, expected %v", path, err, os.ErrNotExist)
 		}
+	}
+}
+
+func TestReadTokenCannotFillTheAuditLogOfAnAgent(t *testing.T) {
+	const requestCount = 3 * logfile.BurstEntryCount
+	c := startManagedCluster(t, 1, 3, "--tls")
+	config, err := clusterfile.Load(c.directory)
+	requireNoError(t, err)
+	credentials, err := config.LoadClientCredentials()
+	requireNoError(t, err)
+	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: credentials.DialTLS}}
+	defer httpClient.CloseIdleConnections()
+	host, err := c.loadDocument().GetHostByAddress(c.machines[0].address)
+	requireNoError(t, err)
+	sendRequest := func(role wire.Role, path string) {
+		token, err := tokens.ReadSecret(config.GetTokenDirectory().GetRolePath(role))
+		requireNoError(t, err)
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+host.GetAgentAddress()+path, nil)
+		requireNoError(t, err)
+		request.Header.Set("Authorization", "Bearer "+token)
+		response, err := httpClient.Do(request)
+		requireNoError(t, err)
+		_, err = io.Copy(io.Discard, response.Body)
+		requireNoError(t, errors.Join(err, response.Body.Close()))
+	}
+	for range requestCount {
+		sendRequest(wire.RoleRead, "/agent/join")
+		sendRequest(wire.RoleRead, "/agent/restart")
+	}
+	sendRequest(wire.RoleAdmin, "/agent/restart")
+	var log string
+	c.waitUntil(func() error {
+		content, err := os.ReadFile(filepath.Join(c.machines[0].directory, "..", "agent.log.audit"))
+		if log = string(content); err == nil && !strings.Contains(log, `token=admin action="POST /agent/restart"`) {
+			err = errors.New("the audit log lacks the request of the admin token")
+		}
+		return err
+	})
+	if entryCount := strings.Count(log, "token=read action="); entryCount == 0 || entryCount >= requestCount {
+		t.Errorf("the read token has %d entries, expected 1 to %d", entryCount, requestCount-1)
 	}
 }
