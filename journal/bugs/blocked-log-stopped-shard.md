@@ -8,6 +8,6 @@
 
 **Cost.** A crash loses the entries that are still queued, so an audit entry is no longer in the file before its action.
 
-**Open.** The Go runtime writes a panic directly, so a process that panics beside a full pipe hangs until its liveness probe ends it.
+**Later fixes.** [A panic beside a full pipe](panic-hung-on-full-pipe.md), and [dropped audit entries](audit-entries-were-dropped-or-hidden.md).
 
 **Tests.** `TestUnwritableStandardErrorNeitherStopsNorEndsAServer`, `TestEveryEntryOfAStalledLogIsWrittenOrCounted` and `TestLogContinuesBesideStalledAuditFiles`.

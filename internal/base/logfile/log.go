@@ -61,6 +61,9 @@ func Open(options Options) (*Log, error) {
 	}
 	l.logger = slog.New(routingHandler{formatter, router})
 	if options.Path == "" {
+		if options.Output == os.Stderr {
+			l.output = unblockStandardError()
+		}
 		return l, nil
 	}
 	result := make(chan error, 1)

@@ -2,11 +2,15 @@ package logfile
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -71,5 +75,39 @@ func TestEveryEntryOfAStalledLogIsWrittenOrCounted(t *testing.T) {
 func TestOpenReportsABadPath(t *testing.T) {
 	if _, err := Open(Options{Output: os.Stderr, Path: t.TempDir()}); err == nil {
 		t.Error("a directory was opened as a log, expected an error")
+	}
+}
+
+func TestPanicEndsAProcessWhoseStandardErrorIsFull(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux can reopen a pipe")
+	}
+	const childVariable = "PUCKETT_TEST_PANICS"
+	if os.Getenv(childVariable) != "" {
+		log, err := Open(Options{Output: os.Stderr})
+		requireNoError(t, err)
+		log.GetLogger().Info("entry")
+		// The report exceeds the buffer of a pipe or a socket.
+		go panic(strings.Repeat("x", 16<<20))
+		select {}
+	}
+	for name, openPair := range map[string]func() (reader, writer *os.File, _ error){
+		"pipe": os.Pipe,
+		"socket": func() (reader, writer *os.File, _ error) {
+			descriptors, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM, 0)
+			return os.NewFile(uintptr(descriptors[0]), "reader"), os.NewFile(uintptr(descriptors[1]), "writer"), err
+		},
+	} {
+		reader, writer, err := openPair()
+		requireNoError(t, err)
+		defer reader.Close()
+		defer writer.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		child := exec.CommandContext(ctx, os.Args[0], "-test.run=^"+t.Name()+"$")
+		child.Env, child.Stderr = append(os.Environ(), childVariable+"=true"), writer
+		if err := child.Run(); child.ProcessState.ExitCode() != 2 {
+			t.Errorf("%s: the process has ended with %v, expected status 2", name, err)
+		}
 	}
 }
