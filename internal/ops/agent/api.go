@@ -57,6 +57,8 @@ type Status struct {
 	Directory string `json:"directory"`
 	// Version is that of the cached document, and zero before the adoption.
 	Version catalog.Version `json:"version"`
+	// CatalogID is the cluster ID of that document's catalog. An earlier build omits it.
+	CatalogID clusterfile.ID `json:"catalog_id,omitzero"`
 	controller.HostStatus
 	// Report is set by the agent that runs the controller.
 	Report *controller.Report `json:"report,omitempty"`
@@ -212,7 +214,7 @@ func (a *agent) getStatus() Status {
 	if current == nil {
 		return status
 	}
-	status.Version, status.OutdatedInstances = current.Version, current.listOutdatedInstances()
+	status.Version, status.CatalogID, status.OutdatedInstances = current.Version, current.Catalog.ClusterID, current.listOutdatedInstances()
 	if deleted := a.deletedInstances.Load(); deleted != nil {
 		status.DeletedInstances = *deleted
 	}

@@ -93,47 +93,61 @@ func (c *Cluster) Load(ctx context.Context) (*catalog.Document, error) {
 func (c *Cluster) loadWithTimeout(ctx context.Context, timeout time.Duration) (*catalog.Document, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	var document *catalog.Document
-	err := retry.RunUntilSuccess(ctx, waitPollInterval, func() (err error) {
-		if document, err = c.raceAgents(ctx); errors.Is(err, admin.ErrDenied) {
-			return retry.MarkPermanent(err)
-		}
-		return err
-	})
+	document, err := c.raceAgents(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errCatalogUnavailable, err)
 	}
 	return document.Clone(), c.rememberDocument(document)
 }
 
+// raceAgents asks each agent repeatedly and independently, so that a silent host delays no other. It fails when ctx
+// ends, or once every agent has failed and one of them has denied the request.
 func (c *Cluster) raceAgents(ctx context.Context) (*catalog.Document, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type answer struct {
-		host     catalog.Host
-		document *catalog.Document
-		err      error
+		hostIndex int
+		document  *catalog.Document
+		err       error
 	}
-	answers := make(chan answer, len(c.known.Hosts))
-	for _, host := range c.known.Hosts {
-		go func() {
-			document, err := c.client.queryDocument(ctx, &host, catalogPath)
-			answers <- answer{host, document, err}
-		}()
+	known, answers := c.known, make(chan answer)
+	for index := range known.Hosts {
+		go repeatUntilDone(ctx, waitPollInterval, func() {
+			document, err := c.queryCatalog(ctx, &known.Hosts[index], known.Version.Epoch)
+			select {
+			case answers <- answer{index, document, err}:
+			case <-ctx.Done():
+			}
+		})
 	}
-	var err error
-	for range c.known.Hosts {
-		switch result := <-answers; {
-		case result.err != nil:
-			err = errors.Join(err, result.err)
-		case result.document.Data.ClusterID != c.config.ClusterID || result.document.Version.Epoch < c.known.Version.Epoch:
-			err = errors.Join(err, fmt.Errorf("agent %s has another cluster or an earlier catalog", result.host.GetAgentAddress()))
-		default:
-			c.source = result.host
-			return result.document, nil
+	hostErrors := make([]error, len(known.Hosts))
+	for {
+		select {
+		case <-ctx.Done():
+			return nil, errors.Join(ctx.Err(), errors.Join(hostErrors...))
+		case result := <-answers:
+			if result.err == nil {
+				c.source = known.Hosts[result.hostIndex]
+				return result.document, nil
+			} else if ctx.Err() == nil {
+				hostErrors[result.hostIndex] = result.err
+			}
+			if err := errors.Join(hostErrors...); !slices.Contains(hostErrors, nil) && errors.Is(err, admin.ErrDenied) {
+				return nil, err
+			}
 		}
 	}
-	return nil, err
+}
+
+// queryCatalog reads the catalog through the agent of host, and refuses one before minEpoch.
+func (c *Cluster) queryCatalog(ctx context.Context, host *catalog.Host, minEpoch uint64) (*catalog.Document, error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*storeTimeout)
+	defer cancel()
+	document, err := c.client.queryDocument(ctx, host, catalogPath)
+	if err == nil && (document.Data.ClusterID != c.config.ClusterID || document.Version.Epoch < minEpoch) {
+		return nil, fmt.Errorf("agent %s has another cluster or an earlier catalog", host.GetAgentAddress())
+	}
+	return document, err
 }
 
 // rememberDocument also keeps the files of an operator's directory current. Those of a host belong to its agent.

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -26,7 +27,7 @@ func (a *agent) runController(ctx context.Context) {
 			if running == nil {
 				running = controller.New(a, &a.credentials.Credentials, a.peers)
 			}
-			if a.runRound(ctx, running) {
+			if !a.mergeConflictingCatalogs(ctx) && a.runRound(ctx, running) {
 				interval = busyRoundInterval
 			}
 			continue
@@ -42,6 +43,24 @@ func (a *agent) runController(ctx context.Context) {
 }
 
 const controlTask = "run the controller"
+
+// mergeConflictingCatalogs replaces two catalogs of one epoch by a new one. Recoveries that reach different agents
+// create those, and their controllers would assign the same generations.
+func (a *agent) mergeConflictingCatalogs(ctx context.Context) (hasConflict bool) {
+	if a.conflictEpoch.Swap(0) != a.current.Load().Version.Epoch {
+		return false
+	}
+	a.Logger.Warn("another agent has another catalog of the same epoch; recovering the catalog")
+	managed, err := OpenCluster(string(a.directory))
+	if err == nil {
+		_, err = managed.RecoverCatalog(ctx)
+	}
+	if err != nil {
+		err = fmt.Errorf("two commands have created catalogs of one epoch; run 'cluster recover-catalog': %w", err)
+	}
+	a.problems.recordResult(controlTask, err)
+	return true
+}
 
 func (a *agent) checkCatalogLeadership(ctx context.Context) (isLeader, isKnown bool) {
 	current := a.current.Load()

@@ -165,7 +165,14 @@ func TestRecoveryResolvesTwoCatalogsOfOneEpoch(t *testing.T) {
 	content, err := document.Encode()
 	requireNoError(t, errors.Join(err, os.WriteFile(filepath.Join(m.directory, clusterfile.CatalogFileName), content, 0o600)))
 	m.startAgent()
-	c.waitForCommand("The catalog serves again", "recover-catalog")
+	c.waitUntil(func() error {
+		for _, other := range c.machines {
+			if epoch := other.loadCachedDocument().Version.Epoch; epoch <= document.Version.Epoch {
+				return fmt.Errorf("host %s has the epoch %d, expected a later one", other.address, epoch)
+			}
+		}
+		return nil
+	})
 	c.waitForLayout(1, 1, 1)
 	if actual, expected := m.loadCachedDocument().Catalog.ClusterID, c.loadDocument().Catalog.ClusterID; actual != expected {
 		t.Errorf("host %s has the catalog %v, expected %v", m.address, actual, expected)

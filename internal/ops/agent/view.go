@@ -178,7 +178,11 @@ func (a *agent) refreshDocument(ctx context.Context, isBooting bool) {
 	var requests sync.WaitGroup
 	for _, peer := range peers {
 		requests.Go(func() {
-			if status, err := a.peers.GetStatus(ctx, &peer); err == nil && status.Version.IsAfter(a.current.Load().Version) {
+			switch status, err := a.peers.GetStatus(ctx, &peer); {
+			case err != nil:
+			case status.Version.Epoch == current.Version.Epoch && status.CatalogID != 0 && status.CatalogID != current.Catalog.ClusterID:
+				a.conflictEpoch.Store(status.Version.Epoch)
+			case status.Version.IsAfter(a.current.Load().Version):
 				if document, err := a.peers.GetCachedDocument(ctx, &peer); err == nil {
 					a.problems.recordResult(applyTask, a.applyDocument(document))
 				}

@@ -152,9 +152,15 @@ func SetShardingGoal(ctx context.Context, document *catalog.Document, credential
 }
 
 func (c *Controller) openMonitors(document *catalog.Document) error {
+	// A recovery creates a catalog with another cluster ID, whose nodes have the generations and addresses of the earlier ones.
+	if previous := c.monitors[catalog.CatalogGroup]; previous != nil && previous.GetConfig().ClusterID != document.Catalog.ClusterID {
+		previous.CloseConnections()
+		delete(c.monitors, catalog.CatalogGroup)
+		c.observations, c.startTime, c.fullPollTime = Observations{}, time.Now(), time.Time{}
+	}
 	for _, group := range document.ListGroups() {
 		if c.monitors[group] == nil {
-			// The monitor needs only the cluster ID, the initial shard count and the scheme, none of which changes.
+			// The monitor needs only the cluster ID, the initial shard count and the scheme.
 			config, err := document.BuildConfig(group, &document.Hosts[0], "/")
 			if err != nil {
 				return err
