@@ -10,6 +10,6 @@
 2. An abort ended a member only in answer to its vote. After a stall, the retry's prepare arrived before that.
 3. After a lost vote, the repeated prepare chose again.
 
-**Fix.** A wait for the outcome row adds no contention. A participant finds a member with selections by its attempt, to repeat its vote or to abort it at once. The seats of a crashed coordinator's attempt are still passed over until its successor answers.
+**Fix.** A wait for the outcome row adds no contention. A participant finds a member with selections by its attempt, to repeat its vote or to abort it at once. The seats of a crashed coordinator's attempt have [their own fix](retry-passed-over-seats-of-crashed-attempt.md).
 
 **Test.** `lone_claim_test.go`.

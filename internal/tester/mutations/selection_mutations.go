@@ -39,6 +39,7 @@ var selectionMutations = []definition{
 	{name: "staged-row-loses-its-creation", promise: 2, detectors: claimDetectors},
 	{name: "copies-contend-for-their-keys", promise: 6, test: "ClaimRuleCopiesOfARequestReserveNothing"},
 	{name: "repeated-prepare-selects-again", promise: 6, test: "ClaimRuleRepeatedPrepareKeepsItsSeats"},
+	{name: "claim-passes-over-a-crashed-attempt", promise: 6, test: "ClaimRuleRetryAfterACrashGetsTheBestSeats"},
 	{name: "abort-waits-for-the-member-vote", promise: 6, test: "ClaimRuleAbortPrecedesTheMembersVote"},
 	{name: "returns-fill-admission", promise: 6, test: "FareRuleManyGroupedReturnsDelayNoBystander"},
 	{name: "grouped-return-loses-its-advisory-locks", promise: 6, test: "FareRuleLockingTransactIsNotGrouped"},

@@ -1,6 +1,7 @@
 package scenarios
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -72,4 +73,29 @@ func TestClaimRuleRepeatedPrepareKeepsItsSeats(t *testing.T) {
 		queries.Remove()
 		f.requireSelection(purchase, 0, rows[0], 0, 1)
 	})
+}
+
+func TestClaimRuleRetryAfterACrashGetsTheBestSeats(t *testing.T) {
+	for _, hasBranch := range []bool{false, true} {
+		t.Run(fmt.Sprint("hasBranch=", hasBranch), func(t *testing.T) {
+			runScenario(t, newDefaultConfig(2), func(f *fixture) {
+				coaches := f.createCoaches(1, 1, 8)
+				operations := []kv.Operation{claimAdjacentSeats(coaches, 2)}
+				if hasBranch {
+					operations = append(operations, kv.Put(f.NewKey("order/", 1), nil))
+				}
+				votes, queries := f.DeferMessages(simcluster.MatchName("vote"), matchFromShard(1)), f.DeferMessages(matchQueries)
+				f.client.Timeout = waitTimeout
+				purchase := f.startCommit(0, operations...)
+				f.waitForMessage(votes)
+				votes.Remove()
+				prepares := f.ObserveMessages(simcluster.MatchName("prepare"), matchToShard(1))
+				f.crashLeader(0)
+				f.waitForMessage(prepares)
+				f.RunFor(20 * time.Millisecond)
+				queries.Release()
+				f.requireSelection(purchase, 0, coaches[0], 0, 1)
+			})
+		})
+	}
 }

@@ -9,7 +9,8 @@ import (
 )
 
 // A claim passes over reserved seats. So that it does not pass over its own, a participant finds a member with selections by its
-// attempt too: a repeated prepare gets that member's vote, and an abort ends it before the next attempt arrives.
+// attempt too: a repeated prepare gets that member's vote, and an abort ends it before the next attempt arrives. For the
+// attempts of a coordinator that has lost its leadership, see predecessor_claims.go.
 
 // addMember is memberGroup.addMember, and lists the group once it has selections. unlistGroup undoes that.
 func (p *participant) addMember(g *memberGroup, sequence uint64, steps []protocol.MemberStep) {
