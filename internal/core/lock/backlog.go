@@ -250,7 +250,7 @@ func (r *Request) findAwaitedCandidate() *Entry {
 	return nil
 }
 
-// checkInvariants verifies that no parked request is forgotten. The receiver may be nil.
+// checkInvariants verifies that no parked request is forgotten, and that no queued one has an outdated search. The receiver may be nil.
 func (b *backlogs) checkInvariants() error {
 	if b == nil {
 		return nil
@@ -258,6 +258,11 @@ func (b *backlogs) checkInvariants() error {
 	for _, list := range [...]*backlog{&b.deciding, &b.preparing} {
 		if len(list.parked) > 0 && !list.isChanged && !list.mustPark(list.parked[0]) {
 			return fmt.Errorf("%d requests are parked behind %d queued ones, expected %d queued and an older one", len(list.parked), len(list.queued), maxQueuedChoiceCount)
+		}
+		for _, r := range list.queued {
+			if err := r.checkFailedSearches(); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

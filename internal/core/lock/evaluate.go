@@ -12,7 +12,8 @@ func (t *Table) evaluateRequest(r *Request) Verdict {
 		r.claims[index].isBlockedByOrder = false
 	}
 	if r.selector != nil {
-		r.selector.beginEvaluation(r.state == stateWaiting)
+		r.selector.beginEvaluation(r.state == stateWaiting ||
+			mutation.IsActive("resumed-claim-keeps-failed-searches") && r.OutcomeKey != "" && len(r.GetOutcomeEntry().holders) > 0)
 	}
 	// A recorded outcome takes precedence over every guard, so the outcome row is settled first.
 	if r.OutcomeKey != "" {

@@ -1,6 +1,8 @@
 package lock
 
 import (
+	"fmt"
+
 	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -71,4 +73,23 @@ func (e *Entry) mayFreeUnits(bits *kv.Bits, firstUnit int) bool {
 		}
 	}
 	return true
+}
+
+// checkFailedSearches verifies that each failedSearch on which the queued request r could rely has the result of a new search.
+func (r *Request) checkFailedSearches() error {
+	var scratch Table
+	for index := range r.selector.choices {
+		ch := &r.selector.choices[index]
+		for _, option := range r.selector.listCandidates(ch) {
+			entry, last := r.claims[option.claimIndex].entry, option.lastSearch
+			if !last.isValid || last.freeingCount != entry.freeingCount {
+				continue
+			}
+			bits := ch.operation.GetBits()
+			if firstUnit, found := scratch.findFreeUnits(&bits, entry, entry.row.Value, last.possibleUnit == noUnit); found {
+				return fmt.Errorf("a queued claim has the failed search %+v of key %q, but unit %d fits", last, entry.Key, firstUnit)
+			}
+		}
+	}
+	return nil
 }

@@ -14,6 +14,7 @@ var selectionMutations = []definition{
 	{name: "claim-crosses-a-group", promise: 2, detectors: modelDetectors},
 	{name: "preferred-units-cause-rejection", promise: 5, detectors: choiceDetectors},
 	{name: "waiter-misses-freed-bits", promise: 5, detectors: claimDetectors},
+	{name: "resumed-claim-keeps-failed-searches", promise: 5, test: "ClaimRuleResumedClaimBehindItsCopyFindsAReleasedSeat"},
 	{name: "choice-ignores-prepared-put", promise: 5, detectors: choiceDetectors},
 	{name: "drain-passes-bit-releases", promise: 6, detectors: choiceDetectors},
 	{name: "strict-drain-passes-younger-choices", promise: 6, detectors: choiceDetectors},
