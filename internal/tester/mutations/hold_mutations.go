@@ -33,5 +33,7 @@ var holdMutations = []definition{
 	{name: "deleted-hold-is-not-found", promise: 3, test: "DeletedHoldIsReportedAsAnExpiredID"},
 	{name: "expiry-learns-one-failure-of-a-shard", promise: 2, test: "ExpiryFindsTheFailedReversalsOfAllShardsInOneAttempt", detectors: []*detector{scenarioDetector, simulatorDetector}},
 	{name: "expiry-learns-one-failure-of-a-coach", promise: 2, test: "ExpiryFindsTheFailedReversalsOfOneCoachInOneAttempt"},
+	{name: "blocked-expiry-is-not-parked", promise: 6, test: "ExpiriesThatNeedASilentShardDelayNoOther"},
+	{name: "parked-expiry-is-forgotten", promise: 2, test: "ExpiriesThatNeedASilentShardDelayNoOther"},
 	{name: "backup-omits-holds", promise: 1, detectors: []*detector{simulatorDetector}},
 }

@@ -57,3 +57,28 @@ func TestHoldExpiriesCountOnceThroughALeaderChange(t *testing.T) {
 		f.requireTrue(expiredCount == holdCount, "the replicas count %d expiries, expected %d", expiredCount, holdCount)
 	})
 }
+
+func TestExpiriesThatNeedASilentShardDelayNoOther(t *testing.T) {
+	const holdCount, timeout = 8000, 20 * time.Second
+	runScript(t, newConfig(2), func(f *fixture) {
+		key, localKey := f.createCounter("seats/", 1, holdCount), f.createCounter("seats/", 0, 1)
+		var deadline time.Duration
+		f.ScheduleAction(timeout-time.Second, func() {
+			for _, node := range f.GetGroup(1) {
+				node.Crash()
+			}
+			deadline = f.GetTime() + timeout
+			f.client.Commit(f.NewTransactionID(0), kv.Add(localKey, -1), kv.Hold(timeout))
+		})
+		f.commitHolds(key, holdCount)
+		f.RunFor(deadline + 50*time.Millisecond - f.GetTime())
+		f.requireBounds(localKey, 1, 1)
+		overdueCount := f.getStatus(0).OverdueHoldCount
+		f.requireTrue(overdueCount == holdCount, "%d holds are overdue, expected %d", overdueCount, holdCount)
+		for _, node := range f.GetGroup(1) {
+			node.Start()
+		}
+		f.waitUntil("all holds have expired", func() bool { return f.getStatus(0).ActiveHoldCount == 0 })
+		f.requireCounter(key, holdCount)
+	})
+}

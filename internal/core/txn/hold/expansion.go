@@ -113,7 +113,7 @@ func (e *Expirer) NewExpansion(transactionID string, operations []kv.Operation, 
 func (h *expansion) Release() {
 	e := h.expirer
 	if h.getBudget().SetCharge(&h.foundBytes, 0); h.isExpiry() {
-		e.finishExpiry(h.expiry)
+		e.finishExpiry(h)
 	}
 	if cap(h.buffer) <= env.MaxPooledBytes && max(cap(h.requested), cap(h.requestedIndexes)) <= env.MaxPooledKeyCount {
 		*h = expansion{requested: pool.ResetSlice(h.requested), requestedIndexes: h.requestedIndexes, buffer: h.buffer}

@@ -50,6 +50,7 @@ type Expirer struct {
 	pendingCounters *PendingCounters
 	clock           leaderClock
 	slotState
+	parkingState
 
 	// holdTimers has every active hold once scanKey is empty, and possibly some that ended during the scan.
 	holdTimers
@@ -80,13 +81,14 @@ func NewExpirer(
 	return &Expirer{
 		Environment: e, peers: peers, rows: rows, log: log, admission: controller, manager: manager, pendingCounters: counters,
 		clock: newLeaderClock(log, clock), holdTimers: newHoldTimers(), scanKey: keyspace.ActiveHoldPrefix,
-		slotState: slotState{ownedSlots: ownership.Slots, clockOffsets: ownership.HoldClockOffsets},
+		slotState:    slotState{ownedSlots: ownership.Slots, clockOffsets: ownership.HoldClockOffsets},
+		parkingState: parkingState{parkingTimes: map[keyspace.ShardID]time.Duration{}},
 	}
 }
 
-// CountHolds returns the number of active holds, and of those among them whose expiry is queued or running.
+// CountHolds returns the number of active holds, and of those among them whose expiry is queued, running or parked.
 func (e *Expirer) CountHolds() (activeCount, overdueCount int) {
-	return len(e.numbers), e.dueCount + e.runningCount
+	return len(e.numbers), e.dueCount + e.runningCount + e.countParkedTimers()
 }
 
 // CommitStep implements commit.Holds.
@@ -181,7 +183,7 @@ func (e *Expirer) AdvanceExpiries() {
 	if e.advanceRestoration(); now >= e.getNextLogTime() {
 		e.clock.logIfDue()
 	}
-	if now < e.getNextGroupTime() {
+	if e.resumeParkedTimers(); now < e.getNextGroupTime() {
 		return
 	}
 	e.adjustGroupSize()
@@ -235,9 +237,13 @@ func (e *Expirer) startExpiry(timer *holdTimer) {
 }
 
 // finishExpiry follows every end of the expiry's transaction.
-func (e *Expirer) finishExpiry(timer *holdTimer) {
+func (e *Expirer) finishExpiry(h *expansion) {
 	e.runningCount--
-	if !mutation.IsActive("refused-expiry-is-not-repeated") {
-		e.scheduleTimer(timer, e.Now+expiryRetryDelay)
+	switch shard, isSilent := h.findSilentShard(); {
+	case mutation.IsActive("refused-expiry-is-not-repeated"):
+	case isSilent:
+		e.parkTimer(h.expiry, shard)
+	default:
+		e.scheduleTimer(h.expiry, e.Now+expiryRetryDelay)
 	}
 }

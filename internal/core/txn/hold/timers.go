@@ -2,6 +2,7 @@ package hold
 
 import (
 	"container/heap"
+	"iter"
 	"math/bits"
 	"time"
 
@@ -128,7 +129,7 @@ func (h *holdTimers) getNextDueTime() time.Duration {
 	switch {
 	case h.dueCount > 0:
 		return 0
-	case len(h.waitingHeap) > 0:
+	case len(h.waitingHeap) > 0 && h.waitingHeap[0].dueTime < minParkingTime:
 		return h.waitingHeap[0].dueTime
 	default:
 		return env.Never
@@ -137,9 +138,23 @@ func (h *holdTimers) getNextDueTime() time.Duration {
 
 func (h *holdTimers) collectDueTimers(now time.Duration) {
 	for len(h.waitingHeap) > 0 && h.waitingHeap[0].dueTime <= now {
-		bucket := h.waitingHeap[0]
-		heap.Pop(&h.waitingHeap)
-		h.due[bucket.class], h.dueCount = append(h.due[bucket.class], bucket), h.dueCount+len(bucket.timers)
+		h.markBucketDue(h.waitingHeap[0])
+	}
+}
+
+func (h *holdTimers) markBucketDue(bucket *timerBucket) {
+	heap.Remove(&h.waitingHeap, bucket.heapIndex)
+	h.due[bucket.class], h.dueCount = append(h.due[bucket.class], bucket), h.dueCount+len(bucket.timers)
+}
+
+// listBuckets yields the bucket of each class that has timers with dueTime.
+func (h *holdTimers) listBuckets(dueTime time.Duration) iter.Seq[*timerBucket] {
+	return func(yield func(*timerBucket) bool) {
+		for class := range timeoutClassCount {
+			if bucket := h.buckets[timerBucketKey{dueTime, class}]; bucket != nil && !yield(bucket) {
+				return
+			}
+		}
 	}
 }
 
