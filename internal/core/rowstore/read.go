@@ -27,6 +27,8 @@ type Range struct {
 	RowLimit, ByteLimit int
 	// IsReverse makes the page descend from EndKey.
 	IsReverse bool
+	// IsUrgent exempts the page from the pauses with which scans leave the CPU time to transactions.
+	IsUrgent bool
 	// Slots, unless it is nil, omits the rows of other slots and all system rows. It must not change until the page is delivered.
 	Slots *keyspace.SlotSet
 }

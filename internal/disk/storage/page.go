@@ -215,18 +215,21 @@ func (s *DiskStore) BeginScan(selection rowstore.Range, onDone func(rowstore.Pag
 }
 
 func (s *DiskStore) submitPage(reader *pageReader, stored *pebble.Iterator, onDone func(rowstore.Page)) {
-	s.submitPacedRead(reader.buffered, func() (func(), error) {
+	s.submitPacedRead(reader.buffered, reader.selection.IsUrgent, func() (func(), error) {
 		page, err := reader.readPage(stored)
 		return func() { onDone(page) }, err
 	})
 }
 
 // submitPacedRead lets a read that ran during writes delay the next one, which leaves most of the
-// CPU time to transactions. read may use buffered, even after its view has been closed.
-func (s *DiskStore) submitPacedRead(buffered sharedRecords, read func() (complete func(), err error)) {
+// CPU time to transactions. An urgent read neither waits nor delays. read may use buffered, even after its view has been closed.
+func (s *DiskStore) submitPacedRead(buffered sharedRecords, isUrgent bool, read func() (complete func(), err error)) {
 	buffered.addReference()
 	s.scans.submitTask(func(ctx context.Context) (func(), error) {
 		defer buffered.removeReference()
+		if isUrgent {
+			return read()
+		}
 		_ = waitForDelay(ctx, time.Until(s.nextPageTime)) // The read must close its iterator in any case.
 		startTime := time.Now()
 		complete, err := read()

@@ -35,5 +35,6 @@ var holdMutations = []definition{
 	{name: "expiry-learns-one-failure-of-a-coach", promise: 2, test: "ExpiryFindsTheFailedReversalsOfOneCoachInOneAttempt"},
 	{name: "blocked-expiry-is-not-parked", promise: 6, test: "ExpiriesThatNeedASilentShardDelayNoOther"},
 	{name: "parked-expiry-is-forgotten", promise: 2, test: "ExpiriesThatNeedASilentShardDelayNoOther"},
+	{name: "newest-holds-are-restored-last", promise: 6, test: "NewLeaderRestoresTheOldestAndNewestHoldsFirst"},
 	{name: "backup-omits-holds", promise: 1, detectors: []*detector{simulatorDetector}},
 }

@@ -1,6 +1,7 @@
 package scenarios
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -80,5 +81,29 @@ func TestExpiriesThatNeedASilentShardDelayNoOther(t *testing.T) {
 		}
 		f.waitUntil("all holds have expired", func() bool { return f.getStatus(0).ActiveHoldCount == 0 })
 		f.requireCounter(key, holdCount)
+	})
+}
+
+func TestNewLeaderRestoresTheOldestAndNewestHoldsFirst(t *testing.T) {
+	const holdCount, pageCount, pageLatency = 200, 50, 100 * time.Millisecond
+	c := newConfig(1)
+	c.Cluster.MaxPageRowCount, c.Cluster.ReadLatency, c.Cluster.UncachedPercent = holdCount/pageCount, pageLatency, 0
+	runScript(t, c, func(f *fixture) {
+		longKey, shortKey := f.createCounter("seats/", 0, holdCount), f.createCounter("seats/", 0, 2)
+		var holds []*call
+		for index := range holdCount {
+			holds = append(holds, f.client.Commit(fmt.Sprint("cart/", 1000+index), kv.Add(longKey, -1), kv.Hold(20*time.Second)))
+		}
+		f.requireTrue(f.countStatus(holds, kv.StatusCommitted) == holdCount, "a hold did not commit")
+		for _, holdID := range []string{"cart/0", "cart/9"} {
+			f.requireStatus(f.client.Commit(holdID, kv.Add(shortKey, -1), kv.Hold(time.Second)), kv.StatusCommitted)
+		}
+		f.crashLeader(0)
+		f.RunFor(maxExpiryDelay)
+		f.requireBounds(shortKey, 2, 2)
+		restoredCount := f.getStatus(0).ActiveHoldCount
+		f.requireTrue(restoredCount < holdCount, "all %d holds are restored, expected the scan to be in progress", restoredCount)
+		f.RunFor(20 * time.Second)
+		f.requireCounter(longKey, holdCount)
 	})
 }

@@ -52,7 +52,7 @@ type Expirer struct {
 	slotState
 	parkingState
 
-	// holdTimers has every active hold once scanKey is empty, and possibly some that ended during the scan.
+	// holdTimers has every active hold once unscanned is zero, and possibly some that ended during the scan.
 	holdTimers
 	runningCount int
 	expansions   pool.Pool[expansion]
@@ -68,8 +68,8 @@ type Expirer struct {
 	// lasting overload cannot make the backlog grow.
 	newHoldCount int
 
-	// scanKey is the start of the next page of the active rows of earlier terms and owners.
-	scanKey    string
+	// unscanned is the next page of the active rows of earlier terms and owners, with the range of all that remain. It is zero at the end.
+	unscanned  rowstore.Range
 	isScanning bool
 }
 
@@ -80,7 +80,7 @@ func NewExpirer(
 ) *Expirer {
 	return &Expirer{
 		Environment: e, peers: peers, rows: rows, log: log, admission: controller, manager: manager, pendingCounters: counters,
-		clock: newLeaderClock(log, clock), holdTimers: newHoldTimers(), scanKey: keyspace.ActiveHoldPrefix,
+		clock: newLeaderClock(log, clock), holdTimers: newHoldTimers(), unscanned: newActiveRowRange(),
 		slotState:    slotState{ownedSlots: ownership.Slots, clockOffsets: ownership.HoldClockOffsets},
 		parkingState: parkingState{parkingTimes: map[keyspace.ShardID]time.Duration{}},
 	}
@@ -128,15 +128,29 @@ func (e *Expirer) startTimeout(step *lock.Step, result *protocol.DecisionResult)
 	e.addTimer(keyspace.GetHoldID(step.Key), timeout, startTime+timeout)
 }
 
+func newActiveRowRange() rowstore.Range {
+	return rowstore.Range{
+		StartKey: keyspace.ActiveHoldPrefix, EndKey: keyspace.EndedHoldPrefix, RowLimit: holdPageRowCount, ByteLimit: env.MaxPageBytes / 4, IsUrgent: true,
+	}
+}
+
+// scanActiveRows alternates between both ends of the range. If IDs ascend with time, as UUIDv7 do, the holds that are
+// due soonest are the newest with a short timeout and the oldest with a long one.
 func (e *Expirer) scanActiveRows() {
-	e.isScanning = true
-	selection := rowstore.Range{StartKey: e.scanKey, EndKey: keyspace.EndedHoldPrefix, RowLimit: holdPageRowCount, ByteLimit: env.MaxPageBytes / 4, Slots: e.VisibleSlots}
-	ownedSlots := e.ownedSlots
+	selection, ownedSlots := e.unscanned, e.ownedSlots
+	e.isScanning, selection.Slots = true, e.VisibleSlots
 	e.rows.BeginScan(selection, func(page rowstore.Page) {
 		if e.isScanning = false; ownedSlots != e.ownedSlots {
 			return
 		}
-		e.scanKey = page.NextKey
+		switch e.unscanned.IsReverse = !selection.IsReverse && !mutation.IsActive("newest-holds-are-restored-last"); {
+		case page.NextKey == "":
+			e.unscanned = rowstore.Range{}
+		case selection.IsReverse:
+			e.unscanned.EndKey = page.NextKey
+		default:
+			e.unscanned.StartKey = page.NextKey
+		}
 		for _, stored := range page.Rows {
 			e.restoreTimer(stored.Key, protocol.MustDecodeStoredValue(stored.Key, stored.Value).Value)
 		}
@@ -172,7 +186,7 @@ func (e *Expirer) advanceRestoration() {
 	if e.releasedSlots != nil {
 		e.sweepReleasedTimers()
 	}
-	if e.scanKey != "" && !e.isScanning && e.peers.IsShardTimeSettled() && !mutation.IsActive("new-leader-forgets-holds") {
+	if e.unscanned.StartKey != "" && !e.isScanning && e.peers.IsShardTimeSettled() && !mutation.IsActive("new-leader-forgets-holds") {
 		e.scanActiveRows()
 	}
 }

@@ -71,7 +71,7 @@ func (e *Expirer) SetOwnership(ownership *protocol.Ownership) {
 		e.releasedSlots, e.sweptPageIndex = lostSlots, 0
 	}
 	if gainedSlots.CountSlots() > 0 && !mutation.IsActive("adoption-restores-no-hold-timer") {
-		e.scanKey = keyspace.ActiveHoldPrefix
+		e.unscanned = newActiveRowRange()
 	}
 }
 
