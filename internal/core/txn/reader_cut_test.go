@@ -40,9 +40,14 @@ func (h *harness) openReaderCut(index int) (timestamp uint64) {
 	return getReaderTimestamp(index)
 }
 
-// skipTime is runFor for an idle cluster.
+// skipTime is runFor for an idle cluster, whose engines advance once a second.
 func (h *harness) skipTime(duration time.Duration) {
-	h.now += duration
+	end := h.now + duration
+	for h.now+time.Second < end {
+		h.now += time.Second - time.Millisecond
+		h.runFor(time.Millisecond)
+	}
+	h.now = end
 	h.runFor(2 * batchlog.LazyFlushDelay)
 }
 

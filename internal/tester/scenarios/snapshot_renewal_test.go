@@ -127,3 +127,36 @@ func TestExpiredSnapshotsDoNotCountAsOpen(t *testing.T) {
 		}
 	})
 }
+
+func TestSnapshotOutlastsAPauseOfOneShard(t *testing.T) {
+	runScenario(t, newDefaultConfig(2), func(f *fixture) {
+		readKey, otherKey := f.createCounter("units/", 0, 1), f.createCounter("units/", 1, 1)
+		timestamp := f.openSnapshot()
+		for _, node := range f.GetGroup(1) {
+			node.Pause()
+		}
+		for range 3 {
+			f.RunFor(kv.SnapshotIdleTimeout / 2)
+			err := f.readWithShortLivedSession(timestamp, readKey)
+			f.requireTrue(err == nil, "the read during the pause failed: %v", err)
+		}
+		for _, node := range f.GetGroup(1) {
+			node.Resume()
+		}
+		err := f.readWithShortLivedSession(timestamp, otherKey)
+		f.requireTrue(err == nil, "the read after the pause failed: %v", err)
+		f.closeSnapshot(timestamp)
+	})
+}
+
+func TestSnapshotReadNeedsNoShard0AfterAMigration(t *testing.T) {
+	runRoutingScenario(t, 3, func(f *fixture) {
+		key, migratedKey := f.createCounter("counter", 1, 10), f.createCounter("other", 1, 10)
+		f.startKeyMigration(2, migratedKey).AwaitGoal()
+		snapshot, reader := f.startSnapshot(f.client)(), f.addCurrentClient()
+		loss := f.DropMessages(func(message *simcluster.Message) bool { return message.From.IsClient() && message.To.GetShard() == 0 })
+		f.requireSnapshotCounter(reader, snapshot, key, 10)
+		loss.Remove()
+		f.closeSnapshotOf(snapshot)
+	})
+}

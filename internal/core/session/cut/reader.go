@@ -160,16 +160,23 @@ func (r *Reader) computeLeaderTimeout(scope exchange.Scope) time.Duration {
 // expired closes it on all shards, so that it no longer counts as open. Both precede done, after which the session may close.
 func (r *Reader) CallSnapshot(scope exchange.Scope, shard keyspace.ShardID, request wire.CutBody, done func(*wire.Response)) {
 	r.readIfOpen(scope, shard, request, func(response *wire.Response) {
-		var broadcastBody wire.CutBody = &wire.CutRenewRequest{CutTimestamp: request.GetCutTimestamp()}
-		isExpired := response.Code == wire.CodeCutClosed || response.Outcome.Refusal == kv.RefusalConflict
-		if isExpired {
-			broadcastBody, response.Code = &wire.CutCloseRequest{CutTimestamp: request.GetCutTimestamp()}, wire.CodeCutClosed
-		}
-		if !isExpired && response.Code != wire.CodeOK {
+		switch timestamp := request.GetCutTimestamp(); {
+		case response.Code == wire.CodeCutClosed || response.Outcome.Refusal == kv.RefusalConflict:
+			r.confirmExpiry(scope, shard, timestamp, func(code wire.Code) {
+				switch expired := (&wire.Response{Code: wire.CodeCutClosed}); code {
+				case wire.CodeWrongShard:
+					done(&wire.Response{Code: code})
+				case wire.CodeRefused:
+					done(expired)
+				default:
+					r.respondAfterBroadcast(scope, &wire.CutCloseRequest{CutTimestamp: timestamp}, shard, expired, done)
+				}
+			})
+		case response.Code == wire.CodeOK:
+			r.respondAfterBroadcast(scope, &wire.CutRenewRequest{CutTimestamp: timestamp}, shard, response, done)
+		default:
 			done(response)
-			return
 		}
-		r.respondAfterBroadcast(scope, broadcastBody, shard, response, done)
 	})
 }
 
@@ -191,7 +198,11 @@ func (r *Reader) ReadSnapshot(scope exchange.Scope, timestamp uint64, keys []str
 		done(nil, fmt.Errorf("%w: min_timestamp %d is above the snapshot's timestamp %d", kv.ErrInvalid, scope.MinTimestamp, timestamp))
 		return
 	}
-	r.FindSnapshotMap(scope, timestamp, func(shardMap keyspace.Map, err error) {
+	var likelyShard keyspace.ShardID
+	if len(keys) > 0 {
+		likelyShard = r.router.GetKeyspace().GetShard(keys[0])
+	}
+	r.FindSnapshotMap(scope, timestamp, likelyShard, func(shardMap keyspace.Map, err error) {
 		if err != nil {
 			done(nil, err)
 		} else {

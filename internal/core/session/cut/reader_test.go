@@ -3,6 +3,7 @@ package cut_test
 import (
 	"testing"
 
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/session"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/tester/sessiontest"
@@ -25,4 +26,19 @@ func TestDeposedLeaderCannotExpireASnapshot(t *testing.T) {
 		h.SendResponse(renewal, wire.Response{})
 	}
 	sessiontest.RequireEqual(t, "counter", counter, 7)
+}
+
+func TestRemovedShardCannotExpireASnapshot(t *testing.T) {
+	h, key := sessiontest.NewHarness(t, session.Config{}), "key"
+	for keyspace.NewInitialMap(sessiontest.ShardCount).GetShard(key) == 0 {
+		key += "y"
+	}
+	h.Read(session.AtSnapshot(session.Options{}, wire.ReaderCutFlag), []string{key}, func(_ session.ReadResult, err error) {
+		t.Errorf("the read has ended with %v, expected requests for the snapshot's map", err)
+	})
+	h.SendResponse(h.TakeRequest(wire.MethodCutRenew), wire.Response{Code: wire.CodeCutClosed})
+	shardMap, err := keyspace.NewInitialMap(sessiontest.ShardCount).WithShardCount(sessiontest.ShardCount + 1)
+	sessiontest.RequireEqual(t, "the error of the later map", err, nil)
+	h.SendResponse(h.TakeRequest(wire.MethodCutRenew), wire.Response{Code: wire.CodeWrongShard, ShardMap: shardMap.AppendTo(nil)})
+	h.TakeRequests(wire.MethodCutRenew, 2)
 }

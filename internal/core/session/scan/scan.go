@@ -132,7 +132,8 @@ func (s *Scanner) scanSlots(scope exchange.Scope, snapshotTimestamp uint64, init
 		call.requestParts(divideScan(s.router.GetKeyspace(), initialShard, request.Prefix))
 		return
 	}
-	s.snapshots.FindSnapshotMap(scope, snapshotTimestamp, func(shardMap keyspace.Map, err error) {
+	likelyShard := divideScan(s.router.GetKeyspace(), initialShard, request.Prefix)[0].shard
+	s.snapshots.FindSnapshotMap(scope, snapshotTimestamp, likelyShard, func(shardMap keyspace.Map, err error) {
 		if err != nil {
 			done(Page{}, err)
 		} else {

@@ -32,6 +32,8 @@ const (
 	OpenCutTimeout = 30 * time.Second
 	// maxPreservedBytes abandons a cut whose capture is too slow for the shard's write rate.
 	maxPreservedBytes = 64 << 20
+	// minPause is far above the time between two iterations of a running leader. No renewal can arrive in a pause, so it is no idle time.
+	minPause = 2 * time.Second
 	// preservedRowOverheadBytes approximates the map entry of a preserved row.
 	preservedRowOverheadBytes = 64
 )
@@ -51,11 +53,13 @@ type Table struct {
 	// openCuts have an open record and no close record, once all batches are applied.
 	openCuts     []openCut
 	readerBudget readerCutBudget
+	// advanceTime is that of the last AdvanceCuts.
+	advanceTime time.Duration
 }
 
 // NewTable returns the table of a leader that begins its term with the open cuts of views.
 func NewTable(e *env.Environment, peers *peer.Table, locks *lock.Table, log *batchlog.Log, manager *commit.Manager, barriers *barrier.Table, views *ViewTable) *Table {
-	t := &Table{Environment: e, peers: peers, locks: locks, log: log, manager: manager, barriers: barriers}
+	t := &Table{Environment: e, peers: peers, locks: locks, log: log, manager: manager, barriers: barriers, advanceTime: e.Now}
 	for _, timestamp := range *views.open {
 		// Without a view this replica does not know the cut's age. The replicas that serve the cut enforce the limit.
 		openTime := t.Now
@@ -326,7 +330,13 @@ func (t *Table) AdvanceCuts() {
 			t.captureCut(cut)
 		}
 	}
-	for index, cut := range slices.Backward(t.openCuts) {
+	pause := t.Now - t.advanceTime
+	t.advanceTime = t.Now
+	for index := range slices.Backward(t.openCuts) {
+		cut := &t.openCuts[index]
+		if pause >= minPause && !mutation.IsActive("pause-expires-a-snapshot") {
+			cut.deadline = min(cut.deadline+pause, cut.finalDeadline)
+		}
 		if t.Now >= cut.deadline {
 			t.closeCut(index)
 		}
