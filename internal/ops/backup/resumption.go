@@ -30,6 +30,9 @@ func (f *follower) openLastBackupSet(ctx context.Context) error {
 			return err
 		}
 	}
+	if err := f.completeLink(ctx); err != nil {
+		return err
+	}
 	switch {
 	case headDamage != nil:
 		return f.startBackupSet(ctx, "", headDamage.Error())

@@ -43,18 +43,41 @@ func (f *follower) startBackupSet(ctx context.Context, cursor, reason string) er
 		return err
 	}
 	if closed != nil {
-		closed.HasSuccessor = true
-		linked, err := previous.writeHead(ctx, closed.head, closed.version)
-		if err != nil {
+		if err := f.linkSuccessor(ctx, previous, *closed); err != nil {
 			return err
 		}
-		f.required.addObject(previous.getObjectName(headName), linked.version)
 	}
 	if cursor == "" {
 		f.isVerificationDue = false
 		f.required.removeSetsBefore(f.backupSet.number)
 	}
 	return nil
+}
+
+// linkSuccessor records in closed, the head of previous, that the next backup set exists.
+func (f *follower) linkSuccessor(ctx context.Context, previous *backupSet, closed storedHead) error {
+	closed.HasSuccessor = true
+	linked, err := previous.writeHead(ctx, closed.head, closed.version)
+	if err == nil {
+		f.required.addObject(previous.getObjectName(headName), linked.version)
+	}
+	return err
+}
+
+// completeLink writes the link to the last backup set, if a crash has interrupted startBackupSet before it.
+func (f *follower) completeLink(ctx context.Context) error {
+	if f.backupSet.number == 0 {
+		return nil
+	}
+	previous := f.newBackupSet(f.backupSet.number - 1)
+	durable, err := previous.readHead(ctx)
+	switch {
+	case errors.Is(err, ErrDamaged):
+		return nil
+	case err != nil || !durable.IsClosed || durable.HasSuccessor:
+		return err
+	}
+	return f.linkSuccessor(ctx, previous, durable)
 }
 
 func (f *follower) createBackupSet(ctx context.Context, number int, first head) error {

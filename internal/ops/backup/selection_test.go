@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/fileutil"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/ops/objectstore"
 )
 
@@ -145,6 +146,24 @@ func TestAbsentManifestThatAPointNamesIsDamage(t *testing.T) {
 	writeTestBackupSet(t, directory, 1, 0, 12, newTestPoint(13, 0), newTestPoint(14, 1))
 	requireMissingObject(t, directory, path.Join(getSetDirectory(1), manifestName))
 	requireSelection(t, directory, time.Time{}, 14, "")
+}
+
+// The follower has crashed after the creation of the second backup set, and before the link to it.
+func TestResumptionLinksThePreviousBackupSet(t *testing.T) {
+	directory := t.TempDir()
+	writeTestBackupSet(t, directory, 0, 10, 10, newTestPoint(12, 0))
+	setDirectory := writeTestBackupSet(t, directory, 1, 0, 12, newTestPoint(13, 0))
+	f := openTestFollower(t, directory)
+	f.cluster = &clusterfile.Config{ClusterID: 1}
+	for number := range 2 {
+		g := f.newBackupSet(number)
+		durable, err := g.readHead(t.Context())
+		durable.ClusterID, durable.IsClosed = f.cluster.ClusterID.String(), number == 0
+		_, writeErr := g.writeHead(t.Context(), durable.head, durable.version)
+		requireSuccess(t, err, writeErr)
+	}
+	requireSuccess(t, f.openLastBackupSet(t.Context()), os.RemoveAll(setDirectory))
+	requireSelection(t, directory, time.Time{}, 0, "the last intact restore point")
 }
 
 func TestNoTimeSelectsAProlongedPoint(t *testing.T) {
