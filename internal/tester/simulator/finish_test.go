@@ -42,3 +42,17 @@ func TestFollowerThatLacksAnEntryIsNotIdle(t *testing.T) {
 		t.Errorf("error is %v, expected %q", s.Err(), expected)
 	}
 }
+
+func TestErasureCheckFindsADeletedValueInAFeed(t *testing.T) {
+	s := NewScenario(Config{Cluster: simcluster.Config{ShardCount: 1}, Transaction: txn.Options{ErasureTime: time.Minute}})
+	s.AwaitReadiness()
+	client, feed := s.AddClient(0), s.CreateFeed(kv.Feed{Name: "all"}, false, nil)
+	s.RunUntil(recoveryTimeout, func() bool { return feed.Consumers != nil })
+	for index, operation := range []kv.Operation{kv.Put("key", new(workload).newMixedValue()), kv.Delete("key")} {
+		s.AwaitCalls(client.Commit(fmt.Sprint("t", index), operation))
+		s.RunFor(time.Second)
+		if s.checkErasure(); strings.Contains(fmt.Sprint(s.Err()), "has the deleted value") != (operation.Kind == kv.OperationDelete) {
+			t.Errorf("after the %v the error is %v, expected one only after the deletion", operation.Kind, s.Err())
+		}
+	}
+}
