@@ -64,6 +64,10 @@ func TestExpiredFeedNotifiesItsPartitionAfterALateStart(t *testing.T) {
 		f.exceedFeedLimitOnShard0()
 		starts.Release()
 		f.waitUntil("the feed has expired on shard 1", func() bool { return f.getFeedStatus(1).IsExpired })
+		f.RunFor(time.Second)
+		queries := f.ObserveMessages(simcluster.MatchName("feed-expiry"))
+		f.RunFor(3 * time.Second)
+		f.requireTrue(len(queries.Messages) == 0, "%d queries follow the start, expected none", len(queries.Messages))
 	})
 }
 
@@ -108,6 +112,25 @@ func TestExpiredFeedNotifiesItsPartitionWithoutAStart(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The answer has the RecordingStart of shard 1, which is also the start that the first notice names. That notice is lost.
+func TestExpiredFeedTakesNoAnswerForAnAcknowledgement(t *testing.T) {
+	runScenario(t, newConfig(2), func(f *fixture) {
+		answers := f.DeferMessages(simcluster.MatchName("feed-expiry-acknowledge"))
+		f.expireUnstartedFeed(matchToShard(0))
+		f.waitForMessage(answers)
+		notices := f.DropMessages(simcluster.MatchName("feed-expiry"))
+		f.awaitFeedCall(false, func(done func(error)) {
+			f.client.CreateFeed(kv.Feed{Name: "all", MaxBytes: expiringFeedBytes}, time.Second, done)
+		})
+		f.waitUntil("the feed has started on shard 0", func() bool { return f.getFeedStatus(0).IsStarted })
+		f.RunFor(100 * time.Millisecond)
+		answers.Release()
+		f.RunFor(100 * time.Millisecond)
+		notices.Remove()
+		f.waitUntil("the feed has expired on shard 1", func() bool { return f.getFeedStatus(1).IsExpired })
+	})
 }
 
 // Rule: a leader that has missed the deletion of its expired feed does not expire a later one.

@@ -26,7 +26,7 @@ const expiryResendInterval = time.Second
 type expiryNotice struct {
 	name  string
 	start uint64
-	// pendingShards have not acknowledged the notice, or have not answered the last query.
+	// pendingShards have not acknowledged the notice. A query goes to all peers each time.
 	pendingShards []keyspace.ShardID
 	nextSendTime  time.Duration
 }
@@ -64,13 +64,6 @@ func (f *Log) SendExpiryNotices() {
 }
 
 func (n *expiryNotice) isPending() bool { return len(n.pendingShards) > 0 || n.start == 0 }
-
-// removePendingShard reports whether shard was pending.
-func (n *expiryNotice) removePendingShard(shard keyspace.ShardID) bool {
-	pendingCount := len(n.pendingShards)
-	n.pendingShards = slices.DeleteFunc(n.pendingShards, func(pending keyspace.ShardID) bool { return pending == shard })
-	return len(n.pendingShards) < pendingCount
-}
 
 func (f *Log) findNotice(name string, start uint64) *expiryNotice {
 	if index := slices.IndexFunc(f.notices, func(notice expiryNotice) bool { return notice.name == name && notice.start == start }); index >= 0 {
@@ -128,13 +121,19 @@ func IsExpiryMessage(kind wire.Kind) bool {
 // HandleExpiryMessage handles a notice of another shard, or its acknowledgement of one.
 func (f *Log) HandleExpiryMessage(from wire.Address, payload []byte) {
 	r := codec.NewReader(payload)
-	switch kind, name, start := wire.Kind(r.ReadUint8()), r.ReadString(), r.ReadUint(); {
+	kind, name, start := wire.Kind(r.ReadUint8()), r.ReadString(), r.ReadUint()
+	// Only the answer to a query has flags, so the previous release receives none.
+	var isAnswer bool
+	if kind == protocol.KindFeedExpiryAcknowledge && r.HasMore() {
+		r.ReadFlags(&isAnswer)
+	}
+	switch {
 	case r.Finish() != nil:
 		f.Counters.MalformedMessages++
 	case kind == protocol.KindFeedExpiry && start == 0:
 		// A RecordingStart that is not applied may be lost, and then exceed that of a later feed.
 		if index := slices.IndexFunc(f.store.feeds, func(feed format.Feed) bool { return feed.Name == name && !feed.IsExpired }); index >= 0 {
-			f.Sender.Send(from, f.encodeExpiryMessage(protocol.KindFeedExpiryAcknowledge, name, f.store.feeds[index].RecordingStart))
+			f.Sender.Send(from, codec.AppendFlags(f.encodeExpiryMessage(protocol.KindFeedExpiryAcknowledge, name, f.store.feeds[index].RecordingStart), true))
 		}
 	case kind == protocol.KindFeedExpiry:
 		// As in a deletion, a later feed with the same name has a higher RecordingStart.
@@ -144,19 +143,19 @@ func (f *Log) HandleExpiryMessage(from wire.Address, payload []byte) {
 			f.logFeeds()
 		}
 		f.log.SendAfterBatch(from, f.encodeExpiryMessage(protocol.KindFeedExpiryAcknowledge, name, start), batchlog.LazyFlushDelay)
-	case start == 0:
-		// The previous release acknowledges a query.
-	case f.findNotice(name, start) != nil:
-		f.findNotice(name, start).removePendingShard(from.GetShard())
-	default:
+	case isAnswer:
 		f.handleQueryAnswer(from, name, start)
+	default:
+		if notice := f.findNotice(name, start); notice != nil {
+			notice.pendingShards = slices.DeleteFunc(notice.pendingShards, func(shard keyspace.ShardID) bool { return shard == from.GetShard() })
+		}
 	}
 }
 
 // handleQueryAnswer expires the feed with recordingStart. The batch proves that this shard still had its expired feed after that one
 // existed, so that no deletion and later creation have both succeeded.
 func (f *Log) handleQueryAnswer(from wire.Address, name string, recordingStart uint64) {
-	if query, feed := f.findNotice(name, 0), f.findFeed(name); query != nil && feed != nil && feed.IsExpired && query.removePendingShard(from.GetShard()) {
+	if feed := f.findFeed(name); feed != nil && feed.IsExpired && feed.Start == 0 {
 		notice := f.encodeExpiryMessage(protocol.KindFeedExpiry, name, recordingStart)
 		if mutation.IsActive("deposed-leader-expires-feed") {
 			f.Sender.Send(from, notice)
