@@ -149,7 +149,7 @@ func (r *feedRead) printFeed(command *cobra.Command, c *client.Client) error {
 	if !r.acknowledges {
 		return r.printBatches(ctx, command, subscription, func(string) {})
 	}
-	syncOutput, err := getOutputSync(command.OutOrStdout())
+	syncOutput, err := prepareDurableOutput(command.OutOrStdout())
 	if err != nil {
 		return err
 	}

@@ -146,9 +146,11 @@ func TestFeedAcknowledgesOnlyWhatIsDurable(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	err = readFeed(file)
-	if content, _ := os.ReadFile(file.Name()); err != nil || !bytes.HasPrefix(content, []byte("id=first ")) {
-		t.Errorf("the file has %q after the error %v, expected the transaction", content, err)
+	if _, err = file.WriteString("id=fi"); err == nil {
+		err = readFeed(file)
+	}
+	if content, _ := os.ReadFile(file.Name()); err != nil || !bytes.HasPrefix(content, []byte("id=fi\nid=first ")) {
+		t.Errorf("the file has %q after the error %v, expected the transaction in a line of its own", content, err)
 	}
 	runSteps(t, []commandStep{{"feed read orders", "", `^$`}})
 }

@@ -6,7 +6,7 @@
 
 **Cause.** An empty pipe counted as consumed, and a completed write as durable.
 
-**Fix.** The command syncs a file before each acknowledgement, and refuses a pipe or a socket. A terminal or `/dev/null` keeps nothing by intent, and stays allowed. The code that polled pipes is deleted.
+**Fix.** The command syncs a file before each acknowledgement, and refuses a pipe or a socket. A terminal or `/dev/null` keeps nothing by intent, and stays allowed. The code that polled pipes is deleted. The independent test of this fix found that a repeated command appended to the partial line of a failed one, so it now ends that line first.
 
 **Cost.** A pipeline must use `--checkpoints` and `feed acknowledge`.
 
