@@ -71,6 +71,7 @@ The [manual](../docs/architecture.md) describes the present.
 | [retirement](retirement.md) | Replacing a replica that may still be running |
 | [evidence-for-a-start](evidence-for-a-start.md) | Refusing a start on the wrong machine or directory |
 | [acknowledgement-gate](acknowledgement-gate.md) | Recording each write without a stall of the event loop |
+| [topology-authority](topology-authority.md) | Outdated cluster files, the evidence for each deletion, and concurrent reshardings |
 | [placement-identity](placement-identity.md) | Detecting an edited shard count |
 
 ## Storage

@@ -123,20 +123,20 @@ func testOrderStates(t *testing.T, s rail.Service) {
 }
 
 func TestRetryInAnotherModeIsADuplicate(t *testing.T) {
-	c, wallet := clienttest.Open(t, clustertest.Start(t, 1).GetConfig().Path), rail.FormatWalletKey(0)
-	clienttest.Commit(t, c, kv.PutCounter(wallet, 0, 0, math.MaxInt64))
+	c, stock := clienttest.Open(t, clustertest.Start(t, 1).GetConfig().Path), rail.FormatStockKey(0, 0)
+	clienttest.Commit(t, c, kv.PutCounter(stock, 0, 0, math.MaxInt64))
 	modes := []rail.Mode{rail.ModeDelta, rail.ModeReadThenDelta, rail.ModeReadModifyWrite}
 	for _, firstMode := range modes {
 		for index, mode := range append([]rail.Mode{firstMode}, modes...) {
 			s := rail.Service{Client: c, Mode: mode}
-			if outcome, err := s.TopUp(t.Context(), firstMode.String(), wallet, 100); outcome.Status != kv.StatusCommitted || outcome.IsDuplicate != (index > 0) {
+			if outcome, err := s.Restock(t.Context(), firstMode.String(), rail.Leg{StockKey: stock, SeatCount: 100}); outcome.Status != kv.StatusCommitted || outcome.IsDuplicate != (index > 0) {
 				t.Errorf("call %d, in %v after %v: outcome %+v and error %v, expected a commit", index, mode, firstMode, outcome, err)
 			}
-			_, err := s.TopUp(t.Context(), firstMode.String(), wallet, 101)
+			_, err := s.Restock(t.Context(), firstMode.String(), rail.Leg{StockKey: stock, SeatCount: 101})
 			if _, isMismatch := errors.AsType[*client.MismatchError](err); !isMismatch {
-				t.Errorf("another amount in %v after %v: error %v, expected a mismatch", mode, firstMode, err)
+				t.Errorf("another count in %v after %v: error %v, expected a mismatch", mode, firstMode, err)
 			}
 		}
 	}
-	clienttest.RequireCounter(t, c, wallet, 300)
+	clienttest.RequireCounter(t, c, stock, 300)
 }

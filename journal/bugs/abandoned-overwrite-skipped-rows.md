@@ -8,6 +8,6 @@
 
 **Fix.** Without `--id`, a resume reads those rows first. It fails if one has been put or deleted since its batch, and differs from the file. Additions leave the version's timestamp unchanged, so sales do not prevent a resume.
 
-**Cost.** A resume reads all rows once. An import that must resume beside puts of its rows needs an `--id` from its start.
+**Cost.** A resume reads all rows once. An import that must resume beside puts of its rows, or changes of their bounds, needs an `--id` from its start.
 
 **Test.** `TestResumeSkipsNoRowThatHasBeenReplaced`.

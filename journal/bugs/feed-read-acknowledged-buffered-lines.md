@@ -10,7 +10,7 @@
 
 **Cost.** A pipeline must use `--checkpoints` and `feed acknowledge`.
 
-**Reproductions.** Three scripts piped the output, and were adapted. That of this bug no longer requires the consumer to get 3 lines, and still requires that every line which it has not processed remains in the feed. The two of backups send the output to a file:
+**Reproductions.** Four scripts piped the output, and were adapted. The two of this bug and its predecessor accept a refusal, and still require that every line which the consumer has not processed remains in the feed. The two of backups send the output to a file:
 
 ```diff
 -require_equal("the number of processed transactions", len(processed_ids), PROCESSED_COUNT)

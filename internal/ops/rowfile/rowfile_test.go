@@ -180,6 +180,7 @@ func TestRandomKeysAreNoStaleTotals(t *testing.T) {
 func TestTextKeysThatAreDataAreAccepted(t *testing.T) {
 	for _, text := range []string{
 		"w/a,100\nw/b,250\nversion,3\n",
+		"ann,0\nbo,0\ncy,5000\ndee,5000\neve,700\nfay,20\n",
 		"w/a,100\nw/b,100\nalice,100\n",
 		"w/a,100\nw/b,250\nbank,1000000\n",
 		"w/a,100\nw/b,250\n\"revenue\",300\n",

@@ -46,7 +46,7 @@ const totalWords = `(sub-?|sous-)?totals?|sum|(sub)?totale|(sub|eind)?totaal|(ge
 // totalLabelPattern matches the words with which spreadsheets name a total, as in "Total:" and "North Total".
 var totalLabelPattern = regexp.MustCompile(`(?i)(^|[\s\p{Zs}])(` + totalWords + `)(:?([\s\p{Zs}]|$)|\()`)
 
-// A sum of fewer rows, or with a lower absolute value, often equals the next row by chance.
+// A sum of fewer rows other than 0, or with a lower absolute value, often equals the next row by chance.
 const minSummandCount, minSumMagnitude = 3, 1000
 
 // TotalDetector finds totals by their labels, and by their amounts. Among subtotals, the first is the sum of all rows above it.
@@ -75,14 +75,16 @@ func (d *TotalDetector) CheckRecord(record *Record) error {
 		return &LineError{Line: record.Line, Err: &TotalError{Key: strings.Clone(key), Amount: amount, IsSum: isSum}}
 	}
 	sumAbove, countAbove := d.sum, d.summandCount
-	d.sum, d.summandCount = d.sum+amount, d.summandCount+1
+	if amount != 0 {
+		d.sum, d.summandCount = d.sum+amount, d.summandCount+1
+	}
 	switch {
 	case !record.MayBeLabel:
 	case totalLabelPattern.MatchString(key):
 		return newError(false)
 	case isSum(amount, sumAbove, countAbove):
 		return newError(true)
-	case countAbove == 0:
+	case countAbove == 0 && amount != 0:
 		d.firstAmount, d.firstRowErr = amount, newError(true)
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 	"github.com/puckett-rail/puckett/internal/tester/simulator"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -89,7 +90,7 @@ func TestNewLeaderRestoresTheOldestAndNewestHoldsFirst(t *testing.T) {
 	c := newConfig(1)
 	c.Cluster.MaxPageRowCount, c.Cluster.ReadLatency, c.Cluster.UncachedPercent = holdCount/pageCount, pageLatency, 0
 	runScript(t, c, func(f *fixture) {
-		longKey, shortKey := f.createCounter("seats/", 0, holdCount), f.createCounter("seats/", 0, 2)
+		longKey, shortKey, middleKey := f.createCounter("seats/", 0, holdCount), f.createCounter("seats/", 0, 2), f.createCounter("seats/", 0, 1)
 		var holds []*call
 		for index := range holdCount {
 			holds = append(holds, f.client.Commit(fmt.Sprint("cart/", 1000+index), kv.Add(longKey, -1), kv.Hold(20*time.Second)))
@@ -98,11 +99,19 @@ func TestNewLeaderRestoresTheOldestAndNewestHoldsFirst(t *testing.T) {
 		for _, holdID := range []string{"cart/0", "cart/9"} {
 			f.requireStatus(f.client.Commit(holdID, kv.Add(shortKey, -1), kv.Hold(time.Second)), kv.StatusCommitted)
 		}
+		middleID := fmt.Sprint("cart/", 1000+holdCount/2, "/short")
+		f.requireStatus(f.client.Commit(middleID, kv.Add(middleKey, -1), kv.Hold(time.Second)), kv.StatusCommitted)
 		f.crashLeader(0)
 		f.RunFor(maxExpiryDelay)
 		f.requireBounds(shortKey, 2, 2)
 		restoredCount := f.getStatus(0).ActiveHoldCount
 		f.requireTrue(restoredCount < holdCount, "all %d holds are restored, expected the scan to be in progress", restoredCount)
+		f.RunFor(time.Second)
+		var violation error
+		if f.requireStatus(f.client.GetOutcome(middleID), kv.StatusCommitted).Hold.State == kv.HoldActive {
+			violation = fmt.Errorf("hold %q is active %v after its timeout", middleID, maxExpiryDelay)
+		}
+		knownbug.ExpectFailure(t, "After a failover, a hold can wait for the scan of a million others", violation)
 		f.RunFor(20 * time.Second)
 		f.requireCounter(longKey, holdCount)
 	})
