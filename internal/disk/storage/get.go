@@ -93,6 +93,7 @@ func (s *DiskStore) BeginGet(key string, onDone func(value []byte, found bool)) 
 		}
 		generation := s.generation.Load()
 		stored, found, err := s.readStoredValue(key)
+		queue.completedBytes.Add(int64(len(stored)))
 		return func() {
 			hash := xxhash.Sum64String(key)
 			switch value, presence := s.findInMemory(hash, key); {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -14,6 +15,8 @@ const (
 	slowReadTime        = time.Millisecond
 	// readTimeWeight is the inverse weight of a read in the moving average.
 	readTimeWeight = 256
+	// The workers of a queue end once its completions have maxCompletedBytes of values, and Poll starts them again.
+	maxCompletedBytes = 4 << 20
 )
 
 // readTask runs on a worker goroutine, and returns what Poll must do with its result.
@@ -29,6 +32,8 @@ type readQueue struct {
 	tasks       []readTask
 	workerCount int
 	completions []func()
+	// completedBytes sums the values of completions.
+	completedBytes atomic.Int64
 	// meanReadTime is a moving average.
 	meanReadTime time.Duration
 }
@@ -44,7 +49,12 @@ func (q *readQueue) getWorkerLimit() int {
 func (q *readQueue) submitTask(task readTask) {
 	q.mutex.Lock()
 	q.tasks = append(q.tasks, task)
-	needsWorker := q.workerCount < q.getWorkerLimit()
+	q.startWorker()
+}
+
+// startWorker requires the mutex, and unlocks it.
+func (q *readQueue) startWorker() {
+	needsWorker := q.workerCount < q.getWorkerLimit() && q.completedBytes.Load() < maxCompletedBytes
 	if needsWorker {
 		q.workerCount++
 		q.store.readWorkerCount.Add(1)
@@ -76,7 +86,7 @@ func (q *readQueue) runWorker() {
 func (q *readQueue) takeTask() (task readTask) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if len(q.tasks) == 0 || q.workerCount > q.getWorkerLimit() {
+	if len(q.tasks) == 0 || q.workerCount > q.getWorkerLimit() || q.completedBytes.Load() >= maxCompletedBytes {
 		q.workerCount--
 		q.store.readWorkerCount.Add(-1)
 		return nil
@@ -100,8 +110,18 @@ func (q *readQueue) runCompletions() {
 	q.mutex.Lock()
 	completions := q.completions
 	q.completions = nil
+	// Every counted value has a completion, so another call follows the end of the last worker.
+	restartCount := 0
+	if q.completedBytes.Swap(0) >= maxCompletedBytes {
+		restartCount = min(len(q.tasks), q.getWorkerLimit())
+	}
 	q.mutex.Unlock()
-	for _, complete := range completions {
+	for index, complete := range completions {
 		complete()
+		completions[index] = nil
+	}
+	for range restartCount {
+		q.mutex.Lock()
+		q.startWorker()
 	}
 }

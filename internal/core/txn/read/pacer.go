@@ -27,6 +27,9 @@ const (
 	maxQueuedPayloadBytes = 16 << 20
 	// maxLoadingBytes limits the cost of the reads that have left one queue, and wait for the disk.
 	maxLoadingBytes = 8 << 20
+	// A read waits while it would take its client's unsent output, with the reads that are loading, past maxUnsentBytes. That
+	// fits in a buffer of the transport of 8 MiB.
+	maxUnsentBytes = kv.MaxReadBytes * 5 / 4
 	// backlogCheckInterval is the period at which blocked clients are checked again.
 	backlogCheckInterval = 2 * time.Millisecond
 )
@@ -37,7 +40,7 @@ type readPacer [3]readQueue
 func newReadPacer(e *env.Environment, log *batchlog.Log, bulkPacer *flow.BulkPacer) readPacer {
 	medium := readQueue{Environment: e, log: log, bulkPacer: bulkPacer, sharedRate: sharedMediumReadRate, backlogLimit: 3 * kv.MaxReadBytes}
 	large, wide := medium, medium
-	wide.countsKeys = true
+	medium.clientLoadingBytes, large.clientLoadingBytes, wide.countsKeys = map[wire.Address]int{}, map[wire.Address]int{}, true
 	large.sharedRate, large.backlogLimit = sharedLargeReadRate, kv.MaxReadBytes
 	return readPacer{medium, large, wide}
 }
@@ -69,7 +72,13 @@ func (p *readPacer) selectValueQueue(valueBytes int) *readQueue {
 // countLoad adds request to the reads that wait for the disk with a sign of 1, and removes it with -1.
 func (p *readPacer) countLoad(request *env.Request, sign int) {
 	p.getKeyQueue().loadingBytes += sign * request.PacedKeyBytes
-	p.selectValueQueue(request.PacedValueBytes).loadingBytes += sign * request.PacedValueBytes
+	if request.PacedValueBytes > 0 {
+		queue, client := p.selectValueQueue(request.PacedValueBytes), request.ReplyTo.Client
+		queue.loadingBytes += sign * request.PacedValueBytes
+		if queue.clientLoadingBytes[client] += sign * request.PacedValueBytes; queue.clientLoadingBytes[client] == 0 {
+			delete(queue.clientLoadingBytes, client)
+		}
+	}
 }
 
 // takeDueRead returns a read whose turn has come, or nil.
@@ -112,6 +121,8 @@ type readQueue struct {
 	// countsKeys is true if the valueBytes of the reads are the cost of their keys.
 	countsKeys   bool
 	loadingBytes int
+	// clientLoadingBytes divides loadingBytes by client, unless countsKeys.
+	clientLoadingBytes map[wire.Address]int
 
 	// clients have at least one read each, and are in the order of their turns.
 	clients      []*clientReads
@@ -159,13 +170,14 @@ func (q *readQueue) chargeRead(valueBytes int) {
 	q.nextStartTime = max(q.nextStartTime, q.Now-readBurstTime) + q.getPause(valueBytes)
 }
 
-func (q *readQueue) hasMemory(client wire.Address) bool {
-	return q.loadingBytes < maxLoadingBytes && q.log.CountBacklogBytes(client) < q.backlogLimit
+func (q *readQueue) hasMemory(client wire.Address, valueBytes int) bool {
+	unsentBytes := q.Sender.GetUnsentBytes(client) + q.clientLoadingBytes[client]
+	return q.loadingBytes < maxLoadingBytes && unsentBytes+valueBytes <= maxUnsentBytes && q.log.CountBacklogBytes(client) < q.backlogLimit
 }
 
 func (q *readQueue) admitRead(request *env.Request, valueBytes int) bool {
 	address := request.ReplyTo.Client
-	if len(q.clients) == 0 && q.Now >= q.nextStartTime && q.hasMemory(address) {
+	if len(q.clients) == 0 && q.Now >= q.nextStartTime && q.hasMemory(address, valueBytes) {
 		q.chargeRead(valueBytes)
 		return true
 	}
@@ -203,7 +215,7 @@ func (q *readQueue) takeDueRead() *env.Request {
 		return nil
 	}
 	q.clients = slices.DeleteFunc(q.clients, q.refuseExpiredReads)
-	index := slices.IndexFunc(q.clients, func(client *clientReads) bool { return q.hasMemory(client.address) })
+	index := slices.IndexFunc(q.clients, func(client *clientReads) bool { return q.hasMemory(client.address, client.reads[0].valueBytes) })
 	if index < 0 {
 		q.nextStartTime = q.Now + backlogCheckInterval
 		return nil
