@@ -172,6 +172,9 @@ func (l *leader) getNextDeadline() time.Duration {
 	if dueTime := l.log.GetDueTime(); dueTime > l.Now {
 		next = min(next, dueTime)
 	}
+	if pauseEnd := l.log.GetPauseEnd(); pauseEnd > l.Now {
+		next = min(next, pauseEnd)
+	}
 	return min(next, l.reader.GetNextDeadline(), l.stager.GetNextChunkTime(), l.admission.GetNextBulkTime(), l.barrierReader.GetNextDeadline(),
 		l.barriers.GetNextDeadline(), l.barrierRunner.GetNextDeadline(), l.expirer.GetNextDeadline(), l.commits.GetNextGroupTime(), l.commits.GetNextCostlyStart(),
 		l.migrator.GetNextDeadline())

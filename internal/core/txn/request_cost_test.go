@@ -212,3 +212,48 @@ func TestReadsOfManyKeysAreSpreadOverIterations(t *testing.T) {
 		}
 	}
 }
+
+func TestHugeBatchIsSealedProposedAndFollowedInSeparateIterations(t *testing.T) {
+	h := newHarness(t)
+	var extensions []kv.Operation
+	for _, holdID := range h.createWideHolds(300) {
+		extensions = append(extensions, kv.ExtendHold(holdID, 2*time.Hour))
+	}
+	h.runFor(10 * time.Millisecond)
+	engine := h.engines[0]
+	requestIDs := []uint64{h.sendPinnedCommit(0, "first", extensions...), h.sendPinnedCommit(0, "second", extensions...)}
+	nextTime := engine.Advance(h.now)
+	if engine.HasBatch() || engine.leader.log.CountQueuedBatches() != 1 {
+		t.Fatalf("HasBatch is %t with %d sealed batches, expected one that a later iteration proposes", engine.HasBatch(), engine.leader.log.CountQueuedBatches())
+	}
+	if h.now = nextTime; engine.Advance(h.now) <= h.now || !engine.HasBatch() {
+		t.Fatal("the batch is not due at the deadline that Advance has returned")
+	}
+	h.now += time.Second
+	engine.Apply(h.now, bytes.Clone(engine.TakeBatch()))
+	if engine.Advance(h.now); engine.leader.log.CountQueuedBatches() != 0 {
+		t.Error("the iteration that applied the batch has sealed the next one")
+	}
+	for _, id := range requestIDs {
+		h.expectStatus(id, kv.StatusCommitted)
+	}
+}
+
+func TestReadsOfOneClientFitInItsTransportBuffer(t *testing.T) {
+	h := newHarness(t)
+	keys := h.storeRows("row", 15, kv.MaxValueBytes)
+	disk := h.evictRows()
+	h.stalledClient = h.client
+	for range 10 {
+		h.sendRequest(1, wire.Request{Body: &wire.FetchRequest{Keys: keys}})
+	}
+	// The disk is slower than the pace of the reads.
+	for range 10 {
+		disk.isPaused = true
+		h.runFor(20 * time.Millisecond)
+		disk.resumeReads()
+	}
+	if unsentBytes := (harnessSender{harness: h}).GetUnsentBytes(h.client); unsentBytes/(len(keys)*kv.MaxValueBytes) != 1 {
+		t.Errorf("%d bytes are unsent, expected one response", unsentBytes)
+	}
+}

@@ -24,6 +24,9 @@ const (
 	sealBytes = 1 << 20
 	// maxSharedBytes is the size of the rows of a transaction's release_bits operations.
 	maxSharedBytes = kv.MaxBitReleaseCount * kv.MaxBitRowBytes
+	// Sealing, proposing and applying a batch of hugeBatchBytes each take tens of milliseconds. A pause of hugeBatchPause puts them, and the
+	// next costly request, in separate iterations, between which the leader sends its heartbeats.
+	hugeBatchBytes, hugeBatchPause = 16 << 20, 5 * time.Millisecond
 	// LazyFlushDelay is how long records that no client waits for stay in the open batch, so that
 	// they share a sync with the next request.
 	LazyFlushDelay = 20 * time.Millisecond
@@ -88,6 +91,7 @@ type Log struct {
 	// sealed is in order, and its first takenCount batches have been proposed.
 	sealed     []*batch
 	takenCount int
+	pauseEnd   time.Duration
 	pool       pool.Pool[batch]
 	// freeIndexes are the unused record indexes below indexCount, once all batches are applied.
 	freeIndexes []protocol.RecordIndex
@@ -181,7 +185,16 @@ func (log *Log) openBatch(sequence uint64) {
 
 // IsDue reports whether TakeBatch has a batch that must be proposed.
 func (log *Log) IsDue() bool {
-	return len(log.sealed) > log.takenCount || log.open.dueTime <= log.Now
+	return (len(log.sealed) > log.takenCount || log.open.dueTime <= log.Now) && log.Now >= log.pauseEnd
+}
+
+// GetPauseEnd returns the time before which no batch is due and no costly request may start.
+func (log *Log) GetPauseEnd() time.Duration { return log.pauseEnd }
+
+func (log *Log) pauseAfterBatch(b *batch) {
+	if len(b.data) >= hugeBatchBytes {
+		log.pauseEnd = log.GetTime() + hugeBatchPause
+	}
 }
 
 // IsApplied reports whether the batch with this sequence number has been applied.
@@ -307,6 +320,7 @@ func (log *Log) SealBatch() {
 	protocol.AppendBatchHeader(b.data[:0], log.Term, b.sequence, log.clock)
 	log.sealed = append(log.sealed, b)
 	log.openBatch(b.sequence + 1)
+	log.pauseAfterBatch(b)
 }
 
 // TakeBatch returns the oldest batch that is not proposed, which may be the open one.
@@ -336,6 +350,7 @@ func (log *Log) FinishBatch(term, sequence uint64, onApplied func()) {
 	b := log.sealed[0]
 	log.sealed = slices.Delete(log.sealed, 0, 1)
 	log.takenCount--
+	log.pauseAfterBatch(b)
 	onApplied()
 	log.releaseBatch(b)
 }

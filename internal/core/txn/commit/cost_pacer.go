@@ -138,7 +138,7 @@ func (p *costPacer) mayStartAtOnce(queue *costQueue) bool {
 }
 
 func (p *costPacer) isDue(queue *costQueue) bool {
-	return p.Now >= queue.nextStart && p.log.CountQueuedBatches() < maxPacedBatchCount && p.log.CountSealedBytes() < maxPacedLogBytes
+	return p.Now >= max(queue.nextStart, p.log.GetPauseEnd()) && p.log.CountQueuedBatches() < maxPacedBatchCount && p.log.CountSealedBytes() < maxPacedLogBytes
 }
 
 func (p *costPacer) queueRequest(queue *costQueue, state *costState, waiter costWaiter) {
