@@ -48,7 +48,8 @@ An attempt or branch that costs 4 KiB or more waits before it loads its rows. It
 3. Its rows fit in the budget. That bounds what all decisions can log at once, also under a new leader, which restores the charges.
 
 Only the third wait can be part of a cycle across shards. It ends with refusals after 0.5 s without progress, or 0.1 s while requests wait for locks.
-A member of a group cannot wait, so it may search 64 KiB while the medium queue is open, and otherwise becomes a branch. A row from the disk has no known size, so its request passes the pacer again.
+A member of a group cannot wait, so it may search 64 KiB while the medium queue is open, and otherwise becomes a branch. A row from the disk has no known size, so its request passes the pacer again,
+and waits there with its rows in a second budget of the same size.
 
 ## Options that were rejected
 
@@ -61,5 +62,6 @@ A member of a group cannot wait, so it may search 64 KiB while the medium queue 
 | Make transactions on large rows bulk | 128 KiB in progress is eight claims on one hot row of 16 KiB. |
 | Log bit operations instead of rows | Followers would have to read rows, and it needs a format. |
 
-A first version refused after 0.1 s without progress in every case, which refused 29% of 3,000 callers' claims on distinct rows of 16 KiB on four cores. With 0.5 s it was 21%, in one run each on a busy machine.
+A first version refused after 0.1 s without progress in every case, which refused 29% of 3,000 callers' claims on distinct rows of 16 KiB on four cores. With 0.5 s it was 21%.
+That was the wrong guess: most of those rows came from the disk, and could not wait. With the second budget it is 3%. Each figure is one run on a busy machine.
 Another first version left the SDK unchanged. It took a wide claim for a small commit and resent it, so 439 of 1,000 ended as `unknown`. None did once the SDK used the measure.

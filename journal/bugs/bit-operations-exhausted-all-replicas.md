@@ -10,7 +10,7 @@ other shards, kept the log so full that the shard started none of its own transa
 **Fix.** Rows count in a request's [cost](../request-cost.md). It waits for its turn, for the budget of rows and for the log before it loads them, and a new leader restores the charges.
 A batch that one commit has filled with bit rows stays open for further commits on them. An entry that only its contention score keeps drops its large value.
 
-**Cost.** A shard has at most 24 + 24 MiB of such rows in undecided transactions, so 3,000 concurrent claims on distinct rows of 16 KiB are partly refused as `overloaded`.
+**Cost.** A shard has at most 24 + 24 MiB of such rows in undecided transactions, and as much waiting. Of the claims of 3,000 concurrent callers on distinct rows of 16 KiB, 3% were refused as `overloaded`.
 
-**Tests.** `TestBitOperationsLogABoundedSizeInEachIteration`, `TestPreparedBitOperationsCountTheirRows`, `TestCommitsOfOneBatchLogTheirLargeRowsOnce`, `TestContentionScoreKeepsNoLargeValue`.
+**Tests.** `TestBitOperationsLogABoundedSizeInEachIteration`, `TestPreparedBitOperationsCountTheirRows`, `TestCommitsOfOneBatchLogTheirLargeRowsOnce`, `TestContentionScoreKeepsNoLargeValue`, `TestRowsFromTheDiskWaitForTheBudgetInBoundedMemory`.
 `TestUnappliedExtensionsCountInTheLimit` allowed 16 to 32 MiB in one step, and now requires the 13 MB of a single transaction.

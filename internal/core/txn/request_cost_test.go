@@ -257,3 +257,21 @@ func TestReadsOfOneClientFitInItsTransportBuffer(t *testing.T) {
 		t.Errorf("%d bytes are unsent, expected one response", unsentBytes)
 	}
 }
+
+func TestRowsFromTheDiskWaitForTheBudgetInBoundedMemory(t *testing.T) {
+	const rowCount, transactionCount = 64, 72
+	const budgetCount = flow.MaxHoldBytes / (rowCount * kv.MaxBitRowBytes)
+	h := newHarness(t)
+	h.engines[0].env.Options.CommitRounds = 2
+	keys, disk := h.storeCoaches(rowCount), h.evictRows()
+	disk.isPaused = true
+	var requestIDs []uint64
+	for unit := range transactionCount {
+		requestIDs = append(requestIDs, h.sendPinnedCommit(0, fmt.Sprint("refund", unit), buildReleases(keys, unit)...))
+	}
+	h.runFor(10 * time.Millisecond)
+	disk.resumeReads()
+	if commitCount := h.countCommits(requestIDs); commitCount <= budgetCount || commitCount > 2*budgetCount {
+		t.Errorf("%d transactions committed, expected the first ones and the %d that may wait with their rows", commitCount, budgetCount)
+	}
+}

@@ -37,9 +37,9 @@ const (
 
 // costState is what the costPacer knows of an attempt or branch.
 type costState struct {
-	// requestBytes is the cost without the rows, and rowCharge that of the rows in a budget of the costPacer.
-	requestBytes, rowCharge int32
-	isQueued                bool
+	// requestBytes is the cost without the rows, and rowCharge that of the rows in costPool.budget. loadedCharge is that in costPool.loadedBudget.
+	requestBytes, rowCharge, loadedCharge int32
+	isQueued                              bool
 	// hasRows is true once the rows have arrived from the disk.
 	hasRows bool
 }
@@ -66,13 +66,14 @@ type costWaiter struct {
 type costQueue struct {
 	waiters []costWaiter
 	backlog flow.Backlog
-	// nextStart follows the last request that has started. budgetDeadline is 0 unless the first waiter lacks its budget.
+	// nextStart follows the last request that has started. budgetDeadline is 0 unless a waiter has lacked its budget since.
 	nextStart, budgetDeadline time.Duration
 }
 
 // costPool has the requests of clients, or those of expiries, so that neither can exclude the other.
 type costPool struct {
-	budget flow.HoldBudget
+	// budget has the rows of the started requests, and loadedBudget those that have arrived from the disk for waiting ones.
+	budget, loadedBudget flow.HoldBudget
 	// heavy also has the requests that wait for the budget.
 	medium, heavy costQueue
 }
@@ -114,12 +115,12 @@ func (p *costPacer) submitRequest(r pacedRequest, waiter costWaiter) {
 		r.resumeLoading()
 		return
 	}
-	// Rows from the disk already take memory, so they cannot wait for the budget.
-	if state.hasRows && !requests.budget.SetCharge(&state.rowCharge, waiter.rowBytes) {
+	requests.budget.SetCharge(&state.rowCharge, 0)
+	if state.hasRows && !requests.loadedBudget.SetCharge(&state.loadedCharge, waiter.rowBytes) {
 		r.refuseAsOverloaded()
 		return
 	}
-	queue, hasBudget := &requests.medium, state.hasRows || requests.budget.HasCapacity(waiter.rowBytes)
+	queue, hasBudget := &requests.medium, requests.budget.HasCapacity(waiter.rowBytes)
 	if byteCount >= heavyCostBytes || !hasBudget {
 		queue = &requests.heavy
 	}
@@ -160,8 +161,11 @@ func (p *costPacer) queueHeavyRequest(queue *costQueue, r pacedRequest, waiter c
 func (p *costPacer) startRequest(requests *costPool, queue *costQueue, r pacedRequest, rowBytes int) {
 	state, _ := r.getCostState()
 	requests.budget.SetCharge(&state.rowCharge, rowBytes)
+	requests.loadedBudget.SetCharge(&state.loadedCharge, 0)
 	startTime, chargedTime := p.GetTime(), p.chargeCost(queue, int(state.requestBytes)+rowBytes)
-	queue.budgetDeadline = 0
+	if queue == &requests.heavy || len(requests.heavy.waiters) == 0 && rowBytes >= pacedCostBytes {
+		requests.heavy.budgetDeadline = 0
+	}
 	r.resumeLoading()
 	duration := p.GetTime() - startTime
 	if p.admission.HasSmallArrivals() {
@@ -178,8 +182,10 @@ func (p *costPacer) chargeCost(queue *costQueue, byteCount int) (chargedTime tim
 
 // releaseRows accompanies the release of a request's locks.
 func (p *costPacer) releaseRows(state *costState, isInternal bool) {
-	if state.isQueued, state.hasRows = false, false; state.rowCharge != 0 {
-		p.selectPool(isInternal).budget.SetCharge(&state.rowCharge, 0)
+	if state.isQueued, state.hasRows = false, false; state.rowCharge|state.loadedCharge != 0 {
+		requests := p.selectPool(isInternal)
+		requests.budget.SetCharge(&state.rowCharge, 0)
+		requests.loadedBudget.SetCharge(&state.loadedCharge, 0)
 	}
 }
 
@@ -218,7 +224,7 @@ func (p *costPacer) advanceQueue(requests *costPool, queue *costQueue) (hasAdvan
 		waiter.rowBytes = p.measureRows(locks)
 	}
 	switch {
-	case state.hasRows || requests.budget.HasCapacity(waiter.rowBytes):
+	case requests.budget.HasCapacity(waiter.rowBytes):
 		p.startRequest(requests, queue, r, p.takeWaiter(queue, state, true).rowBytes)
 	case queue == &requests.medium:
 		p.queueHeavyRequest(&requests.heavy, r, p.takeWaiter(queue, state, false))
