@@ -27,6 +27,21 @@ The ends of the last passes are in `scrub.json`. Without that, each start drew a
 
 A digest is labelled with the index at which it was really taken. An earlier version labelled it with the requested index, and needed a further rule against hashing too late.
 
+## Wrong rows that a leader has logged
+
+A bit flips in a leader's copy of a counter, from 100 to 228. A purchase of 30 then logs the put of 198, which replaces the right value on all replicas. No comparison can find that:
+the three logs and stores equal those of a correct shard whose counter was 228, once the log is truncated. The buyer has had the answer by then. So only a check before the commit can help. None of these was built or measured:
+
+| Option | What it detects | Why it is no fix |
+|---|---|---|
+| A checksum on each row in memory | A flip while the row rests | Not one in the lock table, the request, a register or the batch before its checksum |
+| Each put has a hash of the previous row, which followers compare | The same, and a wrong row that a bug wrote on one replica | Followers apply after the commit, and read no rows. A check before the acknowledgement puts their apply lag and cold reads into each commit. The new value is still unchecked. |
+| Followers execute the request again | Also a wrong computation | The request and the reply pass through the leader alone. A flip in the amount before the log gives three equal, wrong executions. |
+
+Whatever a follower checks, it learns from the leader. A leader that receives "add -30" and holds "add -28" after a flip sends exactly the messages of a correct leader that received "add -28". To tell them apart, clients
+would have to authenticate each request to all replicas and compare their replies, which is Byzantine replication and needs four replicas. So the remedy is ECC memory, and the fault model now names that assumption.
+The scrub remains a defence for the rows that no transaction has used since their damage.
+
 ## Tests
 
 A quarter of the simulations compare rows. Five mutations of the comparison are detected; two survived until they got tests of their own. Tests on real files flip bytes in cold tables and logs.
@@ -35,8 +50,7 @@ A quarter of the simulations compare rows. Five mutations of the comparison are 
 
 - A restart begins the interrupted pass of the files again, so a node must run for as long as one pass takes.
 - The source of a repair can have damage of its own, and the comparison of rows can meet two damaged tables at once. The shard then waits until the third replica has supplied one of them, if necessary after a [log tail](consent-to-a-loss.md#log-tails).
-- A copy that an earlier release made counts as a witness.
 - The comparison needs all three replicas.
-- Rows that a diverged leader has computed and logged are equal on all replicas.
+- It cannot find [wrong rows that a leader has logged](#wrong-rows-that-a-leader-has-logged).
 - Pebble's manifest is verified only at a start.
 - A pass reads 4 MiB/s on a node. With `scrub_interval=20s`, at which all 144 nodes scrub most of the time, one run of `crush` at 250,000 a second had a p99 of 69 ms.

@@ -1,4 +1,4 @@
-# A directory that an earlier release left passes the first start (partly open)
+# A directory that an earlier release left passes the first start
 
 **Found by** a review of the start checks.
 
@@ -10,6 +10,13 @@
 
 **Cost.** Such a start reads up to 32 MiB of output.
 
-**Why the rest is open.** With neither, as after a reboot under systemd or in a new container, the machine has exactly the files of a cluster that was stopped at the time of the copy, which must start. Output without an election since the copy differs from that of an idle cluster only by its times, on which no promise may depend. Only a search of all disks could find the later directory, and it may be unmounted. A peer on its current directory still supplies the commits.
+**Second fix.** With neither, as after a reboot under systemd, an independent test of upgrades still lost a commit. The contents of the files then equal those of a cluster that was stopped
+at the time of the copy, but their times do not: a return to the originals changes the cluster file after their last write. So without a marker or a logged election, a log of formats 1 to 3 is refused
+if the cluster file's change time is later than every modification time in `log/` and `store/`. The error names the confirmation, `touch DIRECTORY/log`. The times only add refusals, so no promise depends on them.
+Counting such a directory as lost was rejected: a harmless edit affects all replicas, and the only way out would be an accepted loss.
 
-**Test.** `TestUpgradeRecognizesOutdatedDirectoriesByTheSavedOutput` in `internal/ops/cluster`. `TestKnownIssueOutdatedDirectoryAtTheFirstStartAfterAnUpgrade` is expected to fail. Both kinds of evidence were rerun with the binaries of formats 1 to 3.
+**Its cost.** Such an upgrade needs that confirmation after any edit, copy or `chown` of the cluster file since the nodes stopped.
+
+**Limits.** A cluster file on a read-only mount is exempt, because Kubernetes writes it anew for each pod. A return by a mount, a link or a second cluster file changes no time that the node can read.
+
+**Tests.** `TestUpgradeRecognizesOutdatedDirectoriesByTheSavedOutput` and `TestUpgradeWithoutRecordsRefusesAClusterFileThatHasChangedSinceTheLastWrite` in `internal/ops/cluster`.

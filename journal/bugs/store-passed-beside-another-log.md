@@ -8,6 +8,6 @@
 
 **Fix.** The state record has the position of the last reset, and that of a checkpoint which is being installed. The installation waits for that record. A checkpoint of an earlier epoch also waits until the log is synced up to it.
 
-**Limit.** The first start on a log of format 4 or earlier has no such record, and still infers it from the first entry.
+**Limit.** The first start on a log of format 4 or earlier has no such record, and [takes the safe side](abandoned-store-beside-earlier-format.md).
 
 **Test.** `abandoned_store_test.go`, a check at every simulated start that an intact disk is not counted as lost, and three mutations.

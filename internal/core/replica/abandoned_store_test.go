@@ -130,7 +130,37 @@ func TestIntactStoreDirectlyBeforeANewRecoveryEpochIsTrusted(t *testing.T) {
 	g.expectEqualStores()
 }
 
+// runWithBothStateFormats calls test with a function that leaves the log of a stopped node unchanged, and with one that converts it to format 4.
+func runWithBothStateFormats(t *testing.T, test func(t *testing.T, convertLog func(*simcluster.Node))) {
+	t.Run("current format", func(t *testing.T) { test(t, func(*simcluster.Node) {}) })
+	t.Run("format 4", func(t *testing.T) {
+		test(t, func(node *simcluster.Node) { node.RewriteStateRecord(replica.EncodeStateAsFormat4) })
+	})
+}
+
+func TestIntactStoresOfFormat4DirectlyBeforeANewRecoveryEpochNeedNoOperator(t *testing.T) {
+	g := startGroup(t, simcluster.Config{})
+	g.commitKeys(5)
+	g.checkpointLastEntry(g.nodes[0])
+	g.abandonCommits()
+	g.RunFor(time.Second)
+	for _, node := range g.nodes {
+		node.LosePower()
+		node.RewriteStateRecord(replica.EncodeStateAsFormat4)
+	}
+	for _, node := range g.nodes {
+		node.Start()
+	}
+	g.expectLostDisk(g.nodes[1])
+	g.expectLostDisk(g.nodes[2])
+	g.expectEqualStores()
+}
+
 func TestAbandonedStoreDirectlyBeforeAnElectionLosesNoCommit(t *testing.T) {
+	runWithBothStateFormats(t, testAbandonedStoreDirectlyBeforeAnElection)
+}
+
+func testAbandonedStoreDirectlyBeforeAnElection(t *testing.T, convertLog func(*simcluster.Node)) {
 	g := startGroup(t, simcluster.Config{})
 	victim := g.nodes[2]
 	abandoned, checkpointIndex := g.abandonCommits()
@@ -141,12 +171,17 @@ func TestAbandonedStoreDirectlyBeforeAnElectionLosesNoCommit(t *testing.T) {
 	g.waitForAnyLeader()
 	g.truncateLogBefore(victim, checkpointIndex+1)
 	victim.RestoreStore(abandoned)
+	convertLog(victim)
 	victim.Start()
 	g.expectLostDisk(victim)
 	g.expectEqualStores()
 }
 
 func TestAbandonedStoreBesideAnEmptyLogElectsNoLaggingPeer(t *testing.T) {
+	runWithBothStateFormats(t, testAbandonedStoreBesideAnEmptyLog)
+}
+
+func testAbandonedStoreBesideAnEmptyLog(t *testing.T, convertLog func(*simcluster.Node)) {
 	g := startGroup(t, simcluster.Config{Options: replica.Options{RetainedLogBytes: 1}})
 	lagging, partner, victim := g.nodes[0], g.nodes[1], g.nodes[2]
 	abandoned, _ := g.abandonCommits()
@@ -166,6 +201,7 @@ func TestAbandonedStoreBesideAnEmptyLogElectsNoLaggingPeer(t *testing.T) {
 		t.Fatalf("the log has the entries %d to %d, expected none", status.FirstIndex, status.LastIndex)
 	}
 	victim.RestoreStore(abandoned)
+	convertLog(victim)
 	victim.Start()
 	lagging.Start()
 	g.expectLostDisk(victim)

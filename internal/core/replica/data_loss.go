@@ -97,7 +97,7 @@ func (r *rejoiner) recordLoss() {
 }
 
 // assessRecoveredData applies the evidence of a start to the data condition and the loss bound.
-func (r *rejoiner) assessRecoveredData(recovered *Recovered, hasOlderStore bool) {
+func (r *rejoiner) assessRecoveredData(recovered *Recovered, hasOlderStore bool, relation checkpointRelation) {
 	switch {
 	case r.disk == rejoin.DiskEmpty:
 		// On a machine that has joined, a copy from the installation is a lost disk. Three of them must not serve an empty shard.
@@ -111,7 +111,10 @@ func (r *rejoiner) assessRecoveredData(recovered *Recovered, hasOlderStore bool)
 	case !r.hasLostData():
 		r.state.lossBound = lossBound{}
 	case !r.log.hasGap:
-	case r.disk == rejoin.DiskCurrent:
+	case len(recovered.Entries) == 0 && !r.state.hasLogBase:
+		// The log does not show which checkpoint the replica has acknowledged.
+		r.state.lossBound = lossBound{}
+	case r.disk == rejoin.DiskCurrent, relation == checkpointUnproven && r.state.data == DataComplete:
 		// Only the store is lost, so the log shows what the replica has acknowledged.
 		r.state.lossBound = lossBound{isKnown: true, position: getLaterPosition(fileLast, r.getMinLogPosition())}
 		if mutation.IsActive("lost-store-ignores-its-log") {

@@ -17,6 +17,8 @@ const (
 	checkpointAfterLog
 	// checkpointOutdated is from an older store, or one whose commits an accepted loss has abandoned.
 	checkpointOutdated
+	// checkpointUnproven may be either the log's base or abandoned. It is handled as outdated, but is no evidence against the log.
+	checkpointUnproven
 )
 
 func getLastRecoveredPosition(recovered *Recovered, state *durableState) position {
@@ -27,15 +29,26 @@ func getLastRecoveredPosition(recovered *Recovered, state *durableState) positio
 	return position{term: recovered.Entries[count-1].Term, index: recovered.FirstIndex + uint64(count) - 1}
 }
 
-// canPrecedeLog judges a log of formats 1 to 4, which does not record its base, by the recovery epoch of its first entry.
-// Terms never decrease, and each begins with Raft's empty entry, so an entry with data has the term of its predecessor.
-func canPrecedeLog(checkpoint position, recovered *Recovered) bool {
-	if len(recovered.Entries) == 0 || mutation.IsActive("earlier-format-trusts-any-store") {
-		return true
+// compareWithUnknownBase judges a checkpoint directly before a log of formats 1 to 4, which does not record its base. Terms never
+// decrease, and each begins with Raft's empty entry, so an entry with data has the term of its predecessor.
+func compareWithUnknownBase(checkpoint position, recovered *Recovered, state *durableState) checkpointRelation {
+	checkpointEpoch := format.GetRecoveryEpoch(checkpoint.term)
+	switch {
+	case mutation.IsActive("earlier-format-trusts-any-store"):
+		return checkpointInLog
+	case len(recovered.Entries) == 0:
+		if checkpoint.index > 0 && checkpointEpoch < format.GetRecoveryEpoch(state.term) {
+			return checkpointOutdated
+		}
+		return checkpointInLog
 	}
-	first := recovered.Entries[0]
-	checkpointEpoch, firstEpoch := format.GetRecoveryEpoch(checkpoint.term), format.GetRecoveryEpoch(first.Term)
-	return checkpointEpoch == firstEpoch || checkpointEpoch < firstEpoch && first.Size == 0
+	switch first := recovered.Entries[0]; {
+	case checkpointEpoch == format.GetRecoveryEpoch(first.Term), checkpoint.index == 0:
+		return checkpointInLog
+	case checkpointEpoch < format.GetRecoveryEpoch(first.Term) && first.Size == 0:
+		return checkpointUnproven
+	}
+	return checkpointOutdated
 }
 
 // compareCheckpoint relies on two rules of the writer. A truncation keeps an entry at or before the checkpoint, so a log that
@@ -43,9 +56,11 @@ func canPrecedeLog(checkpoint position, recovered *Recovered) bool {
 func compareCheckpoint(checkpoint position, recovered *Recovered, state *durableState) checkpointRelation {
 	last, isEmpty := getLastRecoveredPosition(recovered, state), len(recovered.Entries) == 0
 	isInstalled := checkpoint == state.nextLogBase && !mutation.IsActive("installed-checkpoint-is-not-recognized")
-	isBase := !state.hasLogBase && canPrecedeLog(checkpoint, recovered) || checkpoint == state.logBase || isInstalled
+	isBase := checkpoint == state.logBase || isInstalled
 	checkpointEpoch, lastEpoch := format.GetRecoveryEpoch(checkpoint.term), format.GetRecoveryEpoch(last.term)
 	switch {
+	case !state.hasLogBase && (isEmpty || checkpoint.index+1 == recovered.FirstIndex):
+		return compareWithUnknownBase(checkpoint, recovered, state)
 	case isEmpty && (isBase || mutation.IsActive("trust-any-store-beside-empty-log")):
 		return checkpointInLog
 	case isEmpty:
@@ -75,7 +90,7 @@ func compareCheckpoint(checkpoint position, recovered *Recovered, state *durable
 func recoverEntryLog(now time.Duration, file Log, recovered *Recovered, checkpoint position, relation checkpointRelation) entryLog {
 	log := entryLog{
 		file: file, baseIndex: checkpoint.index, evictedIndex: checkpoint.index, slots: []entrySlot{{term: checkpoint.term}},
-		hasGap: relation == checkpointOutdated,
+		hasGap: relation == checkpointOutdated || relation == checkpointUnproven,
 	}
 	if log.hasGap && mutation.IsActive("discard-log-before-handshake") {
 		file.Reset()

@@ -14,7 +14,7 @@ func TestLogOfAnEarlierFormatRefusesAStoreOfAnotherRecoveryEpoch(t *testing.T) {
 		expected       checkpointRelation
 	}{
 		"same epoch":                   {earlyTerm, EntryHeader{Term: earlyTerm, Size: 1}, checkpointInLog},
-		"election in a later epoch":    {earlyTerm, EntryHeader{Term: lateTerm}, checkpointInLog},
+		"election in a later epoch":    {earlyTerm, EntryHeader{Term: lateTerm}, checkpointUnproven},
 		"data of a later epoch":        {earlyTerm, EntryHeader{Term: lateTerm, Size: 1}, checkpointOutdated},
 		"election in an earlier epoch": {lateTerm, EntryHeader{Term: earlyTerm}, checkpointOutdated},
 	} {

@@ -38,11 +38,11 @@ type rejoiner struct {
 
 // beginRejoin makes the recovered state consistent with the recovered log and with checkpoint. It starts a handshake,
 // unless the disk is proven current.
-func (r *rejoiner) beginRejoin(config *Config, checkpoint position) {
+func (r *rejoiner) beginRejoin(config *Config, checkpoint position, relation checkpointRelation) {
 	last := r.log.getLastPosition()
 	// The saved commit index can precede the log's truncation, so it does not reveal every gap.
 	hasOlderStore := r.log.hasGap && !mutation.IsActive("ignore-gap-before-log") || r.state.commit > last.index
-	r.assessRecoveredData(&config.Recovered, hasOlderStore)
+	r.assessRecoveredData(&config.Recovered, hasOlderStore, relation)
 	if hasOlderStore && r.state.exclusion.getPhase() == phaseConfirmed && !mutation.IsActive("older-store-stays-confirmed") {
 		// Unlike a copy of the whole disk, this one lacks commits from before the confirmation.
 		r.state.exclusion = r.state.exclusion.withPhase(phaseFenced)

@@ -204,7 +204,7 @@ func findMinority(digests [keyspace.ReplicaCount]*rangeDigest) (minority int, re
 		switch {
 		case digests[first].rangeContent != digests[second].rangeContent && !mutation.IsActive("scrub-repairs-without-a-majority"):
 		case (digests[first].copySources[second] || digests[second].copySources[first]) && !mutation.IsActive("scrub-counts-a-copy-as-a-witness"):
-			return noReplica, fmt.Sprintf("replica %d differs from its peers, of which one has since copied its rows from the other", minority)
+			return noReplica, fmt.Sprintf("replica %d differs from its peers, of which one may have copied its rows from the other", minority)
 		default:
 			return minority, ""
 		}

@@ -138,6 +138,23 @@ func TestScrubDoesNotCountACopyOfAWrongStore(t *testing.T) {
 	}
 }
 
+func TestScrubDoesNotCountAStoreOfFormat4UntilAPassIsComplete(t *testing.T) {
+	g := startScrubbedGroup(t, simcluster.Config{Options: replica.Options{RetainedLogBytes: 1}})
+	g.waitForScrubPass()
+	g.nodes[0].CorruptRow(corruptKey, []byte("wrong"))
+	g.copyLeaderStore()
+	g.nodes[2].Crash()
+	g.nodes[2].RewriteStateRecord(replica.EncodeStateAsFormat4)
+	g.nodes[2].Start()
+	g.expectLastingMismatch("copied its rows from the other", 0, 0, 0)
+	g.nodes[0].CorruptRow(corruptKey, nil)
+	g.nodes[2].CorruptRow(corruptKey, nil)
+	g.waitForScrubPass()
+	g.nodes[1].CorruptRow(corruptKey, []byte("wrong"))
+	g.waitForScrubPass()
+	g.expectDiscardedStores(0, 1, 0)
+}
+
 func TestScrubDelayShrinksWithThePassAge(t *testing.T) {
 	const interval = 100 * time.Hour
 	random := rand.New(rand.NewPCG(1, 0))

@@ -55,6 +55,11 @@ func (m *Machine) CollectEvidence(instance *Instance, role Role) (*Inspection, e
 	if role == RoleDestination {
 		i.LastWrite = rejoin.LogWrite{}
 	}
+	if !i.Directory.IsForeign && i.Record == (rejoin.RecordEvidence{}) && i.LastWrite.IncarnationNumber > 0 {
+		if err := m.CheckUnrecordedDirectory(m, instance); err != nil {
+			return nil, err
+		}
+	}
 	if !i.Manifest.IsUsed() {
 		i.findOtherData(role)
 		latest := i.MachineRecord.GetLatestLocation()

@@ -31,6 +31,8 @@ type Reader interface {
 	ReadManifest(directory string) (Manifest, error)
 	// ReadMachineRecord returns the record of instance, for a comparison with the files in directory.
 	ReadMachineRecord(machine *Machine, instance *Instance, directory string) (MachineRecord, error)
+	// CheckUnrecordedDirectory fails if a release that kept no record may have left the directory of instance for another one.
+	CheckUnrecordedDirectory(machine *Machine, instance *Instance) error
 	// GetEarlierMarkerPath returns the file in which an earlier release kept the marker whose directory begins with prefix.
 	GetEarlierMarkerPath(prefix string) string
 }

@@ -81,6 +81,12 @@ func (l MarkerLocation) findDirectories() (paths []string, err error) {
 	return paths, nil
 }
 
+// HasMarker reports whether a marker exists, with which a start will compare its log.
+func (l MarkerLocation) HasMarker() bool {
+	paths, _ := l.findDirectories() // An unreadable marker is no evidence.
+	return len(paths) == 1 || len(l.findInheritedMarker()) > 0
+}
+
 func removeMarkers(paths []string) (err error) {
 	for _, path := range paths {
 		err = errors.Join(err, os.RemoveAll(path))

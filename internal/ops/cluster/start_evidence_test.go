@@ -10,13 +10,13 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/disk/datadir"
 	"github.com/puckett-rail/puckett/internal/node"
 	"github.com/puckett-rail/puckett/internal/node/admin"
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
-	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -393,15 +393,27 @@ func TestDestinationStartsBesideItsPartialSegment(t *testing.T) {
 	m.expectOutput("The cluster has 4 hosts", "add-hosts", "--hosts", "127.0.0.4")
 }
 
-func TestKnownIssueOutdatedDirectoryAtTheFirstStartAfterAnUpgrade(t *testing.T) {
+func TestUpgradeWithoutRecordsRefusesAClusterFileThatHasChangedSinceTheLastWrite(t *testing.T) {
 	t.Parallel()
 	i := newInstallation(t, 1, 1)
 	i.runAndStop()
-	requireNoError(t, os.Rename(i.switchDirectories(), filepath.Join(i.directory, "data")))
-	// An earlier release has left no recovery epoch.
-	requireNoError(t, os.RemoveAll(filepath.Join(i.directory, "directories")))
-	// Under systemd or in a container, the output of a node is not in the cluster directory.
-	requireNoError(t, os.RemoveAll(filepath.Join(i.directory, "logs")))
+	// A release of format 3 has no records. Under systemd, the output of a node is not in the cluster directory.
+	requireNoError(t, errors.Join(os.RemoveAll(filepath.Join(i.directory, "directories")), os.RemoveAll(filepath.Join(i.directory, "logs"))))
 	i.setFormat3Identities()
-	knownbug.ExpectFailure(t, "A directory that an earlier release left passes the first start", i.checkOutdatedShardWaits())
+	requireNoError(t, node.CheckStart(i.config, i.config.GetAllNodes()))
+	// The times of files have the granularity of a timer tick.
+	i.waitUntil("a changed cluster file is refused", func() bool {
+		i.editFile("cluster.yaml", "data_directory: data", "data_directory: disk2")
+		i.editFile("cluster.yaml", "data_directory: disk2", "data_directory: data")
+		return node.CheckStart(i.config, []wire.Address{2}) != nil
+	})
+	// A refused start must not make the directory look current.
+	i.expectNodeExit(1, "may be an outdated copy", "--id", "0.1")
+	for _, instance := range i.config.Nodes {
+		logDirectory := filepath.Join(instance.DataDirectory, node.LogDirectoryName)
+		i.expectStartRefusal(instance.Address, "'touch "+logDirectory+"'")
+		requireNoError(t, os.Chtimes(logDirectory, time.Time{}, time.Now()))
+	}
+	i.requireCommand("up")
+	i.waitUntilAllReady()
 }

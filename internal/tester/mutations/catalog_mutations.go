@@ -28,5 +28,6 @@ var catalogMutations = []definition{
 	{name: "scrub-ignores-values", promise: 1, detectors: []*detector{scrubDetector}},
 	{name: "scrub-repairs-without-a-majority", promise: 1, detectors: []*detector{scrubDetector}},
 	{name: "scrub-counts-a-copy-as-a-witness", promise: 1, detectors: []*detector{scrubDetector}},
+	{name: "earlier-format-counts-as-a-witness", promise: 1, detectors: []*detector{scrubDetector}},
 	{name: "cancel-beside-a-successor", promise: 1, detectors: []*detector{controllerDetector}},
 }

@@ -109,6 +109,14 @@ func (l *simulatedLog) Truncate(index uint64) {
 	l.addOperation(logOperation{kind: operationTruncate, index: index})
 }
 
+// RewriteStateRecord replaces the last state record in the log of a stopped node with the result of rewrite.
+// The next start may count its data as lost.
+func (n *Node) RewriteStateRecord(rewrite func(state []byte) []byte) {
+	n.log.persistOperations(len(n.log.unsynced))
+	n.log.current.state = rewrite(n.log.current.state)
+	n.log.durable.state, n.hasLostData = n.log.current.state, true
+}
+
 // CountBlockingLogReads returns how many entries the process has read from its log without a prefetch.
 func (n *Node) CountBlockingLogReads() int { return n.log.blockingReadCount }
 

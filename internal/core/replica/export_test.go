@@ -1,0 +1,14 @@
+package replica
+
+// EncodeStateAsFormat4 returns a state record without the fields that format 5 added.
+func EncodeStateAsFormat4(data []byte) []byte {
+	state, err := decodeState(data)
+	if err != nil {
+		panic(err)
+	}
+	state.logBase, state.nextLogBase, state.hasLogBase, state.lossBound = position{}, position{}, false, lossBound{}
+	state.acceptedEpoch, state.minGenerations, state.copySources = 0, GenerationSet{}, replicaSet{}
+	// Each of these numbers now takes one byte: three positions, the epoch and the generations.
+	encoded := state.appendTo(nil)
+	return encoded[:len(encoded)-7-len(state.minGenerations)]
+}
