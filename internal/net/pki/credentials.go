@@ -46,7 +46,8 @@ type Files struct {
 	ClusterID string
 	// Hosts are the other names of a new node certificate.
 	Hosts []string
-	// RefusesTokens is true for a catalog. Its row defines the tokens and the invitations, so its nodes accept only the node key.
+	// RefusesTokens is true for a catalog. Its row defines the tokens and the invitations, so its nodes require the node key,
+	// except where they call ServerCredentials.AuthenticateOperatorToken.
 	RefusesTokens bool
 }
 

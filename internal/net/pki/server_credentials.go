@@ -106,9 +106,7 @@ func (s *ServerCredentials) loadFiles(files *Files, verifier *verifier, logger *
 		s.logger = slog.New(slog.DiscardHandler)
 	}
 	s.ListenTLS = verifier.newListenTLS(func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return s.certificate.Load(), nil })
-	if files.RefusesTokens {
-		s.authenticator = tokens.NewEmptyAuthenticator()
-	} else if s.authenticator, err = tokens.NewAuthenticator(files.GetTokenDirectory(), s.logger); err != nil {
+	if s.authenticator, err = tokens.NewAuthenticator(files.GetTokenDirectory(), s.logger); err != nil {
 		return err
 	}
 	var status CredentialStatus
@@ -116,8 +114,19 @@ func (s *ServerCredentials) loadFiles(files *Files, verifier *verifier, logger *
 	return s.reloadCertificates(&status)
 }
 
-// AuthenticateToken returns the caller that has token, or nil.
+// AuthenticateToken returns the caller that has token, or nil. With Files.RefusesTokens it is always nil.
 func (s *ServerCredentials) AuthenticateToken(token string) *tokens.Identity {
+	if s.authenticator == nil || !s.files.RefusesTokens {
+		return s.AuthenticateOperatorToken(token)
+	}
+	if token != "" {
+		s.DenialCount.Add(1)
+	}
+	return nil
+}
+
+// AuthenticateOperatorToken is AuthenticateToken for a request that a catalog's node also permits to a token.
+func (s *ServerCredentials) AuthenticateOperatorToken(token string) *tokens.Identity {
 	if s.authenticator == nil {
 		return tokens.OpenIdentity
 	}

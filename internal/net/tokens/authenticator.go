@@ -40,8 +40,7 @@ type acceptedToken struct {
 
 // Authenticator has the tokens that a server accepts. It is safe for concurrent use.
 type Authenticator struct {
-	// directory is nil if the server accepts no token.
-	directory *Directory
+	directory Directory
 	logger    *slog.Logger
 	// accepted is indexed by Entry.Digest. The time of a lookup reveals nothing about a secret.
 	accepted atomic.Pointer[map[string]*acceptedToken]
@@ -59,18 +58,11 @@ type Authenticator struct {
 	revokedNames map[string]bool
 }
 
-// NewEmptyAuthenticator returns an Authenticator that refuses every token.
-func NewEmptyAuthenticator() *Authenticator {
-	a := &Authenticator{logger: slog.New(slog.DiscardHandler), revokedNames: map[string]bool{}}
-	a.accepted.Store(&map[string]*acceptedToken{})
-	a.listedRevocations.Store(new([]string))
-	return a
-}
-
 // NewAuthenticator reads the tokens of directory. logger receives each later change.
 func NewAuthenticator(directory Directory, logger *slog.Logger) (*Authenticator, error) {
-	a := NewEmptyAuthenticator()
-	a.directory = &directory
+	a := &Authenticator{directory: directory, logger: slog.New(slog.DiscardHandler), revokedNames: map[string]bool{}}
+	a.accepted.Store(&map[string]*acceptedToken{})
+	a.listedRevocations.Store(new([]string))
 	err := a.ReloadTokens()
 	a.logger = logger
 	return a, err
@@ -134,9 +126,6 @@ func (a *Authenticator) ReloadTokens() error {
 }
 
 func (a *Authenticator) readEntries() ([]Entry, error) {
-	if a.directory == nil {
-		return nil, nil
-	}
 	stored, err := a.directory.readList()
 	if err != nil {
 		return nil, err

@@ -7,7 +7,8 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/format"
 )
 
-const finalizePath = PathPrefix + "finalize"
+// FinalizePath takes a Finalization.
+const FinalizePath = PathPrefix + "finalize"
 
 // Finalization is the argument of FinalizeFormat.
 type Finalization struct {
@@ -18,6 +19,6 @@ type Finalization struct {
 
 // FinalizeFormat implements Node.
 func (c Client) FinalizeFormat(ctx context.Context, finalization Finalization) error {
-	_, err := sendJSON(ctx, c, http.MethodPost, finalizePath, finalization)
+	_, err := sendJSON(ctx, c, http.MethodPost, FinalizePath, finalization)
 	return err
 }

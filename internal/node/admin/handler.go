@@ -66,7 +66,7 @@ func NewHandler(node Node) http.Handler {
 	mux.Handle("GET "+digestPath, serveQuery(node.GetDigest))
 	mux.Handle("POST "+forceRejoinPath, serveCommand(node.ForceRejoin))
 	mux.Handle("POST "+retirePath, serveRetirement(node))
-	mux.Handle("POST "+finalizePath, serveCommandWithBody(node.FinalizeFormat))
+	mux.Handle("POST "+FinalizePath, serveCommandWithBody(node.FinalizeFormat))
 	mux.Handle("POST "+shardCommandPath, serveCommandWithBody(node.ExecuteShardCommand))
 	mux.Handle("PUT "+faultsPath, serveCommandWithBody(node.SetFaults))
 	mux.Handle("POST "+resetConnectionsPath, serveCommand(node.ResetConnections))

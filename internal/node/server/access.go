@@ -68,6 +68,12 @@ func (s *Server) authenticateRequest(request *http.Request) *tokens.Identity {
 	if request.TLS != nil && len(request.TLS.PeerCertificates) > 0 {
 		return tokens.NodeIdentity
 	}
+	switch request.URL.Path {
+	// 'restart', 'upgrade' and 'finalize' need these on a catalog's nodes too. None exposes a row, and the
+	// admin role can also finalize a format through an agent.
+	case admin.StatusPath, admin.FinalizePath, metricsPath:
+		return s.config.Credentials.AuthenticateOperatorToken(getToken(request))
+	}
 	return s.config.Credentials.AuthenticateToken(getToken(request))
 }
 

@@ -15,6 +15,8 @@ import (
 	"github.com/puckett-rail/puckett/internal/node/api"
 )
 
+const metricsPath = "/metrics"
+
 // addRoute is the only way to add a route, so none is without a role.
 func (s *Server) addRoute(pattern string, role wire.Role, handler http.Handler) {
 	s.mux.Handle(pattern, s.requireRole(role, s.requireClusterID(handler)))
@@ -54,7 +56,7 @@ func (s *Server) addMonitoringRoutes(checkReadiness func(context.Context) error,
 	s.addRoute("GET "+admin.CredentialsPath, wire.RoleRead, admin.NewCredentialsHandler(s.config.Credentials))
 	collectors = slices.Concat(collectors, s.service.ListCollectors(), newCredentialCollectors(s.config))
 	s.addRoute("GET "+targetsPath, wire.RoleRead, http.HandlerFunc(s.serveTargets))
-	s.addRoute("GET /metrics", wire.RoleRead, newMetricsHandler(collectors...))
+	s.addRoute("GET "+metricsPath, wire.RoleRead, newMetricsHandler(collectors...))
 }
 
 func serveUnknownPath(writer http.ResponseWriter, request *http.Request) {

@@ -46,10 +46,28 @@ func TestCatalogNodesAcceptOnlyTheNodeKey(t *testing.T) {
 		requireNoError(t, err)
 		nodes := monitor.New(config, credentials)
 		defer nodes.CloseConnections()
-		if _, err := nodes.GetStatus(t.Context(), 0); !errors.Is(err, admin.ErrDenied) {
+		if _, err := nodes.GetClient(0).GetDigest(t.Context()); !errors.Is(err, admin.ErrDenied) {
 			t.Errorf("the HTTP request with the %s token has the error %v, expected %v", tokens.RoleNames[role], err, admin.ErrDenied)
 		}
+		if err := nodes.GetClient(0).ForceRejoin(t.Context()); !errors.Is(err, admin.ErrDenied) {
+			t.Errorf("force-rejoin with the %s token has the error %v, expected %v", tokens.RoleNames[role], err, admin.ErrDenied)
+		}
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, nodes.GetClient(0).BaseURL+"/puckett.v1.StoreService/Read", strings.NewReader(`{"keys":["catalog"]}`))
+		requireNoError(t, err)
+		request.Header = http.Header{"Authorization": {"Bearer " + token}, "Content-Type": {"application/json"}}
+		response, err := nodes.GetClient(0).HTTPClient.Do(request)
+		requireNoError(t, err)
+		if requireNoError(t, response.Body.Close()); response.StatusCode != http.StatusUnauthorized {
+			t.Errorf("the HTTP read with the %s token has the status %d, expected %d", tokens.RoleNames[role], response.StatusCode, http.StatusUnauthorized)
+		}
 	}
+	// The commands that query the catalog's nodes work without the node key.
+	operator := c.copyDirectory()
+	requireNoError(t, os.Remove(filepath.Join(operator.directory, "credentials", "node-key.pem")))
+	operator.requireCommand("finalize")
+	managed, err := agent.OpenCluster(operator.directory)
+	requireNoError(t, err)
+	c.waitUntil(func() error { return managed.CheckNodesAreReady(t.Context()) })
 	// A command in the catalog's directory, such as force-rejoin, presents the node key.
 	(&testCluster{t: t, directory: directory}).waitForCommand("3 of 3 nodes ready", "status")
 }
