@@ -8,7 +8,7 @@ in another directory than its nodes passed the adoption, and would have restarte
 **Cause.** Each command trusted the files of its own directory.
 
 **Fix.** A node reports its cluster directory, and whether that has `catalog.json`. Commands, also `up`, `restart`, `force-rejoin` and `token revoke`, ask the nodes and not the agents, which may be down. Adoption compares each node's directory
-with its agent's. A new catalog goes first to the agent with the lowest host ID, which accepts one for each epoch. Recoveries that reach different agents can still create two, which [the agents resolve](catalog-recovery-had-dead-ends.md).
+with its agent's. A new catalog goes first to the agent with the lowest host ID, which accepts one for each epoch. Recoveries that reach different agents can still create two, which [the agents report, and `recover-catalog` resolves](catalog-recovery-had-dead-ends.md).
 
 **Limit.** A copy from which no node answers cannot know.
 

@@ -83,8 +83,7 @@ type agent struct {
 	nextPeer   int
 	outageTime time.Time
 
-	// conflictEpoch is the epoch for which another agent has reported another catalog, or 0.
-	conflictEpoch    atomic.Uint64
+	conflict         atomic.Pointer[catalogConflict]
 	deletedInstances atomic.Pointer[[]catalog.InstanceID]
 	// report is nil unless this agent runs the controller.
 	report     atomic.Pointer[controller.Report]

@@ -183,7 +183,7 @@ func (r *route) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	switch response, err := r.handle(request.Context(), body); {
 	case errors.Is(err, catalog.ErrConflict):
 		http.Error(writer, err.Error(), http.StatusConflict)
-	case errors.Is(err, catalog.ErrInvalidInvitation), errors.Is(err, errNeedsNodeKey), errors.Is(err, errTokenRevoked):
+	case errors.Is(err, catalog.ErrInvalidInvitation), errors.Is(err, errNeedsNodeKey), errors.Is(err, errTokenRevoked), errors.Is(err, errCatalogConflict):
 		http.Error(writer, err.Error(), http.StatusForbidden)
 	case errors.Is(err, kv.ErrInvalid):
 		http.Error(writer, err.Error(), http.StatusUnprocessableEntity)

@@ -62,16 +62,13 @@ func (a *agent) serveChange(ctx context.Context, body []byte) ([]byte, error) {
 		return nil, err
 	}
 	return decodeArgument(func(ctx context.Context, next *catalog.Document) error {
-		return a.changeCatalog(ctx, request.TransactionID, next)
+		return a.runFencedChange(func(current *view) error { return a.changeCatalog(ctx, current, request.TransactionID, next) })
 	})(ctx, request.Document)
 }
 
 // changeCatalog is catalog.ClusterStore.SwapOnce on behalf of the caller of a request.
-func (a *agent) changeCatalog(ctx context.Context, transactionID string, next *catalog.Document) error {
-	current := a.current.Load()
-	if current == nil {
-		return errNotAdopted
-	} else if a.hasFullAccess(ctx) {
+func (a *agent) changeCatalog(ctx context.Context, current *view, transactionID string, next *catalog.Document) error {
+	if a.hasFullAccess(ctx) {
 		return current.store.SwapOnce(ctx, transactionID, next)
 	}
 	previous, err := current.store.Load(ctx)

@@ -2,7 +2,6 @@ package agent
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -27,7 +26,7 @@ func (a *agent) runController(ctx context.Context) {
 			if running == nil {
 				running = controller.New(a, &a.credentials.Credentials, a.peers)
 			}
-			if !a.mergeConflictingCatalogs(ctx) && a.runRound(ctx, running) {
+			if a.runRound(ctx, running) {
 				interval = busyRoundInterval
 			}
 			continue
@@ -43,24 +42,6 @@ func (a *agent) runController(ctx context.Context) {
 }
 
 const controlTask = "run the controller"
-
-// mergeConflictingCatalogs replaces two catalogs of one epoch by a new one. Recoveries that reach different agents
-// create those, and their controllers would assign the same generations.
-func (a *agent) mergeConflictingCatalogs(ctx context.Context) (hasConflict bool) {
-	if a.conflictEpoch.Swap(0) != a.current.Load().Version.Epoch {
-		return false
-	}
-	a.Logger.Warn("another agent has another catalog of the same epoch; recovering the catalog")
-	managed, err := OpenCluster(string(a.directory))
-	if err == nil {
-		_, err = managed.RecoverCatalog(ctx)
-	}
-	if err != nil {
-		err = fmt.Errorf("two commands have created catalogs of one epoch; run 'cluster recover-catalog': %w", err)
-	}
-	a.problems.recordResult(controlTask, err)
-	return true
-}
 
 func (a *agent) checkCatalogLeadership(ctx context.Context) (isLeader, isKnown bool) {
 	current := a.current.Load()
@@ -78,19 +59,28 @@ func (a *agent) checkCatalogLeadership(ctx context.Context) (isLeader, isKnown b
 }
 
 func (a *agent) runRound(ctx context.Context, running *controller.Controller) (isBusy bool) {
+	if err := a.checkNoConflict(a.current.Load().Version.Epoch); err != nil {
+		a.publishReport(&controller.Report{HasStopped: true, Alerts: []string{"the controller has stopped, because " + err.Error()}})
+		return false
+	}
 	round, err := running.RunRound(ctx)
 	if a.problems.recordResult(controlTask, err); err != nil {
 		return false
 	}
-	previous := a.report.Swap(&round.Report)
-	for _, alert := range round.Alerts {
-		if previous == nil || !slices.Contains(previous.Alerts, alert) {
-			a.Logger.Error("the cluster needs an operator", "alert", alert)
-		}
-	}
+	a.publishReport(&round.Report)
 	for _, change := range round.Changes {
 		a.Logger.Info("changed the catalog", "change", change)
 	}
 	a.problems.recordResult(applyTask, a.applyDocument(round.Document))
 	return round.IsBusy
+}
+
+// publishReport also logs each new alert.
+func (a *agent) publishReport(report *controller.Report) {
+	previous := a.report.Swap(report)
+	for _, alert := range report.Alerts {
+		if previous == nil || !slices.Contains(previous.Alerts, alert) {
+			a.Logger.Error("the cluster needs an operator", "alert", alert)
+		}
+	}
 }

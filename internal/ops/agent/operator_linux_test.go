@@ -161,18 +161,35 @@ func TestRecoveryResolvesTwoCatalogsOfOneEpoch(t *testing.T) {
 	m := c.machines[2]
 	m.killAgent()
 	document := m.loadCachedDocument()
+	managed, err := agent.OpenCluster(c.directory)
+	requireNoError(t, err)
 	document.Catalog.ClusterID = clusterfile.NewID()
 	content, err := document.Encode()
 	requireNoError(t, errors.Join(err, os.WriteFile(filepath.Join(m.directory, clusterfile.CatalogFileName), content, 0o600)))
 	m.startAgent()
 	c.waitUntil(func() error {
-		for _, other := range c.machines {
-			if epoch := other.loadCachedDocument().Version.Epoch; epoch <= document.Version.Epoch {
-				return fmt.Errorf("host %s has the epoch %d, expected a later one", other.address, epoch)
+		overview, err := managed.GetOverview(t.Context())
+		if err != nil {
+			return err
+		}
+		if overview.Report == nil || !overview.Report.HasStopped || len(overview.Report.Alerts) == 0 {
+			return fmt.Errorf("the report is %+v, expected a stopped controller with an alert", overview.Report)
+		}
+		for _, host := range overview.Hosts {
+			if host.Status == nil || !strings.Contains(strings.Join(host.Status.Problems, " "), "cannot change the catalog") {
+				return fmt.Errorf("host %s has the status %+v, expected the conflict among its problems", host.Address, host.Status)
 			}
 		}
 		return nil
 	})
+	_, err = managed.Update(t.Context(), func(document *catalog.Document) error {
+		document.RequestRestart()
+		return nil
+	})
+	if err == nil || !strings.Contains(err.Error(), "recover-catalog") {
+		t.Errorf("a change of one of two catalogs has the error %v, expected one that names recover-catalog", err)
+	}
+	c.waitForCommand("The catalog serves again", "recover-catalog")
 	c.waitForLayout(1, 1, 1)
 	if actual, expected := m.loadCachedDocument().Catalog.ClusterID, c.loadDocument().Catalog.ClusterID; actual != expected {
 		t.Errorf("host %s has the catalog %v, expected %v", m.address, actual, expected)

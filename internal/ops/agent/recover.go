@@ -34,7 +34,9 @@ func (c *Cluster) RecoverCatalog(ctx context.Context) (*catalog.Document, error)
 	if findLatest(cached) == nil {
 		return nil, fmt.Errorf("no agent answers: %w", err)
 	}
-	if refusal != nil && !hasConflictingCatalogs(cached) {
+	if conflicting := findConflictingDocument(cached); conflicting != nil {
+		c.fenceCatalogs(ctx, hosts, cached, conflicting)
+	} else if refusal != nil {
 		return nil, refusal
 	}
 	document := findLatest([]*catalog.Document{findLatest(cached), c.known}).Clone()
@@ -90,15 +92,6 @@ func (c *Cluster) checkCatalogIsLost(ctx context.Context) error {
 			return retry.MarkPermanent(errors.New("the catalog serves, and its controller has not stopped, so there is nothing to recover"))
 		}
 		return nil
-	})
-}
-
-// hasConflictingCatalogs reports whether documents, of which one at least is not nil, name two catalogs of the latest
-// epoch. Concurrent recoveries cause that if they reach different agents.
-func hasConflictingCatalogs(documents []*catalog.Document) bool {
-	latest := findLatest(documents)
-	return slices.ContainsFunc(documents, func(other *catalog.Document) bool {
-		return other != nil && other.Version.Epoch == latest.Version.Epoch && other.Catalog.ClusterID != latest.Catalog.ClusterID
 	})
 }
 

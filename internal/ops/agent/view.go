@@ -63,7 +63,8 @@ func (a *agent) applyDocument(document *catalog.Document) error {
 	case document.Data.ClusterID.String() != a.files.ClusterID || !document.IsManaged():
 		return fmt.Errorf("the document is of cluster %v or has no catalog, expected one of cluster %s", document.Data.ClusterID, a.files.ClusterID)
 	case previous != nil && document.Version.Epoch == previous.Version.Epoch && document.Catalog.ClusterID != previous.Catalog.ClusterID:
-		return fmt.Errorf("two commands have created catalogs of epoch %d; run 'cluster recover-catalog'", document.Version.Epoch)
+		a.recordConflict(document.Version.Epoch)
+		return errCatalogConflict
 	case previous != nil && !document.Version.IsAfter(previous.Version):
 		return nil
 	case next.host == nil && previous == nil:
@@ -155,11 +156,7 @@ func (a *agent) Load(ctx context.Context) (*catalog.Document, error) {
 
 // CompareAndSwap implements catalog.Store.
 func (a *agent) CompareAndSwap(ctx context.Context, next *catalog.Document) error {
-	current := a.current.Load()
-	if current == nil {
-		return errNotAdopted
-	}
-	return current.store.CompareAndSwap(ctx, next)
+	return a.runFencedChange(func(current *view) error { return current.store.CompareAndSwap(ctx, next) })
 }
 
 // refreshDocument reads the catalog, and compares versions with one other agent, which may know of a recovered catalog. It
@@ -181,7 +178,7 @@ func (a *agent) refreshDocument(ctx context.Context, isBooting bool) {
 			switch status, err := a.peers.GetStatus(ctx, &peer); {
 			case err != nil:
 			case status.Version.Epoch == current.Version.Epoch && status.CatalogID != 0 && status.CatalogID != current.Catalog.ClusterID:
-				a.conflictEpoch.Store(status.Version.Epoch)
+				a.recordConflict(status.Version.Epoch)
 			case status.Version.IsAfter(a.current.Load().Version):
 				if document, err := a.peers.GetCachedDocument(ctx, &peer); err == nil {
 					a.problems.recordResult(applyTask, a.applyDocument(document))
@@ -201,6 +198,7 @@ func (a *agent) refreshDocument(ctx context.Context, isBooting bool) {
 		a.problems.recordResult(readTask, err)
 	}
 	requests.Wait()
+	a.problems.recordResult(changeTask, a.checkNoConflict(a.current.Load().Version.Epoch))
 	if !a.hasInstalledCredentials.Load() {
 		a.applyMutex.Lock()
 		defer a.applyMutex.Unlock()
@@ -209,6 +207,7 @@ func (a *agent) refreshDocument(ctx context.Context, isBooting bool) {
 }
 
 const (
-	readTask  = "reach the catalog"
-	applyTask = "write the files of the catalog's document"
+	readTask   = "reach the catalog"
+	changeTask = "change the catalog"
+	applyTask  = "write the files of the catalog's document"
 )
