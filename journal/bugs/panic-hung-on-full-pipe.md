@@ -11,3 +11,5 @@
 **Cost.** A report loses the part that the destination cannot take at once. Without `/proc`, a pipe stays blocking.
 
 **Test.** `TestPanicEndsAProcessWhoseStandardErrorIsFull`.
+
+**Second case.** The independent test of this fix found the same hang with a pipe that `--log-file` names, such as `/dev/stderr`. That descriptor is now non-blocking too, and the same test covers it.

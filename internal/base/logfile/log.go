@@ -81,7 +81,9 @@ func (l *Log) openFiles(options Options) error {
 	if err != nil {
 		return err
 	}
-	l.output = file
+	if l.output = file; !file.isRegular && options.Output == os.Stderr {
+		l.output = unblockStandardError()
+	}
 	// A symbolic link such as /dev/stderr may lead to a regular file, but its directory is not for logs.
 	if info, err := os.Lstat(options.Path); err == nil && info.Mode().IsRegular() {
 		l.audit.Store(openAuditFiles(l, options.Path+auditSuffix))

@@ -82,17 +82,19 @@ func TestPanicEndsAProcessWhoseStandardErrorIsFull(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux can reopen a pipe")
 	}
-	const childVariable = "PUCKETT_TEST_PANICS"
+	const childVariable, pathVariable = "PUCKETT_TEST_PANICS", "PUCKETT_TEST_LOG_PATH"
 	if os.Getenv(childVariable) != "" {
-		log, err := Open(Options{Output: os.Stderr})
+		log, err := Open(Options{Output: os.Stderr, Path: os.Getenv(pathVariable)})
 		requireNoError(t, err)
 		log.GetLogger().Info("entry")
+		log.queue.waitForTasks(t.Context())
 		// The report exceeds the buffer of a pipe or a socket.
 		go panic(strings.Repeat("x", 16<<20))
 		select {}
 	}
 	for name, openPair := range map[string]func() (reader, writer *os.File, _ error){
-		"pipe": os.Pipe,
+		"pipe":        os.Pipe,
+		"/dev/stderr": os.Pipe,
 		"socket": func() (reader, writer *os.File, _ error) {
 			descriptors, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM, 0)
 			return os.NewFile(uintptr(descriptors[0]), "reader"), os.NewFile(uintptr(descriptors[1]), "writer"), err
@@ -106,6 +108,9 @@ func TestPanicEndsAProcessWhoseStandardErrorIsFull(t *testing.T) {
 		defer cancel()
 		child := exec.CommandContext(ctx, os.Args[0], "-test.run=^"+t.Name()+"$")
 		child.Env, child.Stderr = append(os.Environ(), childVariable+"=true"), writer
+		if filepath.IsAbs(name) {
+			child.Env = append(child.Env, pathVariable+"="+name)
+		}
 		if err := child.Run(); child.ProcessState.ExitCode() != 2 {
 			t.Errorf("%s: the process has ended with %v, expected status 2", name, err)
 		}
