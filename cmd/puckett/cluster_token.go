@@ -187,8 +187,10 @@ func revokeInCatalog(command *cobra.Command, managed *agent.Cluster, arguments [
 func confirmRevocation(command *cobra.Command, clusterMonitor *monitor.Monitor, name string, timeout time.Duration, checkAgents func() error) error {
 	const pollInterval = 100 * time.Millisecond
 	ctx, deadline := command.Context(), time.Now().Add(timeout)
+	var nodes []monitor.NodeCredentials
 	for {
-		err := errors.Join(checkAgents(), checkTokenRefused(clusterMonitor.GetConfig(), clusterMonitor.QueryCredentials(ctx), name))
+		nodes = clusterMonitor.QueryCredentials(ctx)
+		err := errors.Join(checkAgents(), checkTokenRefused(clusterMonitor.GetConfig(), nodes, name))
 		if err == nil {
 			break
 		}
@@ -200,9 +202,15 @@ func confirmRevocation(command *cobra.Command, clusterMonitor *monitor.Monitor, 
 	if err := retry.Sleep(ctx, 2*server.RevocationInterval); err != nil {
 		return err
 	}
-	_, err := fmt.Fprintf(command.OutOrStdout(), "Revoked token %q. %d nodes refuse it. Gateways follow the nodes; one that cannot sets puckett_credentials_reload_failed.\n",
-		name, len(clusterMonitor.GetConfig().Nodes))
+	_, err := fmt.Fprintf(command.OutOrStdout(), "Revoked token %q. %d nodes refuse it. %s\n", name, len(clusterMonitor.GetConfig().Nodes), describeGatewayRevocation(nodes))
 	return err
+}
+
+func describeGatewayRevocation(nodes []monitor.NodeCredentials) string {
+	if hosts := monitor.FormatHosts(nodes, func(node monitor.NodeCredentials) bool { return node.RevokedNames == nil }); hosts != "" {
+		return fmt.Sprintf("Gateways cannot follow the earlier build on %s, so copy %s to each gateway that follows no agents.", hosts, tokens.ListFileName)
+	}
+	return "Gateways follow the nodes; one that cannot sets puckett_credentials_reload_failed."
 }
 
 // checkTokenRefused fails unless each node of config has answered, and none of answers accepts the token called name.

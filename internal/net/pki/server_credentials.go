@@ -48,8 +48,8 @@ type CredentialStatus struct {
 	CertificateExpiry time.Time `json:"certificate_expiry"`
 	CAExpiry          time.Time `json:"ca_expiry"`
 	TokenNames        []string  `json:"token_names"`
-	// RevokedNames are those of the server's token list. Gateways follow them.
-	RevokedNames []string `json:"revoked_names,omitempty"`
+	// RevokedNames are those of the server's token list. Gateways follow them. With TLS, it is nil only for an earlier build.
+	RevokedNames []string `json:"revoked_names,omitzero"`
 	// ReloadError says why the server's tokens or certificate may be outdated.
 	ReloadError string `json:"reload_error,omitempty"`
 }
@@ -172,7 +172,7 @@ func (s *ServerCredentials) joinTaskErrors() (err error) {
 func (s *ServerCredentials) GetStatus() (status CredentialStatus) {
 	if s.authenticator != nil {
 		status = *s.status.Load()
-		status.TokenNames, status.RevokedNames = s.authenticator.ListNames(), s.authenticator.ListRevokedNames()
+		status.TokenNames, status.RevokedNames = s.authenticator.ListNames(), append([]string{}, s.authenticator.ListRevokedNames()...)
 	}
 	return status
 }

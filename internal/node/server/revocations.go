@@ -54,6 +54,9 @@ func (f *revocationFollower) followReplica(ctx context.Context, replicaIndex int
 		queryContext, cancel := context.WithTimeout(ctx, revocationTimeout)
 		status, err := f.server.monitor.GetInstanceClient(config.Nodes[node].Location).GetCredentialStatus(queryContext)
 		cancel()
+		if err == nil && status.RevokedNames == nil {
+			err = fmt.Errorf("node %v runs an earlier build; until its upgrade, a gateway needs agents or a copy of tokens.json", node)
+		}
 		f.server.config.Credentials.RevokeTokens(status.RevokedNames)
 		reportAttempt()
 		outageErr := f.recordResult(replicaIndex, err)
@@ -82,5 +85,5 @@ func (f *revocationFollower) recordResult(replicaIndex int, err error) error {
 	if slices.Contains(f.outageErrors[:], nil) {
 		return nil
 	}
-	return fmt.Errorf("no node answers on its HTTP port: %w", errors.Join(f.outageErrors[:]...))
+	return fmt.Errorf("no node lists them on its HTTP port: %w", errors.Join(f.outageErrors[:]...))
 }
