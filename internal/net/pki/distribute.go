@@ -105,3 +105,6 @@ func (f *Files) DeleteSecrets() error {
 	}
 	return errors.Join(f.GetTokenDirectory().DeleteRoleFiles(), os.RemoveAll(f.getCredentialPath(nodeKeyFile)), fileutil.SyncDirectory(f.CredentialsDirectory))
 }
+
+// IsNodeKeyAbsent is true after DeleteSecrets has deleted the key.
+func (f *Files) IsNodeKeyAbsent() bool { return isFileAbsent(f.getCredentialPath(nodeKeyFile)) }

@@ -139,10 +139,13 @@ func (a *agent) openHost(ctx context.Context) (_ net.Listener, err error) {
 		return nil, err
 	}
 	document, err := a.directory.loadDocument()
-	if errors.Is(err, fs.ErrNotExist) && a.Invitation != "" {
+	switch {
+	case errors.Is(err, fs.ErrNotExist) && a.Invitation != "":
 		document, err = a.joinCluster(ctx)
-	} else if errors.Is(err, fs.ErrNotExist) {
+	case errors.Is(err, fs.ErrNotExist):
 		document, err = a.describeFiles()
+	case err == nil && document.IsManaged() && document.FindHost(a.hostID) == nil:
+		document, err = a.confirmRemoval(ctx, document)
 	}
 	if err != nil {
 		return nil, err
@@ -175,6 +178,26 @@ func (a *agent) openHost(ctx context.Context) (_ net.Listener, err error) {
 	}
 	a.Logger.Info("agent started", "address", host.GetAgentAddress(), "is_adopted", document.IsManaged())
 	return listener, nil
+}
+
+// confirmRemoval returns the catalog's current document in place of cached, which lacks the host. cached may be a copy
+// from before the host joined, and must not cause the deletion of the node key.
+func (a *agent) confirmRemoval(ctx context.Context, cached *catalog.Document) (*catalog.Document, error) {
+	config, err := clusterfile.Load(string(a.directory))
+	if err != nil {
+		return nil, err
+	}
+	if config.IsSecure() && config.IsNodeKeyAbsent() {
+		return cached, nil // The removal has deleted the key.
+	}
+	managed, err := OpenCluster(string(a.directory))
+	if err == nil {
+		cached, err = managed.Load(ctx)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s lacks this host; if the host has been removed, delete the directory, and otherwise copy that file from another host: %w", a.directory.getPath(documentFileName), err)
+	}
+	return cached, nil
 }
 
 // describeFiles returns the document of the host's own cluster file and tokens, from which 'cluster adopt' builds the catalog.

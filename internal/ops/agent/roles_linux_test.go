@@ -198,6 +198,36 @@ func TestGatewayReportsThatItCannotFollowTheRevocations(t *testing.T) {
 	g.waitForStatus("cannot follow the revocations", "gateway-1")
 }
 
+func TestGatewayReportsNodesThatListNoRevocations(t *testing.T) {
+	c := startManagedCluster(t, 1, 3, "--tls")
+	g := c.prepareGateway()
+	config, err := clusterfile.Load(c.directory)
+	requireNoError(t, err)
+	credentials, err := config.LoadNodeCredentials(nil)
+	requireNoError(t, err)
+	earlierNode := &http.Server{ReadHeaderTimeout: testTimeout, Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path != admin.CredentialsPath {
+			http.NotFound(writer, request)
+			return
+		}
+		_, _ = io.WriteString(writer, `{"token_names":["gateway-1"]}`) // Fails only if the gateway has disconnected.
+	})}
+	defer earlierNode.Close()
+	// The port is reserved for the cluster, and no other process listens on it.
+	port := config.Nodes[0].HTTPPort + 2*clusterfile.PortsPerNode
+	for _, m := range c.machines {
+		listener, err := tls.Listen("tcp", fmt.Sprint(m.address, ":", port), credentials.ListenTLS)
+		requireNoError(t, err)
+		go func() { _ = earlierNode.Serve(listener) }() // It ends with Close.
+	}
+	path := filepath.Join(g.directory, clusterfile.FileName)
+	content, err := os.ReadFile(path)
+	content = regexp.MustCompile(`http_port: \d+`).ReplaceAll(content, fmt.Append(nil, "http_port: ", port))
+	requireNoError(t, errors.Join(err, os.WriteFile(path, content, 0o600)))
+	g.startProcess()
+	g.waitForStatus("runs an earlier build", "gateway-1")
+}
+
 func TestOperatorDirectoryHasTheTokensOfTheCatalog(t *testing.T) {
 	c := startManagedCluster(t, 1, 3, "--tls")
 	expectEntries := func(operator *testCluster) {
@@ -237,6 +267,24 @@ func TestRemovedHostDeletesItsTokenFiles(t *testing.T) {
 			t.Errorf("%s has the error %v, expected %v", path, err, os.ErrNotExist)
 		}
 	}
+}
+
+func TestAgentWithADocumentFromBeforeItsJoinKeepsItsKey(t *testing.T) {
+	c := startManagedCluster(t, 1, 3, "--tls")
+	earlier, err := c.loadDocument().Encode()
+	requireNoError(t, err)
+	c.joinMachine("--spare")
+	spare := c.machines[3]
+	host, err := c.loadDocument().GetHostByAddress(spare.address)
+	requireNoError(t, err)
+	spare.killAgent()
+	requireNoError(t, os.WriteFile(filepath.Join(spare.directory, clusterfile.CatalogFileName), earlier, 0o600))
+	spare.startAgent()
+	c.waitUntil(func() error {
+		_, err := os.Stat(filepath.Join(spare.directory, "credentials", "node-key.pem"))
+		requireNoError(t, err)
+		return checkAgentAnswers(t, c.directory, host.ID)
+	})
 }
 
 func TestReadTokenCannotFillTheAuditLogOfAnAgent(t *testing.T) {
