@@ -23,7 +23,7 @@ Package `core/cost` has one unit, the byte, of which a leader handles about a Gi
 | Keys | 256 each beyond the first 64, and a shared prefix beyond 64 bytes once for each | All |
 | Units | 16 each beyond the first 64 | All |
 | Rows | Each value that a step loads, searches or logs, beyond 256 bytes | Only the row's shard |
-| Result | 64, the key and 16 for each unit of a selection | The API server |
+| Result | 64, the key and 16 for each unit of a selection | The API server, and the shard that has recorded it |
 
 The free parts are a usual purchase, which the limits on counts already cover. So it has the same class and path as before.
 
@@ -32,8 +32,8 @@ The free parts are a usual purchase, which the limits on counts already cover. S
 | The SDK's queue of bulk commits, and its choice of the coordinator | Request, keys, units |
 | Admission: the bulk class, the limits of active transactions, lock waiters and return groups | The same |
 | The budget of prepares | The same |
-| `commit.costPacer`, and its budget of rows, which replaces that of stored holds | Those and the rows |
-| The pacer of reads | Keys and values |
+| `commit.costPacer`, and its budget of rows, which replaces that of stored holds | Those, the rows and a recorded result |
+| The pacer of reads | Keys, values and a recorded result |
 | Batches and streams of the API | Request and result |
 
 A new operation cannot omit its cost. Keys and units follow from the fields of its `kv.OperationDescriptor`, and rows from the flags without which the lock table loads no large value.
@@ -50,6 +50,28 @@ An attempt or branch that costs 4 KiB or more waits before it loads its rows. It
 Only the third wait can be part of a cycle across shards. It ends with refusals after 0.5 s without progress, or 0.1 s while requests wait for locks.
 A member of a group cannot wait, so it may search 64 KiB while the medium queue is open, and otherwise becomes a branch. A row from the disk has no known size, so its request passes the pacer again,
 and waits there with its rows in a second budget of the same size.
+
+## Measurements
+
+The machine was too busy for timings, so the accounting was counted in instructions: Cachegrind on the benchmarks of `core/txn`, as the difference between 60,000 and 20,000 operations.
+That includes the encoding of the requests. The check for a recorded result came later, and is not included.
+
+| Benchmark | Before | After | Change |
+|---|--:|--:|--:|
+| `BenchmarkPurchase` | 67,215 | 67,440 | +0.3% |
+| `BenchmarkCheckout` | 72,137 | 72,297 | +0.2% |
+| `BenchmarkSeatPurchase` | 127,967 | 131,022 | +2.4% |
+
+`BenchmarkPurchaseBesideLargestRequests` on four shared cores, one run of each of 47 cases:
+
+| Beside | Slowest purchase, one request | In a flood | Peak memory of a node |
+|---|--:|--:|--:|
+| A claim that searches 4 MiB | 14 ms | 66 ms | 107 MiB |
+| 256 `release_bits` on 4 MiB | 80 ms | 299 ms | 292 MiB |
+| 512 extensions of 64 KiB | 518 ms | 852 ms | 668 MiB |
+| The worst of the others | 195 ms | 374 ms | 470 MiB |
+
+One flood of the largest `CommitBatch` caused an election in that run. Four more, once recorded results were paced, caused none, but the cause was not confirmed.
 
 ## Options that were rejected
 

@@ -4,7 +4,7 @@
 //
 //	Meter.GetBytes   its keys, also those that a list of candidates abbreviates, and its units
 //	GetRowBytes      each value that it loads, searches or logs
-//	MeasureResult    its outcome, in the memory of an API server
+//	MeasureResult    its outcome, in the memory of an API server; GetStoredResultBytes on the shard that has recorded it
 //
 // Each part omits what a usual purchase has, which the limits on the number of requests cover. The measure follows the
 // fields of kv.OperationDescriptor and the values that the lock table loads, so a new operation has a cost without an
@@ -85,6 +85,9 @@ func GetRowBytes(valueBytes int) int { return max(valueBytes-KeyBytes, 0) }
 func GetSelectionBytes(keyBytes, unitCount int) int {
 	return selectionBytes + keyBytes + UnitBytes*unitCount
 }
+
+// GetStoredResultBytes returns the cost of answering with a recorded outcome of valueBytes, in which a unit takes about two.
+func GetStoredResultBytes(valueBytes int) int { return GetRowBytes(valueBytes) * UnitBytes / 2 }
 
 // MeasureResult returns the cost of the selections of outcome.
 func MeasureResult(outcome *kv.Outcome) (byteCount int) {

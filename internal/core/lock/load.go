@@ -138,6 +138,14 @@ func (t *Table) MeasureRows(r *Request) (byteCount int) {
 	return byteCount
 }
 
+// CountOutcomeBytes returns the size of the recorded outcome that a loaded request will find, or 0.
+func (r *Request) CountOutcomeBytes() int {
+	if r.OutcomeKey == "" {
+		return 0
+	}
+	return len(r.GetOutcomeEntry().row.Value)
+}
+
 // dropValue frees the large value of an entry that only its contention score keeps. The store has the same row.
 func (t *Table) dropValue(entry *Entry) {
 	entry.needsValue, entry.needsBits, entry.valueBuffer, entry.extension = false, false, nil, nil

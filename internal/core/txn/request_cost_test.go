@@ -275,3 +275,35 @@ func TestRowsFromTheDiskWaitForTheBudgetInBoundedMemory(t *testing.T) {
 		t.Errorf("%d transactions committed, expected the first ones and the %d that may wait with their rows", commitCount, budgetCount)
 	}
 }
+
+func TestLargeRecordedOutcomesAreSpreadOverIterations(t *testing.T) {
+	transactionID, increment := getKey("order-", 1), []kv.Operation{kv.AddOrCreate(getKey("counter", 0), 1, 0, 1)}
+	for name, c := range map[string]struct {
+		shard keyspace.ShardID
+		body  wire.Body
+	}{
+		"lookup":      {1, &wire.GetOutcomeRequest{TransactionID: transactionID}},
+		"resolution":  {1, &wire.ResolveRequest{TransactionID: transactionID}},
+		"participant": {0, &wire.CommitRequest{TransactionID: transactionID, Operations: increment, IsPinned: true}},
+	} {
+		h := newHarness(t)
+		h.engines[0].env.Options.CommitRounds = 2
+		claims := slices.Repeat([]kv.Operation{kv.ClaimBits(h.storeCoaches(1), 8, 2, kv.MaxUnitCount, 0)}, kv.MaxSelectionCount)
+		h.expectStatus(h.sendPinnedCommit(1, "order", claims...), kv.StatusCommitted)
+		h.expectStatus(h.sendPinnedCommit(0, "counter", kv.PutCounter(increment[0].Key, 0, 0, 1000)), kv.StatusCommitted)
+		var requestIDs []uint64
+		for range 200 {
+			requestIDs = append(requestIDs, h.sendRequest(c.shard, wire.Request{Body: c.body}))
+		}
+		for responseCount := 0; responseCount < len(requestIDs) && h.now < 10*time.Second; responseCount = h.countResponses(requestIDs) {
+			if h.runFor(time.Millisecond); h.countResponses(requestIDs)-responseCount > 50 {
+				t.Fatalf("%s: one iteration returned %d outcomes, expected at most 50", name, h.countResponses(requestIDs)-responseCount)
+			}
+		}
+		for _, id := range requestIDs {
+			if outcome := h.waitForResponse(id).Outcome; len(outcome.Selections) != len(claims) {
+				t.Fatalf("%s: status %v with %d selections, expected %d", name, outcome.Status, len(outcome.Selections), len(claims))
+			}
+		}
+	}
+}

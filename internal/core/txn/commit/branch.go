@@ -93,7 +93,11 @@ func (b *branch) reportLongWait() { b.sendVote(&protocol.Vote{Kind: protocol.Vot
 func (b *branch) resumeLoading() {
 	switch p := b.participant; {
 	case b.cost.hasRows || p.locks.LoadCachedRows(&b.locks):
-		b.acquireLocks()
+		if b.cost.addResult(&b.locks) {
+			b.loadRows()
+		} else {
+			b.acquireLocks()
+		}
 	case !p.loader.AcceptsLoad(b.timeout):
 		b.refuseAsOverloaded()
 	default:

@@ -5,6 +5,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/base/pool"
+	"github.com/puckett-rail/puckett/internal/core/cost"
 	"github.com/puckett-rail/puckett/internal/core/flow"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/txn/admission"
@@ -42,6 +43,17 @@ type costState struct {
 	isQueued                              bool
 	// hasRows is true once the rows have arrived from the disk.
 	hasRows bool
+	// hasResult is true once requestBytes includes a recorded outcome.
+	hasResult bool
+}
+
+// addResult reports whether a loaded request is the duplicate of one with a large outcome, and must pass the costPacer again.
+func (s *costState) addResult(locks *lock.Request) (isAdded bool) {
+	resultBytes := cost.GetStoredResultBytes(locks.CountOutcomeBytes())
+	if isAdded = resultBytes >= pacedCostBytes && !s.hasResult; isAdded {
+		s.requestBytes, s.hasResult, s.hasRows = s.requestBytes+int32(resultBytes), true, false
+	}
+	return isAdded
 }
 
 // pacedRequest is a transaction in phaseLoading or a branch in branchLoading.
@@ -182,7 +194,7 @@ func (p *costPacer) chargeCost(queue *costQueue, byteCount int) (chargedTime tim
 
 // releaseRows accompanies the release of a request's locks.
 func (p *costPacer) releaseRows(state *costState, isInternal bool) {
-	if state.isQueued, state.hasRows = false, false; state.rowCharge|state.loadedCharge != 0 {
+	if state.isQueued, state.hasRows, state.hasResult = false, false, false; state.rowCharge|state.loadedCharge != 0 {
 		requests := p.selectPool(isInternal)
 		requests.budget.SetCharge(&state.rowCharge, 0)
 		requests.loadedBudget.SetCharge(&state.loadedCharge, 0)

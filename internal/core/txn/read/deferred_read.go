@@ -6,6 +6,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/base/pool"
+	"github.com/puckett-rail/puckett/internal/core/cost"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/txn/env"
@@ -72,6 +73,7 @@ func (r *Reader) HandleRead(request *env.Request) {
 	switch valueBytes, residency := r.locks.CountValueBytes(keys); {
 	case residency == lock.ResidencyNone:
 		r.deferRead(request, keys)
+	case request.ReplyTo.Method == wire.MethodGetOutcome && !r.largeReads.admitRead(request, min(cost.GetStoredResultBytes(valueBytes), LargeReadBytes)):
 	case request.ReplyTo.Method != wire.MethodFetch:
 		r.evaluateRead(request)
 	case valueBytes > kv.MaxReadBytes:
