@@ -4,12 +4,12 @@
 
 | Question | Options | Choice |
 |---|---|---|
-| What does a command do with an outdated file? | Rebuild the file from the nodes, or refuse | Refuse. The logs have the shard count, but no data directories, goal or removed nodes. `status` and `finalize` write no file, so they follow the groups that the nodes know, and refuse only if the logs have more. |
+| What does a command do with an outdated file? | Rebuild the file from the nodes, or refuse | Rebuild it after a shrink, and otherwise refuse. The logs have the shard count, but no data directories. I first refused always, and then the loss of the one machine with the file of a shrink blocked its replacement. `status` and `finalize` write no file, so they follow the groups that the nodes know, and refuse only if the logs have more. |
 | And `up`? | Refuse, or start | It starts the listed nodes of current shards, because those may need them, and then fails. |
-| No leader answers | Refuse, or proceed | Proceed, and delete nothing. Otherwise a stopped cluster could not start. A follower's shard count has no epoch, so a lagging one would refuse a current file. |
+| No leader answers | Refuse, or proceed | Proceed, and delete nothing. Otherwise a stopped cluster could not start. But any replica's applied epoch refuses a file that lacks a shard. A shard count without its epoch would let a lagging follower refuse a current file. |
 | What excludes a second resharding? | A lease on the nodes, a new log record, or the order of the existing records | The order. A lease can expire under a paused command, so it is no proof, and a record would protect only finalized clusters. |
 | Which log decides? | That of shard 0, or that of the highest member | The highest member. Shard 0 was my first guess: it makes the count of an epoch unique, but cannot know of a concurrent retirement. The highest member logs either its retirement or the epoch of a growth, and refuses the other. |
-| Does a cancellation fence the new groups in the logs? | Yes, with an epoch, or no | No: it would outdate the file of every host, for a growth of which no shard has heard. So another copy can still finish that growth, and the deletion must ask. |
+| Does a cancellation fence the new groups in the logs? | Yes, with an epoch, or no | No: it would outdate the file of every host, for a growth of which no shard has heard. So another copy can still finish that growth, and the deletion must ask. So must a node, before it takes the generation of a repeated growth from a file. |
 
 **Evidence for a deletion.** The file has the logs' epoch, and either the leaders of all members omit the shard, or the shard is a member again and a later instance of the same replica has its data. A leader counts only if a majority has its term, and if it is not verifying an accepted loss. The poll is repeated after the processes have stopped.
 
@@ -28,5 +28,6 @@
 
 - A growth is invisible to the logs until its nodes have started. `remove-hosts` with another copy can finish in that time, and the growth can then still admit nodes on the removed hosts. From then on, every command refuses the first copy.
 - A deletion that coincides with the admission of the same group by another copy can remove replicas of a shard that has no slots yet.
+- The file of a repeated growth passes while all three replicas of the admitted shard are down. It then starts an empty group, which gets no slots, and of which `status` warns. The admitted group keeps its files.
 - Commands and nodes of the previous release do not take part in the decision by the highest member.
 - If two concurrent growths on loopback addresses share a group, its nodes run in the directory of the command that started them first, which may be the one that loses. Eight pairs of concurrent commands on three shards each left all rows and a working export.

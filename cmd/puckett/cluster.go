@@ -35,23 +35,23 @@ func newCommandGroup(name, summary string, subcommands ...*cobra.Command) *cobra
 func newClusterCommand() *cobra.Command {
 	group := newCommandGroup("cluster", "Create, start, stop and inspect a cluster",
 		newClusterInitCommand(),
-		addManagedAction(newClusterUpCommand(), refuseManagedStart),
+		addShrinkRecovery(addManagedAction(newClusterUpCommand(), refuseManagedStart), cluster.NodeCredentials),
 		newClusterDownCommand(),
 		newClusterStatusCommand(),
-		newClusterRestartCommand(),
+		addShrinkRecovery(newClusterRestartCommand(), cluster.NodeCredentials),
 		newClusterUpgradeCommand(),
 		newClusterFinalizeCommand(),
-		newClusterAddHostsCommand(),
-		newClusterRemoveHostsCommand(),
-		addManagedAction(newClusterCancelMovesCommand(), cancelDrains),
-		newClusterReshardCommand(),
-		newClusterMigrateCommand(),
-		newClusterReplaceHostCommand(),
-		newClusterForceRejoinCommand(),
+		addShrinkRecovery(newClusterAddHostsCommand(), cluster.ClientCredentials),
+		addShrinkRecovery(newClusterRemoveHostsCommand(), cluster.ClientCredentials),
+		addShrinkRecovery(addManagedAction(newClusterCancelMovesCommand(), cancelDrains), cluster.ClientCredentials),
+		addShrinkRecovery(newClusterReshardCommand(), cluster.ClientCredentials),
+		addShrinkRecovery(newClusterMigrateCommand(), cluster.ClientCredentials),
+		addShrinkRecovery(newClusterReplaceHostCommand(), cluster.ClientCredentials),
+		addShrinkRecovery(newClusterForceRejoinCommand(), cluster.ClientCredentials),
 		newClusterEraseUnusedCommand(),
 		newClusterTokenCommand(),
 		newClusterCertificateCommand(),
-		newClusterAdoptCommand(),
+		addShrinkRecovery(newClusterAdoptCommand(), cluster.ClientCredentials),
 		newClusterInviteCommand(),
 		newClusterSetCommand(),
 		newClusterRecoverCatalogCommand(),
@@ -175,8 +175,13 @@ func newClusterUpCommand() *cobra.Command {
 // startHost starts the nodes of the members even with an outdated cluster file, because their shards may need them. It then fails.
 func startHost(command *cobra.Command, supervisor *cluster.Supervisor, nodes cluster.LocalNodes, timeout time.Duration) error {
 	topology, topologyErr := supervisor.CheckTopology(command.Context())
-	if errors.Is(topologyErr, clusterfile.ErrOutdated) {
-		nodes.Destinations, nodes.Instances = nil, slices.DeleteFunc(nodes.Instances, func(node wire.Address) bool { return int(node.GetShard()) >= topology.GetShardCount() })
+	if errors.Is(topologyErr, clusterfile.ErrOutdated) && !errors.Is(topologyErr, clusterfile.ErrSupersedesMember) {
+		// A shard can have been removed and added again.
+		supervisor.RefreshPlacement(command.Context())
+		nodes.Destinations, nodes.Instances = nil, slices.DeleteFunc(nodes.Instances, func(node wire.Address) bool {
+			latest, memberCount := supervisor.GetConfig().FindNode(node), topology.GetShardCount()
+			return memberCount > 0 && int(node.GetShard()) >= memberCount || latest == nil || latest.Generation > supervisor.GetInitialConfig().Nodes[node].Generation
+		})
 		return errors.Join(startLocalNodes(command, supervisor, nodes, timeout), topologyErr)
 	} else if topologyErr != nil {
 		return topologyErr

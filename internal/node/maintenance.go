@@ -3,10 +3,13 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"syscall"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/hostmemory"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/node/monitor"
 )
 
 const maintenanceInterval = time.Second
@@ -17,7 +20,7 @@ func (n *node) runMaintenance(ctx context.Context) {
 	go n.discoverPeersPeriodically(ctx)
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
-	cluster, hasReportedFailure, hasFormatError := n.configured, false, false
+	cluster, lastLoaded, hasReportedFailure, hasFormatError := n.configured, n.configured, false, false
 	var populator hostmemory.HeapPopulator
 	var slotMap slotMapFeeder
 	for {
@@ -29,10 +32,15 @@ func (n *node) runMaintenance(ctx context.Context) {
 		loop, err := n.getLoop()
 		n.processors.updateCount(n.GetUptime(), readCPUTime(), err == nil && loop.transport.HasRelay())
 		populator.PopulateAhead(n.getBallastBytes())
-		if reloaded := cluster.Reload(); reloaded != cluster {
-			cluster = reloaded
-			n.locations.MergeConfigured(cluster.GetLocations())
-			n.Logger.Info("reloaded the peer addresses", "file", n.Cluster.Path)
+		if reloaded := lastLoaded.Reload(); reloaded != lastLoaded {
+			lastLoaded = reloaded
+			if err := n.checkSupersedesNoMember(ctx, reloaded); err != nil {
+				n.Logger.Error("ignoring the change of the cluster file", "error", err)
+			} else {
+				cluster = reloaded
+				n.locations.MergeConfigured(cluster.GetLocations())
+				n.Logger.Info("reloaded the peer addresses", "file", n.Cluster.Path)
+			}
 		}
 		slotMap.passSlotMap(loop, cluster)
 		err = n.syncFormatFile()
@@ -45,4 +53,14 @@ func (n *node) runMaintenance(ctx context.Context) {
 			n.Logger.Warn("cannot save the moves of replicas; copy the current cluster file to this host", "error", err)
 		}
 	}
+}
+
+// checkSupersedesNoMember is monitor.Monitor.CheckSupersedesNoMember for a content of the cluster file.
+func (n *node) checkSupersedesNoMember(ctx context.Context, cluster *clusterfile.Config) error {
+	observer := monitor.New(cluster, &n.credentials.Credentials)
+	defer observer.CloseConnections()
+	if err := observer.CheckSupersedesNoMember(ctx); err != nil {
+		return fmt.Errorf("%s: %w", cluster.Path, err)
+	}
+	return nil
 }

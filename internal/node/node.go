@@ -142,6 +142,9 @@ func runNode(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	if err := n.checkSupersedesNoMember(ctx, config.Cluster); err != nil {
+		return errors.Join(err, n.close())
+	}
 	syncConfiguration(ctx, config.Cluster, config.Logger)
 	listener, err := n.openListener("HTTP", n.getInstance().HTTPListenAddress)
 	if err != nil {

@@ -42,6 +42,9 @@ func (n *node) discoverPeers(ctx context.Context) {
 		}
 	}
 	observer.RefreshPlacement(ctx)
-	n.locations.MergeEntries(observer.GetConfig().NewPlacementTable().GetRevision().GetMovedEntries(nil))
+	// ctx may have no time left for the check, which would then pass.
+	if observer.CheckSupersedesNoMember(context.WithoutCancel(ctx)) == nil {
+		n.locations.MergeEntries(observer.GetConfig().NewPlacementTable().GetRevision().GetMovedEntries(nil))
+	}
 	requests.Wait()
 }

@@ -16,7 +16,8 @@ import (
 const maxReportedSlotCount = 10
 
 func (l *eventLoop) describeSharding(now time.Duration, status *admin.Status) {
-	status.CurrentShardCount = l.Engine.GetMigrationState().Ownership.Map.GetShardCount()
+	applied := l.Engine.GetMigrationState().Ownership.Map
+	status.CurrentShardCount, status.MembershipEpoch = applied.GetShardCount(), applied.GetEpoch()
 	if l.Engine.GetFormatVersion().Supports(format.FeatureMigrations) {
 		loads := l.Engine.ListSlotLoads(now)
 		status.Shard, status.SlotLoads = l.Engine.GetShardReport(), loads[:min(len(loads), maxReportedSlotCount)]

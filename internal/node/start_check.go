@@ -75,8 +75,9 @@ func inspectDirectory(machine *datadir.Machine, instance *datadir.Instance, role
 }
 
 // CheckDataDiskIsMounted fails if the default directory of a new instance would be below the mount point of an absent disk.
+// Otherwise it records the disk for later calls.
 func CheckDataDiskIsMounted(cluster *clusterfile.Config) error {
-	return newMachine(cluster).CheckParentIsMounted(filepath.Join(cluster.GetDataPath(), "new"))
+	return newMachine(cluster).RecordParentDisk(filepath.Join(cluster.GetDataPath(), "new"))
 }
 
 // CheckRunningDirectory fails if the data directory of instance, whose node is running, has a used log but is not the one

@@ -58,3 +58,32 @@ func TestNoNewInstanceStartsBelowAnUnmountedDisk(t *testing.T) {
 	writeRecord(1, "/", 0)
 	requireSuccess(CheckDataDiskIsMounted(config))
 }
+
+func TestMachineWithoutInstancesDetectsAnAbsentDataDisk(t *testing.T) {
+	t.Parallel()
+	config, err := clusterfile.New(datadir.FindRealPath(t.TempDir()), clusterfile.Layout{ShardCount: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	link, disk := config.ResolvePath(config.GetDataPath()), filepath.Join(config.GetDirectory(), "disk")
+	expectResult := func(setupErr error, expectedText string) {
+		t.Helper()
+		if setupErr != nil {
+			t.Fatal(setupErr)
+		}
+		if err := CheckDataDiskIsMounted(config); (err != nil) != (expectedText != "") || err != nil && !strings.Contains(err.Error(), expectedText) {
+			t.Fatalf("the check returned %v, expected the error text %q", err, expectedText)
+		}
+	}
+	expectResult(nil, "")
+	expectResult(os.Symlink(disk, link), "is a symbolic link without a target")
+
+	// A mount needs privileges, so the link leads to another file system, whose recorded mount point then becomes an ordinary directory.
+	const otherMountPoint = "/dev"
+	expectResult(errors.Join(os.Remove(link), os.Symlink(otherMountPoint, link)), "")
+	recordPath := filepath.Join(config.GetDirectory(), datadir.RecordDirectoryName, config.ClusterID.String()+".disk")
+	content, err := os.ReadFile(recordPath)
+	content = []byte(strings.ReplaceAll(string(content), `"`+otherMountPoint+`"`, `"`+link+`"`))
+	expectResult(errors.Join(err, os.WriteFile(recordPath, content, 0o600), os.Remove(link), os.Mkdir(link, 0o700)), link+", which is not mounted")
+	expectResult(os.Remove(recordPath), "")
+}

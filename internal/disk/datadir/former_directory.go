@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"strings"
 
@@ -31,10 +30,8 @@ func (m *Machine) CheckFormerDirectory(instance *Instance) error {
 
 // checkDiskIsPresent is for a directory that instance has not used.
 func (m *Machine) checkDiskIsPresent(instance *Instance) error {
-	for path := instance.Directory; path != filepath.Dir(path); path = filepath.Dir(path) {
-		if _, err := os.Readlink(path); err == nil && FindRealPath(path) == "" {
-			return fmt.Errorf("%s is a symbolic link without a target; mount its disk, or delete the link", path)
-		}
+	if err := checkLinksHaveTargets(instance.Directory); err != nil {
+		return err
 	}
 	record, err := m.ReadMachineRecord(m, instance, instance.Directory)
 	if mountPoint := record.GetLatestLocation().MountPoint; err == nil && findMountPoint(mountPoint) != mountPoint && mountPoint != "" {

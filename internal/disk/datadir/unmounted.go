@@ -1,6 +1,7 @@
 package datadir
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -20,16 +21,48 @@ func (m *Machine) ListRecordedNames() (names []string) {
 	return names
 }
 
+// getDiskRecordPath returns the path of the record of RecordParentDisk.
+func (m *Machine) getDiskRecordPath() string {
+	return filepath.Join(m.getClusterDirectory(), RecordDirectoryName, m.ClusterID+".disk")
+}
+
+// RecordParentDisk is CheckParentIsMounted that also leaves evidence for later checks, which a machine lacks until it has run
+// an instance. It writes only if the directory is on a disk of its own, or was when it last wrote.
+func (m *Machine) RecordParentDisk(dataPath string) error {
+	directory := filepath.Dir(m.ResolvePath(dataPath))
+	for FindRealPath(directory) == "" && directory != filepath.Dir(directory) {
+		directory = filepath.Dir(directory)
+	}
+	// In the other order, a disk that is unmounted in between would be forgotten.
+	location, err := m.readLocation(&Instance{DataPath: dataPath, Directory: directory})
+	if err = cmp.Or(m.CheckParentIsMounted(dataPath), err); err != nil {
+		return err
+	}
+	var record MachineRecord
+	_ = ReadJSONRecord(m.getDiskRecordPath(), &Instance{}, &record) // An unreadable record is no evidence, like an absent one.
+	if recorded := record.GetLatestLocation(); recorded == location || recorded == (Location{}) && location.IsOnClusterVolume {
+		return nil
+	}
+	return WriteMachineRecord(m.getDiskRecordPath(), MachineRecord{Locations: []Location{location}})
+}
+
 // CheckParentIsMounted fails if the directory at dataPath, an Instance.DataPath, would be below the mount point of an absent
-// disk. A new instance has no record, so the evidence is that of the sibling directory which an instance has written last.
+// disk. A new instance has no record, so the evidence is that of the sibling directory which an instance has written last,
+// or a later one of RecordParentDisk.
 func (m *Machine) CheckParentIsMounted(dataPath string) error {
+	if err := checkLinksHaveTargets(filepath.Dir(m.ResolvePath(dataPath))); err != nil {
+		return err
+	}
 	directory := resolveExistingPrefix(m.ResolvePath(dataPath))
 	var latest Location
 	var latestTime time.Time
 	recordPaths := map[string][]string{}
+	paths := []string{m.getDiskRecordPath()}
 	for _, name := range m.ListRecordedNames() {
+		paths = append(paths, m.GetRecordPath(name))
+	}
+	for _, path := range paths {
 		var record MachineRecord
-		path := m.GetRecordPath(name)
 		info, err := os.Stat(path)
 		// The start of its instance reports an unreadable record.
 		if err != nil || ReadJSONRecord(path, &Instance{}, &record) != nil {
@@ -58,4 +91,14 @@ func resolveExistingPrefix(path string) string {
 		return realPath
 	}
 	return filepath.Join(resolveExistingPrefix(filepath.Dir(path)), filepath.Base(path))
+}
+
+// checkLinksHaveTargets fails if directory or one of its ancestors is a symbolic link without a target.
+func checkLinksHaveTargets(directory string) error {
+	for path := directory; path != filepath.Dir(path); path = filepath.Dir(path) {
+		if _, err := os.Readlink(path); err == nil && FindRealPath(path) == "" {
+			return fmt.Errorf("%s is a symbolic link without a target; mount its disk, or delete the link", path)
+		}
+	}
+	return nil
 }

@@ -10,8 +10,12 @@ import (
 // ErrOutdated means that the log of a shard has a change of the shard count that a cluster file lacks.
 var ErrOutdated = errors.New("the cluster file is outdated")
 
-func newOutdatedError(logged keyspace.Map) error {
-	return fmt.Errorf("%w: the shard count has changed to %d since it was written; copy the one with which that was done", ErrOutdated, logged.GetShardCount())
+// ErrSupersedesMember is the ErrOutdated of a file that repeats a cancelled growth, which another copy has finished. Its empty groups
+// have a higher generation than the members, so no node may use its locations.
+var ErrSupersedesMember = fmt.Errorf("%w: it adds a shard that another copy has already added; copy that one", ErrOutdated)
+
+func newOutdatedError(shardCount int) error {
+	return fmt.Errorf("%w: the shard count has changed to %d since it was written; copy the one with which that was done", ErrOutdated, shardCount)
 }
 
 // CheckFollowsLog fails with ErrOutdated if logged, the map in the log of a shard, has a change of the shard count that
@@ -34,16 +38,16 @@ func (s *Sharding) CheckFollowsLog(logged keyspace.Map) error {
 		isCurrent = shardCount < s.GroupCount
 	}
 	if !isCurrent {
-		return newOutdatedError(logged)
+		return newOutdatedError(logged.GetShardCount())
 	}
 	return nil
 }
 
-// CheckListsAllShards is the part of Sharding.CheckFollowsLog that an observer needs. It fails only if logged is later
-// than stored, and has a shard beyond the groupCount known groups.
-func CheckListsAllShards(stored keyspace.Map, groupCount int, logged keyspace.Map) error {
-	if logged.GetEpoch() > stored.GetEpoch() && logged.GetShardCount() > groupCount {
-		return newOutdatedError(logged)
+// CheckListsAllShards is the part of Sharding.CheckFollowsLog that an observer needs. It fails only if the logged epoch is later
+// than stored, and its shardCount exceeds the groupCount known groups.
+func CheckListsAllShards(stored keyspace.Map, groupCount int, epoch keyspace.MembershipEpoch, shardCount int) error {
+	if epoch > stored.GetEpoch() && shardCount > groupCount {
+		return newOutdatedError(shardCount)
 	}
 	return nil
 }

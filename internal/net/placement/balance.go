@@ -17,6 +17,8 @@ type Target struct {
 	Seed *wire.Address
 	// MaxNodeCount, unless it is 0, is the count from which it receives no node.
 	MaxNodeCount int
+	// IsSourceOnly is true if it may give nodes, but receives none.
+	IsSourceOnly bool
 }
 
 // nodeRole indexes the lists of an assignment.
@@ -49,7 +51,9 @@ func (a *assignment) countLeaders() int { return len(a.lists[roleLeader]) }
 
 func (a *assignment) countNodes() int { return a.countLeaders() + len(a.lists[roleFollower]) }
 
-func (a *assignment) isFull() bool { return a.MaxNodeCount > 0 && a.countNodes() >= a.MaxNodeCount }
+func (a *assignment) isFull() bool {
+	return a.IsSourceOnly || a.MaxNodeCount > 0 && a.countNodes() >= a.MaxNodeCount
+}
 
 func (a *assignment) isSeed(node wire.Address) bool { return a.Seed != nil && *a.Seed == node }
 

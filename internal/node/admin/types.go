@@ -8,6 +8,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/core/eventloop"
 	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
@@ -79,6 +80,8 @@ type Status struct {
 	Shard *txn.ShardReport `json:"shard,omitempty"`
 	// CurrentShardCount is that of the replica's applied slot map, or of its cluster file if its files are not open.
 	CurrentShardCount int `json:"current_shard_count"`
+	// MembershipEpoch is that of the replica's applied slot map. It is 0 if its files are not open, or its release lacks this field.
+	MembershipEpoch keyspace.MembershipEpoch `json:"membership_epoch,omitempty"`
 	// SlotLoads has the busiest slots of such a leader, highest first.
 	SlotLoads []lock.SlotLoad `json:"slot_loads,omitempty"`
 	// InDoubtIDs identifies all the attempts that Txn.InDoubtCount counts.

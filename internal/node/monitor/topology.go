@@ -44,15 +44,19 @@ func newTopology(config *clusterfile.Config, statuses []*admin.Status) *Topology
 // QueryTopology polls the nodes of the current configuration.
 func (m *Monitor) QueryTopology(ctx context.Context) *Topology {
 	config := m.GetConfig()
+	return m.queryNodes(ctx, config, config.Nodes)
+}
+
+func (m *Monitor) queryNodes(ctx context.Context, config *clusterfile.Config, nodes []clusterfile.Node) *Topology {
 	statuses := make([]*admin.Status, len(config.Nodes))
 	var requests errgroup.Group
 	requests.SetLimit(cmp.Or(m.MaxConnectionCount, -1))
-	for index, node := range config.Nodes {
+	for _, node := range nodes {
 		requests.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 			defer cancel()
 			if status, err := m.newClient(node.HTTPAddress).GetStatus(ctx); err == nil && status.ClusterID == config.ClusterID.String() {
-				statuses[index] = &status
+				statuses[node.Address] = &status
 			}
 			if m.MaxConnectionCount > 0 {
 				m.CloseConnections()
@@ -65,8 +69,8 @@ func (m *Monitor) QueryTopology(ctx context.Context) *Topology {
 }
 
 // CheckTopology is the precondition of every command that changes a cluster without agents. It is CheckDirectoryIsCurrent, and
-// also fails with clusterfile.ErrOutdated if a leader reports a change of the shard count that the configuration lacks. It passes
-// if no leader answers, so that a cluster can start and recover. The result is nil only if ctx has ended, or agents run the cluster.
+// also fails with clusterfile.ErrOutdated if the logs have a change of the shard count that the configuration lacks. It passes
+// if no node answers, so that a cluster can start and recover. The result is nil only if ctx has ended, or agents run the cluster.
 func (m *Monitor) CheckTopology(ctx context.Context) (*Topology, error) {
 	topology, err := m.queryUnmanagedTopology(ctx)
 	switch {
@@ -80,24 +84,122 @@ func (m *Monitor) CheckTopology(ctx context.Context) (*Topology, error) {
 	}
 }
 
-// CheckFileIsCurrent is clusterfile.Sharding.CheckFollowsLog for the polled configuration.
+// CheckFileIsCurrent is CheckSupersedesNoMember and clusterfile.Sharding.CheckFollowsLog for the polled configuration.
 func (t *Topology) CheckFileIsCurrent() error {
-	return t.config.GetSharding().CheckFollowsLog(t.slotMap)
+	return cmp.Or(t.checkSupersedesNoMember(), t.config.GetSharding().CheckFollowsLog(t.slotMap), t.checkListsAllShards())
 }
 
+// CheckSupersedesNoMember fails with clusterfile.ErrSupersedesMember if the logs have admitted an earlier group in place of an added
+// one of the configuration. It must precede the use of those locations by a node, because the highest generation spreads to all nodes.
+func (m *Monitor) CheckSupersedesNoMember(ctx context.Context) error {
+	config := m.GetConfig()
+	sharding := config.GetSharding()
+	// Generation 1 precedes every removal.
+	if sharding == nil || sharding.NewGroups == nil || sharding.NewGroups.Generation <= 1 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, placementTimeout)
+	defer cancel()
+	// All growths from one epoch have the same first shard.
+	return m.queryNodes(ctx, config, slices.DeleteFunc(slices.Clone(config.Nodes), func(node clusterfile.Node) bool {
+		return node.Address.GetShard() != sharding.NewGroups.FirstShard
+	})).checkSupersedesNoMember()
+}
+
+// checkSupersedesNoMember relies on the epochs: a removed or never admitted group has none above that of the file.
+func (t *Topology) checkSupersedesNoMember() error {
+	sharding := t.config.GetSharding()
+	if sharding == nil || sharding.NewGroups == nil {
+		return nil
+	}
+	for _, status := range t.statuses {
+		if status == nil || status.Address.GetShard() < sharding.NewGroups.FirstShard || status.Generation >= sharding.NewGroups.Generation {
+			continue
+		}
+		if epoch := sharding.SlotMap.GetEpoch(); status.MembershipEpoch > epoch || status.Shard != nil && status.Shard.Map.GetEpoch() > epoch {
+			return clusterfile.ErrSupersedesMember
+		}
+	}
+	return nil
+}
+
+// checkListsAllShards also accepts the evidence of a replica that does not lead, because a cluster that needs a recovery has no leader.
 func (t *Topology) checkListsAllShards() error {
-	return clusterfile.CheckListsAllShards(t.config.GetKeyspace(), t.config.ShardCount, t.slotMap)
+	epoch, shardCount := t.findLatestMembership()
+	return clusterfile.CheckListsAllShards(t.config.GetKeyspace(), t.config.ShardCount, epoch, shardCount)
+}
+
+// findLatestMembership returns the highest epoch that any replica has applied, and its shard count.
+func (t *Topology) findLatestMembership() (epoch keyspace.MembershipEpoch, shardCount int) {
+	epoch, shardCount = t.slotMap.GetEpoch(), t.slotMap.GetShardCount()
+	for _, status := range t.statuses {
+		if status != nil && status.MembershipEpoch > epoch {
+			epoch, shardCount = status.MembershipEpoch, status.CurrentShardCount
+		}
+	}
+	return epoch, shardCount
 }
 
 // GetShardCount returns the number of members in the logs, or 0 if no leader has reported it.
 func (t *Topology) GetShardCount() int { return t.slotMap.GetShardCount() }
 
+// MergeMemberMaps returns the merged map of all members. It is false unless the configuration has the instance that leads each, and
+// all have logged the latest epoch.
+func (t *Topology) MergeMemberMaps() (merged keyspace.Map, isComplete bool) {
+	merged = t.slotMap
+	for shard := range keyspace.ShardID(t.GetShardCount()) {
+		report := t.findConfirmedReport(shard)
+		if report == nil || report.Map.GetEpoch() != t.slotMap.GetEpoch() {
+			return keyspace.Map{}, false
+		}
+		var err error
+		if merged, _, err = merged.MergeWith(report.Map); err != nil {
+			return keyspace.Map{}, false
+		}
+	}
+	return merged, t.GetShardCount() > 0
+}
+
+// GetEpoch returns the highest epoch that a leader has reported.
+func (t *Topology) GetEpoch() keyspace.MembershipEpoch { return t.slotMap.GetEpoch() }
+
+// IsStillNeeded reports whether the leader of shard, which is no member, objects to its deletion. isKnown is false without a leader.
+func (t *Topology) IsStillNeeded(shard keyspace.ShardID) (isNeeded, isKnown bool) {
+	report := t.findConfirmedReport(shard)
+	return report != nil && report.RemovalObstacle != "", report != nil
+}
+
 // CheckNoOtherResharding fails if the logs show a resharding or a migration, although the cluster file has no goal.
 func (t *Topology) CheckNoOtherResharding() error {
-	const advice = "a command with another copy of the cluster file is unfinished; let it finish, or run 'cluster reshard --cancel'"
+	if t.config.GetSharding().GetGoal() != nil {
+		return nil
+	}
+	return t.checkNoResharding("a command with another copy of the cluster file is unfinished; let it finish, or run 'cluster reshard --cancel'")
+}
+
+// GetSettledSharding returns the sharding of the configuration without its goal. A host's copy keeps the goal of a finished growth,
+// and later migrations would make that look unfinished. It fails unless the shards have the goal's count, and are idle.
+func (t *Topology) GetSettledSharding() (*clusterfile.Sharding, error) {
+	sharding := t.config.GetSharding().Clone()
+	goal := sharding.GetGoal()
+	if goal == nil {
+		return sharding, nil
+	}
+	advice := fmt.Sprintf("'cluster %v' is unfinished; repeat that command, or run 'cluster reshard --cancel'", goal)
+	merged, isComplete := t.MergeMemberMaps()
+	if !isComplete || merged.GetShardCount() != sharding.GroupCount || goal.ShardCount != 0 && goal.ShardCount != sharding.GroupCount {
+		return nil, fmt.Errorf("not all shards confirm the goal of %s, so %s", t.config.Path, advice)
+	}
+	var err error
+	sharding.Goal, sharding.NewGroups = nil, nil
+	sharding.SlotMap, _, err = sharding.SlotMap.MergeWith(merged)
+	return sharding, cmp.Or(err, t.checkNoResharding(advice))
+}
+
+func (t *Topology) checkNoResharding(advice string) error {
 	for _, status := range t.statuses {
 		switch {
-		case status == nil || status.Shard == nil || t.config.GetSharding().GetGoal() != nil:
+		case status == nil || status.Shard == nil:
 		case status.Shard.Role == protocol.RoleRetired:
 			return fmt.Errorf("shard %d has retired, so %s", status.Address.GetShard(), advice)
 		case status.Shard.Phase == protocol.MigrationExporting:
@@ -186,7 +288,8 @@ func (o *Overview) addMembership(config *clusterfile.Config, samples []nodeSampl
 	}
 	topology := newTopology(config, statuses)
 	if err := topology.checkListsAllShards(); err != nil {
-		o.UnlistedShardCount, o.Warnings = topology.GetShardCount()-config.ShardCount, append(o.Warnings, err.Error())
+		_, shardCount := topology.findLatestMembership()
+		o.UnlistedShardCount, o.Warnings = shardCount-config.ShardCount, append(o.Warnings, err.Error())
 	}
 	if index := slices.IndexFunc(statuses, func(status *admin.Status) bool {
 		return status.Shard != nil && topology.slotMap.HasShard(status.Address.GetShard()) && status.Shard.Map.GetEpoch() < topology.slotMap.GetEpoch()

@@ -78,3 +78,15 @@ func TestJoiningGroupThatOwnsSlotsIsRecreated(t *testing.T) {
 		}
 	}
 }
+
+func TestFileThatLacksAShardIsRefusedWithoutALeader(t *testing.T) {
+	for epoch, isOutdated := range []bool{false, true} {
+		config, statuses := newServingTopology()
+		follower := statuses[1]
+		clear(statuses)
+		statuses[1], follower.MembershipEpoch, follower.CurrentShardCount = follower, keyspace.MembershipEpoch(epoch), 3
+		if err := newTopology(config, statuses).CheckFileIsCurrent(); errors.Is(err, clusterfile.ErrOutdated) != isOutdated {
+			t.Errorf("with a follower of epoch %d the error is %v, expected ErrOutdated: %t", epoch, err, isOutdated)
+		}
+	}
+}

@@ -175,7 +175,9 @@ func (m *Mover) NewMonitor() *monitor.Monitor {
 // refreshLocations learns of moves through the HTTP ports, for a node that has no transport.
 func (m *Mover) refreshLocations(ctx context.Context, observer *monitor.Monitor) {
 	observer.RefreshPlacement(ctx)
-	m.Locations.MergeConfigured(observer.GetConfig().GetLocations())
+	if observer.CheckSupersedesNoMember(ctx) == nil {
+		m.Locations.MergeConfigured(observer.GetConfig().GetLocations())
+	}
 }
 
 // GetPlacement implements admin.Mover.

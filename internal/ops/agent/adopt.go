@@ -46,7 +46,11 @@ func Adopt(ctx context.Context, path string) (*catalog.Document, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	if err := nodes.QueryTopology(ctx).CheckFileIsCurrent(); err != nil {
+	topology := nodes.QueryTopology(ctx)
+	if err := topology.CheckFileIsCurrent(); err != nil {
+		return nil, err
+	}
+	if document.Sharding, err = topology.GetSettledSharding(); err != nil {
 		return nil, err
 	}
 	if err := mergeDescriptions(document, statuses, descriptions); err != nil {

@@ -93,7 +93,7 @@ func TestReshardingWithoutAgents(t *testing.T) {
 	}
 	c.expectOutput("1 shards", "reshard", "--shards", "1")
 	host.waitForNodeCount(c, 3)
-	outdated.expectFailure("copy the one with which", "reshard", "--shards", "3")
+	outdated.copyDirectory().expectOutput("1 shards", "reshard", "--shards", "1")
 
 	// A file in place of a data directory keeps one new node from starting.
 	config, err := clusterfile.Load(c.directory)
@@ -113,6 +113,7 @@ func TestReshardingWithoutAgents(t *testing.T) {
 	c.requireCommand("down")
 	c.requireCommand("up")
 	c.expectOutput("2 shards, with 2048 slots each", "reshard", "--shards", "2")
+	outdated.expectFailure("copy the one with which", "reshard", "--shards", "3")
 	for _, key := range keys {
 		requireValue(key)
 	}

@@ -1,14 +1,17 @@
 package cluster_test
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/ops/catalog"
+	"github.com/puckett-rail/puckett/internal/ops/cluster"
 )
 
 const outdatedText = "the cluster file is outdated"
@@ -59,6 +62,109 @@ func TestCommandsRefuseAFileFromBeforeAGrowth(t *testing.T) {
 
 	saveWithGoal(t, grown, 1, func(*catalog.Document) {})
 	i.expectFailure("has the unfinished 'cluster reshard --shards 1'", "add-hosts", "--hosts", "127.0.0.4")
+}
+
+func TestFileOfARepeatedGrowthSupersedesNoServingShard(t *testing.T) {
+	const expectedText = "adds a shard that another copy has already added"
+	i := newInstallation(t, 1, 3)
+	i.requireCommand("up")
+	i.requireCommand("reshard", "--shards", "2")
+	grown := i.loadConfig()
+	registerCleanup(t, grown)
+	waitForLogs := func(expectedText string, nodes ...clusterfile.Node) {
+		for _, node := range nodes {
+			waitUntil(newContext(t), t, func() bool {
+				content, _ := os.ReadFile(filepath.Join(i.directory, "logs", node.GetName()+".log")) // The next call repeats a failure.
+				return strings.Contains(string(content), expectedText)
+			})
+		}
+	}
+
+	// This is the file of an operator who has cancelled that growth, and has begun it again.
+	saveWithGoal(t, i.config, 2, func(document *catalog.Document) {
+		hosts := []*catalog.Host{&document.Hosts[0], &document.Hosts[1], &document.Hosts[2]}
+		document.AddGroups(clusterfile.NewGroups{Term: 1}, hosts)
+		document.RemoveGroups(1)
+		document.AddGroups(clusterfile.NewGroups{Term: 1}, hosts)
+	})
+	i.expectFailure(expectedText, "reshard", "--shards", "2", "--timeout", "20s")
+	i.expectFailure(expectedText, "up", "--timeout", "20s")
+	waitForLogs("ignoring the change of the cluster file", grown.Nodes...)
+
+	// A service manager starts a node without 'cluster up'.
+	requireNoError(t, i.processes.Stop(0))
+	requireNoError(t, os.Truncate(filepath.Join(i.directory, "logs", "0.0.log"), 0))
+	requireNoError(t, i.processes.Start(0))
+	waitUntil(newContext(t), t, func() bool { return !i.processes.IsRunning(0) })
+	waitForLogs(expectedText, grown.Nodes[0])
+
+	requireNoError(t, grown.Save())
+	i.expectOutput("6 nodes are serving", "up")
+}
+
+// shrinkWithAnotherCopy leaves the removed nodes running, as on hosts that have not received the file.
+func (i *installation) shrinkWithAnotherCopy(shardCount int) *clusterfile.Sharding {
+	other := i.copyInstallation()
+	requireNoError(i.t, other.processes.Reshard(newContext(i.t), &clusterfile.ShardingGoal{ShardCount: shardCount}, cluster.ReshardOptions{
+		OnProgress: func(string) {}, FollowGroups: func(context.Context, *clusterfile.Config) error { return nil },
+	}))
+	return other.loadConfig().GetSharding()
+}
+
+func TestUnconfirmedShrinkBecomesTheGoal(t *testing.T) {
+	i := newInstallation(t, 3, 3)
+	i.requireCommand("up")
+	i.shrinkWithAnotherCopy(2)
+	requireNoError(t, i.processes.Stop(3, 4, 5))
+	i.expectOutput("which lacked a removal of shards", "cancel-moves")
+	if actual := i.loadConfig().GetSharding(); actual.GroupCount != 3 || actual.Goal == nil || actual.Goal.ShardCount != 2 {
+		t.Fatalf("the sharding is %+v, expected 3 groups and the goal of 2 shards", actual)
+	}
+	i.requireCommand("up")
+	i.expectOutput("The cluster has 2 shards", "reshard", "--shards", "2")
+}
+
+func TestCommandsFollowAShrinkWhoseFileIsLost(t *testing.T) {
+	i := newInstallation(t, 3, 3)
+	i.requireCommand("up")
+	verifyKeys := startWriter(t, i)
+	expected, operator := i.shrinkWithAnotherCopy(2), i.copyInstallation()
+
+	i.expectOutput("which lacked a removal of shards", "up")
+	if actual := i.loadConfig().GetSharding(); actual.Goal != nil || actual.NextGeneration != expected.NextGeneration || !actual.SlotMap.IsEqualTo(expected.SlotMap) {
+		t.Errorf("the sharding is %+v, expected %+v", actual, expected)
+	}
+	if stores, err := filepath.Glob(filepath.Join(i.directory, "data", "*", "store")); len(stores) != 6 {
+		t.Errorf("the stores are %v with the error %v, expected the 6 of the remaining shards", stores, err)
+	}
+	verifyKeys()
+
+	i.requireCommand("down", "--host", "127.0.0.1")
+	operator.expectOutput("Replaced 127.0.0.1", "replace-host", "127.0.0.1", "127.0.0.4")
+	if actual := operator.loadConfig().GetSharding(); actual.GroupCount != 2 || len(actual.RemovedNodes) > 0 {
+		t.Errorf("the sharding is %+v, expected 2 groups, and no deletion of a group that does not answer", actual)
+	}
+}
+
+func TestUpWithAFileFromBeforeAShrinkAndAGrowthStartsTheOtherShards(t *testing.T) {
+	i := newInstallation(t, 2, 3)
+	i.requireCommand("up")
+	i.requireCommand("reshard", "--shards", "1")
+	i.requireCommand("reshard", "--shards", "2")
+	registerCleanup(t, i.loadConfig())
+	i.requireCommand("down", "--host", "127.0.0.1")
+	// The running nodes would record the later generations beside the file in their directory.
+	outdated := &installation{t: t, directory: t.TempDir()}
+	content, err := i.config.Encode()
+	requireNoError(t, errors.Join(err, os.WriteFile(filepath.Join(outdated.directory, clusterfile.FileName), content, 0o600), os.Mkdir(filepath.Join(outdated.directory, "data"), 0o700)))
+	for _, name := range []string{"0.0", i.loadConfig().Nodes[3].GetName()} {
+		requireNoError(t, os.Rename(filepath.Join(i.directory, "data", name), filepath.Join(outdated.directory, "data", name)))
+	}
+	outdated = openInstallation(t, outdated.directory)
+	outdated.expectFailure(outdatedText, "up", "--host", "127.0.0.1")
+	if !outdated.processes.IsRunning(0) {
+		t.Error("node 0.0 is not running, expected its start")
+	}
 }
 
 func TestClientFollowsAShrinkAlthoughOtherNodesHaveTheRemovedPorts(t *testing.T) {

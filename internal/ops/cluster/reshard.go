@@ -92,6 +92,10 @@ func (s *Supervisor) pursueGoal(ctx context.Context, config *clusterfile.Config,
 			return context.Cause(ctx)
 		}
 		s.ReloadConfig()
+		// Another copy of the file may finish a cancelled growth while this one waits for its nodes.
+		if err := s.CheckSupersedesNoMember(ctx); err != nil {
+			return err
+		}
 		if config = config.Reload(); config.ShardCount != followedCount {
 			if err := options.FollowGroups(ctx, config); err != nil {
 				return err

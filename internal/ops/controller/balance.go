@@ -18,7 +18,8 @@ const maxBalancingDelay = 10 * time.Second
 func PlanMoves(document *catalog.Document) {
 	spread := newSpread(document, document.CountGroups())
 	for zone := range keyspace.ReplicaCount {
-		planZone(document, spread, zone, func(*catalog.Host) bool { return true }, func(catalog.ReplicaID) bool { return true })
+		acceptHost := func(*catalog.Host) bool { return true }
+		planZone(document, spread, zone, acceptHost, acceptHost, func(catalog.ReplicaID) bool { return true })
 	}
 }
 
@@ -40,7 +41,8 @@ func newSpread(document *catalog.Document, groupCount int) *placement.Spread {
 }
 
 // planZone plans the moves among the active hosts of zone that isEligible accepts, and to them of those nodes of draining hosts that canMove accepts.
-func planZone(document *catalog.Document, spread *placement.Spread, zone int, isEligible func(*catalog.Host) bool, canMove func(catalog.ReplicaID) bool) {
+// A host receives nodes only if hasSpace accepts it.
+func planZone(document *catalog.Document, spread *placement.Spread, zone int, isEligible, hasSpace func(*catalog.Host) bool, canMove func(catalog.ReplicaID) bool) {
 	var targets []placement.Target
 	var displaced []wire.Address
 	for index := range document.Hosts {
@@ -51,7 +53,7 @@ func planZone(document *catalog.Document, spread *placement.Spread, zone int, is
 		case host.State == catalog.HostDraining:
 			displaced = append(displaced, slices.DeleteFunc(nodes, func(node wire.Address) bool { return !canMove(getDataID(node)) })...)
 		case host.State == catalog.HostActive && isEligible(host):
-			target := placement.Target{HostIndex: index, Nodes: nodes, MaxNodeCount: host.MaxNodeCount}
+			target := placement.Target{HostIndex: index, Nodes: nodes, MaxNodeCount: host.MaxNodeCount, IsSourceOnly: !hasSpace(host)}
 			if len(nodes) > 0 {
 				target.Seed = new(slices.MinFunc(nodes, func(a, b wire.Address) int {
 					return document.Data.Replicas[a].Instance.HTTPPort - document.Data.Replicas[b].Instance.HTTPPort
@@ -109,13 +111,13 @@ func (p *planner) planManagedMoves(isRestarting bool) {
 	spread := newSpread(p.Document, p.CountGroups())
 	for zone := range keyspace.ReplicaCount {
 		if !isZoneBusy[zone] && (isZoneDraining[zone] || !isRestarting) {
-			planZone(p.Document, spread, zone, p.isStable, canMove)
+			planZone(p.Document, spread, zone, p.isStable, func(host *catalog.Host) bool { return p.hasFreeBytes(host, reservedBytesPerNode) }, canMove)
 		}
 	}
 }
 
 // isStable reports whether host may take part in balancing. A node that does not answer would keep its move planned, and its zone busy.
 func (p *planner) isStable(host *catalog.Host) bool {
-	return p.hasFreeBytes(host, reservedBytesPerNode) && hasLasted(p.availabilityTimes, host.ID, min(p.Settings.ReplaceAfter, maxBalancingDelay), p.now) &&
+	return hasLasted(p.availabilityTimes, host.ID, min(p.Settings.ReplaceAfter, maxBalancingDelay), p.now) &&
 		!slices.ContainsFunc(listHostNodes(p.Document, host.ID), func(node wire.Address) bool { return p.getStatus(getDataID(node)) == nil })
 }

@@ -166,7 +166,7 @@ func (p *planner) checkDocumentIsCurrent() error {
 			return fmt.Errorf("node %v has accepted a loss", id)
 		}
 		if status := p.getStatus(id); id.Group == catalog.DataGroup && status != nil && status.Shard != nil &&
-			clusterfile.CheckListsAllShards(p.GetSlotMap(), p.CountGroups(), status.Shard.Map) != nil {
+			clusterfile.CheckListsAllShards(p.GetSlotMap(), p.CountGroups(), status.Shard.Map.GetEpoch(), status.Shard.Map.GetShardCount()) != nil {
 			return fmt.Errorf("the log of node %v has %d shards, and the catalog has only %d", id, status.Shard.Map.GetShardCount(), p.CountGroups())
 		}
 	}

@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/replica"
+	"github.com/puckett-rail/puckett/internal/core/txn"
 	"github.com/puckett-rail/puckett/internal/node/admin"
 	"github.com/puckett-rail/puckett/internal/ops/catalog"
 )
@@ -315,7 +317,12 @@ func TestRollingRestartKeepsOneWarmReplicaOfEachShard(t *testing.T) {
 
 func TestControllerStopsIfTheCatalogMayHaveLostAChange(t *testing.T) {
 	dataInstance, catalogInstance := catalog.InstanceID{ReplicaID: getDataID(1)}, catalog.InstanceID{ReplicaID: catalog.ReplicaID{Group: catalog.CatalogGroup}}
+	grown, err := keyspace.NewInitialMap(2).WithShardCount(3)
+	if err != nil {
+		t.Fatal(err)
+	}
 	for name, change := range map[string]func(Snapshot){
+		"an unlisted shard":    func(s Snapshot) { s.Nodes[dataInstance].Shard = &txn.ShardReport{Map: grown} },
 		"a known generation":   func(s Snapshot) { s.KnownGenerations[getDataID(0)] = 1 },
 		"a minimum generation": func(s Snapshot) { s.Nodes[dataInstance].MinGenerations = [3]replica.Generation{1} },
 		"a recovery epoch":     func(s Snapshot) { s.Nodes[catalogInstance].Term = format.RecoveryEpoch(1).GetFirstTerm() },

@@ -99,6 +99,13 @@ func TestHostWithoutFreeSpaceReceivesNoReplica(t *testing.T) {
 	}
 }
 
+func TestHostWithoutFreeSpaceGivesReplicasToAnAddedHost(t *testing.T) {
+	m := newModel(t, 4, 3)
+	m.hosts[getHostID(0)].freeBytes = 0
+	added := m.addHost(0)
+	m.runUntil("the moves to the added host", func(d *catalog.Document) bool { return len(listHostNodes(d, added)) == 2 })
+}
+
 func TestCancellationDeletesGroupsThatCannotStart(t *testing.T) {
 	m := newModel(t, 2, 3)
 	m.setGoal(clusterfile.ShardingGoal{ShardCount: 3})

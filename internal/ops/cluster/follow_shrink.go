@@ -1,0 +1,72 @@
+package cluster
+
+import (
+	"context"
+	"slices"
+
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/replica"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/node/monitor"
+	"github.com/puckett-rail/puckett/internal/ops/catalog"
+)
+
+// FollowShrink records a shrink that the logs have and the cluster file lacks. The only copy that has it may be lost, and an earlier
+// one lists all remaining nodes. It returns the saved file, or nil if the file lacks something else. s keeps its earlier configuration.
+func (s *Supervisor) FollowShrink(ctx context.Context) (*clusterfile.Config, error) {
+	s.RefreshPlacement(ctx)
+	topology := s.QueryTopology(ctx)
+	if followed, err := applyShrink(s.GetConfig(), topology); followed == nil {
+		return nil, err
+	}
+	unlock, err := s.lockForResize()
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
+	return s.updateClusterFile(ctx, func(current *clusterfile.Config) (*clusterfile.Config, error) {
+		if followed, err := applyShrink(current, topology); followed != nil || err != nil {
+			return followed, err
+		}
+		// Another command has changed the file since the poll.
+		return current, nil
+	})
+}
+
+// applyShrink returns nil unless the logs have fewer shards than config, which has their current instances. A shrink that the
+// shards do not confirm as finished becomes the goal of the result.
+func applyShrink(config *clusterfile.Config, topology *monitor.Topology) (*clusterfile.Config, error) {
+	stored, shardCount := config.GetKeyspace(), topology.GetShardCount()
+	if topology.GetEpoch() <= stored.GetEpoch() || shardCount >= config.ShardCount {
+		return nil, nil
+	}
+	merged, isFinished := topology.MergeMemberMaps()
+	var silentShards []keyspace.ShardID
+	for shard := keyspace.ShardID(shardCount); int(shard) < config.ShardCount; shard++ {
+		if isNeeded, isKnown := topology.IsStillNeeded(shard); !isKnown {
+			silentShards = append(silentShards, shard)
+		} else if isNeeded {
+			isFinished = false
+		}
+	}
+	document := catalog.NewDocument(config)
+	if document.Sharding != nil {
+		document.Sharding.Goal = nil
+	}
+	if err := document.SetShardingGoal(&clusterfile.ShardingGoal{ShardCount: shardCount}); err != nil {
+		return nil, err
+	}
+	sharding := document.Sharding
+	if isFinished {
+		document.RemoveGroups(shardCount)
+		// The changes in between may have added and removed groups that config has never had.
+		sharding.NextGeneration += replica.Generation(topology.GetEpoch() - stored.GetEpoch() - 1)
+		sharding.SlotMap, sharding.Goal = merged, nil
+		// A group without a leader has not confirmed that nothing needs its files.
+		sharding.RemovedNodes = slices.DeleteFunc(sharding.RemovedNodes, func(node clusterfile.RemovedNode) bool { return slices.Contains(silentShards, node.Address.GetShard()) })
+	} else if topology.GetEpoch() > stored.GetEpoch()+1 || config.ShardCount > stored.GetShardCount() {
+		// A shard may have been added again, so only its leader could confirm that config has its instances.
+		return nil, nil
+	}
+	return document.BuildUnmanagedConfig(config, config.GetResize())
+}
