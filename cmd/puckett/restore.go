@@ -31,7 +31,6 @@ func newRestoreCommand() *cobra.Command {
 			if command.Flags().Changed("host") {
 				return restoreHost(command, location, arguments[1], host)
 			}
-			location.SkipsPartVerification = isPlan
 			var opened *backup.Backup
 			if command.Flags().Changed("until") {
 				opened, err = backup.OpenAt(command.Context(), location, until)

@@ -20,8 +20,6 @@ type Location struct {
 	Path string
 	// Key is nil if the backup is not encrypted.
 	Key *Key
-	// SkipsPartVerification makes Open and OpenAt check only that the parts of a full copy exist. A restore still fails at a damaged part that it reads.
-	SkipsPartVerification bool
 }
 
 // outageRetryDelay separates the requests of a follower whose object storage is unavailable.
@@ -37,8 +35,11 @@ type archive struct {
 	lock objectstore.WriterLock
 	// onOutage, if set, receives each objectstore.ErrUnavailable, after which the request is repeated without limit.
 	onOutage func(cause error)
-	// readsOnlyLogEnds makes a loaded log lack its earlier restore points, and the damage within their segments.
-	readsOnlyLogEnds bool
+	// descriptorDamage is the defect of the backup's own descriptor, if descriptor comes from a later backup set.
+	descriptorDamage error
+	// skipsVerification makes an inspection check only that the parts of a full copy exist. A loaded log
+	// then lacks its earlier restore points, and the damage within their segments.
+	skipsVerification bool
 }
 
 func (a *archive) getPath(name string) string { return a.store.GetPath(name) }
@@ -89,7 +90,7 @@ func (a *archive) getAssociatedData(name string) []byte {
 
 func (a *archive) readObject(ctx context.Context, name string) (content []byte, version objectstore.Version, err error) {
 	err = a.retryOutages(ctx, func() (err error) {
-		content, version, err = objectstore.ReadObject(ctx, a.store, name)
+		content, version, err = a.readStoredObject(ctx, name)
 		return err
 	})
 	if err != nil || !a.isEncrypted(name) {

@@ -33,6 +33,17 @@ func parseSetDirectory(name string) (number int, isSet bool) {
 	return number, err == nil && number > 0 && name == getSetDirectory(number)
 }
 
+// parseSetNumbers returns the numbers of the backup sets among entries, in ascending order.
+func parseSetNumbers(entries []objectstore.Entry) (numbers []int) {
+	for _, entry := range entries {
+		if number, isSet := parseSetDirectory(entry.Name); isSet {
+			numbers = append(numbers, number)
+		}
+	}
+	slices.Sort(numbers)
+	return numbers
+}
+
 // backupSet is a full copy and a change log. The log usually continues the previous backup set's, and starts before
 // the copy does, so that restore points continue meanwhile.
 type backupSet struct {
@@ -66,12 +77,9 @@ func (a *archive) inspectBackupSets(ctx context.Context, inspect func([]*backupS
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	backupSets := []*backupSet{a.newBackupSet(0)}
-	for _, entry := range entries {
-		if number, isSet := parseSetDirectory(entry.Name); isSet {
-			backupSets = append(backupSets, a.newBackupSet(number))
-		}
+	for _, number := range parseSetNumbers(entries) {
+		backupSets = append(backupSets, a.newBackupSet(number))
 	}
-	slices.SortFunc(backupSets, func(a, b *backupSet) int { return a.number - b.number })
 	for index := 0; index < len(backupSets); index++ {
 		g := backupSets[index]
 		g.addLoaders(ctx, func(err error) error {
@@ -181,7 +189,7 @@ func (g *backupSet) verifyCopy(ctx context.Context) (*Manifest, error) {
 		return nil, err
 	}
 	verifyPart := g.verifyPart
-	if g.SkipsPartVerification {
+	if g.skipsVerification {
 		if verifyPart, err = g.newPresenceCheck(ctx); err != nil {
 			return nil, err
 		}

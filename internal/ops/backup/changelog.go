@@ -70,7 +70,7 @@ func (g *backupSet) readChangeLog(ctx context.Context) (_ *changeLog, readErr er
 			return log, err
 		}
 	}
-	if headErr == nil && g.readsOnlyLogEnds {
+	if headErr == nil && g.skipsVerification {
 		// After an error, the whole log is read to find its intact part.
 		if ends := (&changeLog{extent: durable.head}); g.readLogEnds(ctx, ends) == nil {
 			return ends, nil

@@ -49,7 +49,10 @@ func (a *archive) readDescriptor(ctx context.Context, directory string) (d descr
 
 // loadDescriptor fails unless the backup has the key of the location. It accepts an absent descriptor.
 func (a *archive) loadDescriptor(ctx context.Context) (err error) {
-	switch a.descriptor, _, err = a.readDescriptor(ctx, ""); {
+	if a.descriptor, _, err = a.readDescriptor(ctx, ""); errors.Is(err, ErrDamaged) {
+		err = a.recoverDescriptor(ctx, err)
+	}
+	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil
 	case err != nil:
@@ -62,6 +65,25 @@ func (a *archive) loadDescriptor(ctx context.Context) (err error) {
 		return fmt.Errorf("wrong encryption key: %s was encrypted with another key than that in %s", a.Path, a.Key.path)
 	}
 	return nil
+}
+
+// recoverDescriptor derives the backup's descriptor from that of the last backup set with an intact one. Without any it returns damage.
+func (a *archive) recoverDescriptor(ctx context.Context, damage error) error {
+	entries, err := a.listDirectory(ctx, "")
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for _, number := range slices.Backward(parseSetNumbers(entries)) {
+		switch stored, _, err := a.readDescriptor(ctx, getSetDirectory(number)); {
+		case err == nil && stored.SetNumber == number:
+			stored.SetNumber = 0
+			a.descriptor, a.descriptorDamage = stored, damage
+			return nil
+		case err != nil && !errors.Is(err, ErrDamaged):
+			return err
+		}
+	}
+	return damage
 }
 
 func newArchive(ctx context.Context, location Location) (*archive, error) {

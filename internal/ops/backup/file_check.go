@@ -34,6 +34,13 @@ func (o *objectVersions) addObject(name string, version objectstore.Version) {
 	o.versions[name] = version
 }
 
+func (o *objectVersions) hasObject(name string) bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	_, isPresent := o.versions[name]
+	return isPresent
+}
+
 func (o *objectVersions) removeObjects(names []string) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()

@@ -181,6 +181,7 @@ func (f *follower) followFeed(ctx context.Context) error {
 	group.Go(func() error { return f.acknowledgeCursors(ctx) })
 	group.Go(func() error { return f.takeFullCopies(ctx) })
 	group.Go(func() error { return f.deleteReplacedSegments(ctx) })
+	group.Go(func() error { return f.scrubRequiredObjects(ctx) })
 	if objectstore.IsRemote(f.Path) {
 		group.Go(func() error { return f.checkObjectsPeriodically(ctx) })
 	}

@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-// Backup is one state of a backup. The checksums of all that it needs have been verified, unless Location.SkipsPartVerification is set.
+// Backup is one state of a backup. The checksums of all that it needs have been verified.
 // Follow deletes none of its files until it is closed.
 type Backup struct {
 	// Manifest describes the full copy from which a restore starts.

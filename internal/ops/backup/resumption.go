@@ -66,8 +66,7 @@ func (f *follower) loadLastHead(ctx context.Context) (headDamage, err error) {
 func (f *follower) resumeLog(ctx context.Context) error {
 	var defect error
 	inspected := *f.archive
-	inspected.SkipsPartVerification, inspected.readsOnlyLogEnds = f.DefersVerification, f.DefersVerification
-	f.isVerificationDue = f.DefersVerification
+	inspected.skipsVerification, f.isVerificationDue = f.DefersVerification, f.DefersVerification
 	err := inspected.inspectBackupSets(ctx, func(backupSets []*backupSet) (err error) {
 		defect, err = f.verifyLastState(ctx, omitUnused(backupSets))
 		return err

@@ -209,6 +209,8 @@ func TestRestorePointCountsOnlyOnceItsObjectsAreStored(t *testing.T) {
 	}
 }
 
+var restoredPointPattern = regexp.MustCompile(`the changes up to \S+`)
+
 func TestReadErrorIsNotTheEndOfTheBackup(t *testing.T) {
 	t.Parallel()
 	mock := s3test.StartMock(t)
@@ -220,6 +222,10 @@ func TestReadErrorIsNotTheEndOfTheBackup(t *testing.T) {
 	follower.stopProcess()
 
 	// Each read of a restore fails in turn, with all its repetitions. The uploads are those of its pin, which it does not need.
+	// The restore must then fail, or reach the same restore point with other objects.
+	intactOutput, err := r.newCommand("restore", t.TempDir()).CombinedOutput()
+	requireNoError(t, err)
+	expectedPoint := restoredPointPattern.FindString(string(intactOutput))
 	var reads sync.Map
 	mock.SetInterceptor(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
 		if request.Method == http.MethodGet {
@@ -238,7 +244,11 @@ func TestReadErrorIsNotTheEndOfTheBackup(t *testing.T) {
 		})
 		directory := filepath.Join(t.TempDir(), "restored")
 		output, err := r.newCommand("restore", directory).CombinedOutput()
-		if _, statErr := os.Stat(directory); err == nil || statErr == nil || !strings.Contains(string(output), "AccessDenied") || strings.Contains(string(output), "damaged") {
+		if err == nil && expectedPoint != "" && restoredPointPattern.FindString(string(output)) == expectedPoint {
+			continue
+		}
+		isListing := strings.Contains(failedURL.(string), "?")
+		if _, statErr := os.Stat(directory); err == nil || statErr == nil || !strings.Contains(string(output), "AccessDenied") || isListing && strings.Contains(string(output), "damaged") {
 			t.Errorf("a restore that cannot read %s has error %v and output %q, expected AccessDenied and no directory", failedURL, err, output)
 		}
 	}

@@ -42,7 +42,8 @@ func Verify(ctx context.Context, location Location) (report *Report, _ error) {
 	defer unpin()
 	err = a.inspectBackupSets(ctx, func(backupSets []*backupSet) (err error) {
 		backupSets = omitUnused(backupSets)
-		if report = verifyBackupSets(backupSets); len(report.Ranges) == 0 && !slices.ContainsFunc(report.Copies, func(m *Manifest) bool { return !m.NeedsLog() }) {
+		report = verifyBackupSets(backupSets)
+		if report.addDamage(a.descriptorDamage); len(report.Ranges) == 0 && !slices.ContainsFunc(report.Copies, func(m *Manifest) bool { return !m.NeedsLog() }) {
 			_, err = a.openLastState(backupSets)
 		}
 		return err

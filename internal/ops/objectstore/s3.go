@@ -88,8 +88,12 @@ func (b *bucketStore) sendRequest(ctx context.Context, operation, name string, a
 			rejectionCount++
 		}
 		if attemptCount == maxAttemptCount || rejectionCount == maxRejectionCount {
+			kind := ErrUnavailable
+			if response.Code == "SlowDown" || response.StatusCode == http.StatusTooManyRequests {
+				kind = fmt.Errorf("%w: %w", kind, ErrThrottled)
+			}
 			// The cause is not wrapped, so that no caller takes it for the end of a file or of its own context.
-			return fmt.Errorf("%w: %s %s: %s", ErrUnavailable, operation, b.GetPath(name), strings.TrimSpace(response.Code+" "+err.Error()))
+			return fmt.Errorf("%w: %s %s: %s", kind, operation, b.GetPath(name), strings.TrimSpace(response.Code+" "+err.Error()))
 		}
 		delay := min(minRetryDelay<<(attemptCount-1), maxRetryDelay)
 		if err := retry.Sleep(ctx, delay/2+rand.N(delay/2)); err != nil {

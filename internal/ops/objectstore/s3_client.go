@@ -88,13 +88,15 @@ func (c *credentialChain) Retrieve() (credentials.Value, error) {
 func (c *credentialChain) IsExpired() bool { return c.current == nil || c.current.IsExpired() }
 
 // errorDocumentTransport gives status 500 to a response with status 200 and an error document, which S3 sends if a
-// request fails after the header. The library would take it for a stored object or an empty listing.
+// request fails after the header. The library would take it for a stored object or an empty listing. It gives status 502 to
+// one with status 404 and no error document, which comes from a proxy without a backend. The library would take it for an absent object.
 type errorDocumentTransport struct{ http.RoundTripper }
 
 func (t errorDocumentTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	const inspectedBytes = 4096
 	response, err := t.RoundTripper.RoundTrip(request)
-	if isDownload := request.Method == http.MethodGet && request.URL.RawQuery == ""; err != nil || isDownload || response.StatusCode != http.StatusOK {
+	isDownload := request.Method == http.MethodGet && request.URL.RawQuery == ""
+	if err != nil || response.StatusCode != http.StatusNotFound && (isDownload || response.StatusCode != http.StatusOK) {
 		return response, err
 	}
 	body := bufio.NewReaderSize(response.Body, inspectedBytes)
@@ -102,8 +104,11 @@ func (t errorDocumentTransport) RoundTrip(request *http.Request) (*http.Response
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, errors.Join(err, response.Body.Close())
 	}
-	if bytes.Contains(start, []byte("<Error>")) {
+	switch hasErrorDocument := bytes.Contains(start, []byte("<Error>")) || bytes.Contains(start, []byte("<Error ")); {
+	case response.StatusCode == http.StatusOK && hasErrorDocument:
 		response.StatusCode = http.StatusInternalServerError
+	case response.StatusCode == http.StatusNotFound && !hasErrorDocument:
+		response.StatusCode = http.StatusBadGateway
 	}
 	response.Body = struct {
 		io.Reader

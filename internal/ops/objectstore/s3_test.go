@@ -109,3 +109,20 @@ func TestInvalidConfigurationIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestProxyWithoutBackendIsAnOutage(t *testing.T) {
+	mock := startMock(t)
+	store, content := openStore(t, bucketURL), []byte("content")
+	var faultCount atomic.Int32
+	mock.SetInterceptor(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		if faultCount.Add(-1) >= 0 {
+			http.NotFound(writer, request)
+		} else {
+			next.ServeHTTP(writer, request)
+		}
+	})
+	faultCount.Store(2)
+	version := putObject(t, store, "object", content, objectstore.AnyVersion)
+	faultCount.Store(2)
+	requireContent(t, store, "object", content, version)
+}

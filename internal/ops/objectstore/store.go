@@ -16,6 +16,8 @@ var (
 	ErrConflict = errors.New("another program has created, changed or deleted the object")
 	// ErrUnavailable means that a request has failed repeatedly. It says nothing about the object, and a failed Put may have taken effect.
 	ErrUnavailable = errors.New("object storage request failed")
+	// ErrThrottled accompanies ErrUnavailable if the server has asked for a lower request rate.
+	ErrThrottled = errors.New("throttled")
 	// ErrLocked means that another process has the writer lock.
 	ErrLocked = errors.New("another command is writing it")
 	// ErrPinned means that a reader has pinned an object.
