@@ -26,5 +26,16 @@ func TakeFullCopy(ctx context.Context, cluster *clusterfile.Config, directory st
 	return f.takeFullCopy(ctx, f.newBackupSet(backupSetNumber))
 }
 
+// DeleteFeedUnderLock is deleteFeedUnderLock.
+func DeleteFeedUnderLock(ctx context.Context, cluster *clusterfile.Config, name string, confirmLock func(context.Context) error) error {
+	pool, err := driver.Open(cluster, driver.Config{LoopCount: 1})
+	if err != nil {
+		return err
+	}
+	defer pool.Close()
+	_, err = deleteFeedUnderLock(ctx, pool.GetLoop(0), requestOptions, name, confirmLock)
+	return err
+}
+
 // SetPartBytes sets the size above which a part of a full copy ends.
 func (o *Options) SetPartBytes(byteCount int) { o.partBytes = byteCount }

@@ -17,7 +17,6 @@ import (
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/net/driver"
 	"github.com/puckett-rail/puckett/internal/ops/objectstore"
-	"github.com/puckett-rail/puckett/kv"
 )
 
 const (
@@ -47,7 +46,7 @@ type FollowOptions struct {
 	DefersVerification bool
 	// OnNewCopy receives the reason for each full copy but the first.
 	OnNewCopy func(reason string)
-	// OnStart receives the name of the backup's feed.
+	// OnStart receives the name of the backup's feed, and again if that changes.
 	OnStart func(feedName string)
 	// OnRestorePoint receives the latest durable restore point, first that of an earlier call.
 	OnRestorePoint func(RestorePoint)
@@ -110,9 +109,7 @@ func Follow(ctx context.Context, cluster *clusterfile.Config, location Location,
 	}
 	// An outage at the start is more likely a wrong configuration, so only later ones are retried.
 	f.onOutage = f.reportRetry
-	if f.OnStart != nil {
-		f.OnStart(f.head.FeedName)
-	}
+	f.reportStart()
 	f.reportRestorePoint()
 	for isRepeatedCopy := false; ; {
 		if err = f.followFeed(ctx); errors.Is(err, errFileChanged) {
@@ -126,26 +123,10 @@ func Follow(ctx context.Context, cluster *clusterfile.Config, location Location,
 			return err
 		}
 		isRepeatedCopy = f.head.Cursor == ""
-		if err := f.checkFeedIsDiscarded(ctx, err); err != nil {
-			return err
-		}
-		if err := f.startBackupSet(ctx, "", "the cluster has discarded changes that the backup lacks"); err != nil {
+		if err := f.replaceUnusableFeed(ctx, err); err != nil {
 			return err
 		}
 	}
-}
-
-// checkFeedIsDiscarded returns nil if followErr means that the feed has expired or was lost with a shard's commits, and otherwise the error that ends the backup.
-func (f *follower) checkFeedIsDiscarded(ctx context.Context, followErr error) error {
-	if errors.Is(followErr, kv.ErrFeedExpired) {
-		return nil
-	}
-	if errors.Is(followErr, kv.ErrFeedNotFound) {
-		if catalog, err := f.describeFeeds(ctx); err != nil || catalog.IsBackupFeedLost(f.head.FeedName, f.head.RecoveryEpochs, catalog.ShardMap.GetShardCount()) {
-			return err
-		}
-	}
-	return followErr
 }
 
 func (f *follower) describeFeeds(ctx context.Context) (catalog feed.Catalog, err error) {
@@ -213,26 +194,6 @@ func (f *follower) openStream(ctx context.Context) (stream *driver.FeedStream, e
 		err = stream.SkipTo(f.lastCopy.Load().getFirstTimestamp())
 	}
 	return stream, err
-}
-
-func (f *follower) recreateFeed(ctx context.Context) error {
-	catalog, err := f.describeFeeds(ctx)
-	if err != nil {
-		return err
-	}
-	f.head.RecoveryEpochs = catalog.RecoveryEpochs
-	if err := f.confirmLock(ctx); err != nil {
-		return err
-	}
-	err = f.runCall(ctx, func(s *session.Session, options session.Options, done func(error)) {
-		s.DeleteFeed(options, f.head.FeedName, 0, done)
-	})
-	if err != nil {
-		return err
-	}
-	return f.runCall(ctx, func(s *session.Session, options session.Options, done func(error)) {
-		s.CreateFeed(options, kv.Feed{Name: f.head.FeedName, MaxBytes: f.MaxBytes}, true, done)
-	})
 }
 
 func (f *follower) runCall(ctx context.Context, start func(*session.Session, session.Options, func(error))) error {
@@ -335,6 +296,12 @@ func (f *follower) readFrames(ctx context.Context, stream *driver.FeedStream, id
 		pending.encoder.timestamp, previousTimestamp = previousTimestamp, timestamp
 		go func() { pending.encoded <- pending.encoder.encodeFrame(entries, timestamp, pending.points) }()
 		frames <- pending
+	}
+}
+
+func (f *follower) reportStart() {
+	if f.OnStart != nil {
+		f.OnStart(f.head.FeedName)
 	}
 }
 

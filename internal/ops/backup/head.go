@@ -147,7 +147,9 @@ func (g *backupSet) needsHead(ctx context.Context) (bool, error) {
 var feedNamePattern = regexp.MustCompile(`^backup-[a-z2-7]{8}$`)
 
 // getFeedName returns the name of the feed of a backup that began in format 5.
-func (d *descriptor) getFeedName() string { return fmt.Sprintf("backup-%.8s", d.BackupID) }
+func (d *descriptor) getFeedName() string { return formatFeedName(d.BackupID) }
+
+func formatFeedName(id string) string { return fmt.Sprintf("backup-%.8s", id) }
 
 // recoverHead returns the names with which a backup continues after its last head was damaged. damagedName is
 // the feed name that this head still has. The cluster ID is empty if no intact object has it.

@@ -91,12 +91,12 @@ func (c *creation) deleteOwnFeed(ctx context.Context) error {
 	if !c.mayHaveOwnFeed {
 		return nil
 	}
-	// A later writer of the location has a feed with the same name.
-	if err := c.set.confirmLock(ctx); err != nil && !errors.Is(err, objectstore.ErrUnavailable) {
-		return err
-	}
-	err := driver.Run(ctx, c.loop, requestOptions, func(s *session.Session, options session.Options, done func(error)) {
-		s.DeleteFeed(options, c.ownFeedName, 0, done)
+	_, err := deleteFeedUnderLock(ctx, c.loop, requestOptions, c.ownFeedName, func(ctx context.Context) error {
+		// An outage must not leave the feed. A later writer that loses its own only repeats its parts after an interruption.
+		if err := c.set.confirmLock(ctx); !errors.Is(err, objectstore.ErrUnavailable) {
+			return err
+		}
+		return nil
 	})
 	c.mayHaveOwnFeed = err != nil
 	return err

@@ -22,6 +22,15 @@ const optionalShardTimeout = 250 * time.Millisecond
 // errCreationSuperseded restarts the creation of a feed.
 var errCreationSuperseded = errors.New("a feed was deleted, or a leader changed, during the creation")
 
+// SupersededCursorError is the kv.ErrFeedExpired of an intact feed, of which a consumer has acknowledged a later cursor.
+type SupersededCursorError struct{ FeedName string }
+
+func (e SupersededCursorError) Error() string {
+	return fmt.Sprintf("%v: a later cursor of feed %q has been acknowledged", kv.ErrFeedExpired, e.FeedName)
+}
+
+func (SupersededCursorError) Unwrap() error { return kv.ErrFeedExpired }
+
 // Client creates, opens, acknowledges and deletes feeds.
 type Client struct{ router *exchange.Router }
 
@@ -89,7 +98,7 @@ func getFeedError(name string, response *wire.FeedResponse) error {
 	case wire.FeedFailureExpired:
 		return fmt.Errorf("%w: the unacknowledged records of feed %q exceeded its max bytes, a shard may have lost transactions with two of its replicas, or a removed shard lacked the feed; delete the feed and create it again", kv.ErrFeedExpired, name)
 	case wire.FeedFailureAcknowledged:
-		return fmt.Errorf("%w: a later cursor of feed %q has been acknowledged", kv.ErrFeedExpired, name)
+		return SupersededCursorError{FeedName: name}
 	case wire.FeedFailureBackup:
 		return fmt.Errorf("%w: %q", kv.ErrBackupFeed, name)
 	case wire.FeedFailureSuperseded:
