@@ -5,8 +5,7 @@ miss a wrong row that was written correctly, after a bug or a flipped bit in mem
 
 ## Files
 
-Each node verifies its live tables and log frames with `O_DIRECT`, because the page cache would hide damage on the disk. The repair is the existing one, a quarantine
-and a state transfer. It costs a replica for a while, so the node first hands over leadership, and waits until both peers are ready, one is undamaged, and neither is repairing.
+Each node verifies its live tables and log frames with `O_DIRECT`, because the page cache would hide damage on the disk. The [repair](repair.md) is a quarantine and a state transfer.
 
 ## Rows
 
@@ -49,7 +48,7 @@ A quarter of the simulations compare rows. Five mutations of the comparison are 
 ## Limits
 
 - A restart begins the interrupted pass of the files again, so a node must run for as long as one pass takes.
-- The source of a repair can have damage of its own, and the comparison of rows can meet two damaged tables at once. The shard then waits until the third replica has supplied one of them, if necessary after a [log tail](consent-to-a-loss.md#log-tails).
+- The source of a repair can have damage that nobody has read yet. It then hands over to the third replica.
 - The comparison needs all three replicas.
 - It cannot find [wrong rows that a leader has logged](#wrong-rows-that-a-leader-has-logged).
 - Pebble's manifest is verified only at a start.

@@ -57,6 +57,7 @@ func (n *node) GetStatus(ctx context.Context) (admin.Status, error) {
 	}
 	status.Reason = fileutil.ResolveDescriptorPaths(status.Reason)
 	status.Credentials, status.FileScrub = n.credentials.GetStatus(), n.fileScrub.getStatus(n.GetUptime())
+	n.damage.describeRepair(&status)
 	if n.injector != nil {
 		status.FaultEvidence = admin.FaultEvidence{
 			Disk: n.injector.GetEvidence(), SkewedClockReads: wallclock.GetShiftedReadCount(), ContinueSignals: n.continueSignalCount.Load(),

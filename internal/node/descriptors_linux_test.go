@@ -74,12 +74,6 @@ func (f *fixture) openIdleClient(node wire.Address) {
 	}
 }
 
-func (f *fixture) hasLogged(node wire.Address, text string) bool {
-	content, err := os.ReadFile(f.GetLogPath(node))
-	f.requireSuccess(err)
-	return strings.Contains(string(content), text)
-}
-
 func TestIdleConnectionsDoNotExhaustDescriptors(t *testing.T) {
 	const node wire.Address = 0
 	const http2Preface = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\x00\x00\x00\x04\x00\x00\x00\x00\x00"

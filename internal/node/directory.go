@@ -2,17 +2,13 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 
 	"github.com/puckett-rail/puckett/internal/core/format"
-	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/disk/datadir"
 	"github.com/puckett-rail/puckett/internal/disk/datadir/migrate"
-	"github.com/puckett-rail/puckett/internal/disk/storage"
-	"github.com/puckett-rail/puckett/internal/disk/wal"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/node/format1"
 	"github.com/puckett-rail/puckett/internal/node/move"
@@ -142,21 +138,6 @@ func (n *node) saveMachineRecord(recorder *datadir.Recorder, subject string, sav
 		n.Logger.Warn("the cluster directory is read-only, so later starts lack a record", "record", subject, "error", err)
 	default:
 		return fmt.Errorf("node %v cannot continue without recording %s in %s: %w", n.Self, subject, n.Cluster.GetDirectory(), err)
-	}
-	return nil
-}
-
-func isCorruption(err error) bool {
-	return errors.Is(err, wal.ErrCorrupt) || errors.Is(err, storage.ErrCorrupt) || errors.Is(err, replica.ErrCorrupt) || errors.Is(err, replica.ErrRowsDiverged)
-}
-
-// quarantineFiles sets aside the files that cause reports as corrupt. A log that has joined stays if only the store is
-// corrupt: the replica can then rebuild the store from it, or prove to its peers which commits they must have.
-func (n *node) quarantineFiles(cause error) error {
-	keepsLog := !errors.Is(cause, wal.ErrCorrupt) && !errors.Is(cause, replica.ErrCorrupt) && datadir.FindLastWrite(n.Self, n.directory.GetPath()).IncarnationNumber > 0
-	n.Logger.Error("quarantining corrupt files; a peer will supply the data", "error", cause, "keeps_log", keepsLog, "directory", n.directory.GetPath(CorruptDirectoryName))
-	if err := n.fs.RetryOperation(func() error { return n.directory.QuarantineFiles(keepsLog, n.fs.FS.Rename) }); err != nil {
-		return fmt.Errorf("quarantine corrupt files: %w", err)
 	}
 	return nil
 }

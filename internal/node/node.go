@@ -2,8 +2,8 @@
 // deterministic core (package eventloop) to the transport, the log and the store. Other
 // goroutines serve the HTTP port, and reach the core only by queueing a task for the loop.
 //
-// A shortage of disk space or descriptors stalls a node until it ends, and corrupt files are
-// quarantined and replaced by a copy from a peer. Any other I/O error ends the process.
+// A shortage of disk space or descriptors stalls a node until it ends, and corrupt or unreadable files are
+// quarantined and replaced by a copy from a peer, once that is safe. Any other I/O error ends the process.
 package node
 
 import (
@@ -104,6 +104,7 @@ type node struct {
 	sharingNodeCount atomic.Int64
 
 	fileScrub    fileScrubState
+	damage       damageRecord
 	startedEmpty atomic.Bool
 	corruptions  atomic.Uint64
 	// lastCorruptionUnixSeconds is 0 until the first corruption.
@@ -183,7 +184,7 @@ func runNode(ctx context.Context, config Config) error {
 
 func newNode(config Config) (*node, error) {
 	n := &node{Config: config, startTime: time.Now(), configured: config.Cluster, locations: config.Cluster.NewPlacementTable()}
-	n.storeAbandonments = make(chan error, 1)
+	n.storeAbandonments, n.damage.reports = make(chan error, 1), make(chan struct{}, 1)
 	instance, err := selectInstance(config.Cluster, config.Self, config.Host)
 	if err != nil {
 		return nil, err

@@ -22,9 +22,11 @@ func (n *node) RunReplica(ctx context.Context) error {
 	n.startedEmpty.Store(n.directory.IsEmpty())
 	go n.measureHostLoad(ctx)
 	go n.scrubFilesPeriodically(ctx, n.tuning.Replica)
+	n.loadWrongRows()
+	go n.repairPeriodically(ctx)
 	for {
-		guard := &datadir.GuardedFS{FS: n.fs}
-		err := n.runLoop(ctx, guard)
+		guard, wasDamaged := &datadir.GuardedFS{FS: n.fs}, n.damage.getDamage() != replica.DamageNone
+		loop, err := n.runLoop(ctx, guard)
 		// After a replacement, err may report corruption although the original is intact.
 		switch replacementErr := guard.CheckDirectories(); {
 		case replacementErr != nil:
@@ -36,12 +38,12 @@ func (n *node) RunReplica(ctx context.Context) error {
 		case errors.Is(err, errReopen):
 			err = n.applyMemoryShare()
 			n.Logger.Info("reopening the files with less memory", "memory_bytes", n.tuning.Storage.MemoryBytes)
+		case errors.Is(err, errRepair):
+			err = n.quarantineFiles(ctx)
 		case isCorruption(err):
-			n.lastCorruptionUnixSeconds.Store(uint64(time.Now().Unix()))
-			n.discardReason = err
-			if err = n.quarantineFiles(err); n.corruptions.Add(1) > 1 {
-				_ = retry.Sleep(ctx, corruptionBackoff) // The next runLoop returns if ctx has ended.
-			}
+			// A follower reads only what it needs to continue, so its second failure will recur. An abandoned log can never continue.
+			canRun := loop != nil && (!wasDamaged || loop.Replica.HasLed()) && !errors.Is(err, replica.ErrLogDiverged)
+			err = n.handleCorruption(ctx, err, canRun)
 		case errors.Is(err, errVMRestored):
 			n.Logger.Warn("restarting the replica as after a reboot", "error", err)
 			err = nil
@@ -55,13 +57,14 @@ func (n *node) RunReplica(ctx context.Context) error {
 	}
 }
 
-func (n *node) runLoop(ctx context.Context, guard *datadir.GuardedFS) error {
+// runLoop returns the closed loop, or nil if none has opened.
+func (n *node) runLoop(ctx context.Context, guard *datadir.GuardedFS) (*eventLoop, error) {
 	n.closedLogFileNames = nil
 	inspection, err := n.prepareDirectory(ctx, n.getRole())
 	if errors.Is(err, context.Canceled) {
-		return nil
+		return nil, nil
 	} else if err != nil {
-		return err
+		return nil, err
 	}
 	var releaseSlot func()
 	n.startRate, releaseSlot = n.acquireStartRate()
@@ -75,9 +78,10 @@ func (n *node) runLoop(ctx context.Context, guard *datadir.GuardedFS) error {
 	}
 	loop, err := datadir.RetryWithResult(n.fs, func() (*eventLoop, error) { return n.openLoop(ctx, guard, inspection) })
 	if err != nil {
-		return err
+		return nil, err
 	}
 	n.discardReason = nil
+	loop.Replica.SetDamage(n.damage.getDamage())
 	loop.Replica.SetCatchUpRate(n.startRate)
 	loop.abandonments.Store(&n.storeAbandonments)
 	go n.serveGate(loop, recorder)
@@ -91,7 +95,7 @@ func (n *node) runLoop(ctx context.Context, guard *datadir.GuardedFS) error {
 	if err = errors.Join(err, n.publishLoop(nil), loop.close()); err == nil {
 		n.closedLogFileNames = loop.log.ListFiles()
 	}
-	return err
+	return loop, err
 }
 
 // stopOnReplacement detects a replaced directory while the loop only writes to open files. It returns when the loop has stopped.

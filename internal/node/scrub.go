@@ -3,15 +3,12 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/puckett-rail/puckett/internal/base/fileutil"
 	"github.com/puckett-rail/puckett/internal/base/retry"
 	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/disk/storage"
@@ -22,20 +19,13 @@ import (
 
 // This file verifies a node's tables and log. The replica compares the rows with those of its peers. See journal/scrub.md.
 
-// scrubRetryInterval is the mean time between two attempts of a repair. A pass that has failed is repeated after at most maxScrubRetryDelay.
-const scrubRetryInterval, maxScrubRetryDelay = time.Second, time.Minute
+// maxScrubRetryDelay is the longest time after which a pass that has failed is repeated.
+const maxScrubRetryDelay = time.Minute
 
 // scrubFile is a wal.ScrubFile or a storage.ScrubFile.
 type scrubFile interface {
 	VerifyFile(fs vfs.FS) error
 	IsLive() bool
-}
-
-// scrubTarget is a file of loop. corruptionErr is what a read error of the disk counts as.
-type scrubTarget struct {
-	scrubFile
-	loop          *eventLoop
-	corruptionErr error
 }
 
 // fileScrubState is the progress of scrubFilesPeriodically. passTime is an uptime.
@@ -73,7 +63,7 @@ func (n *node) scrubFilesPeriodically(ctx context.Context, options replica.Optio
 	for delay := replica.DrawScrubDelay(random, interval, passAge); retry.Sleep(ctx, delay) == nil; {
 		delay = replica.DrawScrubDelay(random, interval, 0)
 		if err := n.scrubFiles(ctx, source); err != nil {
-			if delay = min(delay, maxScrubRetryDelay); ctx.Err() == nil && !errors.Is(err, errNoLoop) {
+			if delay = min(delay, maxScrubRetryDelay); ctx.Err() == nil && !errors.Is(err, errNoLoop) && !isCorruption(err) {
 				n.Logger.Warn("cannot verify the files", "error", err)
 			}
 			continue
@@ -85,75 +75,47 @@ func (n *node) scrubFilesPeriodically(ctx context.Context, options replica.Optio
 	}
 }
 
-// scrubFiles is one pass. Later files are newer than its start. It fails with errNoLoop after a repair.
+// scrubFiles is one pass. Later files are newer than its start.
 func (n *node) scrubFiles(ctx context.Context, source vfs.FS) error {
-	targets, err := callOnLoop(ctx, n, (*eventLoop).listScrubTargets)
-	for index := 0; err == nil && index < len(targets); index++ {
-		target := &targets[index]
-		if err = target.VerifyFile(source); errors.Is(err, syscall.EIO) {
-			err = fmt.Errorf("%w: %w", target.corruptionErr, err)
-		}
-		if isCorruption(err) && ctx.Err() == nil {
-			err = n.repairFile(ctx, target, err)
-		}
+	if err := verifyPart(ctx, n, source, damagedLog, func(loop *eventLoop) []*wal.ScrubFile { return loop.log.ListScrubFiles() }); err != nil {
+		return err
 	}
-	return err
+	return verifyPart(ctx, n, source, damagedTables, func(loop *eventLoop) []*storage.ScrubFile { return loop.store.ListScrubFiles() })
 }
 
-func (l *eventLoop) listScrubTargets() (targets []scrubTarget) {
-	for _, file := range l.log.ListScrubFiles() {
-		targets = append(targets, scrubTarget{file, l, wal.ErrCorrupt})
+// verifyPart reports and returns the first damage in the result of listFiles. Without any, it clears the earlier damage of part,
+// which was transient, or in a file that has become obsolete.
+func verifyPart[File scrubFile](ctx context.Context, n *node, source vfs.FS, part damagedPart, listFiles func(*eventLoop) []File) error {
+	confirmIntact := n.damage.beginVerification(part)
+	var files []File
+	listedLoop, err := callOnLoop(ctx, n, func(loop *eventLoop) *eventLoop {
+		files = listFiles(loop)
+		return loop
+	})
+	if err != nil {
+		return err
 	}
-	for _, file := range l.store.ListScrubFiles() {
-		targets = append(targets, scrubTarget{file, l, storage.ErrCorrupt})
-	}
-	return targets
-}
-
-// repairFile has the node quarantine its files and copy them from a peer, as after a failed read. No request has needed the
-// damaged part yet, so it waits until the shard can spare this replica. It returns nil if the file has become obsolete.
-func (n *node) repairFile(ctx context.Context, target *scrubTarget, damage error) error {
-	defer n.fileScrub.updateStatus(func(status *admin.FileScrub) { status.Damage, status.IsRepairing = "", false })
-	for lastReason := ""; ; {
-		isLive, err := callOnLoop(ctx, n, func(loop *eventLoop) bool { return loop == target.loop && target.IsLive() })
-		if err != nil || !isLive {
-			return err
+	for _, file := range files {
+		verifyErr := file.VerifyFile(source)
+		if verifyErr == nil {
+			continue
+		} else if !isCorruption(verifyErr) || ctx.Err() != nil {
+			return verifyErr
 		}
-		// Each replica announces its repair before it asks its peers, so at least one of two sees that of the other.
-		n.fileScrub.updateStatus(func(status *admin.FileScrub) {
-			status.Damage, status.IsRepairing = fileutil.ResolveDescriptorPaths(damage.Error()), true
+		// A report on the loop cannot follow a quarantine of the file.
+		result, err := callOnLoop(ctx, n, func(loop *eventLoop) error {
+			if loop != listedLoop {
+				return errNoLoop
+			} else if !file.IsLive() {
+				return nil
+			}
+			n.damage.reportDamage(verifyErr)
+			return verifyErr
 		})
-		if err = n.checkPeersAllowRepair(ctx); err == nil {
-			err = n.RunWithoutPhaseChange(func() error { return n.handOverAndStop(ctx, target.loop, damage, func() {}) })
-		}
-		if err == nil {
-			return errNoLoop
-		}
-		n.fileScrub.updateStatus(func(status *admin.FileScrub) { status.IsRepairing = false })
-		if err.Error() != lastReason {
-			lastReason = err.Error()
-			n.Logger.Error("a file is damaged, and its repair waits", "damage", damage, "reason", err)
-		}
-		if err := retry.Sleep(ctx, rand.N(2*scrubRetryInterval)); err != nil {
+		if err = errors.Join(err, result); err != nil {
 			return err
 		}
 	}
-}
-
-// checkPeersAllowRepair fails unless both peers can serve without this replica, and one has no known damage.
-func (n *node) checkPeersAllowRepair(ctx context.Context) error {
-	observer := n.NewMonitor()
-	defer observer.CloseConnections()
-	hasIntactPeer := false
-	for _, peer := range n.Self.ListPeers() {
-		status, err := observer.GetStatus(ctx, peer)
-		if err != nil || !status.IsReady || !status.HasRejoined || status.FileScrub.IsRepairing {
-			return fmt.Errorf("its peer %v is not ready", peer)
-		}
-		hasIntactPeer = hasIntactPeer || status.FileScrub.Damage == ""
-	}
-	if !hasIntactPeer {
-		return errors.New("both peers have damaged files too")
-	}
+	confirmIntact()
 	return nil
 }

@@ -29,6 +29,7 @@ type environment struct {
 	history  health.History
 	formats  formatGate
 	counters Counters
+	damage   Damage
 	// transferCounts has the transfers of leadership for each element of health.Reasons.
 	transferCounts     [len(health.Reasons)]uint64
 	lastTransferReason health.Reason

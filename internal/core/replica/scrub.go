@@ -145,7 +145,7 @@ func (s *scrubber) handleDigest(from int, reader *codec.Reader) {
 	}
 }
 
-// advanceRound returns an error that wraps ErrRowsDiverged if this replica must discard its store.
+// advanceRound returns an error that wraps ErrRowsDiverged if this replica must replace its store.
 func (s *scrubber) advanceRound() error {
 	if s.scan != nil && s.scan.advanceScan() {
 		own := s.scan.digest
@@ -212,9 +212,9 @@ func findMinority(digests [keyspace.ReplicaCount]*rangeDigest) (minority int, re
 	return noReplica, "all three replicas differ"
 }
 
-// canScrub is false while the store may lack rows that the log has.
+// canScrub is false while the store may lack rows that the log has, or is damaged.
 func (r *Replica) canScrub() bool {
-	return r.rejoin.phase == rejoin.PhaseJoined && !r.rejoin.hasLostData()
+	return r.rejoin.phase == rejoin.PhaseJoined && !r.rejoin.hasLostData() && r.damage == DamageNone
 }
 
 func (r *Replica) handleScrubRequest(from int, reader *codec.Reader) {

@@ -87,7 +87,7 @@ func newRangeScan(view rowstore.View, digest rangeDigest) *rangeScan {
 
 func (s *rangeScan) beginPage(startKey string) {
 	s.page = nil
-	selection := rowstore.Range{StartKey: startKey, EndKey: rowstore.KeyLimit, RowLimit: scrubPageRowCount, ByteLimit: scrubPageBytes}
+	selection := rowstore.Range{StartKey: startKey, EndKey: rowstore.KeyLimit, RowLimit: scrubPageRowCount, ByteLimit: scrubPageBytes, IsOptional: true}
 	s.view.BeginScan(selection, func(page rowstore.Page) { s.page = &page })
 }
 

@@ -51,12 +51,14 @@ type stateTransferSender struct {
 	// lastID and lastIndex are those of the last state transfer, even after its end.
 	lastID    streamID
 	lastIndex uint64
+	// retryTime is the earliest start of the next state transfer.
+	retryTime time.Duration
 }
 
 // startStateTransfer replaces the transfer in progress. It fails at once unless canReceive.
 func (s *stateTransferSender) startStateTransfer(term uint64, canReceive bool) {
 	s.closeStateTransfer()
-	if !canReceive {
+	if !canReceive || s.now < s.retryTime {
 		s.node.ReportSnapshot(getRaftID(s.to), raft.SnapshotFailure)
 		return
 	}
@@ -125,12 +127,14 @@ func (s *stateTransferSender) checkProgress(matchIndex uint64, isSilent bool) {
 		s.node.ReportSnapshot(getRaftID(s.to), raft.SnapshotFinish)
 	case isExpired:
 		s.logger.Warn("state transfer timed out", "follower", s.to, "index", stream.index)
-		s.abortStateTransfer()
+		if s.abortStateTransfer(); s.damage != DamageNone {
+			s.retryTime = s.now + damagedTransferRetryDelay
+		}
 	case stream.isRetransmissionDue():
 		stream.retransmitWindow()
-		if len(stream.window) == 0 && stream.isReading && !mutation.IsActive("state-transfer-silent-during-read") {
+		if len(stream.window) == 0 && stream.isReading && s.damage == DamageNone && !mutation.IsActive("state-transfer-silent-during-read") {
 			// A read that passes many deleted keys can outlast the timeout of both ends. The follower
-			// acknowledges a repeated chunk 0, and without data that cannot start a transfer.
+			// acknowledges a repeated chunk 0, and without data that cannot start a transfer. A read of a damaged block never completes.
 			stream.sendChunk(&chunk{id: stream.id})
 		}
 	}

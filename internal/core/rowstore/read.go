@@ -31,6 +31,8 @@ type Range struct {
 	IsUrgent bool
 	// Slots, unless it is nil, omits the rows of other slots and all system rows. It must not change until the page is delivered.
 	Slots *keyspace.SlotSet
+	// IsOptional means that no request waits for the page. If it has a damaged block, it is never delivered, and the store stays usable.
+	IsOptional bool
 }
 
 // Page has all rows from the start of a Range up to NextKey, in ascending order. The work for one

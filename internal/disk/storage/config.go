@@ -90,6 +90,9 @@ type Config struct {
 	// failed background work never completes. After ErrManifestFailure the goroutine that calls the
 	// store may be blocked, so another must end the process.
 	OnFatal func(err error)
+	// OnDamage, if set, replaces OnFatal for an ErrCorrupt of work that no request waits for: a warm-up, a compaction, a state
+	// transfer, a digest or an optional page. That work is abandoned, and the store stays usable. Any goroutine may call it, and it must not block.
+	OnDamage func(err error)
 
 	// maxSmallTableCount replaces defaultMaxSmallTableCount in tests.
 	maxSmallTableCount int

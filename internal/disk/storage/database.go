@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/puckett-rail/puckett/internal/disk/readretry"
 	"github.com/puckett-rail/puckett/internal/disk/tablefile"
 )
 
@@ -163,7 +164,7 @@ func classifyOpenError(err error) error {
 func (s *DiskStore) getDatabaseOptions(scheduler pebble.CompactionScheduler) *pebble.Options {
 	compactionSublevelCount := minCompactionSublevelCount + rand.IntN(maxCompactionSublevelCount-minCompactionSublevelCount+1)
 	options := &pebble.Options{
-		FS:                 &checkedFS{FS: tablefile.FS{FS: &pacedFS{FS: s.config.FS, pacer: s.newCompactionPacer()}}, abandonDatabase: s.abandonDatabase},
+		FS:                 &checkedFS{FS: tablefile.FS{FS: &pacedFS{FS: readretry.FS{FS: s.config.FS, CorruptionErr: ErrCorrupt}, pacer: s.newCompactionPacer()}}, abandonDatabase: s.abandonDatabase},
 		FormatMajorVersion: pebbleFormat,
 		DisableWAL:         true,
 		DisableTableStats:  true,
@@ -182,7 +183,7 @@ func (s *DiskStore) getDatabaseOptions(scheduler pebble.CompactionScheduler) *pe
 		Logger:                    pebbleLogger{logger: s.config.Logger, onFatal: s.abandonDatabase},
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {
-				if s.ctx.Err() == nil {
+				if s.ctx.Err() == nil && s.tolerateDamage("compact tables", err) != nil {
 					s.config.OnFatal(s.describeError("compact tables", err))
 				}
 			},

@@ -61,7 +61,7 @@ func (s *DiskStore) newFilterLoader(maxIDAge time.Duration) *filterLoader {
 
 // startLoaderJob ends the pauses of loader in time for the erasure, because its iterators keep the tables that a rewrite has replaced.
 func (s *DiskStore) startLoaderJob(action string, loader *filterLoader, work func(ctx context.Context) error) *job {
-	return s.startJob(action, func(ctx context.Context) error {
+	return s.startOptionalJob(action, func(ctx context.Context) error {
 		if interval := s.config.Options.RewriteInterval; interval > 0 {
 			defer time.AfterFunc(interval, func() { loader.isUrgent.Store(true) }).Stop()
 		}

@@ -37,6 +37,24 @@ func (s *DiskStore) startJob(action string, work func(ctx context.Context) error
 	return started
 }
 
+// startOptionalJob is startJob for work without which the store stays correct. It also counts as succeeded after damage.
+func (s *DiskStore) startOptionalJob(action string, work func(ctx context.Context) error) *job {
+	return s.startJob(action, func(ctx context.Context) error { return s.tolerateDamage(action, work(ctx)) })
+}
+
+// tolerateDamage returns err, unless it has passed it to Config.OnDamage.
+func (s *DiskStore) tolerateDamage(action string, err error) error {
+	if err == nil || s.config.OnDamage == nil {
+		return err
+	}
+	described := s.describeError(action, err)
+	if !errors.Is(described, ErrCorrupt) {
+		return err
+	}
+	s.config.OnDamage(described)
+	return nil
+}
+
 // stopJob cancels the job and waits for it to end.
 func (j *job) stopJob() {
 	j.cancel()

@@ -52,7 +52,7 @@ func (s *DiskStore) BeginDigest(appliedIndex uint64, onDone func(rowstore.Digest
 	}
 	s.drainWrites()
 	stored, buffered := s.openRangeIterator(minKey, rowstore.KeyLimit), shareRecords(s.active, s.immutable)
-	s.startJob("compute digest", func(ctx context.Context) error {
+	s.startOptionalJob("compute digest", func(ctx context.Context) error {
 		defer buffered.removeReference()
 		digest := rowstore.Digest{AppliedIndex: appliedIndex}
 		pacer := newReadPacer(ctx, func(chunkTime time.Duration) time.Duration { return min(digestPauseRatio*chunkTime, maxReadDelay) })

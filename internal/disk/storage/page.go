@@ -217,6 +217,9 @@ func (s *DiskStore) BeginScan(selection rowstore.Range, onDone func(rowstore.Pag
 func (s *DiskStore) submitPage(reader *pageReader, stored *pebble.Iterator, onDone func(rowstore.Page)) {
 	s.submitPacedRead(reader.buffered, reader.selection.IsUrgent, func() (func(), error) {
 		page, err := reader.readPage(stored)
+		if err != nil && reader.selection.IsOptional {
+			return func() {}, s.tolerateDamage("scan", err)
+		}
 		return func() { onDone(page) }, err
 	})
 }

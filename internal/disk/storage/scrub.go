@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/puckett-rail/puckett/internal/disk/readretry"
 	"github.com/puckett-rail/puckett/internal/disk/tablefile"
 )
 
@@ -42,7 +43,7 @@ func (s *DiskStore) ListScrubFiles() (files []*ScrubFile) {
 // VerifyFile checks every block that it reads from source, and may run on any goroutine. Its error is evidence of damage only
 // if IsLive is true afterwards. Pebble leaves many errors of a damaged table unmarked, so all wrap ErrCorrupt but those of source.
 func (f *ScrubFile) VerifyFile(source vfs.FS) error {
-	err := verifyTable(checkedFS{FS: tablefile.FS{FS: source}}, f.path)
+	err := verifyTable(checkedFS{FS: tablefile.FS{FS: readretry.FS{FS: source, CorruptionErr: ErrCorrupt}}}, f.path)
 	if _, isErrno := errors.AsType[syscall.Errno](err); err == nil || isErrno && !errors.Is(err, fs.ErrNotExist) || errors.Is(err, context.Canceled) {
 		return err
 	}

@@ -39,12 +39,15 @@ func (r *diskStateTransferReader) GetCheckpoint() rowstore.Checkpoint { return r
 func (r *diskStateTransferReader) BeginChunk(buffer []byte, targetBytes int, onDone func(extended []byte, isLast bool)) {
 	r.store.chunks.submitTask(func(context.Context) (func(), error) {
 		extended, err := r.appendRows(buffer, len(buffer)+max(targetBytes, 1))
+		if err != nil {
+			return func() {}, r.store.tolerateDamage("read state transfer", err)
+		}
 		isLast := !r.iterator.Valid()
 		return func() {
 			if !r.isClosed {
 				onDone(extended, isLast)
 			}
-		}, err
+		}, nil
 	})
 }
 
@@ -71,7 +74,9 @@ func (r *diskStateTransferReader) Close() {
 // closeIterator closes iterator after the chunks that have begun. Closing the last user of some
 // tables waits for Pebble's mutex, and closes their files.
 func (s *DiskStore) closeIterator(iterator *pebble.Iterator) {
-	s.chunks.submitTask(func(context.Context) (func(), error) { return func() {}, iterator.Close() })
+	s.chunks.submitTask(func(context.Context) (func(), error) {
+		return func() {}, s.tolerateDamage("close iterator", iterator.Close())
+	})
 }
 
 // StageStateTransfer implements Store. A background job writes the chunks to tables.

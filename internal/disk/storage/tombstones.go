@@ -40,7 +40,7 @@ func (s *DiskStore) collectTombstones(reader *pageReader) {
 	}
 	startKey, endKey := reader.getVisitedRange()
 	collector.storedKeyCount = 0
-	collector.compaction = s.startJob("compact deleted rows", func(ctx context.Context) error {
+	collector.compaction = s.startOptionalJob("compact deleted rows", func(ctx context.Context) error {
 		return s.database.Compact(ctx, []byte(startKey), []byte(endKey), false)
 	})
 }

@@ -72,7 +72,7 @@ func (l *Log) loadFiles(identity string, checkpointIndex, checkpointTerm uint64)
 }
 
 func readHeaderFile(fs vfs.FS, directory string) (logHeader, error) {
-	file, err := fs.Open(fs.PathJoin(directory, headerFileName))
+	file, err := openForReading(fs, fs.PathJoin(directory, headerFileName))
 	if err != nil {
 		return logHeader{}, err
 	}

@@ -8,6 +8,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/puckett-rail/puckett/internal/disk/readretry"
 )
 
 // frameReader reads segments through the page cache, for its read-ahead. It keeps the last file
@@ -22,13 +24,18 @@ type frameReader struct {
 	cached frame
 }
 
+// openForReading returns a file whose persistent read errors wrap ErrCorrupt.
+func openForReading(source vfs.FS, path string) (vfs.File, error) {
+	return readretry.FS{FS: source, CorruptionErr: ErrCorrupt}.Open(path)
+}
+
 // readRange returns up to size bytes of a file. They are valid until the next call.
 func (r *frameReader) readRange(path string, offset, size int64) ([]byte, error) {
 	if path != r.path {
 		if err := r.closeFile(); err != nil {
 			return nil, err
 		}
-		file, err := r.fs.Open(path)
+		file, err := openForReading(r.fs, path)
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
 		}

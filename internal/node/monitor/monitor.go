@@ -128,14 +128,14 @@ func (m *Monitor) CheckListening(ctx context.Context, node wire.Address) error {
 	return err
 }
 
-// CheckServing fails with the reason unless node is ready and its shard has a serving leader.
+// CheckServing fails with the reason unless node is available and its shard has a serving leader.
 func (m *Monitor) CheckServing(ctx context.Context, node wire.Address) error {
 	status, err := m.GetStatus(ctx, node)
 	switch {
 	case err != nil:
 		return err
-	case !status.IsReady:
-		return errors.New(status.Reason)
+	case status.CheckAvailable() != nil:
+		return status.CheckAvailable()
 	case status.IsServing:
 		return nil
 	case status.Leader == wire.NoLeader:

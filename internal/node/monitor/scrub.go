@@ -34,7 +34,7 @@ func (o *Overview) addScrubs(config *clusterfile.Config, samples []nodeSample) {
 			continue
 		}
 		if o.FileScrub.addMember(status.FileScrub.PassCount, status.FileScrub.PassAge.Milliseconds(), status.FileScrub.Damage); status.FileScrub.Damage != "" {
-			o.Warnings = append(o.Warnings, fmt.Sprintf("node %v on %s has a damaged file, and repairs it once both peers are ready and one is intact: %s", node, config.Nodes[node].Host, status.FileScrub.Damage))
+			o.Warnings = append(o.Warnings, fmt.Sprintf("node %v on %s has a damaged file, and repairs it once both peers are ready, one is intact and the copy fits: %s", node, config.Nodes[node].Host, status.FileScrub.Damage))
 		}
 		if !status.IsServing {
 			continue

@@ -289,13 +289,10 @@ func (d *moveDestination) checkPeers(ctx context.Context, checkStatus func(*admi
 }
 
 func checkPeerIsReady(peer *admin.Status) error {
-	switch {
-	case !peer.IsReady:
-		return errors.New(peer.Reason)
-	case !peer.HasRejoined || peer.ExcludedPeer != "":
+	if peer.IsReady && peer.ExcludedPeer != "" {
 		return errors.New("its shard has not recovered from a failure")
 	}
-	return nil
+	return peer.CheckAvailable()
 }
 
 func (d *moveDestination) checkPeerHasEveryCommit(peer *admin.Status) error {

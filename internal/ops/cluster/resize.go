@@ -132,8 +132,8 @@ func (s *Supervisor) checkShardServes(ctx context.Context, shard keyspace.ShardI
 			// A move that an earlier command started may have ended since the plan was loaded.
 			s.RefreshPlacement(ctx)
 			return fmt.Errorf("waiting for node %v: %w", node, err)
-		} else if !status.IsReady || !status.HasRejoined {
-			return fmt.Errorf("waiting for node %v: %s", node, cmp.Or(status.Reason, "it has not rejoined"))
+		} else if err := status.CheckAvailable(); err != nil {
+			return fmt.Errorf("waiting for node %v: %w", node, err)
 		}
 	}
 	return nil

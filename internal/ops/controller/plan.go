@@ -240,8 +240,8 @@ func (p *planner) explainUnready(ids ...catalog.ReplicaID) string {
 	for _, id := range ids {
 		if status := p.getStatus(id); status == nil {
 			return fmt.Sprintf("waiting for node %v: it does not answer", id)
-		} else if !status.IsReady || !status.HasRejoined {
-			return fmt.Sprintf("waiting for node %v: %s", id, cmp.Or(status.Reason, "it has not rejoined"))
+		} else if err := status.CheckAvailable(); err != nil {
+			return fmt.Sprintf("waiting for node %v: %v", id, err)
 		}
 	}
 	return ""

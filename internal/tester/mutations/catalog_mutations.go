@@ -5,7 +5,7 @@ import "context"
 var (
 	catalogDetector    = newTestDetector("catalog", "./internal/ops/catalog", "-test.run=MemoryStore")
 	controllerDetector = newTestDetector("controller", "./internal/ops/controller")
-	scrubDetector      = newTestDetector("scrub tests", replicaPackage, "-test.run", "TestScrub")
+	scrubDetector      = newTestDetector("scrub tests", replicaPackage, "-test.run", "TestScrub|TestDamage")
 	agentDetector      = &detector{"agent", getAgentCommand, summarizeTests}
 )
 
@@ -29,5 +29,7 @@ var catalogMutations = []definition{
 	{name: "scrub-repairs-without-a-majority", promise: 1, detectors: []*detector{scrubDetector}},
 	{name: "scrub-counts-a-copy-as-a-witness", promise: 1, detectors: []*detector{scrubDetector}},
 	{name: "earlier-format-counts-as-a-witness", promise: 1, detectors: []*detector{scrubDetector}},
+	{name: "damaged-leader-continues", promise: 6, detectors: []*detector{scrubDetector}},
+	{name: "wrong-rows-may-lead", promise: 1, detectors: []*detector{scrubDetector}},
 	{name: "cancel-beside-a-successor", promise: 1, detectors: []*detector{controllerDetector}},
 }

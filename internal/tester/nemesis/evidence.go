@@ -113,6 +113,8 @@ func (i *injection) checkReadiness(ctx context.Context, node *nodeController) er
 	i.addEvidence(i.Kind == workload.FaultCorruptDisk && hasQuarantinedFiles(i.targets[node.address].dataDirectory))
 	if !status.IsReady || !status.HasRejoined {
 		return errors.New("not ready: " + status.Reason)
+	} else if status.FileScrub.Damage != "" {
+		return errors.New("not repaired: " + status.FileScrub.Damage)
 	}
 	return nil
 }

@@ -1,0 +1,158 @@
+package node_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/disk/datadir"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/node"
+	"github.com/puckett-rail/puckett/internal/node/admin"
+	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
+	"github.com/puckett-rail/puckett/internal/tester/knownbug"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// expectWaitingRepair waits until address has damage whose repair waits for expectedReason, and checks that it has kept its files.
+func (f *fixture) expectWaitingRepair(address wire.Address, expectedReason string) {
+	f.t.Helper()
+	f.waitForStatus(address, "waits with "+expectedReason, func(status admin.Status) bool {
+		if datadir.HasEntry(f.getDataDirectory(address), node.CorruptDirectoryName) {
+			f.t.Fatalf("node %v has discarded its files", address)
+		}
+		return strings.Contains(status.FileScrub.Damage, expectedReason)
+	})
+}
+
+func (f *fixture) hasLogged(node wire.Address, text string) bool {
+	content, err := os.ReadFile(f.GetLogPath(node))
+	f.requireSuccess(err)
+	return strings.Contains(string(content), text)
+}
+
+// stopAfterCheckpoints stops address once the cold rows are in a table of each replica of shard 0.
+func (f *fixture) stopAfterCheckpoints(address wire.Address) {
+	for replica := range wire.Address(3) {
+		f.waitForStatus(replica, "has a large table", func(status admin.Status) bool { return status.Storage.DiskBytes > 200<<10 && status.IsReady })
+	}
+	f.requireSuccess(f.Stop(address))
+}
+
+func TestThreeDamagedReplicasKeepTheirStoresAndServe(t *testing.T) {
+	f := startScrubbedFixture(t, "3s")
+	f.stopAfterCheckpoints(2)
+	for address := range wire.Address(3) {
+		f.flipTableByte(address)
+	}
+	for address := range wire.Address(2) {
+		f.expectWaitingRepair(address, "is not ready")
+	}
+	// Its warm-up finds the damage.
+	f.requireSuccess(f.Start(2))
+	for address := range wire.Address(3) {
+		f.expectWaitingRepair(address, "no peer has intact files")
+	}
+	f.waitForCommits()
+}
+
+func TestDamagedLeaderHandsOverAndSuppliesNoEmptyReplica(t *testing.T) {
+	f := startScrubbedFixture(t, "3s")
+	f.stopAfterCheckpoints(2)
+	f.requireSuccess(os.RemoveAll(f.getDataDirectory(2)))
+	f.flipTableByte(0)
+	f.expectWaitingRepair(0, "its peer 0.2 is not ready")
+	f.waitForStatus(1, "leads", func(status admin.Status) bool { return status.IsServing })
+	f.waitForCommits()
+	f.requireSuccess(f.Start(2))
+	f.expectRepairs(0)
+}
+
+func TestFailedReadOfALeaderIsAnsweredByItsPeerAndDiscardsNothing(t *testing.T) {
+	t.Parallel()
+	f := startFixtureOnCluster(t, clustertest.StartLayout(t, clusterfile.Layout{ShardCount: shardCount, Tuning: smallFileTuning}))
+	// Rows of this size are neither cached nor compressed away.
+	values := map[string][]byte{}
+	for index := range 100 {
+		key := fmt.Sprint("cold/", index)
+		values[key] = bytes.Repeat(fmt.Appendf(nil, "%d,", index), 2000)
+		f.requireSuccess(f.commitUntilFinal(key, kv.Put(key, values[key])))
+	}
+	f.waitUntilReady(2)
+	f.requireSuccess(f.Stop(2))
+	lastIndex := f.waitForStatus(0, "leads", func(status admin.Status) bool { return status.IsServing }).LastIndex
+	f.waitForStatus(0, "has a later checkpoint", func(status admin.Status) bool { return status.CheckpointIndex > lastIndex })
+	f.damageFiles(0, "store/tables/*.sst")
+	for key, expected := range values {
+		f.waitUntil("a read of "+key+" succeeds", func() bool {
+			result, err := f.client.Read(f.ctx, key)
+			if err == nil && !bytes.Equal(result.Rows[0].Value, expected) {
+				t.Fatalf("%s has a wrong value of %d bytes", key, len(result.Rows[0].Value))
+			}
+			return err == nil
+		})
+	}
+	f.expectWaitingRepair(0, "its peer 0.2 is not ready")
+	f.waitForCommits()
+}
+
+func TestUnusableFilesStayUntilAPeerHasIntactOnes(t *testing.T) {
+	f := startFixture(t)
+	f.waitForCheckpoint(0)
+	f.requireSuccess(f.Stop(0, 1, 2))
+	f.damageFiles(0, "log/header")
+	f.requireSuccess(f.Start(0))
+	f.expectWaitingRepair(0, "no peer has intact files")
+	f.requireSuccess(f.Start(1, 2))
+	f.waitForStatus(0, "is repaired", func(status admin.Status) bool { return status.Process.Corruptions == 1 && status.IsReady })
+	f.verifyBalances()
+}
+
+func TestRecordOfWrongRowsOutlastsARestart(t *testing.T) {
+	f := startFixture(t)
+	f.waitUntilReady(2)
+	f.requireSuccess(f.Stop(0, 2))
+	f.requireSuccess(os.WriteFile(filepath.Join(f.getDataDirectory(0), "store/tables/wrong-rows"), nil, 0o600))
+	f.requireSuccess(f.Start(0))
+	f.expectWaitingRepair(0, "the rows differ from those of both peers; its repair waits: its peer")
+	f.requireSuccess(f.Start(2))
+	f.waitForStatus(0, "is repaired", func(status admin.Status) bool {
+		if status.Process.Corruptions == 0 && status.LeadershipCount > 0 {
+			t.Fatal("node 0.0 has led with wrong rows")
+		}
+		return status.Process.Corruptions == 1 && status.IsReady && status.FileScrub.Damage == ""
+	})
+	f.verifyBalances()
+}
+
+func TestKnownIssueTwoDamagedReplicasSupplyNoEmptyOne(t *testing.T) {
+	f := startScrubbedFixture(t, "3s")
+	f.stopAfterCheckpoints(2)
+	f.requireSuccess(os.RemoveAll(f.getDataDirectory(2)))
+	for address := range wire.Address(2) {
+		f.waitForStatus(address, "has truncated its log", func(status admin.Status) bool { return status.FirstIndex > 1 })
+		// The restart empties the block cache.
+		f.requireSuccess(f.Stop(address))
+		f.flipTableByte(address)
+		f.requireSuccess(f.Start(address))
+		f.expectWaitingRepair(address, "is not ready")
+	}
+	f.requireSuccess(f.Start(2))
+	var violation error
+	f.waitForStatus(2, "has rejoined, or its state transfer has failed", func(status admin.Status) bool {
+		if f.hasLogged(0, "state transfer timed out") || f.hasLogged(1, "state transfer timed out") {
+			violation = errors.New("no replica can supply node 0.2")
+		}
+		return status.HasRejoined || violation != nil
+	})
+	for address := range wire.Address(2) {
+		f.expectWaitingRepair(address, "is not ready")
+	}
+	f.waitForCommits()
+	knownbug.ExpectFailure(t, "Two damaged replicas cannot supply a third that needs a state transfer", violation)
+}
