@@ -65,7 +65,7 @@ func PlanHostReplacement(document *catalog.Document, snapshot Snapshot, replacem
 		id, acceptedEpoch := getDataID(address), format.RecoveryEpoch(0)
 		if report := p.inspectPeers(id); report.problem != nil && !replacement.AcceptsDataLoss {
 			problems = append(problems, fmt.Errorf("node %v: %w", id, report.problem))
-		} else if report.problem != nil && !report.hasEveryCommit {
+		} else if report.problem != nil && !p.canRejoinWithoutConsent(id) {
 			acceptedEpoch = max(p.Data.RecoveryEpochs[address.GetShard()], report.recoveryEpoch).GetNext(wallClock)
 		}
 		p.reassignReplica(id, replacement.NewHost)
@@ -98,6 +98,19 @@ func (p *planner) reassignReplica(id catalog.ReplicaID, newAddress string) {
 	}
 	newHost, _ := p.GetHostByAddress(newAddress) // HostReplacement.Validate has found it.
 	entry.ReplaceInstance(p.AllocateInstance(id, newHost))
+}
+
+// canRejoinWithoutConsent reports whether the handshake of an empty instance of id would accept the evidence of its peers. A leader
+// reports that it serves for a while after it has lost both followers, so it counts only beside a peer that has completed its own handshake.
+func (p *planner) canRejoinWithoutConsent(id catalog.ReplicaID) bool {
+	peers := id.ListPeers()
+	for index, peer := range peers {
+		status, other := p.getStatus(peer), p.getStatus(peers[1-index])
+		if status != nil && status.HasRejoined && (status.IsExclusionConfirmed || status.IsServing && other != nil && other.Role != replica.RoleJoining) {
+			return true
+		}
+	}
+	return false
 }
 
 // peerReport describes the two peers of a replaced node.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/node/admin"
 	"github.com/puckett-rail/puckett/internal/ops/catalog"
@@ -43,5 +44,29 @@ func TestAcceptedEpochBelongsToOneInstance(t *testing.T) {
 	snapshot := Snapshot{Nodes: map[catalog.InstanceID]*admin.Status{{ReplicaID: getDataID(0)}: &rejoined, {ReplicaID: getDataID(1)}: &rejoined}}
 	if err := replaceHost(snapshot, HostReplacement{OldHost: "127.0.0.4", NewHost: "127.0.0.5"}); err != nil || config.Nodes[2].AcceptedEpoch != 0 {
 		t.Errorf("the nodes are %+v with error %v, expected no AcceptedEpoch for the next instance", config.Nodes, err)
+	}
+}
+
+func TestServingLeaderReplacesConsentOnlyBesideAFollower(t *testing.T) {
+	config, err := clusterfile.New(t.TempDir(), clusterfile.Layout{ShardCount: 1, Hosts: []string{"127.0.0.1", "127.0.0.2", "127.0.0.3"}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, test := range map[string]struct {
+		peer                               *admin.Status
+		isExclusionConfirmed, needsConsent bool
+	}{
+		"silent peer":            {needsConsent: true},
+		"peer in its handshake":  {peer: &admin.Status{HasOpenedFiles: true, Status: replica.Status{Role: replica.RoleJoining, IsMissingData: true}}, needsConsent: true},
+		"peer that catches up":   {peer: &admin.Status{HasOpenedFiles: true, Status: replica.Status{Role: replica.RoleFollower, IsMissingData: true}}},
+		"confirmed an exclusion": {isExclusionConfirmed: true},
+	} {
+		leader := &admin.Status{Status: replica.Status{Role: replica.RoleLeader, HasRejoined: true, IsServing: true, IsExclusionConfirmed: test.isExclusionConfirmed}}
+		snapshot := Snapshot{Nodes: map[catalog.InstanceID]*admin.Status{{ReplicaID: getDataID(0)}: leader, {ReplicaID: getDataID(1)}: test.peer}}
+		document := catalog.NewDocument(config)
+		err := PlanHostReplacement(document, snapshot, HostReplacement{"127.0.0.3", "127.0.0.4", true}, time.Now())
+		if epoch := document.GetReplica(getDataID(2)).Instance.AcceptedEpoch; err != nil || (epoch != 0) != test.needsConsent {
+			t.Errorf("%s: AcceptedEpoch is %d with error %v, expected a consent: %t", name, epoch, err, test.needsConsent)
+		}
 	}
 }
