@@ -46,6 +46,8 @@ A leader that lacks a committed entry of its own epoch records `diverged` and le
 | Infer consent from an unused disk, a generation above 0 and an epoch in the cluster file | Built, and wrong: a moved replica's reinstalled machine looks the same. The peers cannot tell, because the absent one may not know of the move. |
 | End a consent only at an election | Built, and wrong: the forced replica can miss that election, and then consents to the loss of both peers' disks. |
 | Recognize a restart during the first handshake by a part of the nonce | Wrong, by reading: a peer that has adopted the restarted process's proposal hides the other peer's evidence. |
+| Store the proposal on the disk, or derive it from the log's ID | Rejected by reading: a machine that is rolled back to its first handshake would repeat the consent unnoticed. |
+| Propose no incarnation until both peers have been heard | Chosen, for an instance with a consent. It needs both replies anyway, and a restart meanwhile leaves no trace. |
 | Drop the loss bound at every reboot | Not built. A copy from a catch-up would wait, but a complete copy without evidence passes in the same schedule, and every reboot during a catch-up would cost a proof. |
 | Delay the discarding of abandoned files until the other follower has caught up | Built, and wrong: both followers can have abandoned entries, and then neither catches up. 7 of 100 seeds failed. The fourth bound replaced it. |
 
@@ -69,7 +71,7 @@ Under load, 2,000 of 2,000 simulated losses of two stores at random instants now
 - No log tail helps a third replica whose last entry was replaced, or precedes the sender's log, and none carries an entry above 8 MiB. The shard then waits.
 - A leader whose two followers are emptied at once has every commit unless it had been deposed, which nobody can know any more. The shard waits.
 - The bound of discarded files is lost if the process stops before its handshake completes, because an empty disk with that record could be an old copy. With another disk lost at that time, the shard waits although nothing is lost.
-- A restart during an instance's first handshake also drops its consent and its bound. Beside another lost disk, the shard may then wait needlessly.
+- A restart during an instance's first handshake also drops the bound of its retirement, and its consent if both peers had already answered. Beside another lost disk, the shard may then wait needlessly.
 - Two lost disks that start after a `force-rejoin` of the third replica need another one.
 - A copy without evidence of its age counts as current, or keeps the bound of its catch-up: see `TestKnownIssueCopyWithoutEvidenceBesideAnEmptyDiskLosesCommits`.
 

@@ -277,6 +277,32 @@ func (g *group) expectWaitAfterReinstallation(instance, witness, emptied *simclu
 	g.expectOverrideResumes(emptied)
 }
 
+func TestAcceptedLossOutlastsARestartOfTheWaitingReplacement(t *testing.T) {
+	g := startGroup(t, simcluster.Config{})
+	emptied, replaced := g.nodes[1], g.nodes[2]
+	emptied.WipeDisk()
+	replaced.ReplaceAcceptingLoss()
+	for range 3 {
+		replaced.LosePower()
+		replaced.Start()
+		g.RunFor(3 * time.Second)
+	}
+	g.expectWait(replaced, "missing from 0.1")
+	emptied.Start()
+	g.acceptLoss()
+	g.commitKeys(5)
+	g.expectEqualStores()
+}
+
+func TestOverrideEndsTheWaitOfAReplacementForAnAbsentPeer(t *testing.T) {
+	g := startGroup(t, simcluster.Config{})
+	g.nodes[1].LosePower()
+	g.nodes[2].ReplaceAcceptingLoss()
+	g.nodes[2].Start()
+	g.expectWait(g.nodes[2], "missing from 0.1")
+	g.expectOverrideResumes(g.nodes[2])
+}
+
 func TestAcceptedLossIsNotRepeatedByAReinstalledReplacement(t *testing.T) {
 	g := startGroup(t, simcluster.Config{})
 	g.nodes[2].ReplaceAcceptingLoss()

@@ -18,6 +18,19 @@ type handshake struct {
 	singleReplyTime time.Duration
 	retryTime       time.Duration
 	retryInterval   time.Duration
+	// heardPeers has those from which a message has arrived while isWithholdingProposal.
+	heardPeers replicaSet
+}
+
+// isWithholdingProposal is true for a new instance with an operator's consent, until both peers run. It needs both replies anyway. If
+// one peer knew the proposal meanwhile, a restart would look like a reinstallation, and revokeNewInstanceClaims would drop the consent.
+// Until then it answers no request, and the replies that it keeps fence nothing, so only an override may use them.
+func (r *rejoiner) isWithholdingProposal() bool {
+	if r.handshake == nil || r.disk != rejoin.DiskNew || r.state.incarnations[r.self].number > 0 || r.state.acceptedEpoch == 0 {
+		return false
+	}
+	peers := r.getPeers()
+	return (!r.handshake.heardPeers[peers[0]] || !r.handshake.heardPeers[peers[1]]) && !mutation.IsActive("replacement-proposes-at-once")
 }
 
 func (r *rejoiner) startHandshake() {
@@ -44,6 +57,9 @@ func (r *rejoiner) proposeIncarnation(number uint64) {
 
 func (r *rejoiner) encodeHandshake(message handshakeMessage) []byte {
 	message.incarnations, message.minGenerations, message.data = r.getIncarnations(), r.state.minGenerations, r.describeData()
+	if r.isWithholdingProposal() {
+		message.incarnations[r.self] = incarnation{}
+	}
 	message.term, message.last, message.exclusion = r.state.term, r.log.getLastPosition(), r.state.exclusion
 	message.diskIncarnationNumber, message.partnerIncarnationNumber = r.state.incarnations[r.self].number, r.state.partnerIncarnationNumber
 	return message.encodePayload()
@@ -68,7 +84,17 @@ func (r *rejoiner) sendRequests() (next time.Duration) {
 func (r *rejoiner) handleMessage(from int, message *handshakeMessage) (isComplete bool) {
 	isCurrent := message.incarnations[from] == r.state.incarnations[from]
 	r.discardExclusionOfOldDisk(from, message)
+	if r.isWithholdingProposal() {
+		if r.handshake.heardPeers[from] = true; !r.isWithholdingProposal() {
+			clear(r.handshake.replies[:])
+			r.handshake.retryTime = r.now
+		}
+	}
 	switch {
+	case r.isWithholdingProposal():
+		if message.isReply && isCurrent {
+			r.handshake.replies[from] = message
+		}
 	case message.isRequest:
 		if isCurrent && !mutation.IsActive("handshake-keeps-exclusion") {
 			r.revokeInsufficientExclusion(from, message.exclusion)

@@ -19,6 +19,7 @@ var lossMutations = []definition{
 	{name: "superseded-claim-is-trusted", promise: 1, detectors: []*detector{lossDetector}},
 	{name: "reinstalled-successor-claims-no-loss", promise: 1, detectors: []*detector{rejoinDetector}},
 	{name: "earlier-format-trusts-any-store", promise: 1, detectors: []*detector{lossDetector}},
+	{name: "replacement-proposes-at-once", promise: 3, detectors: []*detector{lossDetector}},
 	{name: "consent-covers-later-handshakes", promise: 1, detectors: []*detector{lossDetector}},
 	{name: "any-reply-bounds-a-loss", promise: 1, detectors: []*detector{rejoinDetector}},
 	{name: "loss-bound-survives-rollback", promise: 1, detectors: []*detector{rejoinDetector}},
