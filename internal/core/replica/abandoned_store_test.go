@@ -170,6 +170,9 @@ func testAbandonedStoreDirectlyBeforeAnElection(t *testing.T, convertLog func(*s
 	leader.Start()
 	g.waitForAnyLeader()
 	g.truncateLogBefore(victim, checkpointIndex+1)
+	// The next write makes the truncation durable.
+	g.commitKeys(1)
+	g.RunFor(time.Second)
 	victim.RestoreStore(abandoned)
 	convertLog(victim)
 	victim.Start()
