@@ -118,10 +118,12 @@ func (f *fixture) startLoad() {
 		workers.Wait()
 	}
 	f.t.Cleanup(f.stopLoad)
+	// A second load must not repeat a transaction ID.
+	firstSequence := f.commitCount.Load()
 	for worker := range workerCount {
 		workers.Go(func() {
 			random := rand.New(rand.NewPCG(1, uint64(worker)))
-			for sequence := 0; !isStopping.Load(); sequence++ {
+			for sequence := firstSequence; !isStopping.Load(); sequence++ {
 				if err := f.commitTransfer(fmt.Sprintf("%d-%d", worker, sequence), random); err != nil {
 					if !errors.Is(err, context.Canceled) { // The test has already failed otherwise.
 						f.t.Error(err)

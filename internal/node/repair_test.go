@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
@@ -36,58 +37,73 @@ func (f *fixture) hasLogged(node wire.Address, text string) bool {
 	return strings.Contains(string(content), text)
 }
 
-// stopAfterCheckpoints stops address once the cold rows are in a table of each replica of shard 0.
-func (f *fixture) stopAfterCheckpoints(address wire.Address) {
-	for replica := range wire.Address(3) {
-		f.waitForStatus(replica, "has a large table", func(status admin.Status) bool { return status.Storage.DiskBytes > 200<<10 && status.IsReady })
+// startColdFixture returns a cluster without load whose node 0.2 is stopped. The large tables of shard 0 have little but the returned rows,
+// which no cache has.
+func startColdFixture(t *testing.T, scrubInterval string) (f *fixture, values map[string][]byte) {
+	t.Parallel()
+	f = startFixtureOnCluster(t, clustertest.StartLayout(t, clusterfile.Layout{ShardCount: shardCount, Tuning: map[string]string{
+		"scrub_interval": scrubInterval, "checkpoint_interval": "2s",
+	}}))
+	f.stopLoad()
+	source, values := rand.NewChaCha8([32]byte{}), map[string][]byte{}
+	var operations []kv.Operation
+	for index := range 40 {
+		key, value := fmt.Sprint("cold/", index), make([]byte, 20<<10)
+		_, _ = source.Read(value)
+		values[key], operations = value, append(operations, kv.Put(key, value))
 	}
-	f.requireSuccess(f.Stop(address))
+	f.requireSuccess(f.commitUntilFinal("cold", operations...))
+	for address := range wire.Address(3) {
+		f.waitForStatus(address, "has the rows only in a table", func(status admin.Status) bool {
+			return status.Storage.DiskBytes > 200<<10 && status.FirstIndex > 1 && status.IsReady
+		})
+	}
+	f.requireSuccess(f.Stop(2))
+	return f, values
+}
+
+// commitOnAllShards reads no cold row.
+func (f *fixture) commitOnAllShards() {
+	var operations []kv.Operation
+	for account := range accountCount {
+		operations = append(operations, kv.Add(formatAccountKey(account), 1))
+	}
+	f.requireSuccess(f.commitUntilFinal("deposit", operations...))
 }
 
 func TestThreeDamagedReplicasKeepTheirStoresAndServe(t *testing.T) {
-	f := startScrubbedFixture(t, "3s")
-	f.stopAfterCheckpoints(2)
+	f, _ := startColdFixture(t, "2s")
 	for address := range wire.Address(3) {
 		f.flipTableByte(address)
 	}
 	for address := range wire.Address(2) {
 		f.expectWaitingRepair(address, "is not ready")
 	}
-	// Its warm-up finds the damage.
-	f.requireSuccess(f.Start(2))
+	// Until node 0.2 has found its damage, it would count as the intact source.
+	f.requireSuccess(errors.Join(f.Pause(1), f.Start(2)))
+	f.expectWaitingRepair(2, "corrupt")
+	f.requireSuccess(f.Resume(1))
 	for address := range wire.Address(3) {
 		f.expectWaitingRepair(address, "no peer has intact files")
 	}
-	f.waitForCommits()
+	f.commitOnAllShards()
 }
 
 func TestDamagedLeaderHandsOverAndSuppliesNoEmptyReplica(t *testing.T) {
-	f := startScrubbedFixture(t, "3s")
-	f.stopAfterCheckpoints(2)
+	f, _ := startColdFixture(t, "2s")
 	f.requireSuccess(os.RemoveAll(f.getDataDirectory(2)))
 	f.flipTableByte(0)
 	f.expectWaitingRepair(0, "its peer 0.2 is not ready")
 	f.waitForStatus(1, "leads", func(status admin.Status) bool { return status.IsServing })
-	f.waitForCommits()
 	f.requireSuccess(f.Start(2))
+	f.startLoad()
 	f.expectRepairs(0)
 }
 
 func TestFailedReadOfALeaderIsAnsweredByItsPeerAndDiscardsNothing(t *testing.T) {
-	t.Parallel()
-	f := startFixtureOnCluster(t, clustertest.StartLayout(t, clusterfile.Layout{ShardCount: shardCount, Tuning: smallFileTuning}))
-	// Rows of this size are neither cached nor compressed away.
-	values := map[string][]byte{}
-	for index := range 100 {
-		key := fmt.Sprint("cold/", index)
-		values[key] = bytes.Repeat(fmt.Appendf(nil, "%d,", index), 2000)
-		f.requireSuccess(f.commitUntilFinal(key, kv.Put(key, values[key])))
-	}
-	f.waitUntilReady(2)
-	f.requireSuccess(f.Stop(2))
-	lastIndex := f.waitForStatus(0, "leads", func(status admin.Status) bool { return status.IsServing }).LastIndex
-	f.waitForStatus(0, "has a later checkpoint", func(status admin.Status) bool { return status.CheckpointIndex > lastIndex })
-	f.damageFiles(0, "store/tables/*.sst")
+	f, values := startColdFixture(t, "1000h")
+	leader := f.findLeader()
+	f.flipTableByte(leader)
 	for key, expected := range values {
 		f.waitUntil("a read of "+key+" succeeds", func() bool {
 			result, err := f.client.Read(f.ctx, key)
@@ -97,8 +113,12 @@ func TestFailedReadOfALeaderIsAnsweredByItsPeerAndDiscardsNothing(t *testing.T) 
 			return err == nil
 		})
 	}
-	f.expectWaitingRepair(0, "its peer 0.2 is not ready")
-	f.waitForCommits()
+	// A stall of the leader may have let its peer answer.
+	if f.waitUntilReady(leader).FileScrub.Damage == "" {
+		go func() { _, _ = f.GetClient(leader).GetDigest(f.ctx) }() // It never completes.
+	}
+	f.expectWaitingRepair(leader, "its peer 0.2 is not ready")
+	f.commitOnAllShards()
 }
 
 func TestUnusableFilesStayUntilAPeerHasIntactOnes(t *testing.T) {
@@ -131,11 +151,9 @@ func TestRecordOfWrongRowsOutlastsARestart(t *testing.T) {
 }
 
 func TestKnownIssueTwoDamagedReplicasSupplyNoEmptyOne(t *testing.T) {
-	f := startScrubbedFixture(t, "3s")
-	f.stopAfterCheckpoints(2)
+	f, _ := startColdFixture(t, "2s")
 	f.requireSuccess(os.RemoveAll(f.getDataDirectory(2)))
 	for address := range wire.Address(2) {
-		f.waitForStatus(address, "has truncated its log", func(status admin.Status) bool { return status.FirstIndex > 1 })
 		// The restart empties the block cache.
 		f.requireSuccess(f.Stop(address))
 		f.flipTableByte(address)
@@ -153,6 +171,6 @@ func TestKnownIssueTwoDamagedReplicasSupplyNoEmptyOne(t *testing.T) {
 	for address := range wire.Address(2) {
 		f.expectWaitingRepair(address, "is not ready")
 	}
-	f.waitForCommits()
+	f.commitOnAllShards()
 	knownbug.ExpectFailure(t, "Two damaged replicas cannot supply a third that needs a state transfer", violation)
 }
