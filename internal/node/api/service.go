@@ -7,12 +7,11 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"net/http"
 	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"connectrpc.com/connect"
 
 	"github.com/puckett-rail/puckett/client"
 	"github.com/puckett-rail/puckett/internal/net/pki"
@@ -79,18 +78,28 @@ func NewService(config Config) *Service {
 // EndStreams makes each stream end once it has sent the results of the requests that it has started.
 func (s *Service) EndStreams() { s.beginDraining() }
 
+type workDeadlineKey struct{}
+
+// attachWorkDeadline starts the timeout of workTimeoutHeader, so that all waits of the call share it.
+func attachWorkDeadline(ctx context.Context, header http.Header) context.Context {
+	if text := header.Get(workTimeoutHeader); text != "" {
+		if milliseconds, err := strconv.ParseUint(text, 10, 32); err == nil {
+			return context.WithValue(ctx, workDeadlineKey{}, time.Now().Add(time.Duration(milliseconds)*time.Millisecond))
+		}
+	}
+	return ctx
+}
+
 // computeCallTimeout returns the SDK's timeout for the deadline of ctx, or 0 if there is none.
 func computeCallTimeout(ctx context.Context) time.Duration {
 	deadline, hasDeadline := ctx.Deadline()
 	if !hasDeadline {
 		return 0
 	}
-	remaining := time.Until(deadline)
-	if call, found := connect.CallInfoForHandlerContext(ctx); found && call.RequestHeader().Get(workTimeoutHeader) != "" {
-		if milliseconds, err := strconv.ParseUint(call.RequestHeader().Get(workTimeoutHeader), 10, 32); err == nil {
-			remaining = min(remaining, time.Duration(milliseconds)*time.Millisecond)
-		}
+	if workDeadline, found := ctx.Value(workDeadlineKey{}).(time.Time); found && workDeadline.Before(deadline) {
+		deadline = workDeadline
 	}
+	remaining := time.Until(deadline)
 	return cmp.Or(min(remaining-remaining/responseTimeDivisor, maxCallTimeout), -1)
 }
 

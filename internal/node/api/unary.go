@@ -57,6 +57,7 @@ type refusalKey struct{}
 
 // receiveRequest is a gate. Connect has already started the call's deadline, which therefore includes the upload and the queue.
 func receiveRequest(ctx context.Context, spec connect.Spec, _ connect.Peer, header http.Header) (context.Context, error) {
+	ctx = attachWorkDeadline(ctx, header)
 	call := admission.GetCall(ctx)
 	err := call.ReceiveRequest(func() time.Duration { return cmp.Or(computeCallTimeout(ctx), session.DefaultTimeout) / 2 })
 	if err == nil {

@@ -16,6 +16,10 @@ import (
 // maxBatchWait is the time without a checkpoint after which an empty batch is sent.
 const maxBatchWait = time.Second
 
+// These are the shares of a call's remaining time for its two waits. A caller that has waited longer for a subscription keeps it
+// for less time, so a full queue of idle callers settles at a wait of two thirds of their time, and none is refused.
+const subscriptionWaitShare, batchWaitShare = 0.85, 0.5
+
 // Server reads feeds for the callers of one API server. It is safe for concurrent use.
 type Server struct{ subscriptions subscriptionTable }
 
@@ -26,6 +30,8 @@ func New(computeTimeout func(ctx context.Context) time.Duration) *Server {
 
 // ReadFeed returns the batch after the request's cursor.
 func (s *Server) ReadFeed(ctx context.Context, store *client.Client, request *puckettv1.ReadFeedRequest) (*puckettv1.FeedBatch, error) {
+	ctx, cancel := s.limitCall(ctx)
+	defer cancel()
 	position := client.FeedPosition{Name: request.Name, Partition: int(request.Partition), Cursor: request.Cursor, Snapshot: request.Snapshot}
 	slice := s.subscriptions.findTimeSlice(position, request.Continuation)
 	subscription, present, isNew, err := s.subscriptions.resumeSubscription(ctx, store, position, request.Continuation)
@@ -74,10 +80,18 @@ func needsReservation(progress feedProgress, isNew bool, previousCursor string, 
 	return batch.Cursor == previousCursor || progress.IsScanning() && (!isNew || len(batch.Transactions) == 0)
 }
 
-// limitWait returns a context that ends after maxWait, or after half of the time to the deadline of ctx.
-func limitWait(ctx context.Context, maxWait time.Duration) (context.Context, context.CancelFunc) {
+// limitCall returns a context that ends when the response of a unary call must begin, which can be long before its deadline.
+func (s *Server) limitCall(ctx context.Context) (context.Context, context.CancelFunc) {
+	if timeout := s.subscriptions.computeTimeout(ctx); timeout != 0 {
+		return context.WithTimeout(ctx, timeout)
+	}
+	return ctx, func() {}
+}
+
+// limitWait returns a context that ends after maxWait, or after maxShare of the time to the deadline of ctx.
+func limitWait(ctx context.Context, maxWait time.Duration, maxShare float64) (context.Context, context.CancelFunc) {
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		maxWait = min(maxWait, time.Until(deadline)/2)
+		maxWait = min(maxWait, time.Duration(maxShare*float64(time.Until(deadline))))
 	}
 	return context.WithTimeout(ctx, maxWait)
 }
@@ -85,7 +99,7 @@ func limitWait(ctx context.Context, maxWait time.Duration) (context.Context, con
 // readBatch returns an empty batch at the previous cursor if no checkpoint arrives in time. A batch at or
 // above the timestamp present has ReachedPresent.
 func readBatch(ctx context.Context, subscription *client.Subscription, present uint64) (*puckettv1.FeedBatch, error) {
-	waiting, cancel := limitWait(ctx, maxBatchWait)
+	waiting, cancel := limitWait(ctx, maxBatchWait, batchWaitShare)
 	defer cancel()
 	batch, err := subscription.Next(waiting)
 	if err != nil && !errors.Is(err, context.DeadlineExceeded) {

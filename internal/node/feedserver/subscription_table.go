@@ -127,7 +127,7 @@ func (t *subscriptionTable) reserveSubscription(ctx context.Context) error {
 	if granted == nil {
 		return err
 	}
-	ctx, cancel := limitWait(ctx, maxSubscriptionWait)
+	ctx, cancel := limitWait(ctx, maxSubscriptionWait, subscriptionWaitShare)
 	defer cancel()
 	return t.waitForGrant(ctx, granted)
 }

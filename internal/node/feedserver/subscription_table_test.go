@@ -1,6 +1,7 @@
 package feedserver
 
 import (
+	"context"
 	"errors"
 	"sync"
 	"testing"
@@ -56,5 +57,31 @@ func TestReservedSubscriptionPassesTheWaitersUntilItsTimeout(t *testing.T) {
 		if synctest.Wait(); table.activeCount != maxSubscriptionCount {
 			t.Errorf("activeCount is %d, expected %d", table.activeCount, maxSubscriptionCount)
 		}
+	})
+}
+
+func TestIdleCallersWithAShortTimeoutAllGetASubscription(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := New(func(context.Context) time.Duration { return 3 * time.Second })
+		var group sync.WaitGroup
+		for range maxSubscriptionCount + maxWaiterCount {
+			group.Go(func() {
+				// A caller with the default timeout has three attempts.
+				for index, refusalCount := 0, 0; index < 20; index++ {
+					ctx, cancel := server.limitCall(t.Context())
+					if err := server.subscriptions.reserveSubscription(ctx); err == nil {
+						waiting, cancelWait := limitWait(ctx, maxBatchWait, batchWaitShare)
+						<-waiting.Done()
+						cancelWait()
+						server.subscriptions.releaseSubscription()
+						refusalCount = 0
+					} else if refusalCount++; refusalCount == 3 {
+						t.Errorf("call %d is the third in sequence with the error %v, expected a subscription", index, err)
+					}
+					cancel()
+				}
+			})
+		}
+		group.Wait()
 	})
 }

@@ -84,3 +84,24 @@ func TestFeedThroughNodeAndGateway(t *testing.T) {
 		t.Errorf("the stream of a deleted feed ended with %v, expected not_found", stream.Err())
 	}
 }
+
+func TestReadFeedOfAnIdleFeedEndsWithinTheWorkTimeout(t *testing.T) {
+	const serverWait = time.Second
+	node := newEndpoint(t, clustertest.Start(t, 1).GetConfig())
+	node.expectCall("CreateFeed", `{"name":"f"}`, http.StatusOK, "{}")
+	batch := readFeed(node, "", "")
+	// A busy machine can delay any one call. Only a call that has waited in vain returns its own cursor.
+	for range 20 {
+		startTime, cursor := time.Now(), batch.Cursor
+		request := fmt.Sprintf(`{"name":"f","cursor":%q,"continuation":%q}`, cursor, batch.Continuation)
+		_, body := node.sendRequest(http.MethodPost, servicePath+"ReadFeed", request, "Connect-Timeout-Ms: 60000", "Puckett-Timeout-Ms: 500")
+		var next puckettv1.FeedBatch
+		if protojson.Unmarshal([]byte(body), &next) != nil {
+			continue
+		}
+		if batch = &next; batch.Cursor == cursor && time.Since(startTime) < serverWait {
+			return
+		}
+	}
+	t.Errorf("no call with a work timeout of 500 ms returned an empty batch within %v", serverWait)
+}
