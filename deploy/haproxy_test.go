@@ -30,6 +30,7 @@ var restartOptions = cluster.RestartOptions{BatchSize: 8, Timeout: conditionTime
 
 // plainCallers commit through HTTP/1.1, and never retry.
 type plainCallers struct {
+	baseURL                   string
 	commitCount, failureCount atomic.Int64
 	firstFailure              atomic.Pointer[error]
 	// stopCalls returns once the calls in progress have ended.
@@ -59,7 +60,7 @@ func startPlainCallers(t *testing.T, config *clusterfile.Config, baseURL, token 
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	var group sync.WaitGroup
-	callers := &plainCallers{stopCalls: func() { cancel(); group.Wait() }}
+	callers := &plainCallers{baseURL: baseURL, stopCalls: func() { cancel(); group.Wait() }}
 	t.Cleanup(callers.stopCalls)
 	for range callerCount {
 		group.Go(func() {
@@ -115,19 +116,25 @@ func startHAProxy(t *testing.T, config *clusterfile.Config, protocol string, add
 	return startPlainCallers(t, config, "https://"+address, strings.TrimSpace(readCredential("write.token")), 16), waitUntilBothUp
 }
 
-// requireStreamCapacity checks that the fetches of one client's buyers, which wait for a lock, leave a stream for its holder.
-func requireStreamCapacity(t *testing.T, config *clusterfile.Config, address string) {
-	// Each of the two servers refuses a call above 8,192.
-	const admittedCallCount = 2 * 8192
+// dialHTTP2 returns a connection on which the preface has been sent. The caller must close it.
+func dialHTTP2(t *testing.T, config *clusterfile.Config, address string) (io.Closer, *http2.Framer) {
 	credentials, err := config.LoadClientCredentials()
 	requireNoError(t, err)
 	dialer := tls.Dialer{Config: &tls.Config{RootCAs: credentials.DialTLS.RootCAs, NextProtos: []string{http2.NextProtoTLS}}}
 	connection, err := dialer.DialContext(t.Context(), "tcp", address)
 	requireNoError(t, err)
-	defer connection.Close()
 	framer := http2.NewFramer(connection, connection)
 	_, err = io.WriteString(connection, http2.ClientPreface)
 	requireNoError(t, errors.Join(err, framer.WriteSettings()))
+	return connection, framer
+}
+
+// requireStreamCapacity checks that the fetches of one client's buyers, which wait for a lock, leave a stream for its holder.
+func requireStreamCapacity(t *testing.T, config *clusterfile.Config, address string) {
+	// Each of the two servers refuses a call above 8,192.
+	const admittedCallCount = 2 * 8192
+	connection, framer := dialHTTP2(t, config, address)
+	defer connection.Close()
 	frame, err := framer.ReadFrame()
 	requireNoError(t, err)
 	if streamCount, _ := frame.(*http2.SettingsFrame).Value(http2.SettingMaxConcurrentStreams); streamCount <= admittedCallCount {

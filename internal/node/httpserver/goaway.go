@@ -46,7 +46,7 @@ func (s *frameScanner) canInsertFrame() bool {
 
 // goAwayConn is a connection above TLS that can insert initialGoAwayFrame into the output of net/http.
 // The GOAWAY of net/http names the last stream that it has received, and so discards the calls that cross it.
-// No library offers both frames; see journal/draining.md.
+// No library offers both frames; see journal/draining.md. It also delays some resets; see resetDelay.
 type goAwayConn struct {
 	net.Conn
 	// open ends at Close.
@@ -59,6 +59,7 @@ type goAwayConn struct {
 	mutex                                 sync.Mutex
 	hasOutput, isHTTP2, isGoAwayRequested bool
 	scanner                               frameScanner
+	delayedResets                         []delayedReset
 }
 
 func newGoAwayConn(connection net.Conn, onHTTP2 func(*goAwayConn)) *goAwayConn {
@@ -76,12 +77,11 @@ func (c *goAwayConn) Write(data []byte) (writtenBytes int, err error) {
 			c.onHTTP2(c)
 		}
 	}
-	writtenBytes, err = c.Conn.Write(data)
-	// After a timeout with progress, net/http writes the remainder again.
-	for offset := 0; c.isHTTP2 && offset < writtenBytes; {
-		offset += c.scanner.scanPrefix(data[offset:writtenBytes])
+	if !c.isHTTP2 {
+		return c.Conn.Write(data)
 	}
-	if err == nil {
+	if writtenBytes, err = c.writeFrames(data); err == nil {
+		c.writeDueResets()
 		c.writeDueGoAway()
 	}
 	return writtenBytes, err
@@ -106,7 +106,11 @@ func (c *goAwayConn) writeDueGoAway() {
 		return
 	}
 	c.scanner.hasGoAway = true
-	if _, err := c.Conn.Write([]byte(initialGoAwayFrame)); err != nil {
+	c.insertFrames([]byte(initialGoAwayFrame))
+}
+
+func (c *goAwayConn) insertFrames(frames []byte) {
+	if _, err := c.Conn.Write(frames); err != nil {
 		_ = c.Close() // No frame can follow an incomplete one.
 	}
 }
