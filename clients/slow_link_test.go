@@ -5,6 +5,8 @@ import (
 	"io"
 	"net"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,9 +15,11 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-// startSlowProxy returns the URL of a proxy to address that passes bytesPerSecond to each client.
-func startSlowProxy(t *testing.T, address string, bytesPerSecond int64) string {
-	const chunkBytes = 10_000
+// startSlowProxy returns the URL of a proxy to address that passes bytesPerSecond to each client. If stallsOnce is true, the first
+// connection that has passed stallBytes becomes silent.
+func startSlowProxy(t *testing.T, address string, bytesPerSecond int64, stallsOnce bool) string {
+	const stallBytes = 50_000
+	var hasStalled atomic.Bool
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	requireSuccess(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
@@ -29,8 +33,16 @@ func startSlowProxy(t *testing.T, address string, bytesPerSecond int64) string {
 			_, _ = io.Copy(upstream, downstream)
 			_ = upstream.Close()
 		}()
-		for ; err == nil; _, err = io.CopyN(downstream, upstream, chunkBytes) {
-			time.Sleep(time.Duration(chunkBytes * int64(time.Second) / bytesPerSecond))
+		buffer := make([]byte, 10_000)
+		var byteCount int
+		for totalBytes := 0; err == nil; totalBytes += byteCount {
+			if stallsOnce && totalBytes >= stallBytes && !hasStalled.Swap(true) {
+				_, _ = io.Copy(io.Discard, upstream)
+			}
+			if byteCount, err = upstream.Read(buffer); err == nil {
+				_, err = downstream.Write(buffer[:byteCount])
+			}
+			time.Sleep(time.Duration(int64(byteCount) * int64(time.Second) / bytesPerSecond))
 		}
 	}
 	go func() {
@@ -41,23 +53,35 @@ func startSlowProxy(t *testing.T, address string, bytesPerSecond int64) string {
 	return "http://" + listener.Addr().String()
 }
 
-// The response needs 5 s of the call's 12 s. That is more than the third that a silent server gets.
-func TestSlowResponseIsReceived(t *testing.T) {
+const valueBytes = 250_000
+
+// The response needs 6 s of the call's 12 s. That is more than the third that a silent server gets, plus a heartbeat interval.
+func TestSlowResponseIsReceived(t *testing.T) { expectValueThroughProxy(t, valueBytes/6, false) }
+
+func TestStalledResponseIsRequestedAgain(t *testing.T) {
+	expectValueThroughProxy(t, 100*valueBytes, true)
+}
+
+// expectValueThroughProxy gets a row with a read and with a watch of each client, each through its own startSlowProxy.
+func expectValueThroughProxy(t *testing.T, bytesPerSecond int64, stallsOnce bool) {
 	requireTools(t)
-	const valueBytes = 250_000
 	testCluster := clustertest.Start(t, 1)
-	clienttest.Commit(t, clienttest.Open(t, testCluster.GetConfig().Path), kv.Put("key", make([]byte, valueBytes)))
+	clienttest.Commit(t, clienttest.Open(t, testCluster.GetConfig().Path), kv.Put("{key}", make([]byte, valueBytes)))
 	// A client of a node would discover the other nodes, and bypass the proxy.
 	gateway, err := testCluster.StartGateway(t.Context())
 	requireSuccess(t, err)
 	t.Cleanup(func() { requireSuccess(t, gateway.Close()) })
-	proxyURL := startSlowProxy(t, strings.TrimPrefix(gateway.Admin.BaseURL, "http://"), valueBytes/5)
-	for directory, commandLine := range map[string]string{"node": "node dist/test/slow-reader.js", "python": "python tests/slow_reader.py"} {
-		t.Run(directory, func(t *testing.T) {
-			t.Parallel()
-			if output := runCommand(t, directory, commandLine, "PUCKETT_URL="+proxyURL); output != fmt.Sprintln(valueBytes) {
-				t.Errorf("the output is %q, expected the length %d", output, valueBytes)
-			}
-		})
+	var group sync.WaitGroup
+	for directory, commandLine := range map[string]string{"node": "node dist/test/slow-reader.js ", "python": "python tests/slow_reader.py "} {
+		for _, method := range []string{"read", "watch"} {
+			proxyURL := startSlowProxy(t, strings.TrimPrefix(gateway.Admin.BaseURL, "http://"), bytesPerSecond, stallsOnce)
+			group.Go(func() {
+				output, err := buildCommand(t, directory, commandLine+method, "PUCKETT_URL="+proxyURL).CombinedOutput()
+				if err != nil || string(output) != fmt.Sprintln(valueBytes) {
+					t.Errorf("the %s in %s has the output %q and the error %v, expected the length %d", method, directory, output, err, valueBytes)
+				}
+			})
+		}
 	}
+	group.Wait()
 }

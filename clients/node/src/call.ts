@@ -15,20 +15,24 @@ const MIN_RETRY_TIMEOUT_MS = 50;
 const MIN_REQUEST_TIMEOUT_MS = 1000;
 /** A server answers within this time, whatever the timeout. The header grpc-timeout also has at most eight digits. */
 const MAX_REQUEST_TIMEOUT_MS = 60_000;
+/** A commit with less than a sixteenth of its call's timeout, up to this, would tend to end as unknown. */
+const MAX_COMMIT_MARGIN_MS = 50;
 
 /** The deadline and retry state of one call of a client method. */
 export class Call {
   /** On the clock of performance.now(). */
   readonly deadline: number;
-  readonly #requestTimeoutMs: number;
+  readonly requestTimeoutMs: number;
   #backoffMs = FIRST_BACKOFF_MS;
 
+  /** The timeout begins after delayMs. */
   constructor(
     private readonly pool: NodePool,
-    timeoutMs: number,
+    readonly timeoutMs: number,
+    delayMs = 0,
   ) {
-    this.deadline = performance.now() + timeoutMs;
-    this.#requestTimeoutMs = Math.min(Math.max(timeoutMs / 3, MIN_REQUEST_TIMEOUT_MS), MAX_REQUEST_TIMEOUT_MS);
+    this.deadline = performance.now() + delayMs + timeoutMs;
+    this.requestTimeoutMs = Math.min(Math.max(timeoutMs / 3, MIN_REQUEST_TIMEOUT_MS), MAX_REQUEST_TIMEOUT_MS);
   }
 
   /** Retries only a handshake that is refused as overloaded, until the deadline. Any other AttemptError escapes at once. */
@@ -40,7 +44,7 @@ export class Call {
         return;
       } catch (error) {
         if (!(error instanceof AttemptError) || error.details.refusal !== "overloaded") throw error;
-        await this.#waitBeforeRetry(error);
+        await this.waitBeforeRetry(error);
       }
     }
   }
@@ -56,12 +60,12 @@ export class Call {
     for (;;) {
       try {
         const connection = this.pool.getConnection() ?? (await this.pool.waitForConnection(this.#getRemainingMs()));
-        const timeoutMs = Math.ceil(Math.min(this.#getRemainingMs(), this.#requestTimeoutMs));
+        const timeoutMs = Math.ceil(Math.min(this.#getRemainingMs(), this.requestTimeoutMs));
         return await this.pool.runRequest(connection, () => request(connection, timeoutMs));
       } catch (error) {
         if (!(error instanceof AttemptError)) throw error;
         observeError?.(error);
-        await this.#waitBeforeRetry(error);
+        await this.waitBeforeRetry(error);
         if (error.details.retryToken) throw error;
       }
     }
@@ -82,7 +86,8 @@ export class Call {
     return remainingMs;
   }
 
-  async #waitBeforeRetry({ message, details: { refusal, retryAfterMs = 0 } }: AttemptError): Promise<void> {
+  /** Throws an UnavailableError if no time would remain for the retry. */
+  async waitBeforeRetry({ message, details: { refusal, retryAfterMs = 0 } }: AttemptError): Promise<void> {
     // After a conflict the retry waits in the row's lock queue instead.
     const delayMs = refusal === "conflict" ? 0 : Math.max(retryAfterMs, this.#backoffMs) * (1 + Math.random() / 2);
     if (performance.now() + delayMs + MIN_RETRY_TIMEOUT_MS > this.deadline) {
@@ -118,7 +123,11 @@ export class WriteCall extends Call {
 
   commitRequest(request: Sized<CommitRequest>): Promise<FinalOutcome> {
     return this.retryRequest(
-      (connection, timeoutMs) => connection.commit(request, timeoutMs, this.deadline),
+      (connection, timeoutMs) => {
+        if (timeoutMs < Math.min(this.timeoutMs / 16, MAX_COMMIT_MARGIN_MS) && !this.wasUnknown)
+          throw new UnavailableError(`the commit was not sent, because only ${timeoutMs} ms remained`, "timeout");
+        return connection.commit(request, timeoutMs, this.deadline);
+      },
       ({ details }) => {
         this.#hasUnknownRequest ||= details.refusal === undefined;
         this.#idCheck ??= details.idCheck;

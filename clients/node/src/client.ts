@@ -226,15 +226,14 @@ export class Client {
 
   /**
    * Yields the rows with prefix, which must contain a complete {tag}, and then their changes, at most ten times a second. It lags
-   * behind commits, never goes back, and continues through failures. The timeout applies to each update, heartbeats included.
+   * behind commits, never goes back, and continues through failures. The timeout applies to each update, from when it is due.
    */
   async *watch(prefix: string, options: CallOptions = {}): AsyncGenerator<WatchUpdate, void> {
-    const reader = new WatchReader(checkString("prefix", prefix));
+    const reader = new WatchReader(this.#pool, checkString("prefix", prefix), this.#getTimeoutMs(options, ["timeoutMs"]));
     try {
-      for (;;)
-        yield await this.#startCall(options).retryRequest((connection, timeoutMs) => reader.readUpdate(connection, timeoutMs));
+      for (;;) yield await reader.readUpdate();
     } finally {
-      reader.closeStream();
+      reader.closeStreams();
     }
   }
 

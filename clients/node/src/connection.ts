@@ -1,13 +1,14 @@
 import { DurationSchema } from "@bufbuild/protobuf/wkt";
 import { type Client, Code, ConnectError, createClient } from "@connectrpc/connect";
 import { codeToString } from "@connectrpc/connect/protocol-connect";
-import { createGrpcTransport, Http2SessionManager } from "@connectrpc/connect-node";
+import { createGrpcTransport } from "@connectrpc/connect-node";
 import { BatchStream } from "./batch-stream.js";
 import type { Credentials } from "./credentials.js";
 import { convertError } from "./errors.js";
 import * as api from "./generated/puckett/v1/store_pb.js";
 import type { Sized } from "./operations.js";
 import { convertDelay, convertFinalOutcome, type FinalOutcome } from "./results.js";
+import { ProgressTable, ResponseProgress, SessionManager } from "./session.js";
 
 type Service = Client<typeof api.StoreService>;
 
@@ -20,27 +21,13 @@ export type UnaryInvocation<Response> = (
 const MAX_GRPC_TIMEOUT_MS = 99_999_999;
 /** Limits the time until a response begins. The deadline of the request also covers its transfer. */
 const WORK_TIMEOUT_HEADER = "puckett-timeout-ms";
+/** A server allows 1,024 streams on a session. Further ones would wait, and the client's other requests behind them. */
+const MAX_SESSION_WATCH_COUNT = 512;
 
-/**
- * The library removes its error listener from a session that it leaves, even if a GOAWAY or a reset has destroyed that session
- * and the error event is still due. Without another listener, the event would end the process. Requests get their own errors.
- */
-class SessionManager extends Http2SessionManager {
-  /** The number of responses to callLargeUnary that have begun, and not ended. */
-  transferCount = 0;
-  readonly #knownSessions = new WeakSet<object>();
-
-  override async request(...parameters: Parameters<Http2SessionManager["request"]>): ReturnType<Http2SessionManager["request"]> {
-    const stream = await super.request(...parameters);
-    if (stream.session && !this.#knownSessions.has(stream.session))
-      this.#knownSessions.add(stream.session.on("error", () => undefined));
-    if (WORK_TIMEOUT_HEADER in parameters[2])
-      stream.once("response", () => {
-        this.transferCount++;
-        stream.once("close", () => this.transferCount--);
-      });
-    return stream;
-  }
+interface Session {
+  readonly manager: SessionManager;
+  readonly service: Service;
+  watchCount: number;
 }
 
 /** An HTTP/2 connection to a node or gateway, which the library reopens without a handshake. Its methods never retry. */
@@ -50,8 +37,11 @@ export class Connection {
   requestCount = 0;
   /** A request got no response. */
   isLost = false;
+  clusterId: bigint | undefined;
 
-  readonly #session: SessionManager;
+  readonly #progressTable = new ProgressTable();
+  /** All but the first have only watches. */
+  readonly #sessions: Session[] = [];
   readonly #service: Service;
   readonly #headers: Record<string, string>;
   #commitStream: BatchStream<api.CommitRequest, api.CommitResult> | undefined;
@@ -61,13 +51,8 @@ export class Connection {
     readonly url: string,
     readonly credentials: Credentials,
   ) {
-    const { token, ca } = credentials;
-    this.#session = new SessionManager(url, {}, { ca });
-    this.#service = createClient(
-      api.StoreService,
-      createGrpcTransport({ baseUrl: url, sessionManager: this.#session, acceptCompression: [] }),
-    );
-    this.#headers = token ? { authorization: `Bearer ${token}` } : {};
+    this.#service = this.#addSession().service;
+    this.#headers = credentials.token ? { authorization: `Bearer ${credentials.token}` } : {};
   }
 
   get isUsable(): boolean {
@@ -76,6 +61,7 @@ export class Connection {
 
   /** Makes the server refuse all later requests unless it belongs to the cluster with clusterId. */
   setClusterId(clusterId: bigint): void {
+    this.clusterId = clusterId;
     this.#headers["puckett-cluster-id"] = clusterId.toString(16).padStart(16, "0");
   }
 
@@ -102,29 +88,44 @@ export class Connection {
     }
   }
 
-  async *watch(request: { prefix: string; minPosition: string }, signal: AbortSignal): AsyncGenerator<api.WatchUpdate, void> {
+  createProgress(): ResponseProgress {
+    return new ResponseProgress(this.#progressTable);
+  }
+
+  async *watch(
+    request: { prefix: string; minPosition: string },
+    signal: AbortSignal,
+    progress: ResponseProgress,
+  ): AsyncGenerator<api.WatchUpdate, void> {
+    const session = this.#sessions.find(({ watchCount }) => watchCount < MAX_SESSION_WATCH_COUNT) ?? this.#addSession();
+    session.watchCount++;
     try {
-      yield* this.#service.watch(request, { headers: this.#headers, signal });
+      yield* session.service.watch(request, { headers: { ...this.#headers, ...progress.headers }, signal });
     } catch (reason) {
       throw convertCallError(reason);
+    } finally {
+      session.watchCount--;
     }
   }
 
-  /** The server gets timeoutMs for the request. While responses are being transferred, the request waits until deadline. */
+  /** The server gets timeoutMs for the request. The request waits until deadline, unless its response is silent for timeoutMs. */
   async callLargeUnary<Response>(timeoutMs: number, deadline: number, invoke: UnaryInvocation<Response>): Promise<Response> {
-    const controller = new AbortController();
-    const timer = setInterval(() => {
-      if (this.#session.transferCount === 0)
-        controller.abort(new ConnectError(`no response in ${timeoutMs} ms`, Code.DeadlineExceeded));
-    }, timeoutMs);
+    const [controller, progress] = [new AbortController(), this.createProgress()];
+    const checkSilence = () => {
+      const delayMs = timeoutMs - progress.getSilenceMs();
+      if (delayMs >= 1) timer = setTimeout(checkSilence, delayMs);
+      else controller.abort(new ConnectError(`no byte of a response in ${timeoutMs} ms`, Code.DeadlineExceeded));
+    };
+    let timer = setTimeout(checkSilence, timeoutMs);
     const remainingMs = Math.min(Math.max(Math.ceil(deadline - performance.now()), 1), MAX_GRPC_TIMEOUT_MS);
-    const headers = { ...this.#headers, [WORK_TIMEOUT_HEADER]: String(timeoutMs) };
+    const headers = { ...this.#headers, ...progress.headers, [WORK_TIMEOUT_HEADER]: String(timeoutMs) };
     try {
       return await this.callUnary(remainingMs, (service, options) =>
         invoke(service, { ...options, headers, signal: controller.signal }),
       );
     } finally {
-      clearInterval(timer);
+      clearTimeout(timer);
+      progress.close();
     }
   }
 
@@ -133,7 +134,15 @@ export class Connection {
     this.#boundsStream?.end("the connection was closed");
     // A continuation of a response runs inside a callback of nghttp2. If it destroys the session, Node.js 20
     // frees the stream that the callback's caller still uses.
-    setImmediate(() => this.#session.abort());
+    setImmediate(() => this.#sessions.forEach(({ manager }) => manager.abort()));
+  }
+
+  #addSession(): Session {
+    const manager = new SessionManager(this.url, { ca: this.credentials.ca }, this.#progressTable);
+    const transport = createGrpcTransport({ baseUrl: this.url, sessionManager: manager, acceptCompression: [] });
+    const session = { manager, service: createClient(api.StoreService, transport), watchCount: 0 };
+    this.#sessions.push(session);
+    return session;
   }
 }
 

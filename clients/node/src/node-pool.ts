@@ -85,6 +85,17 @@ export class NodePool {
     }
   }
 
+  /** Starts to replace connection if it is current and not new, and reports whether it is. Its requests continue. */
+  leaveConnection(connection: Connection): boolean {
+    const isLeaving = connection === this.#current && performance.now() - connection.createdAt > MIN_CONNECTION_AGE_MS;
+    if (isLeaving) void this.#replaceConnection();
+    return isLeaving;
+  }
+
+  isOfCurrentCluster(connection: Connection): boolean {
+    return connection.clusterId === this.#clusterId;
+  }
+
   #hasOutdatedCredentials(connection: Connection): boolean {
     return connection.credentials !== this.credentialSource.reloadCredentials();
   }
@@ -104,9 +115,7 @@ export class NodePool {
   #handleFailure(connection: Connection, { details }: AttemptError): void {
     if (details.isConnectionLost) connection.isLost = true;
     const mayBePartitioned = !details.retryAfterMs && [undefined, "unavailable", "unreachable"].includes(details.refusal);
-    if (mayBePartitioned && connection === this.#current && performance.now() - connection.createdAt > MIN_CONNECTION_AGE_MS) {
-      void this.#replaceConnection();
-    }
+    if (mayBePartitioned) this.leaveConnection(connection);
   }
 
   #closeIfUnused(connection: Connection): void {

@@ -1,14 +1,24 @@
 // The updates of a watch, and the stream that delivers them.
 
+import { setTimeout as sleep } from "node:timers/promises";
+import { Call } from "./call.js";
 import type { Connection } from "./connection.js";
-import { AttemptError } from "./errors.js";
+import { AttemptError, UnavailableError } from "./errors.js";
 import type * as api from "./generated/puckett/v1/store_pb.js";
+import type { NodePool } from "./node-pool.js";
 import { convertDelay, Row } from "./results.js";
+import type { ResponseProgress } from "./session.js";
 
 /** The longest time between two updates of a healthy server. */
 const HEARTBEAT_INTERVAL_MS = 1000;
 /** The longest time for which an update waits for its reader. The reader then gets a reset instead. */
 const MAX_UNREAD_MS = 1000;
+/** How long a watch waits for the pool's next connection, before it retries at the same server. */
+const REPLACEMENT_WAIT_MS = 250;
+/** The time in which the messages that the socket has buffered arrive. */
+const BUFFER_DRAIN_MS = 10;
+/** How often a silent watch looks for the pool's next connection. */
+const SILENT_POLL_INTERVAL_MS = 100;
 
 /** One step of a watch. A heartbeat, which follows each second without a change, has no rows. */
 export interface WatchUpdate {
@@ -22,87 +32,200 @@ export interface WatchUpdate {
 
 /** Receives one stream ahead of its reader. Updates that waited in the buffers of HTTP/2 would have an unknown age. */
 class UpdateStream {
-  readonly #controller = new AbortController();
-  readonly #unread: { message: api.WatchUpdate; arrivalTime: number }[] = [];
-  #readTime = performance.now();
+  readonly unread: { message: api.WatchUpdate; arrivalTime: number }[] = [];
   /** Follows the unread updates. */
-  #error: Error | undefined;
-  #wakeReader: (() => void) | undefined;
+  error: Error | undefined;
+  readonly progress: ResponseProgress;
+  readonly #controller = new AbortController();
 
+  /** The stream counts as a request, so connection stays open after the pool has left it. */
   constructor(
+    pool: NodePool,
     readonly connection: Connection,
     request: { prefix: string; minPosition: string },
+    private readonly onArrival: () => void,
   ) {
-    void this.#receiveUpdates(connection.watch(request, this.#controller.signal));
+    this.progress = connection.createProgress();
+    const messages = connection.watch(request, this.#controller.signal, this.progress);
+    pool
+      .runRequest(connection, () => this.#receiveUpdates(messages))
+      .catch((error: unknown) => {
+        this.error = error as Error;
+        this.close();
+        onArrival();
+      });
   }
 
-  /** A reader that blocks the event loop delays the arrivals too, but a heartbeat has been waiting for it. */
+  get hasResult(): boolean {
+    return this.unread.length > 0 || this.error !== undefined;
+  }
+
   get isReaderBehind(): boolean {
-    const arrivalTime = Math.min(this.#unread[0]?.arrivalTime ?? Infinity, this.#readTime + HEARTBEAT_INTERVAL_MS);
-    return this.#wakeReader === undefined && performance.now() - arrivalTime > MAX_UNREAD_MS;
-  }
-
-  /** Returns the next update with the time for which it has waited, or undefined after timeoutMs. */
-  async takeUpdate(timeoutMs: number): Promise<{ message: api.WatchUpdate; unreadMs: number } | undefined> {
-    if (this.#unread.length === 0 && this.#error === undefined) {
-      let timer: NodeJS.Timeout | undefined;
-      await new Promise<void>((resolve) => (timer = setTimeout((this.#wakeReader = resolve), timeoutMs)));
-      clearTimeout(timer);
-      this.#wakeReader = undefined;
-    }
-    this.#readTime = performance.now();
-    const update = this.#unread.shift();
-    if (update) return { message: update.message, unreadMs: Math.floor(this.#readTime - update.arrivalTime) };
-    if (this.#error) throw this.#error;
-    return undefined;
+    const [first] = this.unread;
+    return first !== undefined && !isHeartbeat(first.message) && performance.now() - first.arrivalTime > MAX_UNREAD_MS;
   }
 
   close(): void {
     this.#controller.abort();
+    this.progress.close();
   }
 
-  async #receiveUpdates(messages: AsyncIterable<api.WatchUpdate>): Promise<void> {
+  async #receiveUpdates(messages: AsyncIterable<api.WatchUpdate>): Promise<never> {
     try {
       for await (const message of messages) {
-        if (this.isReaderBehind) break;
-        this.#unread.push({ message, arrivalTime: performance.now() });
-        this.#wakeReader?.();
+        this.progress.recordMessageEnd();
+        if (this.isReaderBehind) throw new StreamClosedError();
+        const last = this.unread.at(-1);
+        if (last && isHeartbeat(last.message)) this.unread.pop();
+        this.unread.push({ message, arrivalTime: performance.now() });
+        this.onArrival();
       }
-      this.#error = new AttemptError("the watch has ended");
     } catch (error) {
-      this.#error = error as Error;
+      throw this.#controller.signal.aborted ? new StreamClosedError() : error;
     }
-    this.close();
-    this.#wakeReader?.();
+    throw new AttemptError("the watch has ended");
   }
 }
 
-/** @internal Reads the updates of one prefix through changing connections, and never goes back. */
+/** The client itself has ended the stream, so the server has not failed. */
+class StreamClosedError extends Error {}
+
+function isHeartbeat({ reset, rows }: api.WatchUpdate): boolean {
+  return !reset && rows.length === 0;
+}
+
+/**
+ * @internal Reads the updates of one prefix through changing connections, and never goes back.
+ *
+ * A new stream sends nothing during an outage of its shard. So the reader keeps a stream that has delivered, even if the pool
+ * moves. While that stream is silent or stale, it opens a candidate at another server, and switches once that has delivered.
+ */
 export class WatchReader {
   #minPosition = "";
   #stream: UpdateStream | undefined;
+  #candidate: UpdateStream | undefined;
+  #candidateConnection: Connection | undefined;
+  #readTime = 0;
+  #wakeReader: (() => void) | undefined;
 
-  constructor(private readonly prefix: string) {}
+  constructor(
+    private readonly pool: NodePool,
+    private readonly prefix: string,
+    private readonly timeoutMs: number,
+  ) {}
 
-  async readUpdate(connection: Connection, timeoutMs: number): Promise<WatchUpdate> {
-    const wasOpen = this.#stream?.connection === connection && !this.#stream.isReaderBehind;
-    if (!wasOpen) this.closeStream();
-    this.#stream ??= new UpdateStream(connection, { prefix: this.prefix, minPosition: this.#minPosition });
-    try {
-      const update = await this.#stream.takeUpdate(timeoutMs + HEARTBEAT_INTERVAL_MS);
-      // Only the first update waits for the shard, so only a later one proves that the server is silent.
-      if (!update) throw new AttemptError(`no update in ${timeoutMs} ms`, { refusal: "unavailable", isConnectionLost: wasOpen });
-      const { reset, rows, position, staleness } = update.message;
-      this.#minPosition = position;
-      return { reset, rows: rows.map((row) => new Row(row)), stalenessMs: convertDelay(staleness) + update.unreadMs };
-    } catch (error) {
-      this.closeStream();
-      throw error;
+  async readUpdate(): Promise<WatchUpdate> {
+    await this.#discardOutdatedStream();
+    const call = new Call(this.pool, this.timeoutMs, this.#stream ? HEARTBEAT_INTERVAL_MS : 0);
+    for (;;) {
+      const stream = this.#stream
+        ? await this.#waitForResult(call, this.#stream)
+        : await call.retryRequest((connection, timeoutMs) => this.#startStream(connection, timeoutMs, call.deadline));
+      const update = stream.unread.shift();
+      if (update) return this.#acceptUpdate(call, update.message, update.arrivalTime);
+      this.closeStreams();
+      if (stream.error instanceof AttemptError) await call.waitBeforeRetry(stream.error);
+      else if (!(stream.error instanceof StreamClosedError)) throw stream.error as Error;
     }
   }
 
-  closeStream(): void {
+  closeStreams(): void {
     this.#stream?.close();
     this.#stream = undefined;
+    this.#closeCandidate();
+  }
+
+  async #discardOutdatedStream(): Promise<void> {
+    const stream = this.#stream;
+    if (stream === undefined) return;
+    // A reader that blocks the event loop delays the arrivals too, so the age of the updates since its last read is unknown.
+    const mayHaveBlocked = performance.now() - this.#readTime > HEARTBEAT_INTERVAL_MS + MAX_UNREAD_MS;
+    if (mayHaveBlocked) await sleep(BUFFER_DRAIN_MS);
+    const isBehind = mayHaveBlocked ? stream.unread.some(({ message }) => !isHeartbeat(message)) : stream.isReaderBehind;
+    if (isBehind || !this.pool.isOfCurrentCluster(stream.connection)) this.closeStreams();
+  }
+
+  #openStream(connection: Connection): UpdateStream {
+    const request = { prefix: this.prefix, minPosition: this.#minPosition };
+    return new UpdateStream(this.pool, connection, request, () => this.#wakeReader?.());
+  }
+
+  /** Returns a stream that has its first update. After any refusal the pool moves, because servers have their own limits. */
+  async #startStream(connection: Connection, timeoutMs: number, deadline: number): Promise<UpdateStream> {
+    const stream = this.#openStream(connection);
+    while (!stream.hasResult) {
+      const delayMs = Math.min(timeoutMs - stream.progress.getSilenceMs(), deadline - performance.now());
+      if (delayMs < 1) break;
+      await this.#waitForArrival(delayMs);
+    }
+    if (stream.unread.length > 0) return (this.#stream = stream);
+    // The first update waits for the shard, so its absence does not prove that the connection is lost.
+    const error = stream.error ?? new AttemptError(`no update in ${timeoutMs} ms`, { refusal: "unavailable" });
+    stream.close();
+    if (error instanceof AttemptError && this.pool.leaveConnection(connection))
+      await this.pool.waitForConnection(Math.min(REPLACEMENT_WAIT_MS, deadline - performance.now())).catch(() => undefined);
+    throw error;
+  }
+
+  /** Returns stream, or the candidate that has replaced it, once that has an update or an error. */
+  async #waitForResult(call: Call, stream: UpdateStream): Promise<UpdateStream> {
+    for (;;) {
+      const silenceDelayMs = HEARTBEAT_INTERVAL_MS + call.requestTimeoutMs - stream.progress.getSilenceMs();
+      const isSilent = silenceDelayMs < 1 && !stream.hasResult;
+      const replacement = this.#takeCandidate(call, isSilent);
+      if (replacement) {
+        stream.close();
+        return (this.#stream = replacement);
+      }
+      if (stream.hasResult) return stream;
+      const remainingMs = call.deadline - performance.now();
+      if (remainingMs <= 0) throw new UnavailableError(`no update in ${call.timeoutMs} ms`, "unavailable");
+      if (isSilent) this.#seekCandidate();
+      await this.#waitForArrival(Math.min(isSilent ? SILENT_POLL_INTERVAL_MS : silenceDelayMs, remainingMs));
+    }
+  }
+
+  #acceptUpdate(call: Call, { reset, rows, position, staleness }: api.WatchUpdate, arrivalTime: number): WatchUpdate {
+    const stalenessMs = convertDelay(staleness);
+    const isStale = stalenessMs > call.requestTimeoutMs;
+    // A candidate that was opened with an earlier position could go back.
+    if (!isStale || position !== this.#minPosition) this.#closeCandidate();
+    this.#minPosition = position;
+    if (isStale) this.#seekCandidate();
+    this.#readTime = performance.now();
+    return { reset, rows: rows.map((row) => new Row(row)), stalenessMs: stalenessMs + Math.floor(this.#readTime - arrivalTime) };
+  }
+
+  /** Opens a candidate on the pool's connection, or makes the pool move if the watch has tried that. */
+  #seekCandidate(): void {
+    const connection = this.pool.getConnection();
+    if (this.#candidate || connection === undefined) return;
+    if (connection === this.#stream?.connection || connection === this.#candidateConnection)
+      this.pool.leaveConnection(connection);
+    else this.#candidate = this.#openStream((this.#candidateConnection = connection));
+  }
+
+  /** Returns the candidate if its first update is fresh, or the stream is silent. Closes one that has failed. */
+  #takeCandidate(call: Call, isStreamSilent: boolean): UpdateStream | undefined {
+    const candidate = this.#candidate;
+    if (candidate === undefined) return undefined;
+    const [first] = candidate.unread;
+    if (first && (isStreamSilent || convertDelay(first.message.staleness) <= call.requestTimeoutMs)) {
+      this.#candidate = undefined;
+      return candidate;
+    }
+    if (candidate.hasResult || candidate.progress.getSilenceMs() > call.requestTimeoutMs) this.#closeCandidate();
+    return undefined;
+  }
+
+  #closeCandidate(): void {
+    this.#candidate?.close();
+    this.#candidate = undefined;
+  }
+
+  async #waitForArrival(timeoutMs: number): Promise<void> {
+    let timer: NodeJS.Timeout | undefined;
+    await new Promise<void>((resolve) => (timer = setTimeout((this.#wakeReader = resolve), timeoutMs)));
+    clearTimeout(timer);
   }
 }

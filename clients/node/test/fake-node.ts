@@ -52,12 +52,16 @@ export class FakeNode {
   readonly resolvedIds = new Set<string>();
   /** The min_position of each Watch. It gets one update, whose position is the node's address, and then silence. */
   readonly watchPositions: string[] = [];
+  /** If it is set, each update has this staleness, and heartbeats replace the silence. */
+  watchStalenessMs: number | undefined;
+  /** A Watch that begins now gets no update, as in an outage of its shard, or is refused, as at the limit of watches. */
+  watchFailure: "silence" | "overloaded" | undefined;
 
   /** The number of further Fetch calls whose response ends inside its message. */
   truncatedFetchCount = 0;
 
   readonly #adapter = connectNodeAdapter({ routes: (router) => this.#addRoutes(router) });
-  readonly #server = createServer((request, response) => {
+  readonly #server = createServer({ settings: { maxConcurrentStreams: 1024 } }, (request, response) => {
     if (request.url.endsWith("/Fetch") && this.truncatedFetchCount-- > 0)
       response.writeHead(200, { "content-type": "application/grpc" }).end(Buffer.from([0, 0, 0, 0, 9, 1]));
     else this.#adapter(request, response);
@@ -129,9 +133,19 @@ export class FakeNode {
   async *#answerWatch(
     { minPosition }: api.WatchRequest,
     { signal }: HandlerContext,
-  ): AsyncGenerator<{ reset: boolean; position: string }> {
+  ): AsyncGenerator<MessageInitShape<typeof api.WatchUpdateSchema>> {
     this.watchPositions.push(minPosition);
-    yield { reset: true, position: this.address };
+    if (this.watchFailure === "overloaded")
+      throw new ConnectError("overloaded", Code.Unavailable, undefined, [{ desc: DurationSchema, value: durationFromMs(100) }]);
+    if (this.watchFailure === undefined) {
+      const createUpdate = (reset: boolean) => ({
+        reset,
+        position: this.address,
+        staleness: durationFromMs(this.watchStalenessMs ?? 0),
+      });
+      yield createUpdate(true);
+      while (this.watchStalenessMs !== undefined && !signal.aborted) yield await sleep(50, createUpdate(false));
+    }
     if (!signal.aborted) await once(signal, "abort");
   }
 

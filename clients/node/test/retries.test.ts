@@ -348,3 +348,10 @@ test("no run continues the token of one that failed before a read", async (conte
   );
   assert.deepEqual([outcome.status, node.fetchTokens], ["committed", ["", ""]]);
 });
+
+test("a transaction whose function returns just before the deadline sends no commit", async (context) => {
+  const { node, client } = await startClient(context, COMMITTED);
+  const outcome = await client.transact("order", () => sleep(965, OPERATIONS), { timeoutMs: 1000 });
+  assert(outcome.status === "refused");
+  assert.deepEqual([outcome.refusal, node.commits], ["timeout", []]);
+});

@@ -4,6 +4,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from typing import Literal
 
 import grpc
 from google.protobuf.duration_pb2 import Duration
@@ -49,6 +50,12 @@ class FakeNode:
         self.resolved_ids: list[str] = []
         self.watch_positions: list[str] = []
         """The min_position of each Watch. It gets one update, whose position is the node's address."""
+        self.watch_peers: list[str] = []
+        """The client's address of each Watch."""
+        self.watch_staleness: int | None = None
+        """If it is set, each update has this staleness in seconds, and heartbeats follow the first."""
+        self.watch_failure: Literal["silence", "overloaded"] | None = None
+        """A Watch that begins now gets no update, as in an outage of its shard, or is refused."""
         unary_handlers: dict[str, Callable[[bytes, grpc.ServicerContext], bytes]] = {
             "ListNodes": self._handle_list_nodes,
             "Fetch": self._handle_fetch,
@@ -59,7 +66,7 @@ class FakeNode:
         handlers["CommitStream"] = grpc.stream_stream_rpc_method_handler(self._handle_commits)
         handlers["Watch"] = grpc.unary_stream_rpc_method_handler(self._handle_watch)
         service = grpc.method_handlers_generic_handler("puckett.v1.StoreService", handlers)
-        self._server = grpc.server(ThreadPoolExecutor(), [service])
+        self._server = grpc.server(ThreadPoolExecutor(32), [service], options=[("grpc.http2.max_ping_strikes", 0)])
         self.address = f"127.0.0.1:{self._server.add_insecure_port('127.0.0.1:0')}"
         self.url = f"http://{self.address}"
         self._server.start()
@@ -114,9 +121,19 @@ class FakeNode:
             if response.results:
                 yield response.SerializeToString()
 
-    def _handle_watch(self, encoded: bytes, _context: grpc.ServicerContext) -> Iterator[bytes]:
+    def _handle_watch(self, encoded: bytes, context: grpc.ServicerContext) -> Iterator[bytes]:
         self.watch_positions.append(api.WatchRequest.FromString(encoded).min_position)
-        yield api.WatchUpdate(reset=True, position=self.address).SerializeToString()
+        self.watch_peers.append(context.peer())
+        if self.watch_failure == "overloaded":
+            status = status_pb2.Status(code=grpc.StatusCode.UNAVAILABLE.value[0], message="overloaded")
+            status.details.add().Pack(Duration(nanos=100_000_000))
+            context.abort_with_status(rpc_status.to_status(status))
+        if self.watch_failure is None:
+            update = api.WatchUpdate(reset=True, position=self.address, staleness={"seconds": self.watch_staleness})
+            yield update.SerializeToString()
+            update.reset = False
+            while self.watch_staleness is not None and not self._stop_event.wait(0.05):
+                yield update.SerializeToString()
         self._stop_event.wait()
 
     def _handle_fetch(self, encoded: bytes, context: grpc.ServicerContext) -> bytes:

@@ -96,10 +96,10 @@ def native_waits(monkeypatch: pytest.MonkeyPatch) -> Iterator[set[str]]:
 def record_dialed_urls(monkeypatch: pytest.MonkeyPatch, ignored_threads: set[threading.Thread]) -> list[str]:
     urls: list[str] = []
 
-    def create_connection(url: str, credentials: Credentials) -> Connection:
+    def create_connection(url: str, credentials: Credentials, silence_timeout: float) -> Connection:
         if threading.current_thread() not in ignored_threads:
             urls.append(url)
-        return Connection(url, credentials)
+        return Connection(url, credentials, silence_timeout)
 
     monkeypatch.setattr(_node_pool, "Connection", create_connection)
     return urls
@@ -411,3 +411,15 @@ def test_no_run_continues_the_token_of_one_that_failed_before_a_read(start_node:
     with Client.connect(node.url) as client:
         outcome = client.transact("order", buy_seat, timeout=LONG_TIMEOUT)
     assert (outcome.status, node.fetch_tokens) == ("committed", [b"", b""])
+
+
+def test_transaction_whose_function_returns_just_before_the_deadline_sends_no_commit(start_node: StartNode) -> None:
+    node = start_node()
+
+    def buy_seat(_: puckett.Transaction) -> list[puckett.Operation]:
+        time.sleep(0.965)
+        return OPERATIONS
+
+    with Client.connect(node.url) as client:
+        outcome = client.transact("order", buy_seat, timeout=1)
+    assert (outcome.status, outcome.refusal, node.commits) == ("refused", "timeout", [])

@@ -4,7 +4,7 @@ import re
 from collections.abc import AsyncGenerator, Iterable, Sequence
 from typing import Self
 
-from ._call import Call, WriteCall
+from ._call import Call, WriteCall, compute_request_timeout
 from ._credentials import CredentialSource, FilePath
 from ._errors import AttemptError, PuckettError, UnavailableError
 from ._feed import FeedBatch, FeedStatus, convert_feed_batch, convert_feed_status
@@ -199,14 +199,14 @@ class AsyncClient:
         """Yields the rows with `prefix`, which must contain a complete {tag}, and then their changes.
 
         It yields at most ten times a second, lags behind commits, never goes back, and continues through failures.
-        `timeout` applies to each update, heartbeats included. Each watch occupies a thread.
+        `timeout` applies to each update, from when it is due. Each watch occupies a thread.
         """
-        reader = WatchReader(check_string("prefix", prefix), self._pool.scheduler)
+        reader = WatchReader(self._pool, check_string("prefix", prefix), self._get_timeout(timeout))
         try:
             while True:
-                yield await self._start_call(timeout).retry_request(reader.read_update)
+                yield await reader.read_update()
         finally:
-            reader.close_stream()
+            reader.close_streams()
 
     async def open_snapshot(self, *, timeout: float | None = None) -> Snapshot:
         """Opens a snapshot for `read` and `scan`. It expires a minute after its last use, or after an hour."""
@@ -356,9 +356,10 @@ async def connect_pool(
     if not urls:
         raise_invalid("seeds", seeds, "at least one URL")
     adapt_to_green_threads()
-    pool = NodePool(urls, CredentialSource(token, token_file, ca_file), scheduler)
+    timeout = check_timeout(timeout)
+    pool = NodePool(urls, CredentialSource(token, token_file, ca_file), scheduler, compute_request_timeout(timeout))
     try:
-        await Call(pool, check_timeout(timeout)).connect_pool()
+        await Call(pool, timeout).connect_pool()
     except BaseException as error:
         pool.close()
         if isinstance(error, AttemptError):

@@ -24,19 +24,27 @@ _MIN_RETRY_TIMEOUT = 0.05
 _MIN_REQUEST_TIMEOUT = 1.0
 # A server answers within this time, whatever the timeout.
 _MAX_REQUEST_TIMEOUT = 60.0
+# A commit with less than a sixteenth of its call's timeout, up to this, would tend to end as unknown.
+_MAX_COMMIT_MARGIN = 0.05
 # Their responses can take longer to arrive than the timeout of a request.
 _LARGE_METHODS = frozenset({"Read", "Fetch", "Scan", "ScanHolds", "ReadFeed"})
+
+
+def compute_request_timeout(call_timeout: float) -> float:
+    return min(max(call_timeout / 3, _MIN_REQUEST_TIMEOUT), _MAX_REQUEST_TIMEOUT)
 
 
 class Call:
     """The deadline and retry state of one call of a client method."""
 
-    __slots__ = ("_backoff", "_deadline", "_pool", "_request_timeout")
+    __slots__ = ("_backoff", "_pool", "deadline", "request_timeout", "timeout")
 
-    def __init__(self, pool: NodePool, timeout: float) -> None:
+    def __init__(self, pool: NodePool, timeout: float, delay: float = 0) -> None:
+        """`timeout` begins after `delay`."""
         self._pool = pool
-        self._deadline = time.monotonic() + timeout
-        self._request_timeout = min(max(timeout / 3, _MIN_REQUEST_TIMEOUT), _MAX_REQUEST_TIMEOUT)
+        self.timeout = timeout
+        self.deadline = time.monotonic() + delay + timeout
+        self.request_timeout = compute_request_timeout(timeout)
         self._backoff = _FIRST_BACKOFF
 
     async def connect_pool(self) -> None:
@@ -46,11 +54,11 @@ class Call:
         """
         while True:
             try:
-                return await self._pool.connect(self._deadline - time.monotonic())
+                return await self._pool.connect(self.deadline - time.monotonic())
             except AttemptError as error:
                 if error.refusal != "overloaded":
                     raise
-                await self._wait_before_retry(error)
+                await self.wait_before_retry(error)
 
     async def retry_request(
         self,
@@ -67,26 +75,20 @@ class Call:
                 while (connection := pool.acquire_connection(send)) is None:
                     await pool.wait_for_connection(self._get_remaining_time())
                 try:
-                    return await send(connection, min(self._get_remaining_time(), self._request_timeout))
-                except AttemptError as error:
-                    pool.handle_failure(connection, error)
-                    raise
-                except DeniedError as error:
-                    if not pool.has_outdated_credentials(connection):
-                        raise
-                    connection.is_lost = True
-                    raise AttemptError(str(error), "unavailable") from None
+                    return await send(connection, min(self._get_remaining_time(), self.request_timeout))
+                except (AttemptError, DeniedError) as error:
+                    raise pool.handle_failure(connection, error) from None
                 finally:
                     pool.release_connection(connection, send)
             except AttemptError as error:
                 if observe_error is not None:
                     observe_error(error)
-                await self._wait_before_retry(error)
+                await self.wait_before_retry(error)
                 if error.retry_token:
                     raise
 
     def get_bounds(self, request: bytes) -> Awaitable[Iterable[api.Bounds]]:
-        deadline, scheduler = self._deadline, self._pool.scheduler
+        deadline, scheduler = self.deadline, self._pool.scheduler
         return self.retry_request(
             lambda connection, timeout: connection.get_bounds(request, timeout, deadline, scheduler)
         )
@@ -97,7 +99,7 @@ class Call:
         """`convert` raises AttemptError for a response that calls for a retry."""
 
         async def send_request(connection: Connection, timeout: float) -> T:
-            deadline = self._deadline if method in _LARGE_METHODS else None
+            deadline = self.deadline if method in _LARGE_METHODS else None
             return convert(
                 await connection.call_unary(method, request, response_type, timeout, self._pool.scheduler, deadline)
             )
@@ -105,15 +107,16 @@ class Call:
         return self.retry_request(send_request)
 
     def _get_remaining_time(self) -> float:
-        remaining = self._deadline - time.monotonic()
+        remaining = self.deadline - time.monotonic()
         if remaining <= 0:
             raise UnavailableError("the deadline passed before the request was sent", "timeout")
         return remaining
 
-    async def _wait_before_retry(self, error: AttemptError) -> None:
+    async def wait_before_retry(self, error: AttemptError) -> None:
+        """Raises UnavailableError if no time would remain for the retry."""
         # After a conflict the retry waits in the row's lock queue instead.
         delay = 0 if error.refusal == "conflict" else max(error.retry_after, self._backoff) * random.uniform(1, 1.5)
-        if time.monotonic() + delay + _MIN_RETRY_TIMEOUT > self._deadline:
+        if time.monotonic() + delay + _MIN_RETRY_TIMEOUT > self.deadline:
             refusal = error.refusal or ("overloaded" if error.retry_after else "unavailable")
             raise UnavailableError(str(error), refusal, error.retry_after) from None
         if delay:
@@ -146,12 +149,13 @@ class WriteCall(Call):
         return self._has_unknown_call or self._has_unknown_request or self._unknown_ids.has_id(self.transaction_id)
 
     async def commit_request(self, request: bytes) -> Outcome:
-        deadline, scheduler = self._deadline, self._pool.scheduler
+        def send_commit(connection: Connection, timeout: float) -> Awaitable[Outcome]:
+            if timeout < _MAX_COMMIT_MARGIN and timeout < self.timeout / 16 and not self.was_unknown:
+                raise UnavailableError(f"the commit was not sent, because only {timeout:.3f} s remained", "timeout")
+            return connection.commit(request, timeout, self.deadline, self._pool.scheduler)
+
         try:
-            return await self.retry_request(
-                lambda connection, timeout: connection.commit(request, timeout, deadline, scheduler),
-                self._observe_commit_error,
-            )
+            return await self.retry_request(send_commit, self._observe_commit_error)
         except (AttemptError, PuckettError):
             raise
         except BaseException:

@@ -3,7 +3,7 @@
 import math
 import threading
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Protocol, TypeVar
 
 import grpc
@@ -31,7 +31,15 @@ _CHANNEL_OPTIONS = [
     ("grpc.enable_http_proxy", 0),
     # Otherwise a new channel inherits the reconnection backoff of an earlier one to the same address.
     ("grpc.use_local_subchannel_pool", 1),
+    # gRPC reports no bytes of an incomplete message, but each byte postpones its keepalive ping. So that ping detects
+    # a response that has stopped. The pings that size the window would time out behind one that arrives slowly.
+    ("grpc.http2.bdp_probe", 0),
+    ("grpc.http2.lookahead_bytes", 16 << 20),
+    ("grpc.http2.max_pings_without_data", 0),
 ]
+_MIN_PING_TIMEOUT = 1.0
+# A server allows 1,024 streams on a connection. Further ones would wait, and the client's other requests behind them.
+_MAX_CHANNEL_WATCH_COUNT = 512
 
 
 class ResponseStream(Protocol):
@@ -39,13 +47,16 @@ class ResponseStream(Protocol):
 
     def __next__(self) -> bytes: ...
 
+    def initial_metadata(self) -> object: ...
+
     def cancel(self) -> bool: ...
 
 
 class Connection:
     """gRPC reconnects it without a handshake. Its methods make one request, and never retry. They are thread-safe."""
 
-    def __init__(self, url: str, credentials: Credentials) -> None:
+    def __init__(self, url: str, credentials: Credentials, silence_timeout: float) -> None:
+        """The requests fail once no byte has arrived for about `silence_timeout`."""
         self.url = url
         self.credentials = credentials
         self.created_at = time.monotonic()
@@ -53,12 +64,13 @@ class Connection:
         """NodePool maintains it. Unlike a counter, a set needs no lock."""
         self.is_lost = False
         """A request got no response, or a stream has ended."""
-        scheme, address = url.split("://")
-        self._channel = (
-            grpc.secure_channel(f"dns:///{address}", grpc.ssl_channel_credentials(credentials.ca), _CHANNEL_OPTIONS)
-            if scheme == "https"
-            else grpc.insecure_channel(f"dns:///{address}", _CHANNEL_OPTIONS)
-        )
+        self.cluster_id: int | None = None
+        self.incomplete_watches: set[object] = set()
+        """The watches whose response has begun, and whose first update has not arrived completely."""
+        self._silence_timeout = silence_timeout
+        self._channel = self._create_channel()
+        self._watch_counts = {self._channel: 0}
+        """The further channels have only watches."""
         self._token_metadata = [("authorization", f"Bearer {credentials.token}")] if credentials.token else []
         self._metadata = self._token_metadata
         self._lock = threading.Lock()
@@ -68,6 +80,7 @@ class Connection:
 
     def set_cluster_id(self, cluster_id: int) -> None:
         """Makes the server refuse all later requests unless it belongs to the cluster with `cluster_id`."""
+        self.cluster_id = cluster_id
         self._metadata = [*self._token_metadata, ("puckett-cluster-id", f"{cluster_id:016x}")]
 
     async def commit(self, request: bytes, timeout: float, deadline: float, scheduler: Scheduler) -> Outcome:
@@ -129,17 +142,41 @@ class Connection:
             raise convert_status(future)
         return response_type.FromString(future.result())
 
-    def open_watch(self, request: api.WatchRequest) -> ResponseStream:
+    def open_watch(self, request: api.WatchRequest) -> tuple[ResponseStream, Callable[[], None]]:
+        """Returns the stream, and a function that the caller must call once after its end."""
         with self._lock:
             self._check_open()
-            start_call = self._channel.unary_stream(_SERVICE_PATH + "Watch")
-            stream: ResponseStream = start_call(request.SerializeToString(), metadata=self._metadata)
-            return stream
+            counts = self._watch_counts
+            channels = (channel for channel in counts if counts[channel] < _MAX_CHANNEL_WATCH_COUNT)
+            channel = next(channels, None) or self._create_channel()
+            counts[channel] = counts.get(channel, 0) + 1
+            stream = channel.unary_stream(_SERVICE_PATH + "Watch")(request.SerializeToString(), metadata=self._metadata)
+
+        def release_channel() -> None:
+            with self._lock:
+                counts[channel] -= 1
+
+        return stream, release_channel
 
     def close(self) -> None:
         with self._lock:
             self._is_closed = True
-        self._channel.close()
+        for channel in self._watch_counts:
+            channel.close()
+
+    def _create_channel(self) -> grpc.Channel:
+        scheme, address = self.url.split("://")
+        ping_timeout_ms = int(1000 * max(self._silence_timeout / 2, _MIN_PING_TIMEOUT))
+        options = [
+            *_CHANNEL_OPTIONS,
+            ("grpc.keepalive_time_ms", int(1000 * self._silence_timeout / 2)),
+            # Which of the two applies depends on the version of gRPC.
+            ("grpc.keepalive_timeout_ms", ping_timeout_ms),
+            ("grpc.http2.ping_timeout_ms", ping_timeout_ms),
+        ]
+        if scheme == "https":
+            return grpc.secure_channel(f"dns:///{address}", grpc.ssl_channel_credentials(self.credentials.ca), options)
+        return grpc.insecure_channel(f"dns:///{address}", options)
 
     def _open_commit_stream(self, batches: Iterator[bytes]) -> Iterator[Iterable[api.CommitResult]]:
         responses = self._open_stream("CommitStream", batches)
@@ -178,6 +215,8 @@ async def _wait_for_transfer(call: grpc.Call, waiter: Waiter[bool], timeout: flo
 
 
 def convert_status(call: grpc.Call) -> Exception:
+    if call.code() == grpc.StatusCode.UNAVAILABLE and "ping timeout" in call.details():
+        return AttemptError(call.details(), is_connection_lost=True)
     status = rpc_status.from_call(call)
     recorded, retry_after = None, Duration()
     for detail in status.details if status else ():

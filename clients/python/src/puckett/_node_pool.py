@@ -31,7 +31,10 @@ class NodePool:
     A node gets requests only after a handshake, so a failure to connect never makes an outcome unknown.
     """
 
-    def __init__(self, seed_urls: list[str], credential_source: CredentialSource, scheduler: Scheduler) -> None:
+    def __init__(
+        self, seed_urls: list[str], credential_source: CredentialSource, scheduler: Scheduler, silence_timeout: float
+    ) -> None:
+        self._silence_timeout = silence_timeout
         self.scheduler = scheduler
         self._seed_urls = seed_urls
         self._credential_source = credential_source
@@ -69,10 +72,13 @@ class NodePool:
         for connection in connections:
             connection.close()
 
-    def acquire_connection(self, request: object) -> Connection | None:
-        """Returns the current connection if it is usable. The caller must release it with the same `request`."""
+    def check_process(self) -> None:
         if os.getpid() != self._process_id:
             raise ClosedError(f"the client belongs to process {self._process_id}; connect after the fork")
+
+    def acquire_connection(self, request: object) -> Connection | None:
+        """Returns the current connection if it is usable. The caller must release it with the same `request`."""
+        self.check_process()
         connection = self._current
         if connection is None or connection.is_lost:
             return None
@@ -85,15 +91,32 @@ class NodePool:
         if connection is not self._current and not connection.active_requests:
             self._close_if_unused(connection)
 
-    def handle_failure(self, connection: Connection, error: AttemptError) -> None:
-        """Switches to another node after a failure that this one may have caused."""
-        if error.is_connection_lost:
+    def handle_failure(self, connection: Connection, error: Exception) -> Exception:
+        """Switches to another node after a failure that this one may have caused. Returns the error to raise."""
+        if isinstance(error, DeniedError) and self._has_outdated_credentials(connection):
             connection.is_lost = True
-        may_be_partitioned = not error.retry_after and error.refusal in (None, "unavailable", "unreachable")
-        if may_be_partitioned and time.monotonic() - connection.created_at > _MIN_CONNECTION_AGE:
-            self._replace_if_current(connection)
+            return AttemptError(str(error), "unavailable")
+        if isinstance(error, AttemptError):
+            if error.is_connection_lost:
+                connection.is_lost = True
+            if not error.retry_after and error.refusal in (None, "unavailable", "unreachable"):
+                self.leave_connection(connection)
+        return error
 
-    def has_outdated_credentials(self, connection: Connection) -> bool:
+    def leave_connection(self, connection: Connection) -> bool:
+        """Starts to replace `connection` if it is current and not new, and reports whether it is.
+
+        Its requests continue.
+        """
+        is_leaving = connection is self._current and time.monotonic() - connection.created_at > _MIN_CONNECTION_AGE
+        if is_leaving:
+            self._replace_if_current(connection)
+        return is_leaving
+
+    def is_of_current_cluster(self, connection: Connection) -> bool:
+        return connection.cluster_id == self._cluster_id
+
+    def _has_outdated_credentials(self, connection: Connection) -> bool:
         return connection.credentials != self._credential_source.reload_credentials()
 
     def refresh_nodes(self) -> bool:
@@ -104,7 +127,7 @@ class NodePool:
         if (connection := self._current) is None:
             return False
         try:
-            if connection.is_lost or self.has_outdated_credentials(connection):
+            if connection.is_lost or self._has_outdated_credentials(connection):
                 self._replace_if_current(connection)
             elif self._is_leader_by_url:
                 self._update_nodes(connection, _list_nodes(connection))
@@ -112,11 +135,12 @@ class NodePool:
             self._replace_if_current(connection)
         return True
 
-    async def wait_for_connection(self, timeout: float) -> None:
+    async def wait_for_connection(self, timeout: float, previous: Connection | None = None) -> None:
+        """Waits for a usable connection other than `previous`."""
         waiter: Waiter[Exception | None] = self.scheduler.create_waiter()
         with self._lock:
             self._check_open()
-            if self._current is not None and not self._current.is_lost:
+            if self._current is not None and self._current is not previous and not self._current.is_lost:
                 return
             waiters = self._start_dialer()
             waiters.add(waiter)
@@ -169,7 +193,7 @@ class NodePool:
             with self._lock:
                 self._check_open()
                 previous = [self._current] if self._current else []
-                dialed = [Connection(url, credentials) for url in urls]
+                dialed = [Connection(url, credentials, self._silence_timeout) for url in urls]
                 self._connections.update(dialed)
             handshakes: queue.SimpleQueue[_Handshake] = queue.SimpleQueue()
             for connection in dialed:

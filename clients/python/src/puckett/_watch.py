@@ -1,22 +1,30 @@
 """The updates of a watch, and the stream that delivers them."""
 
+import contextlib
 import threading
 import time
 from collections import deque
+from collections.abc import Callable
 from dataclasses import dataclass
 
 import grpc
 
-from ._connection import Connection, ResponseStream, convert_status
-from ._errors import AttemptError
+from ._call import Call
+from ._connection import Connection, convert_status
+from ._errors import AttemptError, PuckettError, UnavailableError
+from ._node_pool import NodePool
 from ._results import Row, convert_delay, convert_row
-from ._scheduler import Scheduler, Waiter
+from ._scheduler import Waiter
 from .v1 import store_pb2 as api
 
 # The longest time between two updates of a healthy server.
 _HEARTBEAT_INTERVAL = 1.0
 # The longest time for which an update waits for its reader. The reader then gets a reset instead.
 _MAX_UNREAD_TIME = 1.0
+# How long a watch waits for the pool's next connection, before it retries at the same server.
+_REPLACEMENT_WAIT_TIME = 0.25
+# How often a silent watch looks for the pool's next connection.
+_SILENT_POLL_INTERVAL = 0.1
 
 
 @dataclass(frozen=True, slots=True)
@@ -31,81 +39,228 @@ class WatchUpdate:
     """The seconds since a replica that has a leader last confirmed the rows. It grows during an outage."""
 
 
-class _UpdateStream:
-    """Receives one stream ahead of its reader. Updates that waited in gRPC's buffers would have an unknown age."""
+class _StreamClosedError(Exception):
+    """The client itself has ended the stream, so the server has not failed."""
 
-    def __init__(self, connection: Connection, request: api.WatchRequest) -> None:
+
+def _is_heartbeat(message: api.WatchUpdate) -> bool:
+    return not message.reset and not message.rows
+
+
+class _UpdateStream:
+    """Receives one stream ahead of its reader. Updates that waited in gRPC's buffers would have an unknown age.
+
+    It counts as a request, so its connection stays open after the pool has left it.
+    """
+
+    def __init__(
+        self, pool: NodePool, connection: Connection, request: api.WatchRequest, on_arrival: Callable[[], None]
+    ) -> None:
         self.connection = connection
-        self._stream: ResponseStream = connection.open_watch(request)
+        self.error: Exception | None = None
+        """It follows the unread updates."""
+        self.start_time = self._activity_time = time.monotonic()
+        self._pool = pool
+        self._on_arrival = on_arrival
+        self._stream, self._release_channel = connection.open_watch(request)
         self._lock = threading.Lock()
-        self._unread: deque[tuple[bytes | Exception, float]] = deque()
-        """The messages with their arrival times. An exception ends the stream."""
-        self._waiter: Waiter[bool] | None = None
+        self._unread: deque[tuple[api.WatchUpdate, float]] = deque()
+        """The messages with their arrival times."""
+        self._is_closed = False
+        connection.active_requests.add(self)
         # gRPC has only a blocking way to read.
-        threading.Thread(target=self._receive_updates, name="puckett-watch", daemon=True).start()
+        threading.Thread(target=self._run_receiver, name="puckett-watch", daemon=True).start()
+
+    def has_result(self) -> bool:
+        return self.peek_update() is not None or self.error is not None
 
     def is_reader_behind(self) -> bool:
-        with self._lock:
-            return bool(self._unread) and time.monotonic() - self._unread[0][1] > _MAX_UNREAD_TIME
+        first = self.peek_update()
+        return first is not None and not _is_heartbeat(first[0]) and time.monotonic() - first[1] > _MAX_UNREAD_TIME
 
-    async def take_update(self, timeout: float, scheduler: Scheduler) -> tuple[bytes | Exception | None, float]:
-        """Returns the next message with the time for which it has waited, or None after `timeout`."""
+    def get_silence_time(self) -> float:
+        """Returns 0 while a first update is arriving on the connection, whose keepalive then detects silence."""
+        if self.connection.incomplete_watches:
+            self._activity_time = time.monotonic()
+        return time.monotonic() - self._activity_time
+
+    def peek_update(self) -> tuple[api.WatchUpdate, float] | None:
         with self._lock:
-            waiter: Waiter[bool] | None = None if self._unread else scheduler.create_waiter()
-            self._waiter = waiter
-        if waiter is not None and not await waiter.wait_for_value(timeout):
-            return None, 0.0
+            return self._unread[0] if self._unread else None
+
+    def take_update(self) -> tuple[api.WatchUpdate, float] | None:
         with self._lock:
-            encoded, arrival_time = self._unread.popleft()
-        return encoded, time.monotonic() - arrival_time
+            return self._unread.popleft() if self._unread else None
 
     def close(self) -> None:
+        self._is_closed = True
         self._stream.cancel()
 
-    def _receive_updates(self) -> None:
+    def _run_receiver(self) -> None:
+        failure: Exception = _StreamClosedError()
         try:
-            while not self.is_reader_behind():
-                self._add_message(next(self._stream))
+            self._receive_updates()
         except grpc.RpcError as error:
-            self._add_message(convert_status(error))
+            if not self._is_closed:
+                failure = convert_status(error)
         except StopIteration:
-            pass
-        self._add_message(AttemptError("the watch has ended"))
+            failure = AttemptError("the watch has ended")
+        except Exception as error:
+            failure = error
         self.close()
+        self.connection.incomplete_watches.discard(self)
+        self._release_channel()
+        self.error = self._pool.handle_failure(self.connection, failure)
+        self._on_arrival()
+        self._pool.release_connection(self.connection, self)
 
-    def _add_message(self, message: bytes | Exception) -> None:
-        with self._lock:
-            self._unread.append((message, time.monotonic()))
-            waiter, self._waiter = self._waiter, None
-        if waiter is not None:
-            waiter.set_value(True)
+    def _receive_updates(self) -> None:
+        self._stream.initial_metadata()
+        self.connection.incomplete_watches.add(self)
+        while not self.is_reader_behind():
+            message = api.WatchUpdate.FromString(next(self._stream))
+            self._activity_time = time.monotonic()
+            self.connection.incomplete_watches.discard(self)
+            with self._lock:
+                if self._unread and _is_heartbeat(self._unread[-1][0]):
+                    self._unread.pop()
+                self._unread.append((message, self._activity_time))
+            self._on_arrival()
 
 
 class WatchReader:
-    """Reads the updates of one prefix through changing connections, and never goes back."""
+    """Reads the updates of one prefix through changing connections, and never goes back.
 
-    def __init__(self, prefix: str, scheduler: Scheduler) -> None:
+    A new stream sends nothing during an outage of its shard. So the reader keeps a stream that has delivered, even if
+    the pool moves. While that stream is silent or stale, it opens a candidate at another server, and switches once
+    that has delivered.
+    """
+
+    def __init__(self, pool: NodePool, prefix: str, timeout: float) -> None:
+        self._pool = pool
         self._request = api.WatchRequest(prefix=prefix)
-        self._scheduler = scheduler
+        self._timeout = timeout
         self._stream: _UpdateStream | None = None
+        self._candidate: _UpdateStream | None = None
+        self._candidate_connection: Connection | None = None
+        self._waiters: list[Waiter[bool]] = []
+        """It has at most one. A receiver pops it, so only one sets its value."""
 
-    async def read_update(self, connection: Connection, timeout: float) -> WatchUpdate:
+    async def read_update(self) -> WatchUpdate:
+        self._pool.check_process()
         stream = self._stream
-        was_open = stream is not None and stream.connection is connection and not stream.is_reader_behind()
-        if stream is None or not was_open:
-            self.close_stream()
-            self._stream = stream = _UpdateStream(connection, self._request)
-        encoded, unread_time = await stream.take_update(timeout + _HEARTBEAT_INTERVAL, self._scheduler)
-        if not isinstance(encoded, bytes):
-            self.close_stream()
-            # Only the first update waits for the shard, so only a later one proves that the server is silent.
-            raise encoded or AttemptError(f"no update in {timeout:.3f} s", "unavailable", is_connection_lost=was_open)
-        message = api.WatchUpdate.FromString(encoded)
-        self._request.min_position = message.position
-        rows = [convert_row(row) for row in message.rows]
-        return WatchUpdate(message.reset, rows, convert_delay(message.staleness) + unread_time)
+        if stream and (stream.is_reader_behind() or not self._pool.is_of_current_cluster(stream.connection)):
+            self.close_streams()
+        call = Call(self._pool, self._timeout, _HEARTBEAT_INTERVAL if self._stream else 0)
+        while True:
+            if self._stream:
+                stream = await self._wait_for_result(call, self._stream)
+            else:
+                stream = await call.retry_request(
+                    lambda connection, timeout: self._start_stream(connection, timeout, call.deadline)
+                )
+            if update := stream.take_update():
+                return self._accept_update(call, *update)
+            self.close_streams()
+            if isinstance(stream.error, AttemptError):
+                await call.wait_before_retry(stream.error)
+            elif stream.error and not isinstance(stream.error, _StreamClosedError):
+                raise stream.error
 
-    def close_stream(self) -> None:
+    def close_streams(self) -> None:
         if self._stream is not None:
             self._stream.close()
         self._stream = None
+        self._close_candidate()
+
+    def _open_stream(self, connection: Connection) -> _UpdateStream:
+        return _UpdateStream(self._pool, connection, self._request, self._wake_reader)
+
+    async def _start_stream(self, connection: Connection, timeout: float, deadline: float) -> _UpdateStream:
+        """Returns a stream with its first update. After any refusal the pool moves: servers have their own limits."""
+        self._stream = stream = self._open_stream(connection)
+        while not stream.has_result():
+            if (delay := min(timeout - stream.get_silence_time(), deadline - time.monotonic())) <= 0:
+                break
+            await self._wait_for_arrival(delay, stream)
+        if stream.peek_update():
+            return stream
+        # The first update waits for the shard, so its absence does not prove that the connection is lost.
+        error = stream.error or AttemptError(f"no update in {timeout:.3f} s", "unavailable")
+        self.close_streams()
+        if isinstance(error, AttemptError) and self._pool.leave_connection(connection):
+            wait_time = max(min(_REPLACEMENT_WAIT_TIME, deadline - time.monotonic()), 0)
+            with contextlib.suppress(AttemptError, PuckettError):
+                await self._pool.wait_for_connection(wait_time, connection)
+        raise error
+
+    async def _wait_for_result(self, call: Call, stream: _UpdateStream) -> _UpdateStream:
+        """Returns `stream`, or the candidate that has replaced it, once that has an update or an error."""
+        while True:
+            silence_delay = _HEARTBEAT_INTERVAL + call.request_timeout - stream.get_silence_time()
+            is_silent = silence_delay <= 0
+            if replacement := self._take_candidate(call, is_silent and not stream.has_result()):
+                stream.close()
+                self._stream = replacement
+                return replacement
+            if stream.has_result():
+                return stream
+            if (remaining := call.deadline - time.monotonic()) <= 0:
+                raise UnavailableError(f"no update in {call.timeout:.3f} s", "unavailable")
+            if is_silent:
+                self._seek_candidate()
+            await self._wait_for_arrival(min(_SILENT_POLL_INTERVAL if is_silent else silence_delay, remaining), stream)
+
+    def _accept_update(self, call: Call, message: api.WatchUpdate, arrival_time: float) -> WatchUpdate:
+        staleness = convert_delay(message.staleness)
+        is_stale = staleness > call.request_timeout
+        # A candidate that was opened with an earlier position could go back.
+        if not is_stale or message.position != self._request.min_position:
+            self._close_candidate()
+        self._request.min_position = message.position
+        if is_stale:
+            self._seek_candidate()
+        rows = [convert_row(row) for row in message.rows]
+        return WatchUpdate(message.reset, rows, staleness + time.monotonic() - arrival_time)
+
+    def _seek_candidate(self) -> None:
+        """Opens a candidate on the pool's connection, or makes the pool move if the watch has tried that."""
+        if self._candidate or not self._stream or (connection := self._pool.acquire_connection(self)) is None:
+            return
+        try:
+            if connection in (self._stream.connection, self._candidate_connection):
+                self._pool.leave_connection(connection)
+            else:
+                with contextlib.suppress(AttemptError):  # The pool has just closed the connection.
+                    self._candidate, self._candidate_connection = self._open_stream(connection), connection
+        finally:
+            self._pool.release_connection(connection, self)
+
+    def _take_candidate(self, call: Call, is_stream_silent: bool) -> _UpdateStream | None:
+        """Returns the candidate if its first update is fresh, or the stream is silent. Closes one that has failed."""
+        if (candidate := self._candidate) is None:
+            return None
+        first = candidate.peek_update()
+        if first and (is_stream_silent or convert_delay(first[0].staleness) <= call.request_timeout):
+            self._candidate = None
+            return candidate
+        # Behind a proxy, a response can stop on a connection that answers pings.
+        is_overdue = time.monotonic() - candidate.start_time > max(call.timeout, call.request_timeout)
+        if first or candidate.error or is_overdue or candidate.get_silence_time() > call.request_timeout:
+            self._close_candidate()
+        return None
+
+    def _close_candidate(self) -> None:
+        if self._candidate is not None:
+            self._candidate.close()
+        self._candidate = None
+
+    async def _wait_for_arrival(self, timeout: float, stream: _UpdateStream) -> None:
+        waiter: Waiter[bool] = self._pool.scheduler.create_waiter()
+        self._waiters[:] = [waiter]
+        if not stream.has_result() and not (self._candidate and self._candidate.has_result()):
+            await waiter.wait_for_value(timeout)
+
+    def _wake_reader(self) -> None:
+        with contextlib.suppress(IndexError):
+            self._waiters.pop().set_value(True)
