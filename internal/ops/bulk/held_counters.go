@@ -2,11 +2,18 @@ package bulk
 
 import (
 	"context"
+	"errors"
 	"sync"
+	"time"
 
 	"github.com/puckett-rail/puckett/client"
 	"github.com/puckett-rail/puckett/kv"
 )
+
+// snapshotWaitTimeout outlasts the limit on the rate of new snapshots, but not another reader's snapshot.
+const snapshotWaitTimeout = 5 * time.Second
+
+var errNoFreeSnapshot = errors.New("the cluster has its limit of open snapshots; close one, and repeat the command")
 
 // heldKeyCache has the keys with an active hold as of one snapshot. The zero value is ready, and it is safe for concurrent use.
 type heldKeyCache struct {
@@ -34,7 +41,14 @@ func (h *heldKeyCache) isHeld(ctx context.Context, c *client.Client, key string,
 }
 
 func (h *heldKeyCache) loadKeys(ctx context.Context, c *client.Client) error {
-	snapshot, err := readUntilAnswered(ctx, c.OpenSnapshot)
+	startTime := time.Now()
+	snapshot, err := readUntilAnswered(ctx, func(ctx context.Context) (*client.Snapshot, error) {
+		snapshot, err := c.OpenSnapshot(ctx)
+		if refused, isRefused := errors.AsType[*client.RefusedError](err); isRefused && refused.Reason == kv.RefusalOverloaded && time.Since(startTime) >= snapshotWaitTimeout {
+			err = errNoFreeSnapshot
+		}
+		return snapshot, err
+	})
 	if err != nil {
 		return err
 	}

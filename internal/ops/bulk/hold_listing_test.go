@@ -3,8 +3,10 @@ package bulk
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/internal/core/txn/cut"
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
 	"github.com/puckett-rail/puckett/internal/ops/rowfile"
 	"github.com/puckett-rail/puckett/internal/tester/clienttest"
@@ -20,5 +22,19 @@ func TestFailedListingOfHoldsIsNoPossibleRepeat(t *testing.T) {
 	err := i.checkOverwrite(t.Context(), &existing, &rowfile.Record{Operation: kv.PutCounter("sold", 6, 0, 10)})
 	if !errors.Is(err, client.ErrClosed) || errors.Is(err, ErrPossibleRepeat) {
 		t.Errorf("error %v, expected ErrClosed without ErrPossibleRepeat", err)
+	}
+}
+
+func TestListingOfHoldsReportsTheLimitOfSnapshots(t *testing.T) {
+	c := clienttest.Open(t, clustertest.Start(t, 1).GetConfig().Path)
+	for range cut.MaxCutCount {
+		snapshot, err := readUntilAnswered(t.Context(), c.OpenSnapshot)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(snapshot.Close)
+	}
+	if err := new(heldKeyCache).loadKeys(t.Context(), c.WithOptions(client.CallOptions{Timeout: 2 * time.Second})); !errors.Is(err, errNoFreeSnapshot) {
+		t.Errorf("error %v, expected %v", err, errNoFreeSnapshot)
 	}
 }
