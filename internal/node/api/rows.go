@@ -87,11 +87,8 @@ func serveResolveOutcome(ctx context.Context, store *client.Client, request *puc
 
 func serveFetch(ctx context.Context, store *client.Client, request *puckettv1.FetchRequest) (*puckettv1.FetchResponse, error) {
 	token := request.Token
-	if len(token) == 0 {
+	if len(token) == 0 && request.Fingerprint != "" {
 		token = store.NewToken(request.Fingerprint)
-		if len(request.Keys) == 0 && request.Fingerprint != "" {
-			return &puckettv1.FetchResponse{Token: token}, nil
-		}
 	}
 	rows, token, err := store.Fetch(ctx, token, request.Keys...)
 	if refused, isRefused := errors.AsType[*client.RefusedError](err); isRefused {

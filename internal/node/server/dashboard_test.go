@@ -156,7 +156,7 @@ func TestLookupInBrowser(t *testing.T) {
 	e.expectCommit("order", `{"add":{"key":"<b>seats</b>","delta":-1}}`, 200, `"rejected"`)
 	e.expectCall("ResolveOutcome", `{"transaction_id":"resolved"}`, 200, `"aborted"`)
 	page.OpenURL(startDelayingProxy(t, e) + "/?transaction_id=order")
-	page.WaitForText("output", `^"order": Rejected, so nothing was charged: row "<b>seats</b>" did not exist.$`)
+	page.WaitForText("output", `^"order": Rejected in this cluster, which was restored from a backup: row "<b>seats</b>" did not exist. The original cluster may have committed it`)
 	page.RunActions(chromedp.SendKeys(chromedp.CSS("input"), "x"))
 	page.WaitForText("output", "^$")
 	for _, c := range [][2]string{

@@ -136,7 +136,7 @@ func TestRerunIsDuplicateAndReuseIsError(t *testing.T) {
 	expectCommit("no-read", fetchToken(`"fingerprint":"3 seats"`), "b", 409, `"already_exists"`)
 	e.expectCall("Validate", `{"transaction_id":"no-read","token":`+fetchToken(`"fingerprint":"3 seats"`)+`}`, 409, `"already_exists"`)
 	e.expectCall("Fetch", `{}`, 400, "invalid_argument")
-	e.expectCall("Fetch", `{"fingerprint":"2 seats","token":`+retryToken+`}`, 400, "invalid_argument")
+	e.expectCall("Fetch", `{"token":`+retryToken+`}`, 200, `"rows":[],"token":"`)
 	e.expectCall("Read", `{"keys":["a","b","c"]}`, 200, `"value":"1"`, `{"key":"b","exists":false},{"key":"c","exists":false}`)
 }
 

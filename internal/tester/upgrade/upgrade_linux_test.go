@@ -126,8 +126,8 @@ func checkRefusals(f *fixture) {
 	checkOldBuildIsRefused(f, last)
 
 	f.requireSuccess(f.restoreBackup(f.old, backupBeforeFinalization))
-	for _, writer := range []string{f.old, f.new} {
-		path, expectedText := f.createBackup(writer), fmt.Sprintf("has data of format %d", newFormat)
+	for writer, expectedFormat := range map[string]string{f.old: "has data of format %d", f.new: "has format_version %d"} {
+		path, expectedText := f.createBackup(writer), fmt.Sprintf(expectedFormat, newFormat)
 		if err := f.restoreBackup(f.old, path); err == nil || !strings.Contains(err.Error(), expectedText) {
 			f.Errorf("the old build's restore of a backup by %s returned %v, expected %q", writer, err, expectedText)
 		}

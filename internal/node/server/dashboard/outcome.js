@@ -34,6 +34,10 @@ function describeActiveHold({ deadline }) {
     : `Reserved, not completed, and overdue since ${formatTime(deadline)}: the seats and money that it holds have not been returned yet.`;
 }
 
+function describeFailure({ key, reason }) {
+  return `${reason.startsWith("hold_") ? "hold" : "row"} ${quoteText(key)} ${FAILURE_DESCRIPTIONS[reason]}.`;
+}
+
 // Each key is also the class that sets the color.
 const STATE_DESCRIPTIONS = {
   active: ({ hold }) => describeActiveHold(hold),
@@ -42,8 +46,7 @@ const STATE_DESCRIPTIONS = {
   expired: ({ hold }) => describeExpiry(hold),
   ending: () => "Changing: this reservation is being completed, extended or ended right now.",
   committed: () => "Committed: the transaction took effect, exactly once.",
-  rejected: ({ failure: { key, reason } }) =>
-    `Rejected, so nothing was charged: ${reason.startsWith("hold_") ? "hold" : "row"} ${quoteText(key)} ${FAILURE_DESCRIPTIONS[reason]}.`,
+  rejected: ({ failure }) => `Rejected, so nothing was charged: ${describeFailure(failure)}`,
   aborted: () => "Aborted: nothing was charged, and this ID can never commit.",
   not_found: () =>
     "Not found. If this is exactly the ID, nothing was charged so far, but a delayed request can still commit. " +
@@ -56,10 +59,10 @@ export function describeOutcome(outcome) {
   const mayChange = ["active", "ending", "not_found"].includes(state);
   const text = STATE_DESCRIPTIONS[state]?.(outcome) ?? state;
   if (!outcome.restore_point) return { state, text, mayChange };
-  const restoredText =
-    outcome.hold_state || outcome.failure
-      ? `${text} But this cluster was restored from a backup. The original cluster may have confirmed the hold after ${outcome.restore_point}.`
-      : `${state === "aborted" ? "Aborted" : "Not found"} in this cluster, which was restored from a backup. ` +
-        `The original cluster may have committed it after ${outcome.restore_point}, and told the customer so.`;
+  const result = { aborted: "Aborted", rejected: "Rejected" }[state] ?? "Not found";
+  const restoredText = outcome.hold_state
+    ? `${text} But this cluster was restored from a backup. The original cluster may have confirmed the hold after ${outcome.restore_point}.`
+    : `${result} in this cluster, which was restored from a backup${outcome.failure ? `: ${describeFailure(outcome.failure)}` : "."} ` +
+      `The original cluster may have committed it after ${outcome.restore_point}, and told the customer so.`;
   return { state: "restored", text: restoredText, mayChange };
 }
