@@ -94,6 +94,9 @@ func waitForRestart(command *cobra.Command, managed *agent.Cluster, requested *c
 				return fmt.Errorf("the agent of %s does not answer", host.Address)
 			case requested.Version.IsAfter(host.Status.Version) || len(host.Status.OutdatedInstances) > 0:
 				return fmt.Errorf("%d nodes of %s have not restarted", len(host.Status.OutdatedInstances), host.Address)
+			case len(host.Status.UnmanagedInstances) > 0:
+				return fmt.Errorf("the agent of %s has no process for node %v; if a service manager runs that node, stop it there while its peers serve, and the agent starts it",
+					host.Address, host.Status.UnmanagedInstances[0].ReplicaID)
 			default:
 				if err := checkAgent(host.Status); err != nil {
 					return err

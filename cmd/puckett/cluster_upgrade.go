@@ -48,8 +48,13 @@ func newClusterUpgradeCommand() *cobra.Command {
 			return err
 		}
 		target := requested.Release.TargetBuild
+		if requested.Release.PreviousBuild == "" {
+			fmt.Fprintln(command.ErrOrStderr(), "Warning: no previous build is known, so --rollback will need the earlier release to be installed again.")
+		}
 		err = waitForRestart(command, managed, requested, timeout, func(status *agent.Status) error {
-			if status.Builds.Running != target {
+			if status.Builds.FindBuild(target) == nil {
+				return fmt.Errorf("host %s lacks build %s; install it there", status.Address, target)
+			} else if status.Builds.Running != target {
 				return fmt.Errorf("the agent of %s runs build %s", status.Address, status.Builds.Running)
 			}
 			return nil

@@ -60,6 +60,8 @@ type Status struct {
 	// CatalogID is the cluster ID of that document's catalog. An earlier build omits it.
 	CatalogID clusterfile.ID `json:"catalog_id,omitzero"`
 	controller.HostStatus
+	// UnmanagedInstances must run on the host, but have no process that the agent could restart.
+	UnmanagedInstances []catalog.InstanceID `json:"unmanaged_instances,omitempty"`
 	// Report is set by the agent that runs the controller.
 	Report *controller.Report `json:"report,omitempty"`
 	Builds HostBuilds         `json:"builds"`
@@ -214,7 +216,8 @@ func (a *agent) getStatus() Status {
 	if current == nil {
 		return status
 	}
-	status.Version, status.CatalogID, status.OutdatedInstances = current.Version, current.Catalog.ClusterID, current.listOutdatedInstances()
+	status.Version, status.CatalogID, status.OutdatedInstances = current.Version, current.Catalog.ClusterID, a.listOutdatedInstances(current)
+	status.UnmanagedInstances = current.listUnmanagedInstances()
 	if deleted := a.deletedInstances.Load(); deleted != nil {
 		status.DeletedInstances = *deleted
 	}

@@ -69,7 +69,9 @@ type HostBuilds struct {
 	// Running is the build of the agent, and Installed that at the path from which the operator has started it.
 	Running   catalog.BuildDigest `json:"running"`
 	Installed catalog.BuildDigest `json:"installed"`
-	Stored    []Build             `json:"stored"`
+	// Nodes are the builds of the running nodes, while the catalog has no target build and as far as the system shows them.
+	Nodes  []catalog.BuildDigest `json:"nodes,omitempty"`
+	Stored []Build               `json:"stored"`
 }
 
 // FindBuild returns nil unless the host has stored the build with digest.
@@ -88,6 +90,7 @@ type buildStore struct {
 	installedFile os.FileInfo
 	copyTime      time.Time
 	copyErr       error
+	nodeFiles     []nodeFile
 	builds        HostBuilds
 	published     atomic.Pointer[HostBuilds]
 }
@@ -103,10 +106,10 @@ func (s *buildStore) getBuilds() HostBuilds {
 	return HostBuilds{}
 }
 
-// updateBuilds stores the installed binary, and deletes those that neither the agent nor release needs.
+// updateBuilds stores the installed binary, and deletes those that neither the agent, its nodes nor release needs.
 func (s *buildStore) updateBuilds(ctx context.Context, release catalog.Release) error {
 	err := s.storeInstalledBinary()
-	needed := []catalog.BuildDigest{s.builds.Running, s.builds.Installed, release.TargetBuild, release.PreviousBuild}
+	needed := append([]catalog.BuildDigest{s.builds.Running, s.builds.Installed, release.TargetBuild, release.PreviousBuild}, s.builds.Nodes...)
 	entries, _ := os.ReadDir(s.directory) // storeInstalledBinary reports an absent directory.
 	var stored []Build
 	for _, entry := range entries {
@@ -127,6 +130,36 @@ func (s *buildStore) updateBuilds(ctx context.Context, release catalog.Release) 
 	s.builds.Stored = stored
 	s.published.Store(new(s.builds))
 	return err
+}
+
+// nodeFile is the executable of a running node.
+type nodeFile struct {
+	info   os.FileInfo
+	digest catalog.BuildDigest
+}
+
+// recordNodeBuilds sets HostBuilds.Nodes to the builds of the processes with pids. It reads each executable once.
+func (s *buildStore) recordNodeBuilds(pids []int) {
+	var files []nodeFile
+	var digests []catalog.BuildDigest
+	for _, pid := range pids {
+		path := fmt.Sprintf("/proc/%d/exe", pid)
+		info, err := os.Stat(path)
+		isSameFile := func(file nodeFile) bool {
+			return os.SameFile(file.info, info) && file.info.ModTime().Equal(info.ModTime())
+		}
+		if err != nil || slices.ContainsFunc(files, isSameFile) {
+			continue
+		}
+		file := nodeFile{info: info}
+		if index := slices.IndexFunc(s.nodeFiles, isSameFile); index >= 0 {
+			file = s.nodeFiles[index]
+		} else if file.digest, err = ComputeDigest(path); err != nil {
+			continue // The process has ended.
+		}
+		files, digests = append(files, file), append(digests, file.digest)
+	}
+	s.nodeFiles, s.builds.Nodes = files, digests
 }
 
 func (s *buildStore) storeInstalledBinary() error {

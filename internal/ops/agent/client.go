@@ -92,6 +92,11 @@ func (c *Client) GetHostStatus(ctx context.Context, host *catalog.Host) (*contro
 	if err != nil {
 		return nil, err
 	}
+	for _, build := range status.Builds.Stored {
+		if build.Digest != status.Builds.Running {
+			status.PendingBuilds = append(status.PendingBuilds, build.Digest)
+		}
+	}
 	return &status.HostStatus, nil
 }
 

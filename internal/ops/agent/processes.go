@@ -160,6 +160,11 @@ func (k processKey) readStartRevision() uint64 {
 	return revision
 }
 
+// getFallbackPath is an empty file that exists if the process started with the installed binary in place of the target build.
+func (k processKey) getFallbackPath() string {
+	return filepath.Join(k.clusterDirectory, cluster.RunDirectoryName, k.name+".fallback")
+}
+
 func (a *agent) startNode(current *view, instance localInstance) error {
 	config, entry := current.configs[instance.Group], current.GetReplica(instance.ReplicaID)
 	target := &config.Nodes[instance.Address]
@@ -170,21 +175,44 @@ func (a *agent) startNode(current *view, instance localInstance) error {
 	if entry.Operation.Phase == catalog.PhaseCopying {
 		flags = append(flags, "--follows-retirement")
 	}
-	if err := cluster.StartInstance(a.selectNodeOptions(current.Release), config, target, flags...); err != nil {
+	options := a.selectNodeOptions(current.Release)
+	if err := cluster.StartInstance(options, config, target, flags...); err != nil {
 		return err
 	}
 	a.Logger.Info("started a node", "node", instance.String(), "generation", instance.Generation)
-	// Without the file, the node only gets one restart more than it needs.
-	return os.WriteFile(instance.key.getRevisionPath(), fmt.Appendln(nil, current.Version.Revision), fileMode)
+	err := os.RemoveAll(instance.key.getFallbackPath())
+	if build := current.Release.TargetBuild; build != "" && options.Executable != a.builds.getPath(build) {
+		err = os.WriteFile(instance.key.getFallbackPath(), nil, fileMode)
+	}
+	// Without the revision, the node only gets one restart more than it needs.
+	return errors.Join(err, os.WriteFile(instance.key.getRevisionPath(), fmt.Appendln(nil, current.Version.Revision), fileMode))
 }
 
-func (v *view) listOutdatedInstances() (outdated []catalog.InstanceID) {
-	for _, process := range v.listRunningInstances() {
-		if process.key.readStartRevision() < v.RestartRevision {
+// isOutdated reports whether the process started before the requested restart, or before the host had the target build.
+func (a *agent) isOutdated(current *view, key processKey) bool {
+	builds := a.builds.getBuilds()
+	_, err := os.Stat(key.getFallbackPath())
+	return key.readStartRevision() < current.RestartRevision || err == nil && builds.FindBuild(current.Release.TargetBuild) != nil
+}
+
+func (a *agent) listOutdatedInstances(current *view) (outdated []catalog.InstanceID) {
+	for _, process := range current.listRunningInstances() {
+		if a.isOutdated(current, process.key) {
 			outdated = append(outdated, process.InstanceID)
 		}
 	}
 	return outdated
+}
+
+// listUnmanagedInstances returns the active instances without a locked PID file. They are down, or a service manager runs them.
+func (v *view) listUnmanagedInstances() (unmanaged []catalog.InstanceID) {
+	running := v.listRunningInstances()
+	for _, instance := range v.listActiveInstances() {
+		if !slices.Contains(running, instance) {
+			unmanaged = append(unmanaged, instance.InstanceID)
+		}
+	}
+	return unmanaged
 }
 
 // checkCanRestart verifies what the next start of the running instance with id needs.
@@ -208,7 +236,7 @@ func (a *agent) checkCanRestart(current *view, id catalog.InstanceID) error {
 // restartNode checks the peers itself, because the call may come late.
 func (a *agent) restartNode(ctx context.Context, id catalog.InstanceID) error {
 	current := a.current.Load()
-	if current == nil || !slices.Contains(current.listOutdatedInstances(), id) {
+	if current == nil || !slices.Contains(a.listOutdatedInstances(current), id) {
 		return nil
 	}
 	if err := a.checkCanRestart(current, id); err != nil {
@@ -224,7 +252,7 @@ func (a *agent) restartNode(ctx context.Context, id catalog.InstanceID) error {
 		return err
 	}
 	return retry.RunUntilSuccess(ctx, processInterval, func() error {
-		if instance.key.readStartRevision() < current.RestartRevision {
+		if a.isOutdated(current, instance.key) {
 			return errors.New("the node has not started again")
 		}
 		return nil

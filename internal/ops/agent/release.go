@@ -49,13 +49,21 @@ func (a *agent) followRelease(ctx context.Context) {
 	if current != nil {
 		release = current.Release
 	}
+	// Until the first upgrade, only the nodes' processes show the build of a rollback.
+	var pids []int
+	if current != nil && release.TargetBuild == "" {
+		for _, process := range current.listRunningInstances() {
+			pids = append(pids, cluster.GetInstancePID(process.key.clusterDirectory, process.key.name))
+		}
+	}
+	a.builds.recordNodeBuilds(pids)
 	err := a.builds.updateBuilds(ctx, release)
 	builds, target := a.builds.getBuilds(), release.TargetBuild
 	if err == nil && target != "" && builds.FindBuild(target) == nil {
 		err = fmt.Errorf("the host lacks the target build %s; install it as %s", target, a.InstalledExecutable)
 	}
 	a.problems.recordResult("store the builds", err)
-	if target == builds.Running || builds.FindBuild(target) == nil || len(current.listOutdatedInstances()) > 0 {
+	if target == builds.Running || builds.FindBuild(target) == nil || len(a.listOutdatedInstances(current)) > 0 {
 		return
 	}
 	for _, instance := range current.listActiveInstances() {

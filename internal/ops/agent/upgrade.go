@@ -23,19 +23,29 @@ func (c *Cluster) Upgrade(ctx context.Context, digest catalog.BuildDigest) (*cat
 		statuses, release := c.queryAnsweringAgents(ctx, document), &document.Release
 		// The target of an upgrade that has paused is no build to return to.
 		isRestarting := slices.ContainsFunc(statuses, func(status *Status) bool { return len(status.OutdatedInstances) > 0 })
-		if previous := findCommonBuild(release, statuses); previous != digest && (!isRestarting || release.PreviousBuild == "") {
+		if previous := findCommonBuild(release, statuses, digest); previous != digest && (!isRestarting || release.PreviousBuild == "") {
 			release.PreviousBuild = previous
 		}
 		return c.setTargetBuild(ctx, document, statuses, digest)
 	})
 }
 
-// findCommonBuild returns the target build or, without one, the build that all agents run. The result is empty if they differ.
-func findCommonBuild(release *catalog.Release, statuses []*Status) catalog.BuildDigest {
-	if release.TargetBuild != "" || len(statuses) == 0 || slices.ContainsFunc(statuses, func(status *Status) bool { return status.Builds.Running != statuses[0].Builds.Running }) {
+// findCommonBuild returns the target build or, without one, the only build besides next that nodes run, or else that
+// agents run. The result is empty if there are several or none.
+func findCommonBuild(release *catalog.Release, statuses []*Status, next catalog.BuildDigest) catalog.BuildDigest {
+	if release.TargetBuild != "" {
 		return release.TargetBuild
 	}
-	return statuses[0].Builds.Running
+	var nodeBuilds, agentBuilds []catalog.BuildDigest
+	for _, status := range statuses {
+		nodeBuilds, agentBuilds = append(nodeBuilds, status.Builds.Nodes...), append(agentBuilds, status.Builds.Running)
+	}
+	for _, builds := range [][]catalog.BuildDigest{nodeBuilds, agentBuilds} {
+		if builds = slices.Compact(slices.DeleteFunc(builds, func(build catalog.BuildDigest) bool { return build == next })); len(builds) == 1 {
+			return builds[0]
+		}
+	}
+	return ""
 }
 
 // RollBack is Upgrade to the previous build. That remains the previous one, so a repeated call changes nothing.

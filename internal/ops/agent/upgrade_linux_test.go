@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -142,4 +143,75 @@ func TestBuildWhoseNodesExitPausesTheUpgradeAndIsRolledBack(t *testing.T) {
 	c.requireCommand("upgrade", "--rollback")
 	c.waitForLayout(1, 1, 1)
 	verifyKeys(false)
+}
+
+// copyAsNextBuild returns the path of the tested program with another digest.
+func copyAsNextBuild(t *testing.T) string {
+	content, err := os.ReadFile(clustertest.GetExecutable(t))
+	path := filepath.Join(t.TempDir(), "next")
+	requireNoError(t, errors.Join(err, os.WriteFile(path, append(content, 0), 0o600)))
+	return path
+}
+
+func TestUpgradeAfterAgentRestartsReachesALateHostAndRollsBack(t *testing.T) {
+	c := startUnmanagedCluster(t, 1, 3)
+	oldPath, nextPath, late := clustertest.GetExecutable(t), copyAsNextBuild(t), c.machines[2]
+	for _, m := range c.machines {
+		m.installBinary(oldPath)
+	}
+	c.adoptCluster()
+	oldDigest := c.waitUntilInstalled(oldPath, c.machines...)
+	late.losePower()
+	for _, m := range c.machines[:2] {
+		m.killAgent()
+		m.installBinary(nextPath)
+		m.startAgent()
+	}
+	nextDigest := c.waitUntilInstalled(nextPath, c.machines[:2]...)
+	c.expectFailure("the agents continue without this command", "upgrade", "--timeout", "1s", "--build", nextDigest)
+	late.startAgent()
+	c.waitForCommand("lacks the target build", "status")
+	// The nodes of the late host have started for this upgrade, with the binary that was installed.
+	c.waitUntil(func() error {
+		managed, err := agent.OpenCluster(c.directory)
+		requireNoError(t, err)
+		overview, err := managed.GetOverview(t.Context())
+		if err == nil && slices.ContainsFunc(overview.Hosts, func(host agent.HostOverview) bool {
+			return host.Status == nil || len(host.Status.OutdatedInstances) > 0
+		}) {
+			err = errors.New("the rolling restart has not ended")
+		}
+		return err
+	})
+	c.waitUntilInstalled(nextPath, late)
+	c.requireCommand("upgrade", "--build", nextDigest)
+	for _, pid := range late.listPIDs() {
+		if digest, err := agent.ComputeDigest(fmt.Sprintf("/proc/%d/exe", pid)); string(digest) != nextDigest {
+			t.Errorf("process %d runs build %s with the error %v, expected %s", pid, digest, err, nextDigest)
+		}
+	}
+	if output := c.requireCommand("upgrade", "--rollback"); !strings.Contains(output, "run build "+oldDigest) {
+		t.Errorf("the output of a rollback is %q, expected the build %s", output, oldDigest)
+	}
+}
+
+func TestRestartNamesANodeThatNoAgentCanStop(t *testing.T) {
+	c := startManagedCluster(t, 1, 3)
+	m := c.machines[2]
+	m.losePower()
+	process := exec.CommandContext(t.Context(), clustertest.GetExecutable(t), "node", "--cluster", m.directory, "--id", "0.2")
+	process.Stderr = t.Output()
+	requireNoError(t, process.Start())
+	t.Cleanup(func() { _ = process.Wait() }) // The end of the test has killed it.
+	c.waitForCommand("3 of 3 nodes ready", "status")
+	m.startAgent()
+	c.waitUntil(func() error {
+		_, err := c.runCommand("restart", "--timeout", "3s")
+		if err == nil {
+			t.Fatal("the restart has succeeded, expected an error that names node 0.2")
+		} else if strings.Contains(err.Error(), "has no process for node 0.2") {
+			return nil
+		}
+		return err
+	})
 }

@@ -1,6 +1,8 @@
 package controller
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -69,7 +71,7 @@ func (p *planner) restartNodes(maxBatchSize int) (isRestarting bool) {
 	if len(outdated) == 0 {
 		return false
 	}
-	if reason := p.explainUnready(current...); reason != "" {
+	if reason := cmp.Or(p.explainUnready(current...), p.explainUnconfirmedBuild()); reason != "" {
 		p.reportWait(outdated[0], "the rolling restart is "+reason)
 		return true
 	}
@@ -92,6 +94,23 @@ func (p *planner) restartNodes(maxBatchSize int) (isRestarting bool) {
 		p.addCall(Call{Kind: CallRestartNode, Target: p.GetInstanceID(id)})
 	}
 	return true
+}
+
+// explainUnconfirmedBuild returns why an upgrade must not reach another host, or "": a build whose agent exits
+// must not remove the agents that roll it back. Neither a rollback nor a dead host causes a wait.
+func (p *planner) explainUnconfirmedBuild() string {
+	target := p.Release.TargetBuild
+	isPending := func(status *HostStatus) bool { return status != nil && slices.Contains(status.PendingBuilds, target) }
+	if target == p.Release.PreviousBuild || !slices.ContainsFunc(p.Hosts, func(host catalog.Host) bool { return isPending(p.Agents[host.ID]) }) {
+		return ""
+	}
+	for _, id := range p.ListReplicas() {
+		host := p.FindHost(p.GetReplica(id).Instance.HostID)
+		if status := p.Agents[host.ID]; p.getStatus(id) != nil && (status == nil || isPending(status) && len(status.OutdatedInstances) == 0) {
+			return fmt.Sprintf("waiting for the agent of %s to answer with build %s", host.Address, target)
+		}
+	}
+	return ""
 }
 
 func (p *planner) isWarm(id catalog.ReplicaID) bool {

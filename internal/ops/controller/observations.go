@@ -17,6 +17,8 @@ type HostStatus struct {
 	OutdatedInstances []catalog.InstanceID `json:"outdated_instances,omitempty"`
 	// DeletedInstances are the former ones that have neither a process nor files.
 	DeletedInstances []catalog.InstanceID `json:"deleted_instances,omitempty"`
+	// PendingBuilds are those that the host has stored, and its agent does not run. The client derives them from the response.
+	PendingBuilds []catalog.BuildDigest `json:"-"`
 }
 
 // Snapshot has the answers to one poll. A node or an agent that did not answer is absent.
