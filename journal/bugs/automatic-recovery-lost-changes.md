@@ -12,3 +12,11 @@ stops its controller, alerts, and confirms no change. `recover-catalog` first sh
 **Cost.** Nothing is repaired or changed until the operator runs the command. `token revoke --local` still works. An agent of an earlier build is not fenced, nor is one that reaches neither the command nor the other catalog's agents.
 
 **Test.** `TestRecoveryResolvesTwoCatalogsOfOneEpoch`, which runs the command again.
+
+**Adapted reproduction.** That of two recoveries expected one catalog within 30 s without an operator, and now fails. Its copy has this before the unchanged final check:
+
+```diff
++ if not is_true_within(are_controllers_stopped, 30):
++     return "a controller has not stopped with an alert"
++ cluster.run_command("recover-catalog")
+```
