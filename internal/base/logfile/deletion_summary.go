@@ -15,8 +15,8 @@ import (
 const (
 	// A summary is written after summaryInterval, with up to maxSummaryBytes of prefixes.
 	summaryInterval, maxSummaryBytes = 10 * time.Second, 16 << 10
-	// A full one is written at once, for each token burstSummaryCount times, and then once in each fullSummaryInterval.
-	burstSummaryCount, fullSummaryInterval = 10, 4 * time.Second
+	// A full one is written at once. These limit the prefixes of each token.
+	burstPrefixBytes, prefixBytesPerSecond = 160 << 10, 4 << 10
 )
 
 // deletionSummaries bounds what the deletions of one token add to a log without audit files. Those that a Limiter
@@ -26,8 +26,8 @@ type deletionSummaries struct {
 
 	mutex   sync.Mutex
 	byToken map[string]*deletionSummary
-	// fullLimiters limits the full summaries of each token.
-	fullLimiters map[string]*rate.Limiter
+	// byteLimiters limits the bytes of each token's prefixes.
+	byteLimiters map[string]*rate.Limiter
 }
 
 // deletionSummary has the deletions of one token that are not yet in the log.
@@ -55,10 +55,13 @@ func (d *deletionSummaries) mergeDeletion(event auditEvent, handler slog.Handler
 	case isListed:
 		summary.deletionCount++
 		return true, nil
-	case summary.byteCount+len(encoded) <= maxSummaryBytes:
-	case d.fullLimiters[event.tokenName].Allow():
-		d.writeSummary(event.tokenName)
-		summary = d.openSummary(event.tokenName, handler)
+	case d.byteLimiters[event.tokenName].Tokens() > 0:
+		// The balance may become negative, so that short prefixes cannot starve a long one.
+		d.byteLimiters[event.tokenName].ReserveN(time.Now(), len(encoded))
+		if summary.byteCount+len(encoded) > maxSummaryBytes {
+			d.writeSummary(event.tokenName)
+			summary = d.openSummary(event.tokenName, handler)
+		}
 	case event.receipt != nil:
 		return false, ErrAuditLogFull
 	default:
@@ -73,10 +76,10 @@ func (d *deletionSummaries) mergeDeletion(event auditEvent, handler slog.Handler
 // openSummary returns the token's summary, which it begins if there is none. The caller holds mutex.
 func (d *deletionSummaries) openSummary(tokenName string, handler slog.Handler) *deletionSummary {
 	if d.byToken == nil {
-		d.byToken, d.fullLimiters = map[string]*deletionSummary{}, map[string]*rate.Limiter{}
+		d.byToken, d.byteLimiters = map[string]*deletionSummary{}, map[string]*rate.Limiter{}
 	}
-	if d.fullLimiters[tokenName] == nil {
-		d.fullLimiters[tokenName] = rate.NewLimiter(rate.Every(fullSummaryInterval), burstSummaryCount)
+	if d.byteLimiters[tokenName] == nil {
+		d.byteLimiters[tokenName] = rate.NewLimiter(prefixBytesPerSecond, burstPrefixBytes)
 	}
 	if d.byToken[tokenName] == nil {
 		d.byToken[tokenName] = &deletionSummary{handler: handler, prefixes: map[string]struct{}{}, timer: time.AfterFunc(summaryInterval, func() {

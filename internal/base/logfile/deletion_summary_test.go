@@ -1,11 +1,15 @@
 package logfile
 
 import (
+	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 // logDeletions returns the text of a log without audit files, in which the token "write" deletes prefixes, and then another token "wallets/".
@@ -55,4 +59,21 @@ func TestDeletionsOfOneTokenAddBoundedBytes(t *testing.T) {
 	if len(text) > maxLogBytes || !strings.Contains(text, `"omitted_count":`) || strings.Contains(text, "dropped") {
 		t.Errorf("the log has %d bytes and ends with %q, expected at most %d with a count of the omitted prefixes", len(text), text[len(text)-100:], maxLogBytes)
 	}
+}
+
+func TestRefusedDeletionIsAdmittedOnceItsBytesAreAvailable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var summaries deletionSummaries
+		defer summaries.writeAllSummaries()
+		event := auditEvent{tokenName: "gateway", receipt: &receipt{}}
+		for _, event.deletedPrefix = range formatPrefixes("%040d", 10_000) {
+			_, _ = summaries.mergeDeletion(event, slog.DiscardHandler) // The next call checks the refusal.
+		}
+		if _, err := summaries.mergeDeletion(event, slog.DiscardHandler); !errors.Is(err, ErrAuditLogFull) {
+			t.Fatalf("the deletion beyond the burst has the error %v, expected %v", err, ErrAuditLogFull)
+		}
+		time.Sleep(20 * time.Millisecond)
+		_, err := summaries.mergeDeletion(event, slog.DiscardHandler)
+		requireNoError(t, err)
+	})
 }

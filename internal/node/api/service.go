@@ -47,11 +47,13 @@ type Config struct {
 type Service struct {
 	config Config
 	// refreshTime is when ListNodes last asked the nodes for moves, in Unix milliseconds.
-	refreshTime  atomic.Int64
-	metrics      *callMetrics
-	feeds        *feedserver.Server
-	watchUpdates updateCache
-	excess       excessBudget
+	refreshTime   atomic.Int64
+	metrics       *callMetrics
+	feeds         *feedserver.Server
+	watchUpdates  updateCache
+	excess        excessBudget
+	issuedPages   issuedPageSet
+	deletionPacer deletionPacer
 	// draining ends at EndStreams.
 	draining      context.Context
 	beginDraining context.CancelFunc

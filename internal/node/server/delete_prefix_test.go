@@ -1,7 +1,9 @@
 package server_test
 
 import (
+	"encoding/base64"
 	"fmt"
+	"math"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -9,6 +11,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/puckett-rail/puckett/internal/core/session"
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
 )
 
@@ -36,8 +39,24 @@ func TestRepeatedDeletePrefixRequestsKeepNewerRows(t *testing.T) {
 
 	requireNoError(t, testCluster.Stop(0)) // This flushes the log.
 	log, err := os.ReadFile(filepath.Join(filepath.Dir(config.Path), "logs", "0.0.log"))
-	if expected := `action="delete-prefix d/" allowed=true remote=`; strings.Count(string(log), expected) != 2 {
-		t.Errorf("the log is %q with error %v, expected %q twice", log, err, expected)
+	// The node logs the two first pages and the page token that it has not issued.
+	if expected := `action="delete-prefix d/" allowed=true remote=`; strings.Count(string(log), expected) != 3 {
+		t.Errorf("the log is %q with error %v, expected %q 3 times", log, err, expected)
+	}
+}
+
+func TestDeletionWithAConstructedPageTokenIsLogged(t *testing.T) {
+	testCluster := clustertest.Start(t, 1)
+	config := testCluster.GetConfig()
+	e := newEndpoint(t, config)
+	e.expectCommit("old", `{"put":{"key":"d/1","value":"old"}}`, http.StatusOK, "committed")
+	pageToken := session.Deletion{Prefix: "d/", Timestamp: math.MaxUint64}.EncodeToken(uint64(config.ClusterID))
+	e.expectCall("DeletePrefix", fmt.Sprintf(`{"prefix":"d/","page_token":%q}`, base64.RawURLEncoding.EncodeToString(pageToken)), http.StatusOK, `"deleted_count":1`)
+
+	requireNoError(t, testCluster.Stop(0)) // This flushes the log.
+	log, err := os.ReadFile(filepath.Join(config.GetDirectory(), "logs", "0.0.log"))
+	if expected := `action="delete-prefix d/"`; !strings.Contains(string(log), expected) {
+		t.Errorf("the log is %q with error %v, expected %q", log, err, expected)
 	}
 }
 
