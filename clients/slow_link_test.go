@@ -12,6 +12,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
 	"github.com/puckett-rail/puckett/internal/tester/clienttest"
+	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -65,16 +66,11 @@ func TestStalledResponseIsRequestedAgain(t *testing.T) {
 // expectValueThroughProxy gets a row with a read and with a watch of each client, each through its own startSlowProxy.
 func expectValueThroughProxy(t *testing.T, bytesPerSecond int64, stallsOnce bool) {
 	requireTools(t)
-	testCluster := clustertest.Start(t, 1)
-	clienttest.Commit(t, clienttest.Open(t, testCluster.GetConfig().Path), kv.Put("{key}", make([]byte, valueBytes)))
-	// A client of a node would discover the other nodes, and bypass the proxy.
-	gateway, err := testCluster.StartGateway(t.Context())
-	requireSuccess(t, err)
-	t.Cleanup(func() { requireSuccess(t, gateway.Close()) })
+	address := startGatewayWithValue(t)
 	var group sync.WaitGroup
 	for directory, commandLine := range map[string]string{"node": "node dist/test/slow-reader.js ", "python": "python tests/slow_reader.py "} {
 		for _, method := range []string{"read", "watch"} {
-			proxyURL := startSlowProxy(t, strings.TrimPrefix(gateway.Admin.BaseURL, "http://"), bytesPerSecond, stallsOnce)
+			proxyURL := startSlowProxy(t, address, bytesPerSecond, stallsOnce)
 			group.Go(func() {
 				output, err := buildCommand(t, directory, commandLine+method, "PUCKETT_URL="+proxyURL).CombinedOutput()
 				if err != nil || string(output) != fmt.Sprintln(valueBytes) {
@@ -84,4 +80,33 @@ func expectValueThroughProxy(t *testing.T, bytesPerSecond int64, stallsOnce bool
 		}
 	}
 	group.Wait()
+}
+
+// startGatewayWithValue returns the address of a gateway whose cluster has a row "{key}" of valueBytes.
+func startGatewayWithValue(t *testing.T) string {
+	testCluster := clustertest.Start(t, 1)
+	clienttest.Commit(t, clienttest.Open(t, testCluster.GetConfig().Path), kv.Put("{key}", make([]byte, valueBytes)))
+	// A client of a node would discover the other nodes, and bypass the proxy.
+	gateway, err := testCluster.StartGateway(t.Context())
+	requireSuccess(t, err)
+	t.Cleanup(func() { requireSuccess(t, gateway.Close()) })
+	return strings.TrimPrefix(gateway.Admin.BaseURL, "http://")
+}
+
+func TestStalledResponseIsRequestedAgainWithinAShortCall(t *testing.T) {
+	requireTools(t)
+	const program = `
+import os, puckett
+with puckett.Client.connect(os.environ["PUCKETT_URL"], timeout=180) as client:
+    try:
+        client.read(["{key}"], timeout=6)
+    except puckett.UnavailableError as error:
+        print(error)
+`
+	proxyURL := startSlowProxy(t, startGatewayWithValue(t), 100*valueBytes, true)
+	var violation error
+	if output := runCommand(t, "python", `python -c "$PROGRAM"`, "PROGRAM="+program, "PUCKETT_URL="+proxyURL); output != "" {
+		violation = fmt.Errorf("the read failed, expected a retry after 2 s: %s", output)
+	}
+	knownbug.ExpectFailure(t, "Python can miss a response that stops", violation)
 }
