@@ -11,6 +11,8 @@ import type { ResponseProgress } from "./session.js";
 
 /** The longest time between two updates of a healthy server. */
 const HEARTBEAT_INTERVAL_MS = 1000;
+/** The shortest time between two updates. A faster reader has no backlog. */
+const MIN_UPDATE_INTERVAL_MS = 100;
 /** The longest time for which an update waits for its reader. The reader then gets a reset instead. */
 const MAX_UNREAD_MS = 1000;
 /** How long a watch waits for the pool's next connection, before it retries at the same server. */
@@ -139,8 +141,10 @@ export class WatchReader {
     const stream = this.#stream;
     if (stream === undefined) return;
     // A reader that blocks the event loop delays the arrivals too, so the age of the updates since its last read is unknown.
-    const mayHaveBlocked = performance.now() - this.#readTime > HEARTBEAT_INTERVAL_MS + MAX_UNREAD_MS;
-    if (mayHaveBlocked) await sleep(BUFFER_DRAIN_MS);
+    const absenceMs = performance.now() - this.#readTime;
+    const mayHaveBlocked = absenceMs > HEARTBEAT_INTERVAL_MS + MAX_UNREAD_MS;
+    // Otherwise each read would let only one message leave the buffers, and the backlog would stay there.
+    if (absenceMs > MIN_UPDATE_INTERVAL_MS) await sleep(BUFFER_DRAIN_MS);
     const isBehind = mayHaveBlocked ? stream.unread.some(({ message }) => !isHeartbeat(message)) : stream.isReaderBehind;
     if (isBehind || !this.pool.isOfCurrentCluster(stream.connection)) this.closeStreams();
   }

@@ -1,6 +1,7 @@
 // Operations with a selection, ranges and watches, against the real cluster that clients_test.go starts.
 
 import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
 import { randomUUID } from "node:crypto";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -153,4 +154,20 @@ test("a slow reader of a watch skips to the current rows", async () => {
   }
   assert.equal((await updates.next()).value?.reset, true);
   await updates.return();
+});
+
+test("a reader that blocks the event loop skips to the current rows", async (context) => {
+  const key = `{${randomUUID()}}`;
+  const program = `
+    const { Client, put } = await import(${JSON.stringify(new URL("../src/index.js", import.meta.url).href)});
+    const client = await Client.connect(process.env.PUCKETT_URL);
+    for (let value = 0; ; value++) await client.commit(crypto.randomUUID(), [put(${JSON.stringify(key)}, String(value))]);`;
+  const writer = spawn(process.execPath, ["--input-type=module", "--eval", program], { stdio: "inherit" });
+  context.after(() => writer.kill());
+  let updateCount = 0;
+  for await (const { reset } of client.watch(key)) {
+    if (reset && updateCount > 0) break;
+    assert(++updateCount < 100, "the reader has had 100 updates without a reset");
+    Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 500);
+  }
 });
