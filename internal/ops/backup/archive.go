@@ -20,6 +20,9 @@ type Location struct {
 	Path string
 	// Key is nil if the backup is not encrypted.
 	Key *Key
+
+	// wrapStore adds faults in tests.
+	wrapStore func(objectstore.Store) objectstore.Store
 }
 
 // outageRetryDelay separates the requests of a follower whose object storage is unavailable.

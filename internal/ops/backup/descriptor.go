@@ -91,6 +91,9 @@ func newArchive(ctx context.Context, location Location) (*archive, error) {
 	if err != nil {
 		return nil, err
 	}
+	if location.wrapStore != nil {
+		store = location.wrapStore(store)
+	}
 	a := &archive{Location: location, store: store}
 	return a, a.loadDescriptor(ctx)
 }

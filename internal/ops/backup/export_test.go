@@ -5,6 +5,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/net/driver"
+	"github.com/puckett-rail/puckett/internal/ops/objectstore"
 )
 
 // SetSortBytes sets the size of the changes that a replay sorts in memory at once.
@@ -39,3 +40,8 @@ func DeleteFeedUnderLock(ctx context.Context, cluster *clusterfile.Config, name 
 
 // SetPartBytes sets the size above which a part of a full copy ends.
 func (o *Options) SetPartBytes(byteCount int) { o.partBytes = byteCount }
+
+// SetStoreWrapper makes all requests to the location use the result of wrapStore.
+func (l *Location) SetStoreWrapper(wrapStore func(objectstore.Store) objectstore.Store) {
+	l.wrapStore = wrapStore
+}

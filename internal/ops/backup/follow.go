@@ -75,6 +75,8 @@ type follower struct {
 	// lastCopy is that of backupSet, unless uncopied has that backup set or its copy is in progress.
 	lastCopy atomic.Pointer[fullCopy]
 	uncopied chan *backupSet
+	// nextCopyTime is the earliest start of the copy of uncopied.
+	nextCopyTime time.Time
 	// obsolete has the backup sets whose deletion waits for a reader, oldest first.
 	obsolete []*backupSet
 	// isPruningDue is true while the pruning at the start is outstanding.
@@ -114,6 +116,12 @@ func Follow(ctx context.Context, cluster *clusterfile.Config, location Location,
 	for isRepeatedCopy := false; ; {
 		if err = f.followFeed(ctx); errors.Is(err, errFileChanged) {
 			if err := f.reopenBackup(ctx, err); err != nil {
+				return err
+			}
+			continue
+		}
+		if f.isCopyFillingVolume(err) {
+			if err := f.postponeFullCopy(ctx, err); err != nil {
 				return err
 			}
 			continue

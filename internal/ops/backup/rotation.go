@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"syscall"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/ops/objectstore"
@@ -19,6 +20,9 @@ const (
 
 // A log that exceeds both minRotationBytes and its full copy causes another copy, which bounds the time of a restore.
 const minRotationBytes = 2 << 30
+
+// fullVolumeCopyDelay separates the attempts at a full copy that does not fit on the volume.
+const fullVolumeCopyDelay = time.Hour
 
 // fullCopy is the manifest of the backup set with number.
 type fullCopy struct {
@@ -111,16 +115,36 @@ func (f *follower) takeFullCopies(ctx context.Context) (err error) {
 		err = f.pruneBackupSets(ctx)
 	}
 	for err == nil {
+		uncopied := f.uncopied
+		if time.Now().Before(f.nextCopyTime) {
+			uncopied = nil
+		}
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case <-time.After(pruneRetryInterval):
 			err = f.deleteObsoleteSets(ctx)
-		case g := <-f.uncopied:
+		case g := <-uncopied:
 			err = f.takeFullCopy(ctx, g)
 		}
 	}
 	return err
+}
+
+// isCopyFillingVolume reports whether err is a lack of space, in any write, beside a full copy that the log does not need.
+func (f *follower) isCopyFillingVolume(err error) bool {
+	isFull := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+	return isFull && f.head.Cursor != "" && f.lastCopy.Load().number < f.backupSet.number && !time.Now().Before(f.nextCopyTime)
+}
+
+// postponeFullCopy frees the space of the copy in progress, so that restore points continue with the previous one.
+func (f *follower) postponeFullCopy(ctx context.Context, cause error) error {
+	f.nextCopyTime = time.Now().Add(fullVolumeCopyDelay)
+	f.reportRetry(fmt.Errorf("the volume has no space for a new full copy, which is postponed by %v; add space or shorten --keep: %w", fullVolumeCopyDelay, cause))
+	if err := f.backupSet.deleteCopy(ctx); err != nil {
+		return err
+	}
+	return f.takeOverLog(ctx)
 }
 
 // takeFullCopy repeats each copy but the backup's first for as long as faults interrupt it.
