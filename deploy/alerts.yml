@@ -182,7 +182,8 @@ groups:
           action: Start it.
 
       - alert: PuckettNoBackup
-        expr: sum(puckett_serving) > 0 unless on () puckett_feed_max_bytes{backup="true"}
+        # The age is 0 for a feed whose creation is incomplete.
+        expr: sum(puckett_serving) > 0 unless on () (puckett_feed_max_bytes{backup="true"} unless puckett_feed_acknowledgement_age_seconds == 0)
         for: 15m
         labels: {severity: ticket}
         annotations:

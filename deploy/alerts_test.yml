@@ -100,3 +100,17 @@ tests:
           - {labels: '{alertname="PuckettScrubCannotRepair"}', value: 1}
           - {labels: '{alertname="PuckettScrubOverdue"}', value: 1}
           - {labels: '{alertname="PuckettFeedLags"}', value: 1}
+  # A backup's feed is incomplete until 20m.
+  - interval: 1m
+    input_series:
+      - {series: 'puckett_serving{node="0.0"}', values: 1x30}
+      - {series: 'puckett_feed_max_bytes{feed="backup-a", backup="true"}', values: 1000x30}
+      - {series: 'puckett_feed_acknowledgement_age_seconds{feed="backup-a", backup="true"}', values: 0x19 0.5x10}
+    promql_expr_test:
+      - expr: &backups count by (alertname) (ALERTS{alertstate="firing", alertname=~".*Backup.*"})
+        eval_time: 18m
+        exp_samples:
+          - {labels: '{alertname="PuckettNoBackup"}', value: 1}
+      - expr: *backups
+        eval_time: 25m
+        exp_samples: []

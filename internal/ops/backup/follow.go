@@ -256,6 +256,12 @@ func (f *follower) removePoints(timestamp uint64) (points []loggedPoint) {
 	return points
 }
 
+func (f *follower) hasPendingPoints() bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return len(f.points) > 0
+}
+
 func (f *follower) acknowledgeCursors(ctx context.Context) error {
 	for {
 		select {
@@ -278,10 +284,17 @@ type pendingFrame struct {
 	encoded chan []byte
 	cursor  string
 	points  []loggedPoint
+	// needsAcknowledgement lets the feed discard the entries up to cursor once they are durable.
+	needsAcknowledgement bool
 }
 
 // readFrames starts to encode each batch of stream with an encoder from idleEncoders.
 func (f *follower) readFrames(ctx context.Context, stream *driver.FeedStream, idleEncoders <-chan *frameEncoder, frames chan<- pendingFrame) error {
+	catalog, err := f.describeFeeds(ctx)
+	if err != nil {
+		return err
+	}
+	policy := newAcknowledgementPolicy(findFeed(&catalog, f.feedName).MaxBytes)
 	for previousTimestamp := stream.GetTimestamp(); ; {
 		var entries []format.FeedEntry
 		err := driver.RetryRefusals(ctx, f.OnRetry, func() (err error) {
@@ -296,6 +309,7 @@ func (f *follower) readFrames(ctx context.Context, stream *driver.FeedStream, id
 		if len(entries)+len(pending.points) == 0 {
 			continue
 		}
+		pending.needsAcknowledgement = policy.addFrame(entries, len(pending.points) > 0 || f.hasPendingPoints())
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)

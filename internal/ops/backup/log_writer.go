@@ -22,6 +22,8 @@ type logPosition struct {
 	byteCount int64
 	cursor    string
 	lastPoint RestorePoint
+	// dueCursor is that of the last frame with needsAcknowledgement.
+	dueCursor string
 }
 
 // segmentUpload is a segment that a goroutine stores.
@@ -48,6 +50,8 @@ type logWriter struct {
 	commitTime time.Time
 	// uncommittedReplaced has the replaced segments that the durable head still needs.
 	uncommittedReplaced []string
+	// sentCursor is the last one in durableCursors.
+	sentCursor string
 	// rotationReason is set while the log ends, before a new backup set.
 	rotationReason string
 }
@@ -71,6 +75,9 @@ func (f *follower) writeFrames(ctx context.Context, frames <-chan pendingFrame, 
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case pending := <-input:
+			if pending.needsAcknowledgement {
+				w.end.dueCursor = pending.cursor
+			}
 			w.appendFrame(ctx, <-pending.encoded, pending.cursor, pending.points)
 			idleEncoders <- pending.encoder
 		case err = <-oldestResult:
@@ -155,17 +162,21 @@ func (w *logWriter) commitPosition(ctx context.Context, end logPosition) error {
 			return err
 		}
 	}
-	next := w.head.head
+	next, hasNewPoint := w.head.head, !end.lastPoint.Start.Equal(w.head.LastPoint.Start)
 	next.ByteCount, next.Cursor, next.LastPoint = end.byteCount, end.cursor, end.lastPoint
 	if err := w.replaceHead(ctx, next); err != nil {
 		return err
 	}
 	w.reportRestorePoint()
-	select {
-	case <-w.durableCursors:
-	default:
+	// A new restore point of an idle cluster may have the cursor of the last one.
+	if hasNewPoint || end.dueCursor != w.sentCursor && end.dueCursor != "" {
+		select {
+		case <-w.durableCursors:
+		default:
+		}
+		w.sentCursor = end.dueCursor
+		w.durableCursors <- end.dueCursor
 	}
-	w.durableCursors <- end.cursor
 	if len(w.uncommittedReplaced) > 0 {
 		w.required.removeObjects(w.uncommittedReplaced)
 		select {
