@@ -8,6 +8,6 @@
 
 **Fix.** The descriptor of the last generation that has an intact one substitutes. `--verify` reports the damage, and the writer repairs it. The plan verifies the copy as every other restore does, and so selects the same one.
 
-**Cost.** `restore --plan` reads the full copy once.
+**Cost.** `restore --plan` reads the full copy once: 0.34 s instead of 0.03 s for 191 MB in the page cache.
 
 **Test.** `TestEarlierCopyAndLaterDescriptorReplaceDamagedOnes` in `internal/ops/backup`.
