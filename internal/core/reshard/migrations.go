@@ -123,6 +123,9 @@ func (p *planner) planTargetSlots() {
 }
 
 func (p *planner) describeMigrations() string {
+	if shard := slices.IndexFunc(p.reports, func(report *txn.ShardReport) bool { return report != nil && report.HasExpiredExport }); shard >= 0 {
+		return fmt.Sprintf("repeating a migration from shard %d that has outlasted a twelfth of erasure_time; raise erasure_time if this continues", shard)
+	}
 	if migrationCount := p.MigrationCount + len(p.Commands); migrationCount > 0 {
 		return fmt.Sprintf("running %d migrations", migrationCount)
 	}

@@ -110,3 +110,29 @@ func TestKnownIssueReleasedSourceKeepsRowsWithoutAConfirmation(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "A handover without a confirmation delays erasure", violation)
 }
+
+// Each attempt reaches its target only after maxCopyAge, like the copy of a large shard.
+func TestKnownIssueLongMigrationRepeatsWithAShortErasureTime(t *testing.T) {
+	runErasureScenario(t, func(f *fixture, key string) {
+		startTimes := map[keyspace.MigrationID]time.Duration{}
+		offers := f.DropMessages(simcluster.MatchName("slot-offer"), func(*simcluster.Message) bool {
+			id := f.FindLeader(0).GetShardReport().Migration.ID
+			if _, hasStarted := startTimes[id]; !hasStarted {
+				startTimes[id] = f.GetTime()
+			}
+			return f.GetTime() < startTimes[id]+maxCopyAge
+		})
+		resharder := f.startHandover(1, key)
+		for endTime := f.GetTime() + 3*maxCopyAge; f.GetTime() < endTime; f.RunFor(time.Second) {
+			f.commitOperations(0, kv.Put(key, nil))
+		}
+		var violation error
+		if step := resharder.LastStep; !step.IsDone {
+			violation = errors.New(step.Status)
+			f.requireTrue(strings.Contains(step.Status, "erasure_time"), "the status is %q, expected it to name erasure_time", step.Status)
+		}
+		knownbug.ExpectFailure(t, "A long migration repeats with a short erasure_time", violation)
+		offers.Remove()
+		f.reachGoal(resharder)
+	})
+}

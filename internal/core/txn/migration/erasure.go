@@ -25,6 +25,8 @@ type erasureState struct {
 	copyStartTime time.Duration
 	// answerTime is that of the last answer of the source, or of the start of the import or the term.
 	answerTime time.Duration
+	// hasExpiredExport lasts from the cancellation of an export for its age until a release.
+	hasExpiredExport bool
 }
 
 // continueCopyAge begins a term. Without a logged time, or with one from a clock that is ahead, the age starts again.

@@ -98,7 +98,11 @@ func (m *Migrator) advanceExport() {
 	case !m.Shards.HasShard(migration.Target):
 		m.beginPurge()
 	case m.current.Phase == protocol.MigrationReleased:
-	case m.Applied.OutboxBytes >= maxOutboxBytes, m.Applied.OutboxBytes > 0 && m.isCopyTooOld() && !mutation.IsActive("outbox-outlives-erasure-time"):
+		m.hasExpiredExport = false
+	case m.Applied.OutboxBytes >= maxOutboxBytes:
+		m.beginPurge()
+	case m.Applied.OutboxBytes > 0 && m.isCopyTooOld() && !mutation.IsActive("outbox-outlives-erasure-time"):
+		m.hasExpiredExport = true
 		m.beginPurge()
 	case m.isFrozen:
 		m.advanceDrain()
