@@ -6,8 +6,8 @@
 
 **Cause.** The check compared only epochs and shard counts, which both growths share. Nodes adopt the highest generation that any file has, and spread it.
 
-**Fix.** A file is outdated if an instance below the generation of its `new_groups` has applied a later epoch than the file has. Commands refuse it, `up` starts nothing with it, a node refuses to start with it, and a running node ignores it.
+**Fix.** A file is outdated if an instance below the generation of its `new_groups` has applied a later epoch than the file has. Commands refuse it, `up` starts nothing with it, a node refuses to start with it, and a running node ignores it. The cache of moves omits the generation of `new_groups`, which would outlive the file.
 
 **Cost.** With a file that adds a shard after a removal, a node asks three others at its start and at a reload, for at most 1 s. If none of the three answers, the file passes.
 
-**Test.** `TestFileOfARepeatedGrowthSupersedesNoServingShard`.
+**Test.** `TestFileOfARepeatedGrowthSupersedesNoServingShard` and `TestMoveCacheOmitsTheGenerationOfNewGroups`.

@@ -48,9 +48,14 @@ func (c *Config) SaveMoves(entries []placement.Entry) error {
 		return fmt.Errorf("lock cluster directory: %w", err)
 	}
 	defer unlock()
-	table := c.Reload().NewPlacementTable()
+	current := c.Reload()
+	table := current.NewPlacementTable()
 	table.MergeEntries(entries)
-	content, err := json.Marshal(moveCache{ClusterID: c.ClusterID.String(), Entries: table.GetRevision().GetMovedEntries(nil)})
+	// The cache outlives the file, whose new groups may never be admitted.
+	moved := slices.DeleteFunc(table.GetRevision().GetMovedEntries(nil), func(entry placement.Entry) bool {
+		return current.FindNewGroups(&Node{Address: entry.Node, Location: entry.Location}) != nil
+	})
+	content, err := json.Marshal(moveCache{ClusterID: c.ClusterID.String(), Entries: moved})
 	if err != nil {
 		return fmt.Errorf("encode moves: %w", err)
 	}

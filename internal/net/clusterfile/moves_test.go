@@ -61,3 +61,17 @@ func TestLoadAppliesSavedMoves(t *testing.T) {
 		}
 	}
 }
+
+func TestMoveCacheOmitsTheGenerationOfNewGroups(t *testing.T) {
+	initial := requireValue(New(t.TempDir(), Layout{ShardCount: 2}))
+	content := initial.CloneContent()
+	content.Hosts[0].Nodes[3].Generation = 2
+	content.Sharding = &Sharding{GroupCount: 2, SlotMap: initial.GetKeyspace(), NextGeneration: 2, NewGroups: &NewGroups{FirstShard: 1, Generation: 2}}
+	growing := requireValue(Build(initial.Path, content))
+	if err := errors.Join(growing.Save(), growing.SaveMoves(nil), initial.Save()); err != nil {
+		t.Fatal(err)
+	}
+	if loaded := requireValue(Load(initial.Path)); !slices.Equal(loaded.Nodes, initial.Nodes) {
+		t.Errorf("the nodes are %+v, expected %+v", loaded.Nodes, initial.Nodes)
+	}
+}
