@@ -90,6 +90,7 @@ The [manual](../docs/architecture.md) describes the present.
 | [cold-reads](cold-reads.md) | Data that exceeds memory |
 | [memory-budget](memory-budget.md) | Sizing a node's memory, and a leak |
 | [retention](retention.md) | Deleting old outcomes, also with wrong clocks |
+| [repair](repair.md) | When a damaged replica may stop or discard its files |
 | [scrub](scrub.md) | Verifying files, and comparing the rows of the replicas |
 | [erasure](erasure.md) | Removing deleted data from the files |
 | [slot-migration](slot-migration.md) | Migrating slots and changing the shard count: the copy, the handover, the planner, accepted losses |
@@ -110,6 +111,7 @@ The [manual](../docs/architecture.md) describes the present.
 | [client-relays](client-relays.md) | Sending a client's purchases through the relays |
 | [cluster-size](cluster-size.md) | Batching that follows the size of the cluster |
 | [overload](overload.md) | Admission, windows and early refusals |
+| [request-cost](request-cost.md) | One measure of a request's cost, and the pacing of costly transactions |
 | [client-isolation](client-isolation.md) | Slow and heavy clients |
 | [descriptors](descriptors.md) | Limits on open files |
 
@@ -125,6 +127,7 @@ The [manual](../docs/architecture.md) describes the present.
 | [server-admission](server-admission.md) | One memory and pacing policy for all HTTP requests |
 | [api-streams](api-streams.md) | Batches, streams and the gateway |
 | [language-clients](language-clients.md) | The clients for Node.js and Python |
+| [client-silence](client-silence.md) | When their calls and watches leave a silent server |
 
 ## Operations and security
 
