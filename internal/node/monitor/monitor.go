@@ -46,8 +46,7 @@ type Monitor struct {
 
 // New returns a monitor that authenticates with credentials. It connects on demand.
 func New(config *clusterfile.Config, credentials *pki.Credentials) *Monitor {
-	httpTransport := &http.Transport{TLSClientConfig: credentials.DialTLS, IdleConnTimeout: time.Minute}
-	monitor := &Monitor{credentials: credentials, httpClient: &http.Client{Transport: httpTransport}}
+	monitor := &Monitor{credentials: credentials, httpClient: admin.NewHTTPClient(credentials.DialTLS, time.Minute)}
 	monitor.config.Store(config)
 	return monitor
 }

@@ -27,8 +27,7 @@ var _ controller.Agents = (*Client)(nil)
 // NewClient returns a client that authenticates with credentials. It connects on demand.
 func NewClient(credentials *pki.Credentials) *Client {
 	// The agent closes an idle connection later, so that no request races with that.
-	transport := &http.Transport{TLSClientConfig: credentials.DialTLS, IdleConnTimeout: 30 * time.Second}
-	return &Client{credentials: credentials, httpClient: &http.Client{Transport: transport}}
+	return &Client{credentials: credentials, httpClient: admin.NewHTTPClient(credentials.DialTLS, 30*time.Second)}
 }
 
 // sendRequest returns the body of a successful response of the agent at address, a HOST:PORT.
