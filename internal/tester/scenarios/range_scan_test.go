@@ -7,7 +7,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/session"
 	"github.com/puckett-rail/puckett/internal/core/session/exchange"
 	"github.com/puckett-rail/puckett/internal/tester/simcluster"
@@ -86,15 +88,39 @@ func TestRangeScansMatchAModel(t *testing.T) {
 	})
 }
 
-// Rule: a reverse scan does not omit the rows above an in-doubt writer.
+// Rule: a reverse scan returns the rows above an in-doubt writer, and none below it.
 func TestRangeScanAtAnInDoubtWriter(t *testing.T) {
 	runScenario(t, newDefaultConfig(3), func(f *fixture) {
 		prefix, options := "{"+f.NewKey("tag", 1)+"}", session.Options{Timeout: waitTimeout / 2}
 		f.commitOperations(1, kv.Put(prefix+"a", nil), kv.Put(prefix+"b", nil), kv.Put(prefix+"d", nil))
 		f.commitInDoubt(kv.Put(prefix+"c", nil))
 		rows, err := f.scanAllPages(options, session.ScanRequest{Prefix: prefix, IsReverse: true})
-		f.requireTrue(len(rows) == 0 && exchange.GetRefusal(err) == kv.RefusalInDoubt, "the scan has %q and the error %v, expected a refusal as in doubt", rows, err)
+		f.requireTrue(slices.Equal(rows, []string{prefix + "d="}) && exchange.GetRefusal(err) == kv.RefusalInDoubt, "the scan has %q and the error %v, expected row d and then a refusal as in doubt", rows, err)
 		rows, err = f.scanAllPages(options, session.ScanRequest{Prefix: prefix, EndBefore: prefix + "c", IsReverse: true})
 		f.requireTrue(err == nil && len(rows) == 2, "the scan below the writer has %q and the error %v, expected 2 rows", rows, err)
+	})
+}
+
+func TestRangeScanMergesShardsUpToTheNearestInDoubtRow(t *testing.T) {
+	runScenario(t, newDefaultConfig(3), func(f *fixture) {
+		var keys, expected []string
+		for index := range 10 {
+			key := f.NewKey(fmt.Sprintf("row/%d/", index), keyspace.ShardID(1+index%2))
+			keys, expected = append(keys, key), append(expected, key+"=")
+			f.commitOperations(1, kv.Put(key, nil))
+		}
+		// The coordinator still answers scans, but its participant does not hear from it.
+		decisions := f.DropMessages(matchDecisions)
+		f.commitOperations(0, kv.Put(keys[2], nil), kv.Put(keys[6], nil))
+		f.DropMessages(simcluster.MatchBetween(getAddresses(f.GetGroup(0)...), getAddresses(f.GetGroup(1)...)))
+		f.RunFor(3 * time.Second)
+		decisions.Remove()
+		for _, limit := range []int{0, 1, 2} {
+			request := session.ScanRequest{Prefix: "row/", Limit: limit, IsReverse: true}
+			rows, err := f.scanAllPages(session.Options{Timeout: waitTimeout / 2}, request)
+			f.requireTrue(slices.Equal(rows, []string{expected[9], expected[8], expected[7]}) && exchange.GetRefusal(err) == kv.RefusalInDoubt,
+				"%+v has %q and the error %v, expected rows 9 to 7 and then a refusal as in doubt", request, rows, err)
+		}
+		f.HealFaults()
 	})
 }

@@ -45,12 +45,10 @@ func (p *participant) findMember(address protocol.MemberAddress) *memberGroup {
 	return nil
 }
 
-// findFirstWrite returns the lowest key from startKey that the member at index writes, or endKey if that is lower.
-func (g *memberGroup) findFirstWrite(index int, startKey, endKey string) string {
+// findWrites returns the span of the keys from startKey up to endKey that the member at index writes.
+func (g *memberGroup) findWrites(index int, startKey, endKey string) (span keySpan) {
 	for _, reservation := range g.getReservations(index) {
-		if key := reservation.GetEntry().Key; key >= startKey {
-			endKey = min(endKey, key)
-		}
+		span.addKeyInRange(reservation.GetEntry().Key, startKey, endKey)
 	}
-	return endKey
+	return span
 }

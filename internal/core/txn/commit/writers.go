@@ -86,47 +86,68 @@ func appendRequestWriters(writers WriterList, entry *lock.Entry, timestamp uint6
 
 // ListPreparedWriters returns the prepared branches and members that write a key from startKey up to endKey.
 func (m *Manager) ListPreparedWriters(startKey, endKey string) WriterList {
-	writers := m.participant.listWriters(func(b *branch) bool { return b.findFirstWrite(startKey, endKey) < endKey })
+	writers := m.participant.listWriters(func(b *branch) bool { return b.findWrites(startKey, endKey).hasKeys })
 	return m.participant.appendMemberWriters(writers, math.MaxUint64, func(entry *lock.Entry) bool {
 		return entry.Key >= startKey && entry.Key < endKey && !mutation.IsActive("scan-ignores-members")
 	})
 }
 
-// inspectWriter returns the doubt of a branch or member, and the lowest key from startKey that it writes, or endKey if that is lower.
-func (p *participant) inspectWriter(w writer, startKey, endKey string) (doubt kv.RefusalReason, firstKey string) {
+// keySpan has the lowest and the highest of a set of keys.
+type keySpan struct {
+	firstKey, lastKey string
+	hasKeys           bool
+}
+
+// addKeyInRange ignores a key below startKey, or from endKey.
+func (s *keySpan) addKeyInRange(key, startKey, endKey string) {
+	switch {
+	case key < startKey || key >= endKey:
+	case s.hasKeys:
+		s.firstKey, s.lastKey = min(s.firstKey, key), max(s.lastKey, key)
+	default:
+		*s = keySpan{firstKey: key, lastKey: key, hasKeys: true}
+	}
+}
+
+// inspectWriter returns the doubt of a branch or member, and the span of the keys from startKey up to endKey that it writes.
+func (p *participant) inspectWriter(w writer, startKey, endKey string) (kv.RefusalReason, keySpan) {
 	if w.address.Group == 0 {
 		if b := p.findBranch(w.id); b != nil {
-			return b.locks.GetDoubt(), b.findFirstWrite(startKey, endKey)
+			return b.locks.GetDoubt(), b.findWrites(startKey, endKey)
 		}
 	} else if g := p.findMember(w.address); g != nil {
-		return g.doubt, g.findFirstWrite(int(w.address.Index), startKey, endKey)
+		return g.doubt, g.findWrites(int(w.address.Index), startKey, endKey)
 	}
-	return kv.RefusalNone, endKey
+	return kv.RefusalNone, keySpan{}
 }
 
-// findFirstWrite returns the lowest key from startKey that the branch writes, or endKey if that is lower.
-func (b *branch) findFirstWrite(startKey, endKey string) string {
+// findWrites returns the span of the keys from startKey up to endKey that the branch writes.
+func (b *branch) findWrites(startKey, endKey string) (span keySpan) {
 	for index := range b.locks.Steps {
-		if step := &b.locks.Steps[index]; step.Kind.IsWrite() && step.Key >= startKey && !mutation.IsActive("scan-ignores-prepared-writer") {
-			endKey = min(endKey, step.Key)
+		if step := &b.locks.Steps[index]; step.Kind.IsWrite() && !mutation.IsActive("scan-ignores-prepared-writer") {
+			span.addKeyInRange(step.Key, startKey, endKey)
 		}
 	}
-	return endKey
+	return span
 }
 
-// ExcludeInDoubtWriters returns the end of the longest range from startKey in which none of writers is in doubt, up to
-// endKey. It removes the writers that have no key in that range. writers must be from ListPreparedWriters.
-func (m *Manager) ExcludeInDoubtWriters(writers *WriterList, startKey, endKey string) string {
+// ExcludeInDoubtWriters shortens the range from startKey up to endKey until none of writers is in doubt in it. It lowers the end, or
+// raises the start if isReverse. It removes the writers that have no key in the result. writers must be from ListPreparedWriters.
+func (m *Manager) ExcludeInDoubtWriters(writers *WriterList, startKey, endKey string, isReverse bool) (newStartKey, newEndKey string) {
 	for _, w := range *writers {
-		if doubt, firstKey := m.participant.inspectWriter(w, startKey, endKey); doubt != kv.RefusalNone {
-			endKey = firstKey
+		switch doubt, span := m.participant.inspectWriter(w, startKey, endKey); {
+		case doubt == kv.RefusalNone || !span.hasKeys:
+		case isReverse:
+			startKey = span.lastKey + "\x00"
+		default:
+			endKey = strings.Clone(span.firstKey)
 		}
 	}
 	*writers = slices.DeleteFunc(*writers, func(w writer) bool {
-		_, firstKey := m.participant.inspectWriter(w, startKey, endKey)
-		return firstKey == endKey
+		_, span := m.participant.inspectWriter(w, startKey, endKey)
+		return !span.hasKeys
 	})
-	return strings.Clone(endKey)
+	return startKey, endKey
 }
 
 // RemoveFinished shortens writers up to one that has not finished, and returns the refusal that this one causes if it is in doubt.

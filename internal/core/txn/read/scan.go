@@ -50,7 +50,7 @@ type pageRequest struct {
 	selection rowstore.Range
 	deadline  time.Duration
 	writers   commit.WriterList
-	// doubt is the refusal of a writer of selection.EndKey, if the page ends there because that writer is in doubt.
+	// doubt is the refusal of a writer in doubt, if selection has been shortened to end before its key in the direction of the scan.
 	doubt kv.RefusalReason
 }
 
@@ -92,11 +92,13 @@ func (s *Scanner) HandleScan(request *env.Request, scan *wire.ScanRequest) {
 func (s *Scanner) AdvancePages() {
 	s.waitingPages = slices.DeleteFunc(s.waitingPages, func(page *pageRequest) bool {
 		if refusal := s.manager.RemoveFinished(&page.writers); refusal != kv.RefusalNone {
-			page.doubt, page.selection.EndKey = refusal, s.manager.ExcludeInDoubtWriters(&page.writers, page.selection.StartKey, page.selection.EndKey)
+			selection := &page.selection
+			isReverse := selection.IsReverse && !mutation.IsActive("reverse-scan-skips-in-doubt-rows")
+			selection.StartKey, selection.EndKey = s.manager.ExcludeInDoubtWriters(&page.writers, selection.StartKey, selection.EndKey, isReverse)
+			page.doubt = refusal
 		}
 		switch {
-		// The rows below the writer would be the last ones of a reverse scan.
-		case page.doubt != kv.RefusalNone && (page.selection.EndKey == page.selection.StartKey || page.selection.IsReverse && !mutation.IsActive("reverse-scan-skips-in-doubt-rows")):
+		case page.doubt != kv.RefusalNone && page.selection.EndKey == page.selection.StartKey:
 			s.refusePage(page, page.doubt)
 		case len(page.writers) == 0:
 			s.log.RunAfterBatch(page.replyTo, func() { s.confirmedPages = append(s.confirmedPages, page) })
@@ -137,7 +139,9 @@ func (s *Scanner) readPage(page *pageRequest) {
 		s.readingCount--
 		if page.doubt != kv.RefusalNone && stored.NextKey == "" && !mutation.IsActive("scan-ends-at-in-doubt-row") {
 			// Even an empty page tells the session up to which key it can return the rows of other shards.
-			stored.NextKey = page.selection.EndKey
+			if stored.NextKey = page.selection.EndKey; page.selection.IsReverse {
+				stored.NextKey = page.selection.StartKey
+			}
 		}
 		s.pageCount--
 		s.Counters.Reads++
