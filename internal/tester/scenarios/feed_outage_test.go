@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/reshard"
 	"github.com/puckett-rail/puckett/internal/core/session"
 	"github.com/puckett-rail/puckett/internal/tester/simcluster"
 	"github.com/puckett-rail/puckett/internal/tester/simulator"
@@ -101,5 +102,39 @@ func TestResumedFeedWaitsForASlowShardToReportADeletion(t *testing.T) {
 		requireResult(kv.ErrFeedNotFound, openFeed)
 		delay.Remove()
 		f.AwaitDelayedMessages()
+	})
+}
+
+func TestResumedFeedWithStaleShardCountDoesNotWaitForAnotherPartition(t *testing.T) {
+	const maxOpenTime = 500 * time.Millisecond
+	runOnce(t, newHandoverConfig(2), func(f *fixture) {
+		staleClient, staleAcknowledger := f.AddClient(0), f.AddClient(0)
+		f.reachGoal(f.StartResharder(reshard.Goal{ShardCount: 3}))
+		feed := f.CreateFeed(kv.Feed{Name: "all", PartitionCount: 3}, false, nil)
+		f.waitUntil("the feed is created", func() bool { return feed.Consumers != nil })
+		f.commitOperations(1, kv.Put(f.NewKey("order/", 1), nil))
+		position := session.FeedPosition{Name: "all", Partition: 2}
+		openFeed := func(s *session.Session) {
+			f.AwaitStep(func(done func()) {
+				s.OpenFeed(session.Options{Timeout: waitTimeout / 2}, position, func(reader *session.FeedReader, err error) {
+					f.requireTrue(err == nil, "OpenFeed returned %v, expected a reader", err)
+					position.Cursor = reader.GetCursor()
+					done()
+				})
+			})
+		}
+		openFeed(f.client.GetSession())
+		f.IsolateNodes(getAddresses(f.GetGroup(0)...)...)
+		startTime := f.GetTime()
+		openFeed(staleClient.GetSession())
+		f.requireTrue(f.GetTime()-startTime <= maxOpenTime, "OpenFeed took %v, expected at most %v", f.GetTime()-startTime, maxOpenTime)
+		startTime = f.GetTime()
+		f.AwaitStep(func(done func()) {
+			staleAcknowledger.GetSession().AcknowledgeFeed(session.Options{Timeout: waitTimeout / 2}, position.Cursor, false, func(err error) {
+				f.requireTrue(err == nil && f.GetTime()-startTime <= maxOpenTime, "AcknowledgeFeed returned %v after %v, expected success within %v", err, f.GetTime()-startTime, maxOpenTime)
+				done()
+			})
+		})
+		f.HealFaults()
 	})
 }

@@ -46,13 +46,14 @@ type Summary struct {
 
 // DescribeFeeds needs an answer from every shard.
 func (c *Client) DescribeFeeds(options exchange.Options, done func(Catalog, error)) {
-	c.describeFeeds(c.router.NewScope(options), nil, done)
+	c.describeFeeds(c.router.NewScope(options), "", done)
 }
 
-func (c *Client) describeFeeds(scope exchange.Scope, requiredShards []keyspace.ShardID, done func(Catalog, error)) {
+// describeFeeds requires only the shards of the partition of cursorText, or all if that is no valid cursor.
+func (c *Client) describeFeeds(scope exchange.Scope, cursorText string, done func(Catalog, error)) {
 	catalog := Catalog{ShardMap: c.router.GetKeyspace(), RecoveryEpochs: map[keyspace.ShardID]format.RecoveryEpoch{}}
 	round := c.newFeedRound("", &wire.FeedListRequest{})
-	round.requiredShards = requiredShards
+	round.requiredShards, round.endsAtWrongShard = c.listCursorShards(cursorText), true
 	round.visit = func(shard keyspace.ShardID, response *wire.FeedResponse) {
 		catalog.present, catalog.Format = max(catalog.present, response.List.HighestCommit), max(catalog.Format, response.List.Format)
 		catalog.addRetention(response.List.Retention)
@@ -72,7 +73,7 @@ func (c *Client) describeFeeds(scope exchange.Scope, requiredShards []keyspace.S
 	}
 	c.runFeedRound(scope, round, func(err error) {
 		if exchange.IsWrongShard(err) {
-			c.describeFeeds(scope, requiredShards, done)
+			c.describeFeeds(scope, cursorText, done)
 			return
 		}
 		slices.SortFunc(catalog.Feeds, func(a, b Summary) int { return strings.Compare(a.Name, b.Name) })

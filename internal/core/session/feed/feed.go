@@ -50,6 +50,8 @@ type feedRound struct {
 	visit func(keyspace.ShardID, *wire.FeedResponse)
 	// If requiredShards is not empty, all other shards get at most optionalShardTimeout.
 	requiredShards []keyspace.ShardID
+	// endsAtWrongShard ends the round at the first error of exchange.IsWrongShard. It requires a request without effects.
+	endsAtWrongShard bool
 }
 
 // runFeedRound calls done once every exchange has ended. An error of exchange.IsWrongShard takes precedence, after
@@ -58,12 +60,18 @@ func (c *Client) runFeedRound(scope exchange.Scope, round feedRound, done func(e
 	var epochErr, finalErr, refusal, optionalRefusal error
 	remainingCount := len(round.shards)
 	for _, shard := range round.shards {
+		if remainingCount == 0 {
+			return
+		}
 		body, shardScope := round.getRequest(shard), scope
 		isOptional := len(round.requiredShards) > 0 && !slices.Contains(round.requiredShards, shard)
 		if isOptional {
 			shardScope.Deadline = min(scope.Deadline, c.router.GetTime()+optionalShardTimeout)
 		}
 		handler := exchange.HandlerFunc(func(_ int, response *wire.Response, _ bool) {
+			if remainingCount == 0 {
+				return
+			}
 			switch err := exchange.GetError(response); {
 			case exchange.IsWrongShard(err):
 				epochErr = err
@@ -76,7 +84,8 @@ func (c *Client) runFeedRound(scope exchange.Scope, round feedRound, done func(e
 			case round.visit != nil:
 				round.visit(shard, response.Feed)
 			}
-			if remainingCount--; remainingCount == 0 {
+			if remainingCount--; remainingCount == 0 || epochErr != nil && round.endsAtWrongShard {
+				remainingCount = 0
 				done(cmp.Or(epochErr, finalErr, refusal, optionalRefusal))
 			}
 		})
@@ -114,6 +123,15 @@ func (c *Client) listPartitionShards(partition, partitionCount int) (shards []ke
 		shards = append(shards, keyspace.ShardID(shard))
 	}
 	return shards
+}
+
+// listCursorShards returns the shards of the partition of cursorText, or nil if that is no valid cursor for the known shard count.
+func (c *Client) listCursorShards(cursorText string) []keyspace.ShardID {
+	cursor, err := c.parseOwnCursor(cursorText)
+	if err != nil {
+		return nil
+	}
+	return c.listPartitionShards(cursor.partition, cursor.partitionCount)
 }
 
 // newFeedRound returns a round that sends the same request to all shards.
@@ -214,7 +232,7 @@ func (c *Client) runFeedDeletion(scope exchange.Scope, name string, feedID uint6
 
 // deleteListedFeed lists the feeds, and deletes the one with name up to its listed ID, or up to a lower feedID that is not 0.
 func (c *Client) deleteListedFeed(scope exchange.Scope, name string, feedID uint64, done func(error)) {
-	c.describeFeeds(scope, nil, func(catalog Catalog, err error) {
+	c.describeFeeds(scope, "", func(catalog Catalog, err error) {
 		if err != nil {
 			done(err)
 			return

@@ -68,24 +68,22 @@ func (c *Client) OpenFeed(options exchange.Options, position Position, done func
 		done(nil, err)
 		return
 	}
-	var requiredShards []keyspace.ShardID
-	if cursor, err := c.parseOwnCursor(position.Cursor); err == nil {
-		requiredShards = c.listPartitionShards(cursor.partition, cursor.partitionCount)
-	}
 	scope := c.router.NewScope(options)
-	c.openReader(scope, position, requiredShards, func(reader *Reader, err error) {
+	c.openReader(scope, position, position.Cursor, func(reader *Reader, err error) {
+		requiredShards := c.listCursorShards(position.Cursor)
 		// An optional shard that is merely slow may be needed to validate the cursor.
 		hasOptionalShards := len(requiredShards) > 0 && len(requiredShards) < c.router.GetShardCount()
 		if hasOptionalShards && exchange.GetRefusal(err) != kv.RefusalNone && c.router.GetTime() < scope.Deadline {
-			c.openReader(scope, position, nil, done)
+			c.openReader(scope, position, "", done)
 		} else {
 			done(reader, err)
 		}
 	})
 }
 
-func (c *Client) openReader(scope exchange.Scope, position Position, requiredShards []keyspace.ShardID, done func(*Reader, error)) {
-	c.describeFeeds(scope, requiredShards, func(catalog Catalog, listErr error) {
+// openReader passes requiredCursor to describeFeeds.
+func (c *Client) openReader(scope exchange.Scope, position Position, requiredCursor string, done func(*Reader, error)) {
+	c.describeFeeds(scope, requiredCursor, func(catalog Catalog, listErr error) {
 		summary := catalog.findFeed(position.Name)
 		if listErr != nil {
 			if exchange.GetRefusal(listErr) == kv.RefusalNone || !c.coversPartition(summary, position.Cursor) {
@@ -111,8 +109,8 @@ func (c *Client) openReader(scope exchange.Scope, position Position, requiredSha
 
 // coversPartition reports whether cursorText is valid, and summary, which may be nil, includes all shards of its partition.
 func (c *Client) coversPartition(summary *Summary, cursorText string) bool {
-	cursor, err := c.parseOwnCursor(cursorText)
-	return err == nil && summary != nil && !slices.ContainsFunc(c.listPartitionShards(cursor.partition, cursor.partitionCount), func(shard keyspace.ShardID) bool {
+	shards := c.listCursorShards(cursorText)
+	return len(shards) > 0 && summary != nil && !slices.ContainsFunc(shards, func(shard keyspace.ShardID) bool {
 		return !slices.Contains(summary.shards, shard)
 	})
 }
