@@ -1,0 +1,100 @@
+package controller
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/node/admin"
+	"github.com/puckett-rail/puckett/internal/ops/catalog"
+	"github.com/puckett-rail/puckett/internal/tester/knownbug"
+)
+
+func TestKnownIssueStalledMovesBlockTheReplacementOfADeadHost(t *testing.T) {
+	checkReplacement := func(isStalled bool) error {
+		m := newModel(t, 12, 6)
+		m.updateDocument(func(d *catalog.Document) error {
+			d.Settings.CopiesPerHost = 1
+			return nil
+		})
+		added := m.addHost(0)
+		dead := getHostID(0)
+		if id := m.runUntilPhase(catalog.PhaseMoving); m.loadDocument().GetReplica(id).Instance.HostID == dead {
+			dead = getHostID(3)
+		}
+		m.setHostDown(dead, true)
+		for end := m.now + 5*time.Minute; m.now < end; m.runStep() {
+			for _, process := range m.processes {
+				if isStalled && process.host == added && process.move.Phase == admin.MoveCopying {
+					process.directory.missingStepCount = copyStepCount
+				}
+			}
+		}
+		if nodeCount := countNodes(m.loadDocument(), dead); nodeCount > 0 && len(m.report.Alerts) == 0 {
+			return fmt.Errorf("the dead host has %d nodes after 5 minutes, and there is no alert", nodeCount)
+		}
+		return nil
+	}
+	if err := checkReplacement(false); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.ExpectFailure(t, "A stalled move blocks the agents", checkReplacement(true))
+}
+
+func TestKnownIssuePlannedMovesLeaveAHostInMaintenance(t *testing.T) {
+	m, source := newModel(t, 6, 6), getHostID(0)
+	m.updateDocument(func(d *catalog.Document) error {
+		d.Settings.CopiesPerHost = 1
+		return d.DrainHosts([]string{string(source)})
+	})
+	m.runUntilPhase(catalog.PhaseMoving)
+	var planned []catalog.ReplicaID
+	m.updateDocument(func(d *catalog.Document) error {
+		d.FindHost(source).State = catalog.HostMaintenance
+		planned = slices.DeleteFunc(d.ListReplicas(), func(id catalog.ReplicaID) bool {
+			entry := d.GetReplica(id)
+			return id.Group != catalog.DataGroup || entry.Instance.HostID != source || entry.Operation.Phase != catalog.PhasePlanned
+		})
+		return nil
+	})
+	if len(planned) == 0 {
+		t.Fatal("no move is in the planned phase")
+	}
+	m.runUntilIdle()
+	var violation error
+	for _, id := range planned {
+		if host := m.loadDocument().GetReplica(id).Instance.HostID; host != source {
+			violation = fmt.Errorf("replica %v is on %s, expected %s, which is in maintenance", id, host, source)
+		}
+	}
+	knownbug.ExpectFailure(t, "Agents finish cancelled moves", violation)
+}
+
+func TestKnownIssueShrinkClosesTheLowestPortOfAHost(t *testing.T) {
+	m := newModel(t, 4, 3)
+	added := m.addHost(0)
+	m.expectConvergence()
+	m.updateDocument(func(d *catalog.Document) error { return d.DrainHosts([]string{string(getHostID(0))}) })
+	m.expectConvergence()
+	getLowestPort := func() (lowestPort int) {
+		for _, entry := range m.loadDocument().Data.Replicas {
+			if port := entry.Instance.HTTPPort; entry.Instance.HostID == added && (lowestPort == 0 || port < lowestPort) {
+				lowestPort = port
+			}
+		}
+		return lowestPort
+	}
+	seedPort := getLowestPort()
+	if seedPort == 0 {
+		t.Fatalf("host %s has no replica", added)
+	}
+	m.setGoal(clusterfile.ShardingGoal{ShardCount: 1})
+	m.expectShardCount(1)
+	var violation error
+	if port := getLowestPort(); port != seedPort {
+		violation = fmt.Errorf("the lowest HTTP port of %s is %d, expected %d", added, port, seedPort)
+	}
+	knownbug.ExpectFailure(t, "A shrink can close seed ports", violation)
+}
