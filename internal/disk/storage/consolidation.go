@@ -30,7 +30,8 @@ func (s *DiskStore) consolidateTables(ctx context.Context) error {
 			return err
 		}
 		if tables := selectSmallTables(levels[len(levels)-1], s.config.maxSmallTableCount); tables != nil {
-			if err := s.rewriteRange(ctx, tables[0].Smallest.UserKey, tables[len(tables)-1].Largest.UserKey); err != nil {
+			err := s.rewriteRange(ctx, tables[0].Smallest.UserKey, tables[len(tables)-1].Largest.UserKey)
+			if err = s.tolerateDamage("consolidate tables", err); err != nil {
 				return err
 			}
 		}

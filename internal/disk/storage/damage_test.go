@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -80,4 +81,22 @@ func TestDamageInOptionalWorkLeavesTheStoreUsable(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestPeriodicRewriteContinuesAfterTransientDamage(t *testing.T) {
+	var failureCount atomic.Int64
+	var damage fatalRecorder
+	config := getTestConfig(failTableReads(createStore(t, 100_000), &failureCount))
+	config.OnDamage, config.Options.RewriteInterval = damage.recordError, 20*time.Millisecond
+	store := openStore(t, config)
+	defer func() { requireNoError(t, store.Close()) }()
+	waitForWarmup(t, store)
+	failureCount.Store(1 << 40)
+	waitUntil(t, "damage", func() bool { return damage.first.Load() != nil })
+	failureCount.Store(0)
+	intactTime := time.Now()
+	waitUntil(t, "a later rewrite", func() bool {
+		startTime := store.rewriteStartTime.Load()
+		return startTime != nil && startTime.After(intactTime)
+	})
 }

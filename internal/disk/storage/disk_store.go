@@ -127,9 +127,9 @@ func Open(config Config) (*DiskStore, error) {
 	metrics := store.readTableMetrics(&tableMetrics{Metrics: &pebble.Metrics{}})
 	store.tableMetrics.Store(metrics)
 	store.jobs.Go(store.serveTableMetrics)
-	store.startOptionalJob("consolidate tables", store.consolidateTables)
+	store.startJob("consolidate tables", store.consolidateTables)
 	if config.Options.RewriteInterval > 0 {
-		store.startOptionalJob("rewrite tables", store.rewritePeriodically)
+		store.startJob("rewrite tables", store.rewritePeriodically)
 	}
 	if metrics.Total().TablesCount > 0 {
 		store.beginWarmup()

@@ -29,7 +29,7 @@ func (s *DiskStore) rewritePeriodically(ctx context.Context) error {
 		if now := time.Now(); now.After(startTime.Add(interval)) {
 			startTime = now
 		}
-		if err := s.rewriteTables(ctx); err != nil {
+		if err := s.tolerateDamage("rewrite tables", s.rewriteTables(ctx)); err != nil {
 			return err
 		}
 	}

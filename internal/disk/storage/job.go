@@ -38,6 +38,7 @@ func (s *DiskStore) startJob(action string, work func(ctx context.Context) error
 }
 
 // startOptionalJob is startJob for work without which the store stays correct. It also counts as succeeded after damage.
+// Periodic work calls tolerateDamage in each round instead, because the damage may be transient.
 func (s *DiskStore) startOptionalJob(action string, work func(ctx context.Context) error) *job {
 	return s.startJob(action, func(ctx context.Context) error { return s.tolerateDamage(action, work(ctx)) })
 }
