@@ -98,6 +98,34 @@ func TestPreparedBitOperationsCountTheirRows(t *testing.T) {
 	}
 }
 
+func TestPreparedRowsInDoubtLeaveTheBudgetToOtherCoordinators(t *testing.T) {
+	for _, rowCount := range []int{4, kv.MaxBitReleaseCount} {
+		h := newHarness(t)
+		h.engines[0].env.Options.CommitRounds = 2
+		keys := h.storeCoaches(2 * rowCount)
+		// The second partition shows that the first has returned its exemption.
+		for round := range 2 {
+			h.runFor(time.Second)
+			h.isDropped = func(message envelope) bool {
+				kind := wire.Kind(message.payload[0])
+				return kind == protocol.KindDecision || kind == protocol.KindGroupCommits
+			}
+			var requestIDs []uint64
+			for index := range flow.MaxHoldBytes * 3 / 2 / (rowCount * kv.MaxBitRowBytes) {
+				requestIDs = append(requestIDs, h.sendPinnedCommit(0, fmt.Sprint("refund", round, "-", index), buildReleases(keys[:rowCount], round*kv.MaxBitRowBytes/2+index)...))
+			}
+			if commitCount := h.countCommits(requestIDs); commitCount == len(requestIDs) {
+				t.Fatalf("%d rows: all %d transactions committed, expected a full budget", rowCount, commitCount)
+			}
+			h.isDropped = func(message envelope) bool { return message.from.GetShard() == 0 }
+			h.runFor(time.Second)
+			h.expectStatus(h.sendPinnedCommit(2, fmt.Sprint("other", round), buildReleases(keys[rowCount:], round)...), kv.StatusCommitted)
+			h.isDropped = func(envelope) bool { return false }
+			h.waitUntil("the decisions", func() bool { return h.engines[1].GetStatus(h.now).PreparedCount == 0 })
+		}
+	}
+}
+
 func TestCommitsOfOneBatchLogTheirLargeRowsOnce(t *testing.T) {
 	h := newHarness(t)
 	h.engines[0].env.Options.CommitRounds = 2

@@ -93,6 +93,7 @@ func (b *branch) setDoubt(doubt kv.RefusalReason) {
 		p.budget.countDoubt(b, -1)
 	} else if !wasInDoubt && doubt != kv.RefusalNone {
 		p.budget.countDoubt(b, 1)
+		p.pacer.selectPool(b.isInternal()).exemptRows(&b.cost.rowCharge, &b.cost.doubtCharge)
 	}
 	p.locks.SetDoubt(&b.locks, doubt)
 }

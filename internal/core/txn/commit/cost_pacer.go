@@ -40,7 +40,9 @@ const (
 type costState struct {
 	// requestBytes is the cost without the rows, and rowCharge that of the rows in costPool.budget. loadedCharge is that in costPool.loadedBudget.
 	requestBytes, rowCharge, loadedCharge int32
-	isQueued                              bool
+	// doubtCharge is the former rowCharge in costPool.doubtBudget.
+	doubtCharge int32
+	isQueued    bool
 	// hasRows is true once the rows have arrived from the disk.
 	hasRows bool
 	// hasResult is true once requestBytes includes a recorded outcome.
@@ -86,8 +88,18 @@ type costQueue struct {
 type costPool struct {
 	// budget has the rows of the started requests, and loadedBudget those that have arrived from the disk for waiting ones.
 	budget, loadedBudget flow.HoldBudget
+	// doubtBudget has the rows of branches and groups that have been in doubt, which would otherwise keep budget full during a partition.
+	doubtBudget flow.HoldBudget
 	// heavy also has the requests that wait for the budget.
 	medium, heavy costQueue
+}
+
+// exemptRows moves rowCharge to doubtCharge, unless doubtBudget is full.
+func (requests *costPool) exemptRows(rowCharge, doubtCharge *int32) {
+	if byteCount := int(*rowCharge + *doubtCharge); *rowCharge != 0 && requests.doubtBudget.HasCapacity(byteCount) && !mutation.IsActive("rows-in-doubt-fill-the-budget") {
+		requests.doubtBudget.SetCharge(doubtCharge, byteCount)
+		requests.budget.SetCharge(rowCharge, 0)
+	}
 }
 
 // costPacer decides when a costly attempt or branch loads and evaluates its rows. It bounds the time that they take of one iteration,
@@ -194,10 +206,11 @@ func (p *costPacer) chargeCost(queue *costQueue, byteCount int) (chargedTime tim
 
 // releaseRows accompanies the release of a request's locks.
 func (p *costPacer) releaseRows(state *costState, isInternal bool) {
-	if state.isQueued, state.hasRows, state.hasResult = false, false, false; state.rowCharge|state.loadedCharge != 0 {
+	if state.isQueued, state.hasRows, state.hasResult = false, false, false; state.rowCharge|state.loadedCharge|state.doubtCharge != 0 {
 		requests := p.selectPool(isInternal)
 		requests.budget.SetCharge(&state.rowCharge, 0)
 		requests.loadedBudget.SetCharge(&state.loadedCharge, 0)
+		requests.doubtBudget.SetCharge(&state.doubtCharge, 0)
 	}
 }
 

@@ -136,6 +136,7 @@ func (p *participant) finishGroup(g *memberGroup) {
 	p.groups.Remove(hashGroup(g.timestamp), g)
 	p.budget.small.countBytes(g.getShard(), -int(g.budgetBytes))
 	p.chargeRows(g, -int(g.rowCharge))
+	p.pacer.client.doubtBudget.SetCharge(&g.doubtCharge, 0)
 	if p.peers.EndWork(g.getShard()); cap(g.reservations) <= maxPooledReservationCount && cap(g.selections) <= maxPooledSelectionBytes {
 		p.groupPool.Put(g)
 	}
