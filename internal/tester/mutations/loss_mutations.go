@@ -16,7 +16,7 @@ var lossMutations = []definition{
 	{name: "consent-survives-an-election", promise: 1, detectors: []*detector{rejoinDetector}},
 	{name: "moved-replica-infers-consent", promise: 1, detectors: []*detector{lossDetector}},
 	{name: "reinstalled-replacement-repeats-consent", promise: 1, detectors: []*detector{lossDetector}},
-	{name: "superseded-claim-is-trusted", promise: 1, detectors: []*detector{lossDetector}},
+	{name: "superseded-claim-is-trusted", promise: 1, test: "ReinstalledSuccessor", detectors: []*detector{rejoinDetector}},
 	{name: "reinstalled-successor-claims-no-loss", promise: 1, detectors: []*detector{rejoinDetector}},
 	{name: "earlier-format-trusts-any-store", promise: 1, detectors: []*detector{lossDetector}},
 	{name: "replacement-proposes-at-once", promise: 3, detectors: []*detector{lossDetector}},
