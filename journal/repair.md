@@ -16,7 +16,7 @@ Whatever finds damage only reports it to one record of the node. `internal/node/
 The last row must not wait for ready peers: two such replicas would wait for each other, although the third can supply both.
 
 A damaged replica votes and acknowledges, because its log or most of its rows are still good. It reports that it cannot lead, which the release of format 6 understands too. It still campaigns, since it may have the
-only complete log, unless its rows are wrong. That is the only damage that a restart would hide, so an empty file among the tables records it. A complete pass of the file scrub clears the other kinds, which may have been transient or in an obsolete segment.
+only complete log, unless its rows are wrong. As a follower it [serves no rows](bugs/damaged-follower-served-rows.md). Wrong rows are the only damage that a restart would hide, so an empty file among the tables records it. A complete pass of the file scrub clears the other kinds, which may have been transient or in an obsolete segment.
 
 A node announces its stop by reporting that it is not ready, waits 200 ms, and asks its peers again. Restarts, moves, resizes and the controller use the same predicate, `Status.CheckAvailable`.
 

@@ -41,8 +41,9 @@ func (n *node) RunReplica(ctx context.Context) error {
 		case errors.Is(err, errRepair):
 			err = n.quarantineFiles(ctx)
 		case isCorruption(err):
-			// A follower reads only what it needs to continue, so its second failure will recur. An abandoned log can never continue.
-			canRun := loop != nil && (!wasDamaged || loop.Replica.HasLed()) && !errors.Is(err, replica.ErrLogDiverged)
+			// A damaged follower reads only what it needs to continue, so its second failure will recur. An abandoned log can never continue.
+			isRepeated := wasDamaged && n.damage.getDamage() != replica.DamageNone
+			canRun := loop != nil && (!isRepeated || loop.Replica.HasLed()) && !errors.Is(err, replica.ErrLogDiverged)
 			err = n.handleCorruption(ctx, err, canRun)
 		case errors.Is(err, errVMRestored):
 			n.Logger.Warn("restarting the replica as after a reboot", "error", err)

@@ -1,6 +1,10 @@
 package replica
 
-import "time"
+import (
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/base/mutation"
+)
 
 // Damage is what the owner of a replica knows to be wrong with its files. A damaged replica still votes and acknowledges
 // entries, so that its group keeps a quorum until the owner can replace the files. See journal/repair.md.
@@ -20,6 +24,12 @@ const damagedTransferRetryDelay = time.Minute
 
 // SetDamage replaces the known damage, which is initially DamageNone. DamageWrongRows must precede the first Advance.
 func (r *Replica) SetDamage(damage Damage) { r.damage = damage }
+
+// MayServeRows reports whether snapshots, watches and migrations may read this replica. A damaged follower could answer with
+// wrong rows, or fail a read and so leave its quorum. A damaged replica keeps leading only if no follower can.
+func (r *Replica) MayServeRows() bool {
+	return r.damage == DamageNone || r.leadership != nil || mutation.IsActive("damaged-follower-serves-rows")
+}
 
 // HasLed reports whether the replica has been a leader since New.
 func (r *Replica) HasLed() bool { return r.counters.LeadershipCount > 0 }

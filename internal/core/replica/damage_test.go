@@ -75,3 +75,24 @@ func TestDamagedLeaderAbortsItsStateTransferAndRetriesLater(t *testing.T) {
 		}
 	}
 }
+
+func TestDamagedReplicaServesRowsOnlyAsALeader(t *testing.T) {
+	g := startGroup(t, simcluster.Config{})
+	g.commitKeys(1)
+	g.RunFor(time.Second)
+	for _, damages := range [][]replica.Damage{
+		{replica.DamageUnreadable, replica.DamageUnreadable, replica.DamageWrongRows},
+		{replica.DamageNone, replica.DamageNone, replica.DamageNone},
+	} {
+		for index := 2; index >= 0; index-- {
+			setDamage(damages[index], g.nodes[index])
+			g.RunFor(time.Second)
+		}
+		for index, node := range g.nodes {
+			expected := node == g.waitForAnyLeader() || damages[index] == replica.DamageNone
+			if node.Replica.MayServeRows() != expected || node.Replica.IsReady() != expected {
+				t.Errorf("%v with damage %d: MayServeRows is %t and IsReady %t, expected %t", node.Address, damages[index], node.Replica.MayServeRows(), node.Replica.IsReady(), expected)
+			}
+		}
+	}
+}

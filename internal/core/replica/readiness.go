@@ -1,4 +1,4 @@
 package replica
 
-// IsReady is Status.IsReady at the time of the last event.
-func (r *Replica) IsReady() bool { return r.explainWait() == "" }
+// IsReady reports whether the replica may serve current rows: Status.IsReady at the time of the last event, and MayServeRows.
+func (r *Replica) IsReady() bool { return r.MayServeRows() && r.explainWait() == "" }

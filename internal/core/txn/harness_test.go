@@ -67,6 +67,8 @@ func (readyReplica) GetAppliedIndex() uint64 { return 1 }
 
 func (readyReplica) IsReady() bool { return true }
 
+func (readyReplica) MayServeRows() bool { return true }
+
 func newHarness(t *testing.T) *harness {
 	t.Helper()
 	h := &harness{t: t, now: time.Second, client: wire.FirstClientAddress, responses: map[uint64]wire.Response{}, isDropped: func(envelope) bool { return false }}

@@ -143,3 +143,20 @@ func TestReaderThatChoosesTheSameTimestampClosesNothing(t *testing.T) {
 		h.expectCutCodes(timestamp, wire.CodeOK, method)
 	}
 }
+
+type damagedReplica struct{ readyReplica }
+
+func (damagedReplica) MayServeRows() bool { return false }
+
+func TestDamagedReplicaRefusesTheReadsOfACut(t *testing.T) {
+	h := newStockedHarness(t, 5)
+	timestamp := h.openReaderCut(0)
+	h.engines[1].SetReplica(damagedReplica{})
+	for _, method := range []wire.Method{wire.MethodCutRead, wire.MethodCutScan} {
+		if response := h.callCut(method, timestamp); response.Outcome.Refusal != kv.RefusalUnavailable {
+			t.Errorf("method %d: response %+v, expected a refusal as unavailable", method, response)
+		}
+	}
+	h.engines[1].SetReplica(readyReplica{})
+	h.expectCutCodes(timestamp, wire.CodeOK, wire.MethodCutRead, wire.MethodCutScan)
+}

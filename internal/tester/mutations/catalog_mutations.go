@@ -30,6 +30,7 @@ var catalogMutations = []definition{
 	{name: "scrub-counts-a-copy-as-a-witness", promise: 1, detectors: []*detector{scrubDetector}},
 	{name: "earlier-format-counts-as-a-witness", promise: 1, detectors: []*detector{scrubDetector}},
 	{name: "damaged-leader-continues", promise: 6, detectors: []*detector{scrubDetector}},
+	{name: "damaged-follower-serves-rows", promise: 1, detectors: []*detector{scrubDetector}},
 	{name: "wrong-rows-may-lead", promise: 1, detectors: []*detector{scrubDetector}},
 	{name: "cancel-beside-a-successor", promise: 1, detectors: []*detector{controllerDetector}},
 }

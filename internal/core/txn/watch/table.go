@@ -37,6 +37,8 @@ type Replica interface {
 	GetAppliedIndex() uint64
 	// IsReady is false while the replica has no leader, is far behind it, or installs a state transfer.
 	IsReady() bool
+	// MayServeRows is false at a follower with damaged files, which is then not ready either.
+	MayServeRows() bool
 }
 
 // Table has the watched prefixes of one replica.
