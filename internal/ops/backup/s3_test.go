@@ -245,6 +245,7 @@ func TestReadErrorIsNotTheEndOfTheBackup(t *testing.T) {
 		directory := filepath.Join(t.TempDir(), "restored")
 		output, err := r.newCommand("restore", directory).CombinedOutput()
 		if err == nil && expectedPoint != "" && restoredPointPattern.FindString(string(output)) == expectedPoint {
+			r.requireRestoredState()
 			continue
 		}
 		isListing := strings.Contains(failedURL.(string), "?")
