@@ -8,6 +8,7 @@ var (
 var flowMutations = []definition{
 	{name: "admission-counts-proposed-batches", promise: 6, detectors: []*detector{slowLinkDetector}},
 	{name: "rows-in-doubt-fill-the-budget", promise: 6, detectors: []*detector{newTestDetector("tests of rows in doubt", "./internal/core/txn", "-test.run", "TestPreparedRowsInDoubt")}},
+	{name: "busy-log-stops-paced-requests", promise: 6, detectors: []*detector{newTestDetector("tests of a busy log", "./internal/core/txn", "-test.run", "TestPacedRequests")}},
 	{name: "costly-request-is-not-paced", promise: 6, detectors: []*detector{newTestDetector("cost tests", "./internal/core/txn", "-test.run", "TestWideSearches")}},
 	{name: "choice-repeats-earlier-steps", promise: 6, detectors: []*detector{newTestDetector("projection tests", "./internal/core/lock", "-test.run", "TestChoicesEvaluate")}},
 	{name: "round-trip-jump-counts-as-queueing", promise: 6, detectors: []*detector{newTestDetector("limit tests", "./internal/core/flow")}},

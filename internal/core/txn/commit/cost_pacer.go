@@ -28,9 +28,11 @@ const (
 	sharedTimeDivisor = 3
 	// maxCostPause limits the pause after an evaluation during which the process did not run.
 	maxCostPause = 250 * time.Millisecond
-	// Nothing starts while this many batches wait for their proposal, or this many bytes to be applied. Admission continues
+	// The log is busy while this many batches wait for their proposal, or this many bytes to be applied. Admission continues
 	// up to a higher number, so the prepares of other shards cannot exclude this shard's transactions.
 	maxPacedBatchCount, maxPacedLogBytes = 2, 8 << 20
+	// busyRoundBytes is the cost that a queue starts in each round of a busy log, so that small transactions cannot exclude it.
+	busyRoundBytes = 1 << 20
 	// A queue refuses its requests once its budget has been full for two votes and budgetWaitTime, because the holders may be in doubt or
 	// wait for another shard's queue. While requests wait for a lock, which can take a whole lease, it does so after contendedWaitTime.
 	budgetWaitTime, contendedWaitTime = 500 * time.Millisecond, 100 * time.Millisecond
@@ -82,6 +84,9 @@ type costQueue struct {
 	backlog flow.Backlog
 	// nextStart follows the last request that has started. budgetDeadline is 0 unless a waiter has lacked its budget since.
 	nextStart, budgetDeadline time.Duration
+	// roundBytes is the cost that has started since the last time that lastBatch, which was open at the last start, had been applied.
+	roundBytes int
+	lastBatch  uint64
 }
 
 // costPool has the requests of clients, or those of expiries, so that neither can exclude the other.
@@ -163,7 +168,11 @@ func (p *costPacer) mayStartAtOnce(queue *costQueue) bool {
 }
 
 func (p *costPacer) isDue(queue *costQueue) bool {
-	return p.Now >= max(queue.nextStart, p.log.GetPauseEnd()) && p.log.CountQueuedBatches() < maxPacedBatchCount && p.log.CountSealedBytes() < maxPacedLogBytes
+	if p.Now < max(queue.nextStart, p.log.GetPauseEnd()) {
+		return false
+	}
+	hasShare := (queue.roundBytes < busyRoundBytes || p.log.IsApplied(queue.lastBatch)) && !mutation.IsActive("busy-log-stops-paced-requests")
+	return hasShare || p.log.CountQueuedBatches() < maxPacedBatchCount && p.log.CountSealedBytes() < maxPacedLogBytes
 }
 
 func (p *costPacer) queueRequest(queue *costQueue, state *costState, waiter costWaiter) {
@@ -199,6 +208,10 @@ func (p *costPacer) startRequest(requests *costPool, queue *costQueue, r pacedRe
 }
 
 func (p *costPacer) chargeCost(queue *costQueue, byteCount int) (chargedTime time.Duration) {
+	if p.log.IsApplied(queue.lastBatch) {
+		queue.roundBytes = 0
+	}
+	queue.roundBytes, queue.lastBatch = queue.roundBytes+byteCount, p.log.GetOpenSequence()
 	chargedTime = time.Duration(byteCount) * time.Second / costRate
 	queue.nextStart = max(queue.nextStart, p.Now-costBurstTime) + chargedTime
 	return chargedTime
