@@ -9,7 +9,7 @@ Whatever finds damage only reports it to one record of the node. `internal/node/
 
 | The damage is found by | The replica | It discards its files once |
 |---|---|---|
-| Work that no request waits for | Keeps running, and hands over leadership | Both peers are available, it follows one that has no known damage, and the copy fits |
+| Work that no request waits for | Keeps running, and hands over leadership | Both peers are available, or [damaged and acknowledging](bugs/stalled-followers-waited-for-each-other.md), it follows one that has no known damage, and the copy fits |
 | A read that a request waits for, or rows that differ from both peers' | Reopens the same files, and then does the same | The same |
 | The opening of its files, a second failure as a follower, or a leader that has abandoned its log | Cannot run, and tries again every 10 s | One peer has complete data and no known damage, and the copy fits |
 

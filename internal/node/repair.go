@@ -101,7 +101,7 @@ func (n *node) checkRepair(ctx context.Context, canRun bool) error {
 	var source *admin.Status
 	for _, peer := range n.Self.ListPeers() {
 		status, err := observer.GetStatus(ctx, peer)
-		if canRun && (err != nil || status.CheckAvailable() != nil) {
+		if canRun && (err != nil || !completesQuorum(&status)) {
 			return fmt.Errorf("its peer %v is not ready", peer)
 		}
 		if err == nil && status.Data == replica.DataComplete && status.FileScrub.Damage == "" && (source == nil || status.IsServing) {
@@ -119,6 +119,12 @@ func (n *node) checkRepair(ctx context.Context, canRun bool) error {
 	}
 	usage, _ := n.fs.GetDiskUsage(n.directory.GetPath()) // It is zero after an error, which permits the repair.
 	return checkSpaceForCopy(source.Storage.DiskBytes+uint64(source.LogBytes), usage, n.instance.Directory)
+}
+
+// completesQuorum reports whether a peer keeps the shard serving during a repair. A damaged peer whose compactions fail never
+// becomes ready, and waits for the same repair, but it still acknowledges entries.
+func completesQuorum(peer *admin.Status) bool {
+	return peer.CheckAvailable() == nil || peer.IsOnlyApplying && peer.HasRejoined && peer.FileScrub.Damage != "" && !peer.FileScrub.IsRepairing
 }
 
 // checkSpaceForCopy protects the other nodes on the disk, because a quarantine frees no space.

@@ -96,3 +96,18 @@ func TestDamagedReplicaServesRowsOnlyAsALeader(t *testing.T) {
 		}
 	}
 }
+
+// The checkpoint latency stands for compactions that fail.
+func TestFollowerWithAFullStoreIsOnlyApplying(t *testing.T) {
+	g := startGroup(t, simcluster.Config{CheckpointLatency: time.Hour, CheckpointWriteCount: 5})
+	g.startLoad(10 * time.Millisecond)
+	g.RunFor(time.Second)
+	if status := g.nodes[2].GetStatus(); status.IsOnlyApplying {
+		t.Fatalf("status %+v, expected a ready follower", status)
+	}
+	g.nodes[0].Crash()
+	g.RunFor(5 * time.Second)
+	if !g.nodes[1].GetStatus().IsOnlyApplying && !g.nodes[2].GetStatus().IsOnlyApplying {
+		t.Errorf("the statuses are %+v and %+v, expected a follower that cannot apply the new term", g.nodes[1].GetStatus(), g.nodes[2].GetStatus())
+	}
+}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -48,6 +49,9 @@ type Counters struct {
 	ExclusionCount uint64 `json:"exclusion_count"`
 }
 
+// applyingReason begins the Reason of a replica that meets every other condition of readiness.
+const applyingReason = "applying the log"
+
 // Status describes a replica.
 type Status struct {
 	Role Role   `json:"role"`
@@ -66,6 +70,8 @@ type Status struct {
 	RecoveryEpoch format.RecoveryEpoch `json:"recovery_epoch"`
 	// MinGenerations has, for each peer, the generation below which RetirePeer has retired its instances.
 	MinGenerations GenerationSet `json:"min_generations"`
+	// IsOnlyApplying is true if the replica acknowledges current entries, and is not ready only because it has yet to apply its log.
+	IsOnlyApplying bool `json:"is_only_applying,omitempty"`
 	// HasRejoined is true in rejoin.PhaseJoined.
 	HasRejoined bool `json:"has_rejoined"`
 	// IsMissingData is true while the disk is known to be empty, rolled back or still catching up. If this and
@@ -107,7 +113,7 @@ func (r *Replica) GetStatus(now time.Duration) Status {
 	isBelowMinLogPosition := !r.rejoin.hasReachedMinLogPositions() && !mutation.IsActive("partial-catch-up-counts-as-data")
 	status := Status{
 		Role: r.getRole(), Term: r.state.term, Leader: r.leader, IsServing: r.applier.published.isServing && reason == "",
-		IsReady: reason == "", Reason: reason, IsMissingData: r.rejoin.hasLostData() || isBelowMinLogPosition,
+		IsReady: reason == "", IsOnlyApplying: strings.HasPrefix(reason, applyingReason), Reason: reason, IsMissingData: r.rejoin.hasLostData() || isBelowMinLogPosition,
 		RejoinPhase: phase, Data: r.rejoin.getDataCondition(), RecoveryEpoch: r.GetRecoveryEpoch(), MinGenerations: r.state.minGenerations,
 		HasRejoined: phase == rejoin.PhaseJoined, IsRetired: phase == rejoin.PhaseRetired, IsExcluded: r.exclusion.isExcluded(),
 		ExcludedPeer: r.formatExcludedPeer(), IsExclusionConfirmed: r.state.exclusion.getPhase() == phaseConfirmed,
@@ -191,7 +197,7 @@ func (r *Replica) explainWait() string {
 	case r.isBehindLeader() && !mutation.IsActive("ready-behind-leader"):
 		return fmt.Sprintf("receiving the log: at index %d of %d", r.state.commit, r.commitLag.leaderIndex)
 	case r.applier.applied.term != r.state.term || r.applier.countBacklogBytes(r.state.commit) > maxTransferLagBytes:
-		return fmt.Sprintf("applying the log: at index %d of %d", r.applier.applied.index, r.state.commit)
+		return fmt.Sprintf("%s: at index %d of %d", applyingReason, r.applier.applied.index, r.state.commit)
 	default:
 		return ""
 	}
