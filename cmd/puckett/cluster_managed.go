@@ -205,9 +205,6 @@ func newClusterRecoverCatalogCommand() *cobra.Command {
 			document, err := managed.RecoverCatalog(command.Context())
 			if err == nil {
 				fmt.Fprintf(command.OutOrStdout(), "The catalog serves again, with %d hosts. Repeat any 'token revoke' or 'set' that failed or was not confirmed.\n", len(document.ListAddresses()))
-				if document.HasInterimCatalog() {
-					fmt.Fprintln(command.OutOrStdout(), "A zone has no running agent, so the catalog is on one host, and the controller stays stopped. Start that zone or 'cluster invite' a machine, and repeat this command.")
-				}
 			}
 			return err
 		}),

@@ -70,8 +70,6 @@ const (
 	FeatureBackupDetails = Feature(Version7)
 	// FeatureMigrationTime keeps the age of a migration through a change of leader.
 	FeatureMigrationTime = Feature(Version7)
-	// FeatureInterimCatalog lets a recovery put all replicas of the catalog on one host of several.
-	FeatureInterimCatalog = Feature(Version7)
 )
 
 // GetOperationFeature returns the feature that operations of kind need.

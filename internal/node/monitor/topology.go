@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/core/txn"
@@ -159,16 +158,6 @@ func (t *Topology) MergeMemberMaps() (merged keyspace.Map, isComplete bool) {
 		}
 	}
 	return merged, t.GetShardCount() > 0
-}
-
-// FindActiveFormat returns the highest format that a node has activated, or 0 if none answers.
-func (t *Topology) FindActiveFormat() (version format.Version) {
-	for _, status := range t.statuses {
-		if status != nil {
-			version = max(version, status.ActiveFormat)
-		}
-	}
-	return version
 }
 
 // GetEpoch returns the highest epoch that a leader has reported.

@@ -60,10 +60,7 @@ func Adopt(ctx context.Context, path string) (*catalog.Document, error) {
 		return nil, err
 	}
 	document.Version = catalog.Version{Epoch: 1, Revision: 1}
-	if err := document.AssignCatalog(clusterfile.NewID(), func(*catalog.Host) bool { return true }); err != nil {
-		return nil, err
-	}
-	if err := c.prepareCatalog(ctx, document); err != nil {
+	if err := c.prepareCatalog(ctx, document, func(*catalog.Host) bool { return true }); err != nil {
 		return nil, err
 	}
 	if document, err = c.claimEpoch(ctx, document, document.Hosts); err != nil {
@@ -158,8 +155,11 @@ func recordRunningNodes(ctx context.Context, document *catalog.Document, nodes *
 	return nil
 }
 
-// prepareCatalog initializes the directories of the new catalog of document.
-func (c *Cluster) prepareCatalog(ctx context.Context, document *catalog.Document) error {
+// prepareCatalog gives document a new catalog on hosts that isEligible accepts, and initializes its directories.
+func (c *Cluster) prepareCatalog(ctx context.Context, document *catalog.Document, isEligible func(*catalog.Host) bool) error {
+	if err := document.AssignCatalog(clusterfile.NewID(), isEligible); err != nil {
+		return err
+	}
 	if err := document.Validate(); err != nil {
 		return err
 	}

@@ -7,8 +7,6 @@ import (
 	"slices"
 
 	"github.com/puckett-rail/puckett/internal/base/retry"
-	"github.com/puckett-rail/puckett/internal/core/format"
-	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/net/placement"
 	"github.com/puckett-rail/puckett/internal/net/tokens"
 	"github.com/puckett-rail/puckett/internal/node/admin"
@@ -64,10 +62,9 @@ func (c *Cluster) RecoverCatalog(ctx context.Context) (*catalog.Document, error)
 			upHosts = append(upHosts, host)
 		}
 	}
-	activeFormat := max(document.Release.ActiveFormat, nodes.QueryTopology(ctx).FindActiveFormat())
-	if document, err = assignRecoveredCatalog(document, upHosts, activeFormat); err == nil {
-		err = c.prepareCatalog(ctx, document)
-	}
+	err = c.prepareCatalog(ctx, document, func(host *catalog.Host) bool {
+		return slices.ContainsFunc(upHosts, func(other catalog.Host) bool { return other.ID == host.ID })
+	})
 	if err == nil {
 		document, err = c.claimEpoch(ctx, document, upHosts)
 	}
@@ -75,24 +72,6 @@ func (c *Cluster) RecoverCatalog(ctx context.Context) (*catalog.Document, error)
 		return nil, err
 	}
 	return document, c.publishCatalog(ctx, document)
-}
-
-// assignRecoveredCatalog returns document with a new catalog on upHosts. That is an interim one if a zone has none of them.
-func assignRecoveredCatalog(document *catalog.Document, upHosts []catalog.Host, activeFormat format.Version) (*catalog.Document, error) {
-	isUp := func(host catalog.Host) bool {
-		return host.State != catalog.HostRemoved && slices.ContainsFunc(upHosts, func(other catalog.Host) bool { return other.ID == host.ID })
-	}
-	assigned := document.Clone()
-	err := assigned.AssignCatalog(clusterfile.NewID(), func(host *catalog.Host) bool { return isUp(*host) })
-	if err == nil {
-		return assigned, nil
-	}
-	index := slices.IndexFunc(document.Hosts, isUp)
-	if index < 0 || !activeFormat.Supports(format.FeatureInterimCatalog) {
-		return nil, err
-	}
-	document.AssignInterimCatalog(clusterfile.NewID(), &document.Hosts[index])
-	return document, nil
 }
 
 // checkCatalogIsLost returns nil if the controller has stopped, or if the catalog has not served for loadTimeout. One

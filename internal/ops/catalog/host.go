@@ -191,7 +191,6 @@ func (d *Document) findFreePorts(host *Host) int {
 }
 
 // AssignCatalog makes a new catalog cluster with clusterID, on the first host of each zone that isEligible accepts, or else on a spare.
-// An error leaves d incomplete.
 func (d *Document) AssignCatalog(clusterID clusterfile.ID, isEligible func(*Host) bool) error {
 	d.Catalog = Group{ClusterID: clusterID, Replicas: make([]Replica, keyspace.ReplicaCount)}
 	for zone := range d.Catalog.Replicas {
@@ -207,27 +206,8 @@ func (d *Document) AssignCatalog(clusterID clusterfile.ID, isEligible func(*Host
 				d.Hosts[index].Zone = zone
 			}
 		}
-		d.Catalog.Replicas[zone] = newCatalogReplica(&d.Hosts[index], zone)
+		port := getCatalogPort(&d.Hosts[index], zone)
+		d.Catalog.Replicas[zone] = Replica{Instance: Instance{HostID: d.Hosts[index].ID, HTTPPort: port, BinaryPort: port + 1}, NextGeneration: 1}
 	}
 	return nil
-}
-
-func newCatalogReplica(host *Host, zone int) Replica {
-	port := getCatalogPort(host, zone)
-	return Replica{Instance: Instance{HostID: host.ID, HTTPPort: port, BinaryPort: port + 1}, NextGeneration: 1}
-}
-
-// AssignInterimCatalog is AssignCatalog with all replicas on host. Machines join only through a catalog, so a cluster that has lost
-// all hosts of a zone needs one that does without them. It requires format.FeatureInterimCatalog.
-func (d *Document) AssignInterimCatalog(clusterID clusterfile.ID, host *Host) {
-	d.Catalog = Group{ClusterID: clusterID}
-	for zone := range keyspace.ReplicaCount {
-		d.Catalog.Replicas = append(d.Catalog.Replicas, newCatalogReplica(host, zone))
-	}
-}
-
-// HasInterimCatalog reports whether the catalog is that of AssignInterimCatalog.
-func (d *Document) HasInterimCatalog() bool {
-	return d.IsManaged() && d.CheckHasZones() == nil &&
-		!slices.ContainsFunc(d.Catalog.Replicas, func(entry Replica) bool { return entry.Instance.HostID != d.Catalog.Replicas[0].Instance.HostID })
 }

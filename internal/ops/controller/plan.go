@@ -7,7 +7,6 @@ package controller
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"reflect"
 	"slices"
@@ -159,10 +158,6 @@ func (p *planner) finishDecision() Decision {
 
 // checkDocumentIsCurrent fails if the catalog may have lost a change. It could then assign a generation twice.
 func (p *planner) checkDocumentIsCurrent() error {
-	// The hosts that did not answer its recovery may still run the earlier catalog.
-	if p.HasInterimCatalog() {
-		return errors.New("the catalog is on one host, and needs one with a running agent in each zone")
-	}
 	for _, id := range p.ListReplicas() {
 		if generation, next := max(p.KnownGenerations[id], p.getMinGeneration(id)), p.GetReplica(id).NextGeneration; generation >= next {
 			return fmt.Errorf("a node knows generation %d of replica %v, and the catalog has assigned only those below %d", generation, id, next)
