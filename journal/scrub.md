@@ -38,7 +38,7 @@ the three logs and stores equal those of a correct shard whose counter was 228, 
 | Followers execute the request again | Also a wrong computation | The request and the reply pass through the leader alone. A flip in the amount before the log gives three equal, wrong executions. |
 
 Whatever a follower checks, it learns from the leader. A leader that receives "add -30" and holds "add -28" after a flip sends exactly the messages of a correct leader that received "add -28". To tell them apart, clients
-would have to authenticate each request to all replicas and compare their replies, which is Byzantine replication and needs four replicas. So the remedy is ECC memory, and the fault model now names that assumption.
+would have to authenticate each request to all replicas and compare their replies, which is Byzantine replication and needs four replicas. So the remedy is ECC memory, as the known issues say.
 The scrub remains a defence for the rows that no transaction has used since their damage.
 
 ## Tests

@@ -10,3 +10,5 @@ and both would sell its units. The cluster file and the maps of third shards are
 
 **What a fix needs.** Evidence that survives the loss. For example, a shard's first migration could wait until all three of its replicas have stored a marker. A survivor without it would then skip the verification.
 That needs a new format, makes the first migration depend on every replica, and covers neither a survivor with an old disk nor a history from before that format. It was not built.
+
+**Test.** `TestKnownIssueAcceptedLossWaitsForAllShards`, which is expected to fail.
