@@ -16,7 +16,7 @@ import (
 
 // serveDeletePrefix logs the caller before the deletion begins, and before a page whose token this server has not returned
 // to that caller, because anyone can construct one. The leaders log only this server's own credentials.
-func (s *Service) serveDeletePrefix(ctx context.Context, store *client.Client, request *puckettv1.DeletePrefixRequest) (*puckettv1.DeletePrefixResponse, error) {
+func (s *Service) serveDeletePrefix(ctx context.Context, store *client.Client, request *puckettv1.DeletePrefixRequest) (_ *puckettv1.DeletePrefixResponse, callErr error) {
 	caller := getCaller(ctx)
 	// DeletePage refuses a longer prefix.
 	if len(request.Prefix) <= kv.MaxKeyBytes && !s.issuedPages.hasPage(caller.identity.Name, request.PageToken) {
@@ -30,7 +30,7 @@ func (s *Service) serveDeletePrefix(ctx context.Context, store *client.Client, r
 		if err != nil {
 			return nil, newDeletionRefusal(err)
 		}
-		defer finishCall()
+		defer func() { finishCall(callErr) }()
 	}
 	deletedCount, nextPageToken, err := store.DeletePage(ctx, request.Prefix, request.PageToken)
 	if nextPageToken != "" {
