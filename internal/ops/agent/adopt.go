@@ -60,21 +60,31 @@ func Adopt(ctx context.Context, path string) (*catalog.Document, error) {
 		return nil, err
 	}
 	document.Version = catalog.Version{Epoch: 1, Revision: 1}
-	if err := c.prepareCatalog(ctx, document, func(*catalog.Host) bool { return true }); err != nil {
-		return nil, err
-	}
 	if document, err = c.claimEpoch(ctx, document, document.Hosts); err != nil {
 		return nil, err
 	}
 	return document, c.publishCatalog(ctx, document)
 }
 
-// claimEpoch sends document, whose catalog is prepared, to the one of hosts with the lowest ID, before any other agent gets
+// claimEpoch prepares a new catalog on hosts, and sends document to the one with the lowest ID, before any other agent gets
 // it. An agent accepts one catalog for each epoch, so concurrent commands all continue with the document that this returns.
 func (c *Cluster) claimEpoch(ctx context.Context, document *catalog.Document, hosts []catalog.Host) (*catalog.Document, error) {
+	prepareErr := c.prepareCatalog(ctx, document, func(host *catalog.Host) bool {
+		return slices.ContainsFunc(hosts, func(other catalog.Host) bool { return other.ID == host.ID })
+	})
+	if len(hosts) == 0 {
+		return nil, prepareErr
+	}
 	ctx, cancel := context.WithTimeout(ctx, syncTimeout)
 	defer cancel()
 	first := slices.MinFunc(hosts, func(a, b catalog.Host) int { return cmp.Compare(a.ID, b.ID) })
+	if prepareErr != nil {
+		// An agent refuses the preparation once a concurrent command has claimed the epoch.
+		if accepted, err := c.client.GetCachedDocument(ctx, &first); err == nil && accepted.Version.Epoch >= document.Version.Epoch {
+			return accepted, nil
+		}
+		return nil, prepareErr
+	}
 	sendErr := c.client.sendDocument(ctx, &first, http.MethodPut, cachePath, document)
 	accepted, err := c.client.GetCachedDocument(ctx, &first)
 	if err != nil || accepted.Version.Epoch < document.Version.Epoch {

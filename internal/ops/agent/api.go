@@ -28,6 +28,8 @@ const (
 	statusPath = "/agent/status"
 	// cachePath is the agent's own document. Before the adoption it describes the host's files.
 	cachePath = "/agent/cache"
+	// fencePath is cachePath for a document that another agent has accepted.
+	fencePath = "/agent/fence"
 	// publicPath is the part of that document which a reader may see.
 	publicPath = "/agent/public"
 	// catalogPath is the catalog.Store.
@@ -86,6 +88,7 @@ func (a *agent) listRoutes() []route {
 		{"GET " + publicPath, wire.RoleRead, 0, encodeResult(a.getPublicDocument)},
 		{"GET " + cachePath, wire.RoleAdmin, 0, encodeResult(a.getCachedDocument)},
 		{"PUT " + cachePath, wire.RoleAdmin, catalog.MaxEncodedBytes, decodeArgument(a.requireNodeKey(func(_ context.Context, document *catalog.Document) error { return a.applyDocument(document) }))},
+		{"PUT " + fencePath, wire.RoleAdmin, catalog.MaxEncodedBytes, decodeArgument(a.requireNodeKey(a.applyFencingDocument))},
 		{"GET " + catalogPath, wire.RoleAdmin, 0, encodeResult(a.loadCatalog)},
 		{"PUT " + catalogPath, wire.RoleAdmin, catalog.MaxEncodedBytes + maxSmallRequestBytes, a.serveChange},
 		{"POST " + preparePath, wire.RoleAdmin, catalog.MaxEncodedBytes, decodeArgument(a.requireNodeKey(a.prepareCatalog))},

@@ -28,6 +28,15 @@ func (a *agent) recordConflict(epoch uint64) {
 	a.conflict.Store(&catalogConflict{epoch: epoch, expiry: time.Now().Add(conflictDuration)})
 }
 
+// applyFencingDocument is applyDocument for a document that another agent has accepted, so its refusal proves a conflict.
+func (a *agent) applyFencingDocument(_ context.Context, document *catalog.Document) error {
+	err := a.applyDocument(document)
+	if errors.Is(err, errCatalogConflict) {
+		a.recordConflict(document.Version.Epoch)
+	}
+	return err
+}
+
 func (a *agent) checkNoConflict(epoch uint64) error {
 	if conflict := a.conflict.Load(); conflict != nil && conflict.epoch == epoch && time.Now().Before(conflict.expiry) {
 		return errCatalogConflict
@@ -70,7 +79,7 @@ func (c *Cluster) fenceCatalogs(ctx context.Context, hosts []catalog.Host, cache
 			if cached[index] == nil {
 				return nil
 			}
-			return c.client.sendDocument(ctx, &hosts[index], http.MethodPut, cachePath, document)
+			return c.client.sendDocument(ctx, &hosts[index], http.MethodPut, fencePath, document)
 		})
 	}
 	// A catalog that does not serve has only the agents' copies, which may have advanced.

@@ -1,4 +1,22 @@
 package agent
 
+import (
+	"context"
+	"net/http"
+
+	"github.com/puckett-rail/puckett/internal/ops/catalog"
+)
+
 // SetSourcePort sends the next change to port, on the host that has answered the last Load.
 func (c *Cluster) SetSourcePort(port int) { c.source.BasePort = port + 2 }
+
+// The steps of an adoption or a recovery.
+var (
+	ClaimEpoch    = (*Cluster).claimEpoch
+	FenceCatalogs = (*Cluster).fenceCatalogs
+)
+
+// SendCandidate makes the request with which claimEpoch offers document to host.
+func (c *Cluster) SendCandidate(ctx context.Context, host *catalog.Host, document *catalog.Document) error {
+	return c.client.sendDocument(ctx, host, http.MethodPut, cachePath, document)
+}

@@ -155,6 +155,36 @@ func TestConcurrentAdoptionsCreateOneCatalog(t *testing.T) {
 	}
 }
 
+func TestRefusedClaimOfAnEpochIsNoConflict(t *testing.T) {
+	c := startManagedCluster(t, 1, 3)
+	c.waitForLayout(1, 1, 1)
+	managed, err := agent.OpenCluster(c.directory)
+	requireNoError(t, err)
+	document := c.loadDocument()
+	candidate := document.Clone()
+	candidate.Catalog.ClusterID = clusterfile.NewID()
+	accepted, err := agent.ClaimEpoch(managed, t.Context(), candidate.Clone(), document.Hosts)
+	requireNoError(t, err)
+	if accepted.Catalog.ClusterID != document.Catalog.ClusterID {
+		t.Fatalf("claimEpoch returned the catalog %v, expected %v", accepted.Catalog.ClusterID, document.Catalog.ClusterID)
+	}
+	// A command whose preparation preceded the claim of another sends its candidate. A change may reach any agent, so each gets it.
+	for _, host := range document.Hosts {
+		if err := managed.SendCandidate(t.Context(), &host, candidate); err == nil || !strings.Contains(err.Error(), "two commands") {
+			t.Fatalf("host %s answers the candidate with the error %v, expected the refusal of a second catalog", host.Address, err)
+		}
+	}
+	c.requireCommand("set", "replace_after=6m")
+
+	c.waitUntil(func() error {
+		agent.FenceCatalogs(managed, t.Context(), document.Hosts, slices.Repeat([]*catalog.Document{document}, len(document.Hosts)), candidate)
+		if output, _ := c.runCommand("status"); strings.Count(output, "cannot change the catalog") < len(document.Hosts) {
+			return fmt.Errorf("after fenceCatalogs the status is %q, expected the conflict on each host", output)
+		}
+		return nil
+	})
+}
+
 func TestRecoveryResolvesTwoCatalogsOfOneEpoch(t *testing.T) {
 	c := startManagedCluster(t, 1, 3)
 	c.waitForLayout(1, 1, 1)

@@ -62,13 +62,7 @@ func (c *Cluster) RecoverCatalog(ctx context.Context) (*catalog.Document, error)
 			upHosts = append(upHosts, host)
 		}
 	}
-	err = c.prepareCatalog(ctx, document, func(host *catalog.Host) bool {
-		return slices.ContainsFunc(upHosts, func(other catalog.Host) bool { return other.ID == host.ID })
-	})
-	if err == nil {
-		document, err = c.claimEpoch(ctx, document, upHosts)
-	}
-	if err != nil {
+	if document, err = c.claimEpoch(ctx, document, upHosts); err != nil {
 		return nil, err
 	}
 	return document, c.publishCatalog(ctx, document)

@@ -63,7 +63,7 @@ func (a *agent) applyDocument(document *catalog.Document) error {
 	case document.Data.ClusterID.String() != a.files.ClusterID || !document.IsManaged():
 		return fmt.Errorf("the document is of cluster %v or has no catalog, expected one of cluster %s", document.Data.ClusterID, a.files.ClusterID)
 	case previous != nil && document.Version.Epoch == previous.Version.Epoch && document.Catalog.ClusterID != previous.Catalog.ClusterID:
-		a.recordConflict(document.Version.Epoch)
+		// It may be the candidate of a claimEpoch that has lost, which no agent accepts, so this records no conflict.
 		return errCatalogConflict
 	case previous != nil && !document.Version.IsAfter(previous.Version):
 		return nil
