@@ -5,6 +5,7 @@
 | Question | Options | Choice |
 |---|---|---|
 | What does a command do with an outdated file? | Rebuild the file from the nodes, or refuse | Rebuild it after a shrink, and otherwise refuse. The logs have the shard count, but no data directories. I first refused always, and then the loss of the one machine with the file of a shrink blocked its replacement. `status` and `finalize` write no file, so they follow the groups that the nodes know, and refuse only if the logs have more. |
+| Which `next_generation` does a rebuilt file get? | One for each skipped epoch, or that of the nodes | That of the latest file of any node, plus the shrinks that it lacks. I first counted epochs, but a growth has an epoch and no increment, and a cancellation has the reverse. |
 | And `up`? | Refuse, or start | It starts the listed nodes of current shards, because those may need them, and then fails. |
 | No leader answers | Refuse, or proceed | Proceed, and delete nothing. Otherwise a stopped cluster could not start. But any replica's applied epoch refuses a file that lacks a shard. A shard count without its epoch would let a lagging follower refuse a current file. |
 | What excludes a second resharding? | A lease on the nodes, a new log record, or the order of the existing records | The order. A lease can expire under a paused command, so it is no proof, and a record would protect only finalized clusters. |

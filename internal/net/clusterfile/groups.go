@@ -42,6 +42,24 @@ func (g *Groups) IsAfter(other *Groups) bool {
 	return cmp.Or(cmp.Compare(g.NextGeneration, other.NextGeneration), cmp.Compare(len(g.Nodes), len(other.Nodes))) > 0
 }
 
+// ComputeNextGeneration returns the NextGeneration of a file that has removed the groups that logged omits. g must list
+// the latest added groups, as the file of their hosts does. So each later epoch is a removal.
+func (g *Groups) ComputeNextGeneration(logged keyspace.Map) replica.Generation {
+	next, epoch := g.NextGeneration, g.SlotMap.GetEpoch()
+	if len(g.Nodes) > g.SlotMap.GetShardCount()*keyspace.ReplicaCount {
+		epoch++ // The admission of added groups does not raise NextGeneration.
+	}
+	if logged.GetEpoch() > epoch {
+		next += replica.Generation(logged.GetEpoch() - epoch)
+	}
+	for _, entry := range g.Nodes {
+		if !logged.HasShard(entry.Node.GetShard()) {
+			next = max(next, g.NextGeneration+1, entry.Generation+1)
+		}
+	}
+	return next
+}
+
 // MergeGroups returns a configuration with exactly the nodes of groups, each in the higher of its two generations. It returns c
 // unless groups is valid and after those of c. The result is not for Save, because it lacks the goal and the removed nodes.
 func (c *Config) MergeGroups(groups *Groups) *Config {

@@ -27,7 +27,10 @@ func (m *Monitor) MergeEntries(entries []placement.Entry) {
 	if m.ListKnownMoves != nil {
 		table.MergeEntries(m.ListKnownMoves())
 	}
-	if merged, err := config.Reload().MergeGroups(m.latestGroups).MergeEntries(table.GetRevision().GetMovedEntries(nil)); err == nil {
+	if config = config.Reload(); m.FollowsGroups {
+		config = config.MergeGroups(m.latestGroups)
+	}
+	if merged, err := config.MergeEntries(table.GetRevision().GetMovedEntries(nil)); err == nil {
 		m.config.Store(merged)
 	}
 }
@@ -35,9 +38,16 @@ func (m *Monitor) MergeEntries(entries []placement.Entry) {
 func (m *Monitor) recordGroups(groups *clusterfile.Groups) {
 	m.mergeMutex.Lock()
 	defer m.mergeMutex.Unlock()
-	if m.FollowsGroups && groups.IsAfter(m.latestGroups) {
+	if groups.IsAfter(m.latestGroups) {
 		m.latestGroups = groups
 	}
+}
+
+// GetLatestGroups returns the latest groups that a node has reported to RefreshPlacement, or nil.
+func (m *Monitor) GetLatestGroups() *clusterfile.Groups {
+	m.mergeMutex.Lock()
+	defer m.mergeMutex.Unlock()
+	return m.latestGroups
 }
 
 // RefreshPlacement is ReloadConfig that also asks one node of each host for the replicas that have moved.

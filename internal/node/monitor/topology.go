@@ -160,6 +160,22 @@ func (t *Topology) MergeMemberMaps() (merged keyspace.Map, isComplete bool) {
 	return merged, t.GetShardCount() > 0
 }
 
+// GetSlotMap returns the map with the highest epoch that a leader has reported.
+func (t *Topology) GetSlotMap() keyspace.Map { return t.slotMap }
+
+// HasMemberInstances reports whether the configuration has the admitted group of each member, and not one that was removed before
+// the shard was added again. It needs no leader: no single epoch both removes and adds a shard, and none removes shard 0.
+func (t *Topology) HasMemberInstances() bool {
+	isConfirmed := make([]bool, t.GetShardCount())
+	for _, node := range t.config.GetAllNodes() {
+		shard, status := int(node.GetShard()), t.getStatus(node)
+		if shard < len(isConfirmed) && (shard == 0 || status != nil && status.MembershipEpoch+1 >= t.GetEpoch() && shard < status.CurrentShardCount) {
+			isConfirmed[shard] = true
+		}
+	}
+	return !slices.Contains(isConfirmed, false)
+}
+
 // GetEpoch returns the highest epoch that a leader has reported.
 func (t *Topology) GetEpoch() keyspace.MembershipEpoch { return t.slotMap.GetEpoch() }
 

@@ -1,11 +1,11 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
-	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/node/monitor"
 	"github.com/puckett-rail/puckett/internal/ops/catalog"
@@ -15,8 +15,8 @@ import (
 // one lists all remaining nodes. It returns the saved file, or nil if the file lacks something else. s keeps its earlier configuration.
 func (s *Supervisor) FollowShrink(ctx context.Context) (*clusterfile.Config, error) {
 	s.RefreshPlacement(ctx)
-	topology := s.QueryTopology(ctx)
-	if followed, err := applyShrink(s.GetConfig(), topology); followed == nil {
+	topology, reported := s.QueryTopology(ctx), s.GetLatestGroups()
+	if followed, err := applyShrink(s.GetConfig(), topology, reported); followed == nil {
 		return nil, err
 	}
 	unlock, err := s.lockForResize()
@@ -25,7 +25,7 @@ func (s *Supervisor) FollowShrink(ctx context.Context) (*clusterfile.Config, err
 	}
 	defer unlock()
 	return s.updateClusterFile(ctx, func(current *clusterfile.Config) (*clusterfile.Config, error) {
-		if followed, err := applyShrink(current, topology); followed != nil || err != nil {
+		if followed, err := applyShrink(current, topology, reported); followed != nil || err != nil {
 			return followed, err
 		}
 		// Another command has changed the file since the poll.
@@ -34,8 +34,8 @@ func (s *Supervisor) FollowShrink(ctx context.Context) (*clusterfile.Config, err
 }
 
 // applyShrink returns nil unless the logs have fewer shards than config, which has their current instances. A shrink that the
-// shards do not confirm as finished becomes the goal of the result.
-func applyShrink(config *clusterfile.Config, topology *monitor.Topology) (*clusterfile.Config, error) {
+// shards do not confirm as finished becomes the goal of the result. reported are the latest groups of the nodes, or nil.
+func applyShrink(config *clusterfile.Config, topology *monitor.Topology, reported *clusterfile.Groups) (*clusterfile.Config, error) {
 	stored, shardCount := config.GetKeyspace(), topology.GetShardCount()
 	if topology.GetEpoch() <= stored.GetEpoch() || shardCount >= config.ShardCount {
 		return nil, nil
@@ -57,16 +57,24 @@ func applyShrink(config *clusterfile.Config, topology *monitor.Topology) (*clust
 		return nil, err
 	}
 	sharding := document.Sharding
+	// The changes in between may have added and removed groups that config has never had.
+	latest := cmp.Or(config.GetGroups(), &clusterfile.Groups{SlotMap: stored, NextGeneration: sharding.NextGeneration})
+	if reported.IsAfter(latest) {
+		latest = reported
+	}
+	// RemoveGroups adds 1, now or at the end of the goal.
+	sharding.NextGeneration = max(sharding.NextGeneration, latest.ComputeNextGeneration(topology.GetSlotMap())-1)
 	if isFinished {
 		document.RemoveGroups(shardCount)
-		// The changes in between may have added and removed groups that config has never had.
-		sharding.NextGeneration += replica.Generation(topology.GetEpoch() - stored.GetEpoch() - 1)
 		sharding.SlotMap, sharding.Goal = merged, nil
 		// A group without a leader has not confirmed that nothing needs its files.
 		sharding.RemovedNodes = slices.DeleteFunc(sharding.RemovedNodes, func(node clusterfile.RemovedNode) bool { return slices.Contains(silentShards, node.Address.GetShard()) })
 	} else if topology.GetEpoch() > stored.GetEpoch()+1 || config.ShardCount > stored.GetShardCount() {
-		// A shard may have been added again, so only its leader could confirm that config has its instances.
-		return nil, nil
+		if !topology.HasMemberInstances() {
+			return nil, nil
+		}
+		// The goal explains only one epoch after that of the file, and no growth.
+		sharding.SlotMap, sharding.NewGroups = topology.GetSlotMap(), nil
 	}
 	return document.BuildUnmanagedConfig(config, config.GetResize())
 }

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/node/admin"
 	"github.com/puckett-rail/puckett/internal/ops/catalog"
 	"github.com/puckett-rail/puckett/internal/ops/cluster"
 )
@@ -122,6 +123,63 @@ func TestUnconfirmedShrinkBecomesTheGoal(t *testing.T) {
 	}
 	i.requireCommand("up")
 	i.expectOutput("The cluster has 2 shards", "reshard", "--shards", "2")
+}
+
+// growAndKeepHostCopy returns an installation with the file that a growth asks the operator to copy. It has the epoch before the growth.
+func (i *installation) growAndKeepHostCopy(shardCount int) (hostCopy *installation) {
+	requireNoError(i.t, i.processes.Reshard(newContext(i.t), &clusterfile.ShardingGoal{ShardCount: shardCount}, cluster.ReshardOptions{
+		OnProgress: func(string) {},
+		FollowGroups: func(ctx context.Context, config *clusterfile.Config) error {
+			if hostCopy == nil && config.ShardCount == shardCount {
+				registerCleanup(i.t, config)
+				hostCopy = i.copyInstallation()
+			}
+			return i.processes.FollowGroupsOnLoopback(ctx, config)
+		},
+	}))
+	return hostCopy
+}
+
+func TestFollowedShrinkHasTheNextGenerationOfTheOriginalFile(t *testing.T) {
+	i := newInstallation(t, 2, 3)
+	i.requireCommand("up")
+	initial := i.copyInstallation()
+	// A cancelled growth raises next_generation without an epoch.
+	saveWithGoal(t, i.config, 3, func(document *catalog.Document) { document.Sharding.NextGeneration, document.Sharding.Goal = 3, nil })
+	hostCopy := i.growAndKeepHostCopy(3)
+	expected := i.shrinkWithAnotherCopy(1).NextGeneration
+	for name, outdated := range map[string]*installation{"the initial file": initial, "the file of the growth": hostCopy} {
+		// A node of a saturated machine can miss a poll, so each attempt has its own copy.
+		waitUntil(newContext(t), t, func() bool {
+			attempt := outdated.copyInstallation()
+			output, err := attempt.runCommand("cancel-moves")
+			actual := attempt.loadConfig().GetSharding()
+			t.Logf("%s has the sharding %+v after %q and the error %v, expected next_generation %d", name, actual, output, err, expected)
+			return actual != nil && actual.GroupCount == 1 && actual.NextGeneration == expected
+		})
+	}
+}
+
+func TestFileOfAGrowthFollowsAShrinkWhileAShardHasNoLeader(t *testing.T) {
+	i := newInstallation(t, 2, 3)
+	i.requireCommand("up")
+	hostCopy := i.growAndKeepHostCopy(3)
+	expected := i.shrinkWithAnotherCopy(2)
+	i.waitForNode(5, func(status admin.Status) bool { return status.MembershipEpoch > 0 })
+	requireNoError(t, i.processes.Stop(3, 4))
+	i.waitForNode(5, func(status admin.Status) bool { return status.Shard == nil })
+	waitUntil(newContext(t), t, func() bool {
+		output, err := hostCopy.runCommand("cancel-moves")
+		t.Logf("cancel-moves ended with %q and the error %v, expected an update of the file", output, err)
+		return err == nil && hostCopy.loadConfig().GetSharding().NewGroups == nil
+	})
+
+	i.editFile(clusterfile.FileName, i.readFile(clusterfile.FileName), hostCopy.readFile(clusterfile.FileName))
+	i.requireCommand("up")
+	i.expectOutput("The cluster has 2 shards", "reshard", "--shards", "2")
+	if actual := i.loadConfig().GetSharding(); actual.GroupCount != 2 || actual.NextGeneration != expected.NextGeneration {
+		t.Errorf("the sharding is %+v, expected %+v", actual, expected)
+	}
 }
 
 func TestCommandsFollowAShrinkWhoseFileIsLost(t *testing.T) {
