@@ -181,62 +181,9 @@ func TestForwarderDropsMessagesForFullConnection(t *testing.T) {
 
 func TestLargeMessageExplainsSilence(t *testing.T) {
 	m := newMesh()
-	m.client.Send(leader, newLargeMessage(wire.KindRequest, 4*minBytesPerSecond))
-	// The link delivers only the packets before the message.
-	m.queue = m.queue[:slices.IndexFunc(m.queue, func(p packet) bool { return len(p.payload) >= largeMessageBytes })]
-	m.deliverOverDirectLink()
+	m.client.Send(leader, make([]byte, 4*minBytesPerSecond))
 	if duration := m.searchForwarder(t); duration < 4*time.Second || duration > 5*time.Second {
 		t.Errorf("the client switched after %v, expected 4s to 5s", duration)
-	}
-}
-
-func newLargeMessage(kind wire.Kind, byteCount int) []byte {
-	return append([]byte{byte(kind)}, make([]byte, byteCount-1)...)
-}
-
-// deliverOverDirectLink cuts the direct link after the delivery.
-func (m *mesh) deliverOverDirectLink() {
-	m.isDirectLinkCut = false
-	m.deliverPackets()
-	m.isDirectLinkCut = true
-}
-
-func TestLargeMessageThatIsNotInTransitExplainsNoSilence(t *testing.T) {
-	const byteCount, maxDuration = 16 * minBytesPerSecond, 200 * time.Millisecond
-	for name, sendMessage := range map[string]func(*mesh){
-		"received response": func(m *mesh) {
-			m.nodes[leader].Send(client, newLargeMessage(wire.KindResponse, byteCount))
-			m.deliverOverDirectLink()
-		},
-		"delivered request": func(m *mesh) {
-			m.client.Send(leader, newLargeMessage(wire.KindRequest, byteCount))
-			m.deliverOverDirectLink()
-		},
-		"request after the link has failed": func(m *mesh) { m.client.Send(leader, newLargeMessage(wire.KindRequest, byteCount)) },
-		"request without probes during the silence": func(m *mesh) {
-			m.client.ReportSilence(leader)
-			m.client.Send(leader, newLargeMessage(wire.KindRequest, probedMessageBytes-1))
-		},
-	} {
-		m := newMesh()
-		sendMessage(m)
-		if duration := m.searchForwarder(t); duration > maxDuration {
-			t.Errorf("%s: the client switched after %v, expected at most %v", name, duration, maxDuration)
-		}
-	}
-}
-
-func TestSlowResponseExplainsSilenceOfTheNextOne(t *testing.T) {
-	m := newMesh()
-	// No probe is answered during the transfer of 1 s.
-	for endTime := m.now + time.Second; m.now < endTime; m.now += probeInterval {
-		m.client.ReportSilence(leader)
-	}
-	m.queue = nil
-	m.nodes[leader].Send(client, newLargeMessage(wire.KindResponse, 16*minBytesPerSecond))
-	m.deliverOverDirectLink()
-	if duration := m.searchForwarder(t); duration < 2*time.Second || duration > 3*time.Second {
-		t.Errorf("the client switched after %v, expected 2s to 3s", duration)
 	}
 }
 

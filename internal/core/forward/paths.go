@@ -20,6 +20,9 @@ const (
 	stableDuration                 = 10 * time.Second
 	// directAnswersForReturn is the number of consecutive direct probes that end the use of a forwarder.
 	directAnswersForReturn = 3
+	// A message of largeMessageBytes or more explains a silence for as long as it takes at minBytesPerSecond. Probes through
+	// a forwarder pass it on their own connections, and a switch would make its sender repeat it over the same narrow link.
+	largeMessageBytes, minBytesPerSecond = 16 << 10, 256 << 10
 	// replyPathDuration is how long a forwarded message determines the path of the messages to its source.
 	replyPathDuration = 500 * time.Millisecond
 )
@@ -47,24 +50,18 @@ type path struct {
 	// sequence is that of the last round of probes, which was sent at probeTime. searchTime is that of the last round through all hops.
 	sequence                            int
 	probeTime, searchTime, silenceStart time.Duration
-	// searchStart is when the reports of a silence began. Unlike silenceStart, only a pause of searchDuration in them resets it.
-	searchStart time.Duration
 	// answeredSequence is the latest round that was answered through firstHop.
 	answeredSequence int
 	// alternativeTime is when a later round was first answered through another hop, or 0.
 	alternativeTime time.Duration
 	// directAnswerCount counts the consecutive rounds up to directSequence that were answered directly.
 	directAnswerCount, directSequence int
-	switchDelay, switchTime           time.Duration
-	transfers                         transferState
+	// transferEnd is the time until which a large message explains a silence.
+	transferEnd             time.Duration
+	switchDelay, switchTime time.Duration
 }
 
 func (p *path) isIndirect() bool { return p.firstHop != p.destination || p.replyExpiry != 0 }
-
-// isSearching reports whether the owner has reported a silence within searchDuration.
-func (p *path) isSearching(now time.Duration) bool {
-	return p.searchTime != 0 && now < p.searchTime+searchDuration
-}
 
 // NewPaths returns the direct paths to the nodes of shardCount shards. The values of getTime must be positive.
 func NewPaths(sender wire.Sender, shardCount int, getTime func() time.Duration) *Paths {
@@ -98,14 +95,9 @@ func (p *Paths) CountForwardedPaths() int { return p.indirectCount }
 
 // Send sends payload to a node over its current path.
 func (p *Paths) Send(to wire.Address, payload []byte) {
-	if isLargeMessage(to, payload) {
-		p.sendLargeMessage(p.getPath(to), payload)
-	} else {
-		p.sendOverPath(to, payload)
+	if len(payload) >= largeMessageBytes {
+		p.recordLargeMessage(to, len(payload))
 	}
-}
-
-func (p *Paths) sendOverPath(to wire.Address, payload []byte) {
 	if p.indirectCount == 0 {
 		p.sender.Send(to, payload)
 		return
@@ -147,13 +139,17 @@ func (p *Paths) expireReplyPath(now time.Duration, path *path) {
 	}
 }
 
+func (p *Paths) recordLargeMessage(node wire.Address, byteCount int) {
+	if !node.IsClient() && !mutation.IsActive("large-message-causes-path-switch") {
+		path := p.getPath(node)
+		path.transferEnd = max(path.transferEnd, p.getTime()+time.Duration(byteCount)*time.Second/minBytesPerSecond)
+	}
+}
+
 // ReportSilence says that node owes an answer. The owner repeats it for as long as that is so.
 func (p *Paths) ReportSilence(node wire.Address) {
 	now, path := p.getTime(), p.getPath(node)
-	if !path.isSearching(now) {
-		path.searchStart, path.silenceStart = now, 0
-	}
-	if path.silenceStart == 0 {
+	if path.silenceStart == 0 || now >= path.searchTime+searchDuration {
 		path.silenceStart, path.alternativeTime = now, 0
 	}
 	interval := probeInterval
@@ -191,7 +187,6 @@ func (p *Paths) handleAnswer(source, lastHop wire.Address, payload []byte) {
 	switch {
 	case lastHop == path.firstHop:
 		path.answeredSequence, path.alternativeTime, path.silenceStart = max(path.answeredSequence, sequence), 0, 0
-		path.transfers.recordAnswer(now, sequence)
 	case lastHop == source:
 		if path.directAnswerCount >= directAnswersForReturn && !mutation.IsActive("forwarded-path-never-returns") {
 			p.switchPath(now, path, source)
@@ -199,8 +194,8 @@ func (p *Paths) handleAnswer(source, lastHop wire.Address, payload []byte) {
 	case sequence <= path.answeredSequence || lastHop.GetShard() != source.GetShard():
 	case path.alternativeTime == 0:
 		path.alternativeTime = now
-	case sequence == path.sequence && path.probeTime >= path.alternativeTime+path.switchDelay && now >= path.transfers.getEnd(),
-		now >= max(path.alternativeTime+path.switchDelay+searchDuration, path.transfers.getEnd()):
+	case sequence == path.sequence && path.probeTime >= path.alternativeTime+path.switchDelay && now >= path.transferEnd,
+		now >= max(path.alternativeTime+path.switchDelay+searchDuration, path.transferEnd):
 		// A stalled node answers several rounds at once, through any path first. So the answer must be to a later round.
 		p.switchPath(now, path, lastHop)
 	}
@@ -215,7 +210,6 @@ func (p *Paths) switchPath(now time.Duration, path *path, firstHop wire.Address)
 	p.setHops(path, firstHop, path.replyExpiry)
 	path.switchTime, path.answeredSequence = now, path.sequence
 	path.alternativeTime, path.silenceStart, path.directAnswerCount = 0, 0, 0
-	path.transfers.clearUploads()
 }
 
 // Receive returns the message in payload and its source, or nil if payload concerns only the path. It is for clients.
@@ -228,8 +222,8 @@ func (p *Paths) Receive(from wire.Address, payload []byte) (source wire.Address,
 		}
 		source, message = e.node, e.message
 	}
-	if isLargeMessage(source, message) {
-		p.getPath(source).recordDownload(p.getTime(), len(message))
+	if len(message) >= largeMessageBytes {
+		p.recordLargeMessage(source, len(message)) // The next page of a scan is as large.
 	}
 	if len(message) > 0 && wire.Kind(message[0]) == wire.KindPathAnswer {
 		p.handleAnswer(source, from, message)
