@@ -36,6 +36,9 @@ func TestResetAfterAResponseIsDelayed(t *testing.T) {
 			if byteCount, err := connection.Write([]byte(input)); byteCount != len(input) || err != nil {
 				t.Fatal(errors.Join(errors.New("the write is incomplete"), err))
 			}
+			// The timers of the resets write to recorder.
+			connection.mutex.Lock()
+			defer connection.mutex.Unlock()
 			if actual := recorder.output.String(); actual != expected {
 				t.Fatalf("the output is %x, expected %x", actual, expected)
 			}
