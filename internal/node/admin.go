@@ -53,7 +53,7 @@ func (n *node) GetStatus(ctx context.Context) (admin.Status, error) {
 	status.Generation, status.SharingNodeCount = n.getInstance().Generation, int(n.sharingNodeCount.Load())
 	n.DescribeMove(&status)
 	if status.Process.IsDiskFull {
-		status.IsReady, status.Reason = false, "the disk is full"
+		status.SetUnready("the disk is full")
 	}
 	status.Reason = fileutil.ResolveDescriptorPaths(status.Reason)
 	status.Credentials, status.FileScrub = n.credentials.GetStatus(), n.fileScrub.getStatus(n.GetUptime())

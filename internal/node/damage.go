@@ -117,7 +117,7 @@ func (d *damageRecord) describeRepair(status *admin.Status) {
 	}
 	status.FileScrub.Damage, status.FileScrub.IsRepairing = cause, d.isRepairing
 	if d.isRepairing {
-		status.IsReady, status.Reason = false, "the node is about to replace its damaged files"
+		status.SetUnready("the node is about to replace its damaged files")
 	} else if cause != "" && !status.HasOpenedFiles {
 		status.Reason = cause
 	}

@@ -23,5 +23,8 @@ func TestOnlyADamagedPeerCompletesAQuorumBeforeItHasAppliedItsLog(t *testing.T) 
 		if actual := completesQuorum(&peer); actual != test.expected {
 			t.Errorf("%s: completesQuorum is %t, expected %t", name, actual, test.expected)
 		}
+		if peer.SetUnready("the disk is full"); completesQuorum(&peer) {
+			t.Errorf("%s: a peer with a full disk completes a quorum", name)
+		}
 	}
 }

@@ -5,6 +5,11 @@ import (
 	"errors"
 )
 
+// SetUnready gives a reason outside the replica for which the node is not ready, and may stop acknowledging entries.
+func (s *Status) SetUnready(reason string) {
+	s.IsReady, s.IsOnlyApplying, s.Reason = false, false, reason
+}
+
 // CheckAvailable fails with the reason unless the node is ready with all its data, and has announced no stop.
 // Whatever stops a replica on purpose requires this of both its peers.
 func (s *Status) CheckAvailable() error {

@@ -93,7 +93,7 @@ func (m *Mover) HasStartedAsDestination() bool { return m.destination != nil }
 func (m *Mover) DescribeMove(status *admin.Status) {
 	status.Move = m.getMove()
 	if reason := m.explainMove(); reason != "" {
-		status.IsReady, status.Reason = false, reason
+		status.SetUnready(reason)
 	}
 	if m.destination != nil {
 		m.destination.describeProgress(status)

@@ -61,8 +61,8 @@ type drainingNode struct {
 
 func (n drainingNode) GetStatus(ctx context.Context) (admin.Status, error) {
 	status, err := n.Node.GetStatus(ctx)
-	if status.IsReady && n.server.IsDraining() {
-		status.IsReady, status.Reason = false, "the node is shutting down"
+	if (status.IsReady || status.IsOnlyApplying) && n.server.IsDraining() {
+		status.SetUnready("the node is shutting down")
 	}
 	return status, err
 }
