@@ -68,3 +68,24 @@ positions then kept one finished large request alive. Clearing `Pool.Get` alone 
 
 With two shards, `memory_bytes` at 256 MiB, 100,000 small commits at once and then 25 s of transactions with 4,000 puts, a leader's live heap after a collection was 3,118 MiB at 242fc60
 and 36 MiB at caf575d. That is one run of each.
+
+## Lowering a budget in place
+
+A node used to reopen its files for a lower budget, which [refused purchases during a growth](bugs/growth-reopened-healthy-nodes.md). One run each of a growth from 12 to 15 shards on six pinned servers compared the options:
+
+| Option | Reopenings | Least redundant shards | Worst second | Refused |
+|---|--:|--:|--:|--:|
+| Reopen, two runs | 30, 36 | 0, 0 | 78%, 88% | 23,523, 92 |
+| Reopen only beside warm peers | 30 | 1 | 85% | 0 |
+| Shrink only the row cache, and reopen if that is not enough | 0 | 12 | 95% | 0 |
+
+The last would have kept both mechanisms, and the rare one for exactly the large stores that it hurts most. So every part shrinks, and a part within its new share is not touched:
+
+| Part | How |
+|---|---|
+| Row cache | Reverses its splits, 256 buckets every 4 ms, keeps the referenced rows, and returns one huge page at a time. The event loop makes that system call, because a background one could meet an unmapped and reused address. |
+| Write buffer | Is replaced when it is empty. An oversized active one asks for a checkpoint. |
+| Block cache | Pebble's `Cache.Reserve`, in the background |
+| Key filter | Stops growing. If it is too large already, a refresh loads what a warm-up would, while the old one answers. Like any refresh, that needs up to two new filters for a while. |
+
+Folding a Bloom filter in half needs no scan, but it fits only ratios of two and raises the false positives to 2%, so a refresh would have followed anyway. It was not built.

@@ -51,6 +51,7 @@ func (n *node) GetStatus(ctx context.Context) (admin.Status, error) {
 		status.Reason = *reason
 	}
 	status.Generation, status.SharingNodeCount = n.getInstance().Generation, int(n.sharingNodeCount.Load())
+	status.LowersMemoryInPlace = true
 	n.DescribeMove(&status)
 	if status.Process.IsDiskFull {
 		status.SetUnready("the disk is full")

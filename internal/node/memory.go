@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 
@@ -28,32 +27,35 @@ const (
 	hugeHeapBytes = 256 << 20
 )
 
-// applyDefaultMemoryBudget sets memory_bytes, unless the cluster file does.
+// applyDefaultMemoryBudget derives the budget from the host, unless the cluster file sets memory_bytes.
 func (n *node) applyDefaultMemoryBudget() error {
 	if n.tuning.Storage.MemoryBytes != 0 {
 		return nil
 	}
-	n.sharingNodeCount.Store(int64(CountHostNodes(n.Cluster, n.Self)))
-	return n.applyMemoryShare()
+	err := n.applyMemoryShare(CountHostNodes(n.Cluster, n.Self))
+	n.tuning.Storage.MemoryBytes = int(n.storeMemoryBytes.Load())
+	return err
 }
 
-// applyMemoryShare sets memory_bytes from sharingNodeCount.
-func (n *node) applyMemoryShare() error {
+// applyMemoryShare sets the budget of one of nodeCount nodes on the machine.
+func (n *node) applyMemoryShare(nodeCount int) error {
 	hostBytes, err := hostmemory.ReadLimit()
 	if err != nil {
 		return fmt.Errorf("%w; set the tuning switch memory_bytes", err)
 	}
-	nodeCount := int(n.sharingNodeCount.Load())
 	budgetBytes, isSufficient := computeMemoryBudget(int(hostBytes), nodeCount)
 	if !isSufficient {
 		n.Logger.Warn("the host may run out of memory under load; use fewer nodes on it",
 			"host_memory_bytes", hostBytes, "host_node_count", nodeCount, "min_bytes_per_node", minDefaultMemoryBytes+processMemoryBytes)
 	}
 	headroomBytes := min(budgetBytes/ballastDivisor, budgetBytes-minDefaultMemoryBytes, maxBallastBytes)
-	// The nodes of a host allocate equally fast, and would all collect at the same time.
-	ballast := make([]byte, headroomBytes-rand.IntN(headroomBytes/2+1))
-	n.ballast.Store(&ballast)
-	n.tuning.Storage.MemoryBytes = budgetBytes - headroomBytes
+	if previous := n.ballast.Load(); previous == nil || len(*previous) > headroomBytes {
+		// The nodes of a host allocate equally fast, and would all collect at the same time.
+		ballast := make([]byte, headroomBytes-rand.IntN(headroomBytes/2+1))
+		n.ballast.Store(&ballast)
+	}
+	n.storeMemoryBytes.Store(int64(budgetBytes - headroomBytes))
+	n.sharingNodeCount.Store(int64(nodeCount))
 	return nil
 }
 
@@ -64,51 +66,45 @@ func (n *node) getBallastBytes() uint64 {
 	return 0
 }
 
-// errReopen ends an event loop so that the next one has a lower memory budget.
-var errReopen = errors.New("the memory budget has changed")
-
 // HasExcessMemory reports whether a node with the given admin.Status.SharingNodeCount must lower its
 // budget for a host with nodeCount nodes.
 func HasExcessMemory(sharingNodeCount, nodeCount int) bool {
 	return sharingNodeCount > 0 && nodeCount > sharingNodeCount+sharingNodeCount/toleratedGrowthDivisor
 }
 
-// ShareMemory implements admin.Mover. A store cannot shrink, so the node reopens its files.
-func (n *node) ShareMemory(ctx context.Context, nodeCount int) error {
-	return n.RunWithoutPhaseChange(func() error { return n.lowerMemoryShare(ctx, nodeCount) })
-}
-
-func (n *node) lowerMemoryShare(ctx context.Context, nodeCount int) error {
+// ShareMemory implements admin.Mover. It does not wait for the event loop, whose next iteration calls enforceMemoryBudget.
+func (n *node) ShareMemory(_ context.Context, nodeCount int) error {
+	n.memoryMutex.Lock()
+	defer n.memoryMutex.Unlock()
 	if !HasExcessMemory(int(n.sharingNodeCount.Load()), nodeCount) {
 		return nil
 	}
-	loop, err := n.getLoop()
-	if err != nil {
+	if err := n.applyMemoryShare(nodeCount); err != nil {
 		return err
 	}
-	return n.handOverAndStop(ctx, loop, errReopen, func() { n.sharingNodeCount.Store(int64(nodeCount)) })
+	n.Logger.Info("lowered the memory budget", "memory_bytes", n.storeMemoryBytes.Load(), "host_node_count", nodeCount)
+	return nil
 }
 
-// handOverAndStop hands over leadership, calls beforeStop, and ends loop with reason.
-func (n *node) handOverAndStop(ctx context.Context, loop *eventLoop, reason error, beforeStop func()) error {
-	return n.HandOverReplica(func() error {
-		beforeStop()
-		loop.requestStop(reason)
-		select {
-		case <-loop.stopped:
-		case <-ctx.Done():
-		}
-		return ctx.Err()
-	})
-}
-
-// CountHostNodes counts the replicas that the machine of self holds or will receive. All loopback
-// addresses are one machine.
-func CountHostNodes(cluster *clusterfile.Config, self wire.Address) (nodeCount int) {
-	host := cluster.Nodes[self].Host
-	isOnMachine := func(other *clusterfile.Node) bool {
-		return other != nil && (other.Host == host || clusterfile.IsLoopback(other.Host) && clusterfile.IsLoopback(host))
+// enforceMemoryBudget runs on the event loop.
+func (n *node) enforceMemoryBudget(loop *eventLoop) {
+	if memoryBytes := n.storeMemoryBytes.Load(); memoryBytes > 0 {
+		loop.store.LowerMemory(int(memoryBytes))
 	}
+}
+
+// GetMachineName returns the same name for all hosts that divide the memory and the cores of one machine: all loopback addresses do.
+func GetMachineName(host string) string {
+	if clusterfile.IsLoopback(host) {
+		return "localhost"
+	}
+	return host
+}
+
+// CountHostNodes counts the replicas that the machine of self holds or will receive.
+func CountHostNodes(cluster *clusterfile.Config, self wire.Address) (nodeCount int) {
+	machine := GetMachineName(cluster.Nodes[self].Host)
+	isOnMachine := func(other *clusterfile.Node) bool { return other != nil && GetMachineName(other.Host) == machine }
 	for _, other := range cluster.Nodes {
 		if isOnMachine(&other) || isOnMachine(cluster.FindIncoming(other.Address)) {
 			nodeCount++

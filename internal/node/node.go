@@ -100,8 +100,10 @@ type node struct {
 	// closedLogFileNames is the result of ListClosedLogFiles.
 	closedLogFileNames []string
 
-	// sharingNodeCount is the number of nodes that divide the memory of the host, or 0 if memory_bytes is set.
-	sharingNodeCount atomic.Int64
+	// sharingNodeCount is the number of nodes that divide the memory of the host, and storeMemoryBytes is the
+	// resulting budget of the store. Both are 0 if memory_bytes is set. memoryMutex serializes their changes.
+	sharingNodeCount, storeMemoryBytes atomic.Int64
+	memoryMutex                        sync.Mutex
 
 	fileScrub    fileScrubState
 	damage       damageRecord

@@ -35,9 +35,6 @@ func (n *node) RunReplica(ctx context.Context) error {
 			n.replacementReason.Store(new(replacementErr.Error()))
 			err = guard.WaitForOriginals(ctx)
 			n.replacementReason.Store(nil)
-		case errors.Is(err, errReopen):
-			err = n.applyMemoryShare()
-			n.Logger.Info("reopening the files with less memory", "memory_bytes", n.tuning.Storage.MemoryBytes)
 		case errors.Is(err, errRepair):
 			err = n.quarantineFiles(ctx)
 		case isCorruption(err):

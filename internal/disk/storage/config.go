@@ -51,6 +51,10 @@ func (o Options) getMemoryBudget() (memoryBudget, error) {
 	if total < MinMemoryBytes || total > MaxMemoryBytes {
 		return memoryBudget{}, fmt.Errorf("storage memory is %d bytes, expected %d to %d", total, MinMemoryBytes, MaxMemoryBytes)
 	}
+	return divideMemory(total), nil
+}
+
+func divideMemory(total int) memoryBudget {
 	budget := memoryBudget{
 		totalBytes:         total,
 		bufferBytes:        min(total*14/100, maxBufferBytes),
@@ -59,7 +63,7 @@ func (o Options) getMemoryBudget() (memoryBudget, error) {
 		blockCacheBytes:    min(total*14/100, maxBlockCacheBytes),
 	}
 	budget.cacheBytes = total - 2*getBufferMemoryBytes(budget.bufferBytes) - budget.clientFilterBytes - budget.outcomeFilterBytes - budget.blockCacheBytes
-	return budget, nil
+	return budget
 }
 
 // Config describes a DiskStore.

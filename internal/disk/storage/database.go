@@ -95,6 +95,8 @@ func (s *DiskStore) openDatabase() error {
 	s.abandoned, s.markAbandoned = context.WithCancelCause(context.Background())
 	var database *pebble.DB
 	err := s.runUnlessAbandoned(func() (err error) {
+		options.Cache = pebble.NewCache(options.CacheSize)
+		defer options.Cache.Unref() // The database has its own reference.
 		database, err = pebble.Open(s.getDatabaseDirectory(), options)
 		return err
 	})
@@ -102,6 +104,7 @@ func (s *DiskStore) openDatabase() error {
 		return classifyOpenError(err)
 	}
 	s.database, s.tableOptions = database, options.MakeWriterOptions(0, database.TableFormat())
+	s.blockCache = options.Cache
 	scheduler.startCompactions()
 	iterator, err := database.NewIter(nil)
 	if err == nil {

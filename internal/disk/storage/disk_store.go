@@ -40,6 +40,8 @@ type DiskStore struct {
 	warmup *warmup
 	// refresh is nil unless one is in progress.
 	refresh *filterRefresh
+	// shrink is nil unless a part of the store may exceed the budget of LowerMemory.
+	shrink *memoryShrink
 	// outcomeGets is separate, so that a transaction whose rows are cached does not queue behind cold rows.
 	gets, outcomeGets, scans, chunks readQueue
 	tombstones                       tombstoneCollector
@@ -65,6 +67,7 @@ type DiskStore struct {
 	config                Config
 	memory                memoryBudget
 	database              *pebble.DB
+	blockCache            *pebble.Cache
 	tableMetrics          atomic.Pointer[tableMetrics]
 	tableMetricsRequests  chan struct{}
 	compactionCredits     chan struct{}
@@ -184,6 +187,9 @@ func (s *DiskStore) Poll() {
 	}
 	if s.refresh != nil && s.install == nil {
 		s.pollRefresh()
+	}
+	if s.shrink != nil && s.install == nil {
+		s.pollShrink()
 	}
 	// During an installation a lookup may have read the state transfer's rows, which are not current yet.
 	if s.install == nil {

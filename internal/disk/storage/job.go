@@ -56,6 +56,15 @@ func (s *DiskStore) tolerateDamage(action string, err error) error {
 	return nil
 }
 
+// waitForSuccess waits until the job or ctx ends, and reports whether the job has succeeded.
+func (j *job) waitForSuccess(ctx context.Context) bool {
+	select {
+	case <-j.done:
+	case <-ctx.Done():
+	}
+	return j.hasSucceeded.Load()
+}
+
 // stopJob cancels the job and waits for it to end.
 func (j *job) stopJob() {
 	j.cancel()

@@ -48,6 +48,15 @@ func (r *region[T]) beginPopulate(start, end int, maxDelay time.Duration) {
 	})
 }
 
+// releasePages frees the pages of the elements from start to end. Those and all later elements must be zero.
+func (r *region[T]) releasePages(start, end int) {
+	elementBytes, pageMask := len(r.mapping)/len(r.elements), os.Getpagesize()-1
+	if startOffset, endOffset := (start*elementBytes+pageMask)&^pageMask, end*elementBytes; startOffset < endOffset {
+		// After a failure the pages only stay resident.
+		_ = unix.Madvise(r.mapping[startOffset:endOffset], unix.MADV_DONTNEED)
+	}
+}
+
 // forEachHugePage divides a system call on mapping, which holds the lock of the address space.
 func forEachHugePage(mapping []byte, advise func(page []byte)) {
 	for page := range slices.Chunk(mapping, hugePageBytes) {

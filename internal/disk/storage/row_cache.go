@@ -41,7 +41,9 @@ type rowCache struct {
 	// buckets has capacity for the largest size, initialBucketCount times a power of two.
 	buckets            region[cacheBucket]
 	initialBucketCount int
-	// reserve stands for the second half of buckets.
+	// maxBucketCount is the length of buckets, until lowerBound.
+	maxBucketCount int
+	// reserve stands for the second half of maxBucketCount.
 	reserve *memoryReserve
 	// The cache has been doubled until it had initialBucketCount * groupCount buckets. The first
 	// splitCount of them have been split again.
@@ -63,7 +65,7 @@ func newRowCache(maxBytes int) *rowCache {
 	}
 	return &rowCache{
 		buckets:            allocateRegion[cacheBucket](initialBucketCount << doublingCount),
-		initialBucketCount: initialBucketCount, groupCount: 1, reserve: reserve,
+		initialBucketCount: initialBucketCount, maxBucketCount: initialBucketCount << doublingCount, groupCount: 1, reserve: reserve,
 	}
 }
 
@@ -89,18 +91,18 @@ func (c *rowCache) getUnsplitBucketCount() int { return c.initialBucketCount * c
 func (c *rowCache) getBucketCount() int { return c.getUnsplitBucketCount() + c.splitCount }
 
 // isAtMaxSize reports whether the cache can no longer grow.
-func (c *rowCache) isAtMaxSize() bool { return c.getUnsplitBucketCount() == c.getMaxBucketCount() }
+func (c *rowCache) isAtMaxSize() bool { return c.getBucketCount() >= c.getMaxBucketCount() }
 
 func (c *rowCache) getMaxBucketCount() int {
 	if c.reserve.isOwnedBy(reserveOwnerFilter) {
-		return len(c.buckets.elements) - c.reserve.byteCount/cacheBucketBytes
+		return c.maxBucketCount - c.reserve.byteCount/cacheBucketBytes
 	}
-	return len(c.buckets.elements)
+	return c.maxBucketCount
 }
 
 // claimGrowth reports whether the cache may split a bucket.
 func (c *rowCache) claimGrowth() bool {
-	return !c.isAtMaxSize() && (2*c.getUnsplitBucketCount() < len(c.buckets.elements) || c.reserve.claimFor(reserveOwnerCache))
+	return !c.isAtMaxSize() && (c.getBucketCount() < c.maxBucketCount-c.reserve.byteCount/cacheBucketBytes || c.reserve.claimFor(reserveOwnerCache))
 }
 
 // isOverflowing reports whether the cache is so full that it evicts many rows.

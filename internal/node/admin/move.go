@@ -90,7 +90,7 @@ type Mover interface {
 	// GetPlacement returns the moves that the node knows of.
 	GetPlacement(ctx context.Context) (Placement, error)
 	// ShareMemory lowers a default memory budget to that of a host with nodeCount nodes. The replica
-	// is then absent as during a restart.
+	// keeps running, and releases any excess in the background.
 	ShareMemory(ctx context.Context, nodeCount int) error
 	// ReserveMove makes the instance the source of a move. It fails if another move has reserved it.
 	ReserveMove(ctx context.Context, reservation Reservation) error

@@ -48,6 +48,8 @@ type Status struct {
 	IsTakingOver  bool `json:"is_taking_over,omitempty"`
 	// SharingNodeCount is the number of nodes that divide the memory of the host, or 0 if memory_bytes is set.
 	SharingNodeCount int `json:"sharing_node_count"`
+	// LowersMemoryInPlace is false in the builds up to d58e5dfc, whose Mover.ShareMemory stops the replica.
+	LowersMemoryInPlace bool `json:"lowers_memory_in_place"`
 	// ShardCount is the initial one in the node's cluster file. If HasOpenedFiles is true, its data directory has the same.
 	ShardCount int `json:"shard_count"`
 	// ProtocolVersions is zero for the format 1 release.

@@ -528,7 +528,7 @@ func TestNodeLowersItsMemoryBudgetForMoreNodes(t *testing.T) {
 	i := newInstallation(t, 1, 3)
 	i.requireCommand("up")
 	verifyKeys := startWriter(t, i)
-	// The race detector needs a status request while the node has no event loop.
+	// The race detector needs a status request while the ballast is replaced.
 	pollingContext, stopPolling := context.WithCancel(t.Context())
 	var poller sync.WaitGroup
 	t.Cleanup(poller.Wait)
@@ -539,11 +539,17 @@ func TestNodeLowersItsMemoryBudgetForMoreNodes(t *testing.T) {
 	})
 	before, err := i.processes.GetStatus(t.Context(), 0)
 	requireNoError(t, errors.Join(err, i.processes.GetClient(0).ShareMemory(t.Context(), 1000)))
-	requireNoError(t, i.processes.WaitUntilServing(newContext(t), 0))
+	var after admin.Status
+	requireNoError(t, retry.RunUntilSuccess(newContext(t), 10*time.Millisecond, func() (err error) {
+		if after, err = i.processes.GetStatus(t.Context(), 0); err == nil && after.Storage.MemoryBudgetBytes >= before.Storage.MemoryBudgetBytes {
+			return fmt.Errorf("the budget is %d bytes, expected less", after.Storage.MemoryBudgetBytes)
+		}
+		return err
+	}))
 	stopPolling()
-	after, err := i.processes.GetStatus(t.Context(), 0)
-	if err != nil || after.Storage.MemoryBudgetBytes >= before.Storage.MemoryBudgetBytes || after.Process.PID != before.Process.PID || after.SharingNodeCount != 1000 {
-		t.Errorf("status is %+v (%v), expected the same process with less than %d bytes", after, err, before.Storage.MemoryBudgetBytes)
+	logText, err := os.ReadFile(i.processes.GetLogPath(0))
+	if startCount := strings.Count(string(logText), "node started"); err != nil || startCount != 1 || after.SharingNodeCount != 1000 || !after.LowersMemoryInPlace {
+		t.Errorf("the replica has started %d times (%v) and has the status %+v, expected one start and the share of one of 1000 nodes", startCount, err, after)
 	}
 	verifyKeys()
 }

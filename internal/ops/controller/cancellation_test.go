@@ -32,22 +32,22 @@ func TestCancellationOfOneMove(t *testing.T) {
 		"planned by another file":    {reserved, copying, true, "[0 1] 1 0 0 [] <nil>"},
 		"not reserved":               {moveEnd{}, copying, false, "[1] 1 0 0 [] <nil>"},
 		"stopped destination":        {reserved, stopped, false, "[0] 1 0 0 [] <nil>"},
-		"paused destination":         {reserved, timedOut, false, "[0] 1 0 0 [127.0.0.9] <nil>"},
-		"dead source":                {stopped, copying, false, "[1] 1 0 0 [127.0.0.1] <nil>"},
-		"both stopped":               {stopped, stopped, false, "[] 0 0 1 [127.0.0.1 127.0.0.9] <nil>"},
-		"possibly sealed":            {stopped, moveEnd{phase: admin.MoveFinishing, callErr: callErr}, false, "[1] 0 0 1 [127.0.0.1 127.0.0.9] <nil>"},
+		"paused destination":         {reserved, timedOut, false, "[0] 1 0 0 [192.0.2.9] <nil>"},
+		"dead source":                {stopped, copying, false, "[1] 1 0 0 [192.0.2.1] <nil>"},
+		"both stopped":               {stopped, stopped, false, "[] 0 0 1 [192.0.2.1 192.0.2.9] <nil>"},
+		"possibly sealed":            {stopped, moveEnd{phase: admin.MoveFinishing, callErr: callErr}, false, "[1] 0 0 1 [192.0.2.1 192.0.2.9] <nil>"},
 		"sealed":                     {moveEnd{phase: admin.MoveSealed}, stopped, false, "[] 0 1 0 [] <nil>"},
 		"sealed by another file":     {moveEnd{phase: admin.MoveSealed}, stopped, true, "[] 0 1 0 [] <nil>"},
-		"complete":                   {stopped, moveEnd{}, false, "[] 0 1 0 [127.0.0.1] <nil>"},
+		"complete":                   {stopped, moveEnd{}, false, "[] 0 1 0 [192.0.2.1] <nil>"},
 		"source fails to cancel":     {moveEnd{phase: admin.MoveReserved, callErr: callErr}, copying, false, "[0] 0 0 0 [] node 0.0: mock error"},
 		"source of another protocol": {moveEnd{pollErr: monitor.ErrIncompatible}, copying, false, "[] 0 0 0 [] node 0.0: " + monitor.ErrIncompatible.Error()},
 	} {
 		document, id := newModel(t, 1, 3).loadDocument(), getDataID(0)
 		document.Catalog = catalog.Group{}
-		location := placement.Location{Generation: 1, Host: "127.0.0.9", HTTPPort: 1, BinaryPort: 2}
+		location := placement.Location{Generation: 1, Host: "192.0.2.9", HTTPPort: 1, BinaryPort: 2}
 		if !test.isForeign {
-			document.Hosts = append(document.Hosts, catalog.Host{ID: "127.0.0.9", Address: location.Host})
-			document.GetReplica(id).Operation = catalog.Operation{Phase: catalog.PhasePlanned, Destination: catalog.Instance{HostID: "127.0.0.9", Generation: 1, HTTPPort: 1, BinaryPort: 2}}
+			document.Hosts = append(document.Hosts, catalog.Host{ID: "192.0.2.9", Address: location.Host})
+			document.GetReplica(id).Operation = catalog.Operation{Phase: catalog.PhasePlanned, Destination: catalog.Instance{HostID: "192.0.2.9", Generation: 1, HTTPPort: 1, BinaryPort: 2}}
 		}
 		ends := map[catalog.InstanceID]*moveEnd{{ReplicaID: id}: &test.source, {ReplicaID: getDataID(1)}: {}, {ReplicaID: getDataID(2)}: {}}
 		var observations Observations

@@ -58,8 +58,10 @@ type modelProcess struct {
 	// startRevision and sharingNodeCount are those of the last start.
 	startRevision    uint64
 	sharingNodeCount int
-	move             admin.Move
-	isMoveStarted    bool
+	// hasEarlierBuild lasts until the next start.
+	hasEarlierBuild bool
+	move            admin.Move
+	isMoveStarted   bool
 }
 
 type modelDirectory struct {
@@ -101,7 +103,7 @@ func newModel(t *testing.T, shardCount, hostCount int) *model {
 }
 
 // getHostID returns the ID of a host, which is in zone index mod 3 if the model starts with it.
-func getHostID(index int) catalog.HostID { return catalog.HostID(fmt.Sprintf("127.0.0.%d", index+1)) }
+func getHostID(index int) catalog.HostID { return catalog.HostID(fmt.Sprintf("192.0.2.%d", index+1)) }
 
 func (m *model) loadDocument() *catalog.Document {
 	document, _ := m.store.Load(m.t.Context()) // A MemoryStore does not fail.
@@ -118,7 +120,7 @@ func (m *model) updateDocument(change func(*catalog.Document) error) {
 func (m *model) addHost(zone int) catalog.HostID {
 	id := getHostID(len(m.hosts))
 	m.updateDocument(func(d *catalog.Document) error {
-		return d.AddHost(catalog.Host{ID: id, Address: string(id), Zone: zone, DataDirectory: "data", BasePort: clusterfile.DefaultBasePort})
+		return d.AddHost(catalog.Host{ID: id, Address: string(id), Zone: zone, DataDirectory: "data", CredentialsDirectory: d.Hosts[0].CredentialsDirectory, BasePort: clusterfile.DefaultBasePort})
 	})
 	m.hosts[id] = &modelHost{freeBytes: 1 << 40, cached: m.loadDocument()}
 	return id
@@ -182,6 +184,7 @@ func (m *model) runAgent(hostID catalog.HostID, document *catalog.Document) {
 		}
 		if isListed[id] && !process.isRunning {
 			process.startRevision, process.sharingNodeCount, process.isMoveStarted = document.Version.Revision, nodeCount, false
+			process.hasEarlierBuild = false
 		}
 		process.isRunning = isListed[id] && id.Generation >= m.latest[id.ReplicaID].Generation
 	}
@@ -288,6 +291,7 @@ func (m *model) describeProcess(id catalog.InstanceID) *admin.Status {
 	process := m.processes[id]
 	status := &admin.Status{Move: process.move, IsMoveStarted: process.isMoveStarted, HasOpenedFiles: true, SharingNodeCount: process.sharingNodeCount}
 	status.HasRejoined, status.MinGenerations = process.directory.missingStepCount == 0 && m.latest[id.ReplicaID] == id, process.directory.minGenerations
+	status.LowersMemoryInPlace = !process.hasEarlierBuild
 	status.IsReady = m.isCurrent(id) && m.exclusions[id.ReplicaID] == 0
 	for _, peer := range id.ListPeers() {
 		if m.exclusions[peer] != 0 {
@@ -378,6 +382,9 @@ func (m *model) deliverCall(round *pendingRound, call Call) {
 			process.move = admin.Move{}
 		}
 	case CallShareMemory:
+		if process.hasEarlierBuild {
+			m.t.Fatalf("%+v has an earlier build, which would stop its replica for the call", call.Target)
+		}
 		process.sharingNodeCount = call.NodeCount
 	case CallRestartNode:
 		process.isRunning = false

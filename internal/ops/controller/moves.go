@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 
-	"github.com/puckett-rail/puckett/internal/node"
 	"github.com/puckett-rail/puckett/internal/node/admin"
 	"github.com/puckett-rail/puckett/internal/ops/catalog"
 )
@@ -106,31 +105,8 @@ func (p *planner) cancelStrayReservation(id catalog.ReplicaID) {
 	}
 }
 
-// One in nodesPerReopening nodes of a host may reopen its files at a time, if that exceeds copies_per_host.
-const nodesPerReopening = 16
-
-// lowerMemoryBudgets has the nodes of a host that receives others reopen their files with less memory, while their peers
-// serve. It returns a node of each host that still has to, also during a pause, which only suppresses the calls.
-func (p *planner) lowerMemoryBudgets() (pendingNodes map[catalog.HostID]catalog.ReplicaID) {
-	pendingNodes = map[catalog.HostID]catalog.ReplicaID{}
-	callCounts := map[catalog.HostID]int{}
-	for _, id := range p.ListReplicas() {
-		host, status := p.GetReplica(id).Instance.HostID, p.getStatus(id)
-		nodeCount := p.loads[host].nodeCount
-		if id.Group != catalog.DataGroup || status == nil || !node.HasExcessMemory(status.SharingNodeCount, nodeCount) {
-			continue
-		}
-		pendingNodes[host] = id
-		if !p.Settings.IsPaused && callCounts[host] < max(p.Settings.CopiesPerHost, nodeCount/nodesPerReopening) && !p.isShardBusy(id) && p.explainUnready(id.ListShardReplicas()...) == "" {
-			callCounts[host]++
-			p.addCall(Call{Kind: CallShareMemory, Target: p.GetInstanceID(id), NodeCount: nodeCount})
-		}
-	}
-	return pendingNodes
-}
-
 // startMoves starts each planned move once its shard has no other operation, and both of its hosts have a free slot.
-func (p *planner) startMoves(pendingNodes map[catalog.HostID]catalog.ReplicaID) {
+func (p *planner) startMoves(memoryWaits map[catalog.HostID]string) {
 	for _, id := range p.ListReplicas() {
 		entry := p.GetReplica(id)
 		if entry.Operation.Phase != catalog.PhasePlanned {
@@ -140,11 +116,7 @@ func (p *planner) startMoves(pendingNodes map[catalog.HostID]catalog.ReplicaID) 
 		if p.isShardBusy(id) || id.Group == catalog.DataGroup && max(p.loads[source].copyCount, p.loads[destination].copyCount) >= p.Settings.CopiesPerHost {
 			continue
 		}
-		reason := p.explainUnreadyMove(id)
-		if pending, found := pendingNodes[destination]; found {
-			reason = cmp.Or(reason, p.explainUnready(pending.ListShardReplicas()...), fmt.Sprintf("waiting until node %v has lowered its memory budget", pending))
-		}
-		if reason == "" {
+		if reason := cmp.Or(p.explainUnreadyMove(id), memoryWaits[destination]); reason == "" {
 			p.setPhase(id, catalog.PhaseMoving)
 		} else {
 			p.reportWait(id, reason)

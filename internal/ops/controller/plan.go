@@ -135,16 +135,16 @@ func Plan(document *catalog.Document, observations *Observations, now time.Durat
 		p.removeDrainedHosts()
 		p.startReplacements()
 	}
-	pendingNodes := p.lowerMemoryBudgets()
+	memoryWaits := p.lowerMemoryBudgets()
 	if !p.Settings.IsPaused {
-		p.startMoves(pendingNodes)
+		p.startMoves(memoryWaits)
 		if p.IsManaged() {
 			p.planManagedMoves(p.restartNodes(restartBatchSize))
 		}
 	}
 	// This comes last, because it adds and removes replicas. A pause must not leave a change of the shard count half done.
 	if p.IsManaged() {
-		p.advanceResharding(pendingNodes)
+		p.advanceResharding(memoryWaits)
 	}
 	return p.finishDecision()
 }
@@ -250,7 +250,9 @@ func (p *planner) explainUnready(ids ...catalog.ReplicaID) string {
 // isShardBusy reports whether the shard of id has an active operation, or a node that this decision interrupts.
 func (p *planner) isShardBusy(id catalog.ReplicaID) bool {
 	return slices.ContainsFunc(id.ListShardReplicas(), func(member catalog.ReplicaID) bool {
-		return p.GetReplica(member).Operation.Phase.IsActive() || slices.ContainsFunc(p.decision.Calls, func(call Call) bool { return call.Target.ReplicaID == member })
+		return p.GetReplica(member).Operation.Phase.IsActive() || slices.ContainsFunc(p.decision.Calls, func(call Call) bool {
+			return call.Target.ReplicaID == member && call.Kind != CallShareMemory
+		})
 	})
 }
 

@@ -109,7 +109,7 @@ func (p *planner) convertGoal(goal *clusterfile.ShardingGoal) reshard.Goal {
 }
 
 // advanceResharding takes the result of lowerMemoryBudgets.
-func (p *planner) advanceResharding(pendingNodes map[catalog.HostID]catalog.ReplicaID) {
+func (p *planner) advanceResharding(memoryWaits map[catalog.HostID]string) {
 	goal := p.Sharding.GetGoal()
 	if goal == nil {
 		return
@@ -120,7 +120,7 @@ func (p *planner) advanceResharding(pendingNodes map[catalog.HostID]catalog.Repl
 	var step reshard.Step
 	err := p.checkFollowsLogs(reports)
 	if err == nil && p.Sharding.NewGroups != nil {
-		progress.Status = p.advanceNewGroups(reports, pendingNodes)
+		progress.Status = p.advanceNewGroups(reports, memoryWaits)
 		return
 	} else if err == nil {
 		step, err = reshard.PlanStep(p.convertGoal(goal), reports)
@@ -152,7 +152,7 @@ func (p *planner) advanceResharding(pendingNodes map[catalog.HostID]catalog.Repl
 
 // advanceNewGroups returns what the added groups wait for. Package reshard sees them only once no node may create its directory
 // any more. Until then no shard has heard of them, so a cancellation just deletes them, even if one of their hosts is dead.
-func (p *planner) advanceNewGroups(reports []*txn.ShardReport, pendingNodes map[catalog.HostID]catalog.ReplicaID) string {
+func (p *planner) advanceNewGroups(reports []*txn.ShardReport, memoryWaits map[catalog.HostID]string) string {
 	firstShard := int(p.Sharding.NewGroups.FirstShard)
 	// A recovered catalog, or another copy of a cluster file, can lack the end of this step.
 	mayKnowGroups := func(report *txn.ShardReport) bool { return report == nil || report.Map.GetShardCount() > firstShard }
@@ -166,14 +166,11 @@ func (p *planner) advanceNewGroups(reports []*txn.ShardReport, pendingNodes map[
 		host := p.FindHost(p.GetReplica(id).Instance.HostID)
 		if reason := p.explainUnready(id); reason != "" {
 			return fmt.Sprintf("starting the new nodes on %s; %s", host.Address, reason)
-		} else if _, isPending := pendingNodes[host.ID]; isPending {
-			memoryWait = fmt.Sprintf("waiting until the nodes of %s have lowered their memory budgets", host.Address)
 		}
+		memoryWait = cmp.Or(memoryWait, memoryWaits[host.ID])
 	}
 	if memoryWait == "" {
 		p.Sharding.NewGroups = nil
-	} else if p.Settings.IsPaused {
-		memoryWait += ", which needs is_paused=false"
 	}
 	return cmp.Or(memoryWait, "the new groups have started")
 }

@@ -66,24 +66,6 @@ func TestMigrationsWaitForLowerMemoryBudgets(t *testing.T) {
 	}
 }
 
-func TestPausedGrowthWaitsForLowerMemoryBudgets(t *testing.T) {
-	m := newModel(t, 12, 3)
-	setPaused := func(isPaused bool) {
-		m.updateDocument(func(d *catalog.Document) error {
-			d.Settings.IsPaused = isPaused
-			return nil
-		})
-	}
-	setPaused(true)
-	m.setGoal(clusterfile.ShardingGoal{ShardCount: 24})
-	m.runFor(maxBalancingDelay)
-	if m.loadDocument().Sharding.NewGroups == nil {
-		t.Fatal("the new groups were admitted, although no node has lowered its memory budget")
-	}
-	setPaused(false)
-	m.expectShardCount(24)
-}
-
 // A host whose data disk is not mounted reports no free space.
 func TestHostWithoutFreeSpaceReceivesNoReplica(t *testing.T) {
 	m := newModel(t, 4, 3)
@@ -112,7 +94,7 @@ func TestCancellationDeletesGroupsThatCannotStart(t *testing.T) {
 	m.runUntil("a new group", func(d *catalog.Document) bool { return d.CountGroups() == 3 })
 	m.setHostDown(getHostID(2), true)
 	m.runFor(modelReplaceAfter / 2)
-	if progress := m.report.Resharding; progress == nil || !strings.Contains(progress.Status, "127.0.0.3") {
+	if progress := m.report.Resharding; progress == nil || !strings.Contains(progress.Status, string(getHostID(2))) {
 		t.Errorf("the progress is %v, expected a wait for the host that is down", progress)
 	}
 	m.setGoal(clusterfile.ShardingGoal{IsCancelled: true})

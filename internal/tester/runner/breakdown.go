@@ -49,8 +49,7 @@ func computeBreakdown(nodes []clusterfile.Node, before, after []admin.Status) (b
 
 // isSameEngine reports whether the counters of last continue those of first.
 func isSameEngine(first, last *admin.Status) bool {
-	return first.Process.PID != 0 && last.Process.PID == first.Process.PID && last.Process.Corruptions == first.Process.Corruptions &&
-		last.SharingNodeCount == first.SharingNodeCount
+	return first.Process.PID != 0 && last.Process.PID == first.Process.PID && last.Process.Corruptions == first.Process.Corruptions
 }
 
 func listStages(status *txn.Status) []txn.NamedLatency {

@@ -26,7 +26,7 @@ func TestBreakdownOmitsRestartedNodes(t *testing.T) {
 	before := []admin.Status{newStatus(1, time.Second, 10), newStatus(2, time.Second, 10), newStatus(3, time.Second, 10)}
 	after := []admin.Status{newStatus(1, time.Minute, 30), newStatus(2, time.Minute, 15), newStatus(4, time.Second, 1)}
 	before, after = append(before, newStatus(5, time.Second, 10)), append(after, newStatus(5, time.Minute, 40))
-	after[3].SharingNodeCount++ // The process has reopened its engine.
+	after[3].Process.Corruptions++ // The process has reopened its engine.
 	breakdown := computeBreakdown(nodes, before, after)
 	if expected := []report.Host{{Address: "a", CoreCount: 8, BusyCores: 3, StolenCores: 0.5}, {Address: "c", CoreCount: 8, BusyCores: 3, StolenCores: 0.5}}; !slices.Equal(breakdown.Hosts, expected) {
 		t.Errorf("hosts are %+v, expected %+v", breakdown.Hosts, expected)
