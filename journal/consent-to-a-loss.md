@@ -28,6 +28,7 @@ A loss bound is a position in the state record. A log that reaches it has every 
 | Files discarded because their commits were abandoned | The start of the term of the leader that found them. The replica has acknowledged nothing in that term. |
 
 *Consent* is also in the state record: `force-rejoin` sets it, and so does the first start of an instance with `accepted_history` in the cluster file. It covers the peers that still wait, and ends at the next election or the next handshake of a peer.
+The consent of an instance that has never joined counts only while [a peer has its data, or is such an instance too](bugs/unused-consent-covers-a-later-loss.md).
 A handshake that completes on consent begins a further epoch, in case the consent is older than it looks.
 
 A first start's consent, and the bound of a retirement, come from a file and a flag that a reinstalled machine can repeat. So the instance drops both when a peer knows another incarnation of it.
@@ -72,6 +73,7 @@ Under load, 2,000 of 2,000 simulated losses of two stores at random instants now
 - A leader whose two followers are emptied at once has every commit unless it had been deposed, which nobody can know any more. The shard waits.
 - The bound of discarded files is lost if the process stops before its handshake completes, because an empty disk with that record could be an old copy. With another disk lost at that time, the shard waits although nothing is lost.
 - A restart during an instance's first handshake also drops the bound of its retirement, and its consent if both peers had already answered. Beside another lost disk, the shard may then wait needlessly.
+- One replacement beside two lost or outdated disks needs `force-rejoin`, even with `--accept-data-loss`.
 - Two lost disks that start after a `force-rejoin` of the third replica need another one.
 - A copy without evidence of its age counts as current, or keeps the bound of its catch-up: see `TestKnownIssueCopyWithoutEvidenceBesideAnEmptyDiskLosesCommits`.
 

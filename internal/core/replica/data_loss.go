@@ -212,14 +212,38 @@ func (r *rejoiner) hasCommitsWithPeer(third int, peerBound lossBound) bool {
 
 // hasConsent reports whether an operator has accepted the loss. An election ends that, because later commits may be lost too.
 func (r *rejoiner) hasConsent() bool {
-	hasConsent, firstTerm := r.describeData().hasConsent, format.GetRecoveryEpoch(r.state.term).GetFirstTerm()
+	needsOverride := r.mayHaveLostLaterCommits() && !mutation.IsActive("unused-consent-covers-both-peers")
+	hasConsent := r.describeData().hasConsent && (r.state.incarnations[r.self].number > 0 || !needsOverride)
+	firstTerm := format.GetRecoveryEpoch(r.state.term).GetFirstTerm()
 	hasElection := r.state.term > firstTerm
 	for peer, reply := range r.handshake.replies {
 		if reply != nil {
-			hasConsent, hasElection = hasConsent || r.getVerifiedReport(peer).hasConsent, hasElection || reply.term > firstTerm
+			hasConsent = hasConsent || r.getVerifiedReport(peer).hasConsent && (reply.diskIncarnationNumber > 0 || !needsOverride)
+			hasElection = hasElection || reply.term > firstTerm
 		}
 	}
 	return hasConsent && (!hasElection || mutation.IsActive("consent-survives-an-election"))
+}
+
+// mayHaveLostLaterCommits reports whether the consent of a replacement that has never joined may precede lost commits. Its peers
+// may have served since, and lost disks show no election. Each such commit is on both peers, so none is lost if one has its
+// data, and none exists if one is such a replacement too. It is false while a reply is missing.
+func (r *rejoiner) mayHaveLostLaterCommits() bool {
+	replacementCount := 0
+	if r.state.acceptedEpoch > 0 && r.state.incarnations[r.self].number == 0 {
+		replacementCount++
+	}
+	for _, peer := range r.getPeers() {
+		reply := r.handshake.replies[peer]
+		// A peer that is still catching up after its handshake reports only a loss bound.
+		if reply == nil || !reply.data.hasLostData && (!reply.data.lossBound.isKnown || mutation.IsActive("catch-up-keeps-unused-consent")) {
+			return false
+		}
+		if r.getVerifiedReport(peer).hasConsent && reply.diskIncarnationNumber == 0 {
+			replacementCount++
+		}
+	}
+	return r.hasLostData() && replacementCount < 2
 }
 
 // explainLoss returns why the handshake needs an operator, or "".

@@ -1,9 +1,11 @@
 package replica_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/tester/simcluster"
 )
@@ -79,9 +81,15 @@ func TestAcceptedLossOfAReplacementCoversNoLaterLoss(t *testing.T) {
 			g.overrideRejoin(g.nodes[1])
 			g.acceptLoss()
 		},
-		"another replacement": func(g *group, _ []simcluster.Disk) {
+		"another replacement beside an original": func(g *group, originals []simcluster.Disk) {
 			g.nodes[0].ReplaceAcceptingLoss()
+			g.nodes[1].RestoreDisk(originals[1])
 			g.HealFaults()
+		},
+		"another replacement and an override": func(g *group, _ []simcluster.Disk) {
+			g.nodes[0].ReplaceAcceptingLoss()
+			g.expectOperatorWait(g.nodes...)
+			g.overrideRejoin(g.nodes[0])
 			g.acceptLoss()
 		},
 	} {
@@ -107,6 +115,78 @@ func TestAcceptedLossOfAReplacementCoversNoLaterLoss(t *testing.T) {
 			g.expectEqualStores()
 		})
 	}
+}
+
+// The intact replica has seen no election, so only the machine record shows that the replacement has joined.
+func TestAcceptedLossIsNotRepeatedByAnEmptiedReplacement(t *testing.T) {
+	g := startGroup(t, simcluster.Config{})
+	emptied, lagging, replaced := g.nodes[0], g.nodes[1], g.nodes[2]
+	replaced.ReplaceAcceptingLoss()
+	elections := g.DropMessages(matchRaft)
+	g.startAndAwaitHandshake(replaced)
+	elections.Remove()
+	g.commitWithoutNode(lagging, 5)
+	replaced.WipeDisk()
+	emptied.WipeDisk()
+	g.expectOperatorWait(replaced, emptied)
+	g.expectOverrideResumes(replaced)
+}
+
+// The peers serve before the replacement first starts, with or without its recovery epoch in their cluster files.
+func TestAcceptedLossOfAnUnstartedReplacementCoversNoLaterCommit(t *testing.T) {
+	for _, hasClusterFile := range []bool{false, true} {
+		for forcedIndex := range keyspace.ReplicaCount {
+			t.Run(fmt.Sprintf("cluster file %t, override at %d", hasClusterFile, forcedIndex), func(t *testing.T) {
+				g := startGroup(t, simcluster.Config{})
+				copied := g.nodes[0].CopyDisk()
+				if g.nodes[2].ReplaceAcceptingLoss(); hasClusterFile {
+					for _, node := range g.nodes[:2] {
+						node.Crash()
+						node.CopyClusterFile()
+						node.Start()
+					}
+				}
+				g.commitKeys(5)
+				g.nodes[0].RestoreOutdatedDisk(copied)
+				g.nodes[1].WipeDisk()
+				g.expectOperatorWait(g.nodes...)
+				g.expectOverrideResumes(g.nodes[forcedIndex])
+			})
+		}
+	}
+}
+
+// Only the later replacement has a consent for the latest recovery epoch.
+func TestAcceptedLossOfTwoReplacementsCoversAnOutdatedDisk(t *testing.T) {
+	g := startGroup(t, simcluster.Config{})
+	copied := g.nodes[0].CopyDisk()
+	g.nodes[1].ReplaceAcceptingLoss()
+	g.commitKeys(5)
+	g.RunFor(time.Minute)
+	g.nodes[2].ReplaceAcceptingLoss()
+	g.nodes[0].RestoreOutdatedDisk(copied)
+	g.HealFaults()
+	g.acceptLoss()
+	g.commitKeys(5)
+	g.expectEqualStores()
+}
+
+// One peer has rejoined on an empty disk, and does not learn that its source is lost too.
+func TestAcceptedLossOfAnUnstartedReplacementCoversNoLossDuringACatchUp(t *testing.T) {
+	g := startGroup(t, simcluster.Config{})
+	catchingUp, source, replaced := g.nodes[0], g.nodes[1], g.nodes[2]
+	g.excludeNode(replaced)
+	replaced.ReplaceAcceptingLoss()
+	copied := source.CopyDisk()
+	g.commitKeys(5)
+	catchingUp.WipeDisk()
+	g.DropMessages(simcluster.MatchFrom(source.Address), matchRaft)
+	g.startAndAwaitHandshake(catchingUp)
+	source.RestoreOutdatedDisk(copied)
+	g.DropMessages(simcluster.MatchFrom(source.Address), matchTo(catchingUp))
+	source.Start()
+	replaced.Start()
+	g.expectWait(replaced, "have outdated or empty data directories")
 }
 
 // copyDisksAroundTruncation returns two copies of each disk. Each log is truncated beyond the store of its older copy, and has

@@ -14,6 +14,8 @@ var lossMutations = []definition{
 	{name: "abandoned-entry-is-accepted", promise: 1, detectors: []*detector{lossDetector}},
 	{name: "two-empty-disks-need-no-consent", promise: 1, detectors: []*detector{rejoinDetector}},
 	{name: "consent-survives-an-election", promise: 1, detectors: []*detector{rejoinDetector}},
+	{name: "unused-consent-covers-both-peers", promise: 1, detectors: []*detector{lossDetector}},
+	{name: "catch-up-keeps-unused-consent", promise: 1, detectors: []*detector{lossDetector}},
 	{name: "moved-replica-infers-consent", promise: 1, detectors: []*detector{lossDetector}},
 	{name: "reinstalled-replacement-repeats-consent", promise: 1, detectors: []*detector{lossDetector}},
 	{name: "superseded-claim-is-trusted", promise: 1, test: "ReinstalledSuccessor", detectors: []*detector{rejoinDetector}},
