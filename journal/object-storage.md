@@ -18,9 +18,10 @@ The last segment could define the end of the log, which would save one request a
 
 ## One writer
 
-A lease alone fails when its holder pauses. So it only gives a second command a clear refusal, and safety has three other parts:
+A lease alone fails when its holder pauses. So it only gives a second command a clear refusal, and safety has four other parts:
 
 - A head changes only by a conditional write, and a new writer first rewrites it.
+- A writer [confirms its lease](bugs/paused-writer-replaced-the-head-of-the-lock-holder.md) before each conditional write whose expected version it has not written itself.
 - Segments and parts have their writer in the name, so a late upload overwrites nothing. The head says which writer has which range.
 - A writer closes a head before it creates the next backup set. Without that, a writer that paused between its last commit and the rotation would continue in a second log.
 

@@ -113,7 +113,18 @@ func (a *archive) openLargeObject(ctx context.Context, name string) (io.ReadClos
 
 func newMemoryReader(content []byte) io.ReadCloser { return io.NopCloser(bytes.NewReader(content)) }
 
-func (a *archive) writeObject(ctx context.Context, name string, content []byte, expected objectstore.Version) (version objectstore.Version, err error) {
+// writeObject confirms the lock before a conditional write, because expected may have been read from the object of a later writer.
+func (a *archive) writeObject(ctx context.Context, name string, content []byte, expected objectstore.Version) (objectstore.Version, error) {
+	if expected != objectstore.AnyVersion {
+		if err := a.confirmLock(ctx); err != nil {
+			return objectstore.Absent, err
+		}
+	}
+	return a.putObject(ctx, name, content, expected)
+}
+
+// putObject is writeObject for an expected version that this writer has stored itself, which fences the write.
+func (a *archive) putObject(ctx context.Context, name string, content []byte, expected objectstore.Version) (version objectstore.Version, err error) {
 	if a.isEncrypted(name) {
 		if content, err = a.Key.encrypt(content, a.getAssociatedData(name)); err != nil {
 			return objectstore.Absent, err
@@ -134,7 +145,7 @@ func (a *archive) listDirectory(ctx context.Context, directory string) (entries 
 	return entries, err
 }
 
-// confirmLock precedes each action that no conditional write fences.
+// confirmLock precedes each action that no version of this writer fences.
 func (a *archive) confirmLock(ctx context.Context) error {
 	return a.retryOutages(ctx, func() error { return a.lock.Confirm(ctx) })
 }

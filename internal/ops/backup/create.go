@@ -100,10 +100,6 @@ func (c *creation) writeCopy(ctx context.Context) error {
 	if err := c.repeatAttempts(ctx, func(failedAttemptCount int) error { return c.runAttempt(ctx, failedAttemptCount) }); err != nil {
 		return err
 	}
-	// A later writer deletes the parts of a copy that has no manifest.
-	if err := c.set.confirmLock(ctx); err != nil {
-		return err
-	}
 	if c.manifest.CompletedAt = time.Now().UTC(); c.manifest.DataFormat.Supports(format.FeatureBackupDetails) {
 		c.manifest.FormatVersion, c.manifest.IsContinuous = detailsFormatVersion, c.ownFeedName == ""
 	}

@@ -48,6 +48,8 @@ func (h *head) getChecksumField() *string { return &h.Checksum }
 type storedHead struct {
 	head
 	version objectstore.Version
+	// isWritten is true if version comes from a write of this process, and not from a read.
+	isWritten bool
 }
 
 // addWriter assigns the log from offset on to the writer with id.
@@ -92,17 +94,21 @@ func decodeChecked(content []byte, document checkedDocument) error {
 	return nil
 }
 
-// writeHead replaces the head with the expected version.
-func (g *backupSet) writeHead(ctx context.Context, next head, expected objectstore.Version) (storedHead, error) {
+// writeHead replaces previous, which is zero for a new backup set.
+func (g *backupSet) writeHead(ctx context.Context, next head, previous storedHead) (storedHead, error) {
 	content, err := encodeChecked(&next)
 	if err != nil {
 		return storedHead{}, err
 	}
-	version, err := g.writeObject(ctx, g.getObjectName(headName), content, expected)
+	writeObject := g.writeObject
+	if previous.isWritten {
+		writeObject = g.putObject
+	}
+	version, err := writeObject(ctx, g.getObjectName(headName), content, previous.version)
 	if errors.Is(err, objectstore.ErrConflict) {
 		err = fmt.Errorf("%w: %w", errFileChanged, err)
 	}
-	return storedHead{head: next, version: version}, err
+	return storedHead{head: next, version: version, isWritten: true}, err
 }
 
 // readHead returns the zero head unless g is part of a continuous backup.

@@ -189,7 +189,7 @@ func (w *logWriter) commitPosition(ctx context.Context, end logPosition) error {
 }
 
 func (f *follower) replaceHead(ctx context.Context, next head) error {
-	stored, err := f.backupSet.writeHead(ctx, next, f.head.version)
+	stored, err := f.backupSet.writeHead(ctx, next, f.head)
 	if err == nil {
 		f.head = stored
 	}

@@ -9,8 +9,20 @@ import (
 	"github.com/puckett-rail/puckett/internal/ops/objectstore"
 )
 
-// openLastBackupSet refuses a location that is neither empty nor a continuous backup of the cluster.
+// maxOpenAttemptCount exceeds the number of heads that an earlier writer can store before it detects the loss of its lock.
+const maxOpenAttemptCount = 5
+
+// openLastBackupSet refuses a location that is neither empty nor a continuous backup of the cluster. It starts again
+// if an earlier writer has resumed from a pause, and replaced the head since it was read.
 func (f *follower) openLastBackupSet(ctx context.Context) error {
+	for attemptCount := 1; ; attemptCount++ {
+		if err := f.runOpenAttempt(ctx); !errors.Is(err, errFileChanged) || attemptCount == maxOpenAttemptCount {
+			return err
+		}
+	}
+}
+
+func (f *follower) runOpenAttempt(ctx context.Context) error {
 	f.required.versions = nil
 	headDamage, err := f.loadLastHead(ctx)
 	switch {
@@ -191,6 +203,6 @@ func (f *follower) closeLog(ctx context.Context) (*storedHead, error) {
 		return nil, fmt.Errorf("%w: %s has another writer", errFileChanged, f.getPath(f.backupSet.getObjectName(headName)))
 	}
 	current.IsClosed = true
-	closed, err := f.backupSet.writeHead(ctx, current.head, current.version)
+	closed, err := f.backupSet.writeHead(ctx, current.head, current)
 	return &closed, err
 }

@@ -8,8 +8,6 @@ import (
 	"math"
 	"syscall"
 	"time"
-
-	"github.com/puckett-rail/puckett/internal/ops/objectstore"
 )
 
 // The defaults of FollowOptions.
@@ -32,9 +30,6 @@ type fullCopy struct {
 
 // startBackupSet continues the log at cursor in a new backup set. With an empty cursor, it continues at that backup set's full copy.
 func (f *follower) startBackupSet(ctx context.Context, cursor, reason string) error {
-	if err := f.confirmLock(ctx); err != nil {
-		return err
-	}
 	closed, err := f.closeLog(ctx)
 	if err != nil {
 		return err
@@ -61,7 +56,7 @@ func (f *follower) startBackupSet(ctx context.Context, cursor, reason string) er
 // linkSuccessor records in closed, the head of previous, that the next backup set exists.
 func (f *follower) linkSuccessor(ctx context.Context, previous *backupSet, closed storedHead) error {
 	closed.HasSuccessor = true
-	linked, err := previous.writeHead(ctx, closed.head, closed.version)
+	linked, err := previous.writeHead(ctx, closed.head, closed)
 	if err == nil {
 		f.required.addObject(previous.getObjectName(headName), linked.version)
 	}
@@ -90,7 +85,7 @@ func (f *follower) createBackupSet(ctx context.Context, number int, first head) 
 	}
 	g := f.newBackupSet(number)
 	first.addWriter(generateWriterID(), 0)
-	stored, err := g.writeHead(ctx, first, objectstore.Absent)
+	stored, err := g.writeHead(ctx, first, storedHead{})
 	if err == nil {
 		f.backupSet, f.head = g, stored
 	}

@@ -50,7 +50,7 @@ func writeTestBackupSet(t *testing.T, directory string, number int, copyTimestam
 	durable := head{FeedName: "backup-aaaaaaaa", Cursor: "cursor", ByteCount: int64(len(log)), LastPoint: points[len(points)-1].RestorePoint}
 	durable.addWriter(generateWriterID(), 0)
 	_, logErr := g.writeObject(t.Context(), g.getObjectName(segment{writerID: durable.getLastWriterID(), end: durable.ByteCount}.getName()), log, objectstore.Absent)
-	_, headErr := g.writeHead(t.Context(), durable, objectstore.Absent)
+	_, headErr := g.writeHead(t.Context(), durable, storedHead{})
 	requireSuccess(t, logErr, headErr)
 	if start := getTestTime(copyTimestamp); copyTimestamp != 0 {
 		manifest := Manifest{FormatVersion: formatVersion, Timestamp: copyTimestamp, CreatedAt: start, CompletedAt: start.Add(1500 * time.Millisecond)}
@@ -159,7 +159,7 @@ func TestResumptionLinksThePreviousBackupSet(t *testing.T) {
 		g := f.newBackupSet(number)
 		durable, err := g.readHead(t.Context())
 		durable.ClusterID, durable.IsClosed = f.cluster.ClusterID.String(), number == 0
-		_, writeErr := g.writeHead(t.Context(), durable.head, durable.version)
+		_, writeErr := g.writeHead(t.Context(), durable.head, durable)
 		requireSuccess(t, err, writeErr)
 	}
 	requireSuccess(t, f.openLastBackupSet(t.Context()), os.RemoveAll(setDirectory))

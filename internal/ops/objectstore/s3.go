@@ -16,6 +16,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -43,6 +44,8 @@ var errTimeout = errors.New("the server has not responded in time")
 type bucketStore struct {
 	client      *minio.Core
 	credentials *credentials.Credentials
+	// rejectedLease is the writer's lease while its last renewal is a conflict, and otherwise nil.
+	rejectedLease atomic.Pointer[lease]
 	// prefix is empty or ends with a slash.
 	bucket, prefix string
 }
@@ -112,6 +115,11 @@ func (b *bucketStore) sendWithTimeout(ctx context.Context, operation, name strin
 }
 
 func (b *bucketStore) Put(ctx context.Context, name string, content []byte, expected Version) (version Version, _ error) {
+	if l := b.rejectedLease.Load(); l != nil && name != leaseName {
+		if err := l.Confirm(ctx); err != nil {
+			return Absent, err
+		}
+	}
 	options := minio.PutObjectOptions{DisableContentSha256: true} // This disables the chunked signature, which not all servers support.
 	if expected == Absent {
 		options.SetMatchETagExcept("*")

@@ -60,7 +60,7 @@ func (b *bucketStore) LockWriter(ctx context.Context) (WriterLock, error) {
 	if err := l.checkConditionalWrites(ctx); err != nil {
 		return nil, errors.Join(err, b.Delete(ctx, leaseName))
 	}
-	// After a failure, the next Confirm reports a lost lease.
+	// After a conflict, the next Put or Confirm reports the lost lease.
 	l.stopRenewals = startRenewals(leaseRenewalInterval, func(ctx context.Context) { _ = l.Confirm(ctx) })
 	return l, nil
 }
@@ -109,7 +109,10 @@ func (l *lease) writeLease(ctx context.Context) error {
 
 func (l *lease) Confirm(ctx context.Context) error {
 	err := l.writeLease(ctx)
-	if errors.Is(err, ErrConflict) {
+	if err == nil {
+		l.store.rejectedLease.Store(nil)
+	} else if errors.Is(err, ErrConflict) {
+		l.store.rejectedLease.Store(l)
 		return fmt.Errorf("this command has lost the lock of %s: %w", l.store.GetPath(""), ErrLocked)
 	}
 	return err

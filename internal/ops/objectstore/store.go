@@ -46,7 +46,7 @@ type Store interface {
 	// Open fails with fs.ErrNotExist if the object is absent. The reader returns the bytes of one version, and io.EOF only after all of them.
 	Open(ctx context.Context, name string) (io.ReadCloser, Version, error)
 	// Put fails with ErrConflict unless the object has the expected version, or may succeed if it already has this content.
-	// The caller must have acquired the writer lock.
+	// The caller must have acquired the writer lock. Put fails once the store has detected its loss.
 	Put(ctx context.Context, name string, content []byte, expected Version) (Version, error)
 	// List returns the entries directly in directory, sorted by name. The root is "". An absent subdirectory is empty.
 	List(ctx context.Context, directory string) ([]Entry, error)
