@@ -7,7 +7,7 @@
 **Cause.** The controller's agent recovered the catalog by itself. A recovery copied a document and published it seconds later, while its catalog accepted changes.
 
 **Fix.** The automatic merge is removed: even with a fence it would discard the other catalog's changes without an operator's decision. An agent that has seen two catalogs of its epoch in the last 2 minutes
-stops its controller, alerts, and confirms no change. `recover-catalog` first shows both documents to each agent, which fences it, and then reads the catalogs instead of the agents' copies.
+stops its controller, alerts, and confirms no change. `recover-catalog` first [fences each agent](recovery-lost-concurrent-changes.md), and then reads the catalogs instead of the agents' copies.
 
 **Cost.** Nothing is repaired or changed until the operator runs the command. `token revoke --local` still works. An agent of an earlier build is not fenced, nor is one that reaches neither the command nor the other catalog's agents.
 

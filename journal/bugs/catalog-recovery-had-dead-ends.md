@@ -10,6 +10,6 @@
 
 Requiring a majority of the hosts would prevent two catalogs, but one agent in each zone must suffice.
 
-**Cost.** Of two catalogs, the recovery keeps the document with the higher revision, all revocations and the nodes' actual locations. Other changes of the second are lost. Agents of an earlier build do not report the ID, so they raise no alert.
+**Cost.** Of two catalogs, the recovery keeps the document with the higher revision, all tokens and the nodes' actual locations. Other changes of the second are lost. Agents of an earlier build do not report the ID, so they raise no alert.
 
 **Tests.** `TestMonitorsFollowARecoveredCatalog`, `TestLoadRetriesBesideASilentAgent`, and `TestRecoveryResolvesTwoCatalogsOfOneEpoch`.

@@ -6,7 +6,7 @@
 
 **Cause.** Each command offers its candidate to that agent first. The agent [recorded each refused document as a conflict](automatic-recovery-lost-changes.md), although no agent ever accepts the candidate that has lost.
 
-**Fix.** A refusal at `PUT /agent/cache` records nothing. An agent records a conflict only if another agent has the other catalog: it reads that in a peer's status, or `recover-catalog` sends that document to `PUT /agent/fence`.
+**Fix.** A refusal at `PUT /agent/cache` records nothing. An agent records a conflict only if another agent has the other catalog: it reads that in a peer's status, or `recover-catalog` [fences it](recovery-lost-concurrent-changes.md).
 
 The rerun showed an older race: a command failed if the other had claimed the epoch before it had prepared its catalog. It now continues with the accepted document too.
 

@@ -69,9 +69,7 @@ func Adopt(ctx context.Context, path string) (*catalog.Document, error) {
 // claimEpoch prepares a new catalog on hosts, and sends document to the one with the lowest ID, before any other agent gets
 // it. An agent accepts one catalog for each epoch, so concurrent commands all continue with the document that this returns.
 func (c *Cluster) claimEpoch(ctx context.Context, document *catalog.Document, hosts []catalog.Host) (*catalog.Document, error) {
-	prepareErr := c.prepareCatalog(ctx, document, func(host *catalog.Host) bool {
-		return slices.ContainsFunc(hosts, func(other catalog.Host) bool { return other.ID == host.ID })
-	})
+	prepareErr := c.prepareCatalog(ctx, document, matchHosts(hosts))
 	if len(hosts) == 0 {
 		return nil, prepareErr
 	}
@@ -91,6 +89,13 @@ func (c *Cluster) claimEpoch(ctx context.Context, document *catalog.Document, ho
 		return nil, fmt.Errorf("host %s has not confirmed the new catalog; repeat the command: %w", first.Address, errors.Join(sendErr, err))
 	}
 	return accepted, nil
+}
+
+// matchHosts returns a function that reports whether its argument is one of hosts.
+func matchHosts(hosts []catalog.Host) func(*catalog.Host) bool {
+	return func(host *catalog.Host) bool {
+		return slices.ContainsFunc(hosts, func(other catalog.Host) bool { return other.ID == host.ID })
+	}
 }
 
 // findLatest returns the document with the highest version among those that are not nil.

@@ -28,7 +28,7 @@ const (
 	statusPath = "/agent/status"
 	// cachePath is the agent's own document. Before the adoption it describes the host's files.
 	cachePath = "/agent/cache"
-	// fencePath is cachePath for a document that another agent has accepted.
+	// fencePath receives the document of the catalog that a recovery replaces.
 	fencePath = "/agent/fence"
 	// publicPath is the part of that document which a reader may see.
 	publicPath = "/agent/public"
@@ -88,7 +88,7 @@ func (a *agent) listRoutes() []route {
 		{"GET " + publicPath, wire.RoleRead, 0, encodeResult(a.getPublicDocument)},
 		{"GET " + cachePath, wire.RoleAdmin, 0, encodeResult(a.getCachedDocument)},
 		{"PUT " + cachePath, wire.RoleAdmin, catalog.MaxEncodedBytes, decodeArgument(a.requireNodeKey(func(_ context.Context, document *catalog.Document) error { return a.applyDocument(document) }))},
-		{"PUT " + fencePath, wire.RoleAdmin, catalog.MaxEncodedBytes, decodeArgument(a.requireNodeKey(a.applyFencingDocument))},
+		{"PUT " + fencePath, wire.RoleAdmin, catalog.MaxEncodedBytes, decodeArgument(a.requireNodeKey(a.fenceCatalog))},
 		{"GET " + catalogPath, wire.RoleAdmin, 0, encodeResult(a.loadCatalog)},
 		{"PUT " + catalogPath, wire.RoleAdmin, catalog.MaxEncodedBytes + maxSmallRequestBytes, a.serveChange},
 		{"POST " + preparePath, wire.RoleAdmin, catalog.MaxEncodedBytes, decodeArgument(a.requireNodeKey(a.prepareCatalog))},
@@ -188,7 +188,7 @@ func (r *route) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	switch response, err := r.handle(request.Context(), body); {
 	case errors.Is(err, catalog.ErrConflict):
 		http.Error(writer, err.Error(), http.StatusConflict)
-	case errors.Is(err, catalog.ErrInvalidInvitation), errors.Is(err, errNeedsNodeKey), errors.Is(err, errTokenRevoked), errors.Is(err, errCatalogConflict):
+	case errors.Is(err, catalog.ErrInvalidInvitation), errors.Is(err, errNeedsNodeKey), errors.Is(err, errTokenRevoked), errors.Is(err, errCatalogConflict), errors.Is(err, errCatalogFenced):
 		http.Error(writer, err.Error(), http.StatusForbidden)
 	case errors.Is(err, kv.ErrInvalid):
 		http.Error(writer, err.Error(), http.StatusUnprocessableEntity)

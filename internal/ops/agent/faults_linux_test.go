@@ -1,6 +1,7 @@
 package agent_test
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -8,9 +9,15 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/puckett-rail/puckett/internal/base/retry"
+	"github.com/puckett-rail/puckett/internal/ops/agent"
+	"github.com/puckett-rail/puckett/internal/ops/catalog"
 )
 
 const purchaseWorkload = `
@@ -71,6 +78,40 @@ func TestHostIsReplacedUnderLoadWhileAgentsCrash(t *testing.T) {
 	verifyHistory()
 }
 
+// startCatalogChanges increments a setting from another directory. verifyChanges stops that, and expects each confirmed increment in the catalog.
+func (c *testCluster) startCatalogChanges() (verifyChanges func()) {
+	managed, err := agent.OpenCluster(c.copyDirectory().directory)
+	requireNoError(c.t, err)
+	ctx, cancel := context.WithCancel(c.t.Context())
+	initialValue := c.loadDocument().Settings.BytesPerSecond
+	var confirmedCount atomic.Int64
+	var operator sync.WaitGroup
+	operator.Go(func() {
+		for retry.Sleep(ctx, 10*time.Millisecond) == nil {
+			if _, err := managed.Update(ctx, func(document *catalog.Document) error {
+				document.Settings.BytesPerSecond++
+				return nil
+			}); err == nil {
+				confirmedCount.Add(1)
+			}
+		}
+	})
+	c.t.Cleanup(operator.Wait)
+	c.waitUntil(func() error {
+		if confirmedCount.Load() == 0 {
+			return errors.New("no change of the catalog is confirmed")
+		}
+		return nil
+	})
+	return func() {
+		cancel()
+		operator.Wait()
+		if actual := c.loadDocument().Settings.BytesPerSecond - initialValue; actual < confirmedCount.Load() {
+			c.t.Errorf("the catalog has %d increments, expected the %d confirmed ones", actual, confirmedCount.Load())
+		}
+	}
+}
+
 // The catalog waits as the data does, because a replica rebooted before the dead one was excluded.
 func TestOperatorRecoversFromADeadHostBesideARebootedOne(t *testing.T) {
 	c := startManagedCluster(t, 1, 3)
@@ -88,7 +129,9 @@ func TestOperatorRecoversFromADeadHostBesideARebootedOne(t *testing.T) {
 		}
 		return nil
 	})
+	verifyChanges := c.startCatalogChanges()
 	c.requireCommand("recover-catalog")
+	verifyChanges()
 	c.requireCommand("replace-host", dead.address, c.machines[3].address, "--accept-data-loss")
 	c.waitForLayout(1, 1, 0, 1)
 	if paths := listCatalogDirectories(rebooted.directory); len(paths) != 1 {

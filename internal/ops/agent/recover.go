@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/puckett-rail/puckett/internal/base/retry"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/net/placement"
 	"github.com/puckett-rail/puckett/internal/net/tokens"
 	"github.com/puckett-rail/puckett/internal/node/admin"
@@ -34,18 +35,27 @@ func (c *Cluster) RecoverCatalog(ctx context.Context) (*catalog.Document, error)
 	if findLatest(cached) == nil {
 		return nil, fmt.Errorf("no agent answers: %w", err)
 	}
-	if conflicting := findConflictingDocument(cached); conflicting != nil {
-		c.fenceCatalogs(ctx, hosts, cached, conflicting)
-	} else if refusal != nil {
+	latest := findLatest(cached)
+	if refusal != nil && !slices.ContainsFunc(cached, func(other *catalog.Document) bool { return isConflicting(latest, other) }) {
 		return nil, refusal
 	}
-	document := findLatest([]*catalog.Document{findLatest(cached), c.known}).Clone()
-	for _, other := range cached {
-		if other != nil {
-			revoked := slices.DeleteFunc(slices.Clone(other.Tokens), func(token tokens.Entry) bool { return !token.IsRevoked })
-			document.Tokens, _ = tokens.MergeEntries(document.Tokens, revoked) // Only active tokens can conflict.
+	var upHosts []catalog.Host
+	for index, host := range hosts {
+		if cached[index] != nil && host.State != catalog.HostRemoved {
+			upHosts = append(upHosts, host)
 		}
 	}
+	replaced := findLatest([]*catalog.Document{latest, c.known})
+	// If a zone lacks a host, the operator needs an unfenced catalog to let one join.
+	if err := replaced.Clone().AssignCatalog(clusterfile.NewID(), matchHosts(upHosts)); err != nil {
+		return nil, err
+	}
+	c.fenceCatalogs(ctx, hosts, cached, replaced)
+	if latest = findLatest(cached); latest.Version.Epoch > replaced.Version.Epoch {
+		// A concurrent recovery has replaced the catalog, and its own is not fenced.
+		return latest, c.publishCatalog(ctx, latest)
+	}
+	document := mergeDocuments(slices.Concat(cached, []*catalog.Document{c.known}))
 	nodes, err := c.newMonitor(document, catalog.DataGroup)
 	if err != nil {
 		return nil, err
@@ -56,16 +66,30 @@ func (c *Cluster) RecoverCatalog(ctx context.Context) (*catalog.Document, error)
 		return nil, err
 	}
 	document.Version = catalog.Version{Epoch: document.Version.Epoch + 1, Revision: document.Version.Revision + 1}
-	var upHosts []catalog.Host
-	for index, host := range hosts {
-		if cached[index] != nil && host.State != catalog.HostRemoved {
-			upHosts = append(upHosts, host)
-		}
-	}
 	if document, err = c.claimEpoch(ctx, document, upHosts); err != nil {
 		return nil, err
 	}
 	return document, c.publishCatalog(ctx, document)
+}
+
+// mergeDocuments returns a copy of the latest of documents, with the revocations of all, and the tokens of another catalog of its epoch.
+func mergeDocuments(documents []*catalog.Document) *catalog.Document {
+	merged := findLatest(documents).Clone()
+	for _, other := range documents {
+		if other == nil {
+			continue
+		}
+		for _, token := range other.Tokens {
+			if !token.IsRevoked && !isConflicting(merged, other) {
+				continue
+			}
+			// Of two active tokens with one name, that of the latest document remains.
+			if entries, err := tokens.MergeEntries(merged.Tokens, []tokens.Entry{token}); err == nil {
+				merged.Tokens = entries
+			}
+		}
+	}
+	return merged
 }
 
 // checkCatalogIsLost returns nil if the controller has stopped, or if the catalog has not served for loadTimeout. One

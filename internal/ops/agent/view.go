@@ -178,7 +178,7 @@ func (a *agent) refreshDocument(ctx context.Context, isBooting bool) {
 			switch status, err := a.peers.GetStatus(ctx, &peer); {
 			case err != nil:
 			case status.Version.Epoch == current.Version.Epoch && status.CatalogID != 0 && status.CatalogID != current.Catalog.ClusterID:
-				a.recordConflict(status.Version.Epoch)
+				a.recordConflict(status.Version.Epoch, errCatalogConflict)
 			case status.Version.IsAfter(a.current.Load().Version):
 				if document, err := a.peers.GetCachedDocument(ctx, &peer); err == nil {
 					a.problems.recordResult(applyTask, a.applyDocument(document))
