@@ -1,12 +1,18 @@
-# A followed shrink can leave an unusable file
+# A followed shrink could leave an unusable file
 
-**Found by** the independent test of followed shrinks. It is open, and affects no row.
+**Found by** the independent test of followed shrinks. It affected no row.
 
 **Symptom.** A host with the file of a growth runs `up` while one shard has no leader, after the other hosts have deleted the removed group. Once the cluster has recovered, `up`, `reshard` and `reshard --cancel` time out on that group.
 Separately, after a cancelled growth and a shrink, `status` with the operator's file misses the next growth.
 
-**Cause.** Without all leaders, `follow_shrink.go` saves the shrink as a goal with the leaders' epoch, so the file never counts as outdated again. In the second case `ComputeNextGeneration` is 1 too low.
+**Cause.** Without all leaders, `follow_shrink.go` saved the shrink as a goal, so the file never counted as outdated again, and the goal needed the leader of a deleted group. In the second case `ComputeNextGeneration` counted the epoch of the shrink as the admission of the cancelled groups.
 
-**Why the change stays.** Without the goal, no surviving file can accept a loss after the machine that ran a shrink is gone. A copy of the current file repairs both cases.
+**Fix.** A host deletes a removed group only with the final file of the shrink, and its nodes then report the groups of that file. Such a report now ends the shrink without all leaders, and makes a file that still has the goal outdated. An objection of the removed group's leader overrides it.
+The goal remains for the case without such a report, because no surviving file could otherwise accept a loss.
+A single later epoch with fewer shards than a growth has cannot be its admission, so it counts as a cancellation and a shrink.
 
-**What a fix needs.** A goal that ends when the logs confirm the shrink, and a next generation that is in the logs instead of being derived.
+**Cost.** A command whose file is in the last step of a shrink sends one more request to each host.
+
+**What remains.** A cancelled growth and two shrinks have the same slot map as a finished growth and one shrink. If no host has received a file since that growth, `next_generation` is still too low. An exact value would have to be in the logs.
+
+**Tests.** `TestGoalOfAShrinkEndsOnceTheNodesHaveItsFinalFile` in `internal/ops/cluster`, and `TestNextGenerationCountsEachRemovalAfterAGrowth` in `internal/net/clusterfile`.

@@ -46,7 +46,11 @@ func (g *Groups) IsAfter(other *Groups) bool {
 // the latest added groups, as the file of their hosts does. So each later epoch is a removal.
 func (g *Groups) ComputeNextGeneration(logged keyspace.Map) replica.Generation {
 	next, epoch := g.NextGeneration, g.SlotMap.GetEpoch()
-	if len(g.Nodes) > g.SlotMap.GetShardCount()*keyspace.ReplicaCount {
+	switch groupCount := len(g.Nodes) / keyspace.ReplicaCount; {
+	case groupCount <= g.SlotMap.GetShardCount():
+	case logged.GetEpoch() == epoch+1 && logged.GetShardCount() < groupCount:
+		next++ // The only later epoch has not admitted the added groups, so a cancellation has removed them.
+	default:
 		epoch++ // The admission of added groups does not raise NextGeneration.
 	}
 	if logged.GetEpoch() > epoch {

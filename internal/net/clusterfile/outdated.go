@@ -14,7 +14,8 @@ var ErrOutdated = errors.New("the cluster file is outdated")
 // have a higher generation than the members, so no node may use its locations.
 var ErrSupersedesMember = fmt.Errorf("%w: it adds a shard that another copy has already added; copy that one", ErrOutdated)
 
-func newOutdatedError(shardCount int) error {
+// NewOutdatedError returns the ErrOutdated of a file that lacks the change to shardCount shards.
+func NewOutdatedError(shardCount int) error {
 	return fmt.Errorf("%w: the shard count has changed to %d since it was written; copy the one with which that was done", ErrOutdated, shardCount)
 }
 
@@ -38,7 +39,7 @@ func (s *Sharding) CheckFollowsLog(logged keyspace.Map) error {
 		isCurrent = shardCount < s.GroupCount
 	}
 	if !isCurrent {
-		return newOutdatedError(logged.GetShardCount())
+		return NewOutdatedError(logged.GetShardCount())
 	}
 	return nil
 }
@@ -47,7 +48,7 @@ func (s *Sharding) CheckFollowsLog(logged keyspace.Map) error {
 // than stored, and its shardCount exceeds the groupCount known groups.
 func CheckListsAllShards(stored keyspace.Map, groupCount int, epoch keyspace.MembershipEpoch, shardCount int) error {
 	if epoch > stored.GetEpoch() && shardCount > groupCount {
-		return newOutdatedError(shardCount)
+		return NewOutdatedError(shardCount)
 	}
 	return nil
 }

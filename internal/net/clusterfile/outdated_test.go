@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/replica"
+	"github.com/puckett-rail/puckett/internal/net/placement"
 )
 
 // newMapAfter returns the map of a cluster that was created with one shard, and has had each of shardCounts since.
@@ -45,6 +47,22 @@ func TestShardingFollowsOnlyTheChangeOfItsOwnGoal(t *testing.T) {
 	} {
 		if err := c.sharding.CheckFollowsLog(c.logged); errors.Is(err, ErrOutdated) != c.isOutdated {
 			t.Errorf("%s: the error is %v, expected ErrOutdated: %t", name, err, c.isOutdated)
+		}
+	}
+}
+
+func TestNextGenerationCountsEachRemovalAfterAGrowth(t *testing.T) {
+	growing := &Groups{SlotMap: newMapAfter(t, 2), NextGeneration: 5, Nodes: make([]placement.Entry, 3*keyspace.ReplicaCount)}
+	for name, testCase := range map[string]struct {
+		logged   keyspace.Map
+		expected replica.Generation
+	}{
+		"admission":               {newMapAfter(t, 2, 3), 5},
+		"admission and shrink":    {newMapAfter(t, 2, 3, 1), 6},
+		"cancellation and shrink": {newMapAfter(t, 2, 1), 7},
+	} {
+		if actual := growing.ComputeNextGeneration(testCase.logged); actual != testCase.expected {
+			t.Errorf("%s: ComputeNextGeneration returned %d, expected %d", name, actual, testCase.expected)
 		}
 	}
 }

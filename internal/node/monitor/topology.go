@@ -80,8 +80,38 @@ func (m *Monitor) CheckTopology(ctx context.Context) (*Topology, error) {
 		// Followed groups come without their goal, and with the slot map of any time.
 		return topology, topology.checkListsAllShards()
 	default:
-		return topology, topology.CheckFileIsCurrent()
+		if err := topology.CheckFileIsCurrent(); err != nil {
+			return topology, err
+		}
+		return topology, m.checkRemovalIsUnfinished(ctx, topology)
 	}
+}
+
+// checkRemovalIsUnfinished fails if another copy of the file has reached the goal of a shrink. The hosts with that copy have
+// deleted their nodes of the removed groups, so this one would wait for their leaders without limit.
+func (m *Monitor) checkRemovalIsUnfinished(ctx context.Context, topology *Topology) error {
+	if !topology.listsRemovedGroups() {
+		return nil
+	}
+	m.RefreshPlacement(ctx)
+	if reported := m.GetLatestGroups(); topology.IsRemovalFinished(reported) && reported.IsAfter(m.GetConfig().GetGroups()) {
+		return clusterfile.NewOutdatedError(topology.GetShardCount())
+	}
+	return nil
+}
+
+// listsRemovedGroups reports whether the configuration has more groups than the logs have members, and not because of its own growth.
+func (t *Topology) listsRemovedGroups() bool {
+	stored := t.config.GetKeyspace()
+	isRemoved := t.GetEpoch() > stored.GetEpoch() || t.GetEpoch() == stored.GetEpoch() && t.config.GetSharding() != nil && t.config.GetSharding().NewGroups == nil
+	return isRemoved && t.GetShardCount() > 0 && t.GetShardCount() < t.config.ShardCount
+}
+
+// IsRemovalFinished reports whether reported, the latest groups of the nodes or nil, come from a file that has finished the logged
+// shrink, and the configuration can do the same. It needs no leader of each member.
+func (t *Topology) IsRemovalFinished(reported *clusterfile.Groups) bool {
+	return t.listsRemovedGroups() && reported.IsAfter(t.config.GetGroups()) && reported.SlotMap.GetEpoch() == t.GetEpoch() &&
+		len(reported.Nodes) == t.GetShardCount()*keyspace.ReplicaCount && t.HasMemberInstances() && !t.IsAnyRemovedGroupNeeded()
 }
 
 // CheckFileIsCurrent is CheckSupersedesNoMember and clusterfile.Sharding.CheckFollowsLog for the polled configuration.
@@ -179,11 +209,18 @@ func (t *Topology) HasMemberInstances() bool {
 // GetEpoch returns the highest epoch that a leader has reported.
 func (t *Topology) GetEpoch() keyspace.MembershipEpoch { return t.slotMap.GetEpoch() }
 
-// IsStillNeeded reports whether the leader of shard, which is no member, objects to its deletion. isKnown is false without a leader.
-func (t *Topology) IsStillNeeded(shard keyspace.ShardID) (isNeeded, isKnown bool) {
-	report := t.findConfirmedReport(shard)
-	return report != nil && report.RemovalObstacle != "", report != nil
+// IsAnyRemovedGroupNeeded reports whether the leader of a group that is no member objects to its deletion.
+func (t *Topology) IsAnyRemovedGroupNeeded() bool {
+	for shard := keyspace.ShardID(t.GetShardCount()); int(shard) < t.config.ShardCount; shard++ {
+		if report := t.findConfirmedReport(shard); report != nil && report.RemovalObstacle != "" {
+			return true
+		}
+	}
+	return false
 }
+
+// HasLeader reports whether a majority of the group of shard has the term of a leader without an obstacle.
+func (t *Topology) HasLeader(shard keyspace.ShardID) bool { return t.findConfirmedReport(shard) != nil }
 
 // CheckNoOtherResharding fails if the logs show a resharding or a migration, although the cluster file has no goal.
 func (t *Topology) CheckNoOtherResharding() error {

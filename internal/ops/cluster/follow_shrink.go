@@ -33,21 +33,17 @@ func (s *Supervisor) FollowShrink(ctx context.Context) (*clusterfile.Config, err
 	})
 }
 
-// applyShrink returns nil unless the logs have fewer shards than config, which has their current instances. A shrink that the
-// shards do not confirm as finished becomes the goal of the result. reported are the latest groups of the nodes, or nil.
+// applyShrink returns nil unless the logs have fewer shards than config, which has their current instances. A shrink that neither the
+// shards nor reported confirm as finished becomes the goal of the result. reported are the latest groups of the nodes, or nil.
 func applyShrink(config *clusterfile.Config, topology *monitor.Topology, reported *clusterfile.Groups) (*clusterfile.Config, error) {
 	stored, shardCount := config.GetKeyspace(), topology.GetShardCount()
-	if topology.GetEpoch() <= stored.GetEpoch() || shardCount >= config.ShardCount {
+	isFinishedElsewhere := topology.IsRemovalFinished(reported)
+	if topology.GetEpoch() <= stored.GetEpoch() && !isFinishedElsewhere || shardCount >= config.ShardCount {
 		return nil, nil
 	}
-	merged, isFinished := topology.MergeMemberMaps()
-	var silentShards []keyspace.ShardID
-	for shard := keyspace.ShardID(shardCount); int(shard) < config.ShardCount; shard++ {
-		if isNeeded, isKnown := topology.IsStillNeeded(shard); !isKnown {
-			silentShards = append(silentShards, shard)
-		} else if isNeeded {
-			isFinished = false
-		}
+	merged, isConfirmed := topology.MergeMemberMaps()
+	if !isConfirmed && isFinishedElsewhere {
+		merged = reported.SlotMap
 	}
 	document := catalog.NewDocument(config)
 	if document.Sharding != nil {
@@ -64,11 +60,14 @@ func applyShrink(config *clusterfile.Config, topology *monitor.Topology, reporte
 	}
 	// RemoveGroups adds 1, now or at the end of the goal.
 	sharding.NextGeneration = max(sharding.NextGeneration, latest.ComputeNextGeneration(topology.GetSlotMap())-1)
-	if isFinished {
+	if isFinishedElsewhere || isConfirmed && !topology.IsAnyRemovedGroupNeeded() {
 		document.RemoveGroups(shardCount)
 		sharding.SlotMap, sharding.Goal = merged, nil
 		// A group without a leader has not confirmed that nothing needs its files.
-		sharding.RemovedNodes = slices.DeleteFunc(sharding.RemovedNodes, func(node clusterfile.RemovedNode) bool { return slices.Contains(silentShards, node.Address.GetShard()) })
+		isSilent := func(shard keyspace.ShardID) bool {
+			return int(shard) >= shardCount && int(shard) < config.ShardCount && !topology.HasLeader(shard)
+		}
+		sharding.RemovedNodes = slices.DeleteFunc(sharding.RemovedNodes, func(node clusterfile.RemovedNode) bool { return isSilent(node.Address.GetShard()) })
 	} else if topology.GetEpoch() > stored.GetEpoch()+1 || config.ShardCount > stored.GetShardCount() {
 		if !topology.HasMemberInstances() {
 			return nil, nil

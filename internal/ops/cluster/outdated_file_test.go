@@ -125,6 +125,32 @@ func TestUnconfirmedShrinkBecomesTheGoal(t *testing.T) {
 	i.expectOutput("The cluster has 2 shards", "reshard", "--shards", "2")
 }
 
+func TestGoalOfAShrinkEndsOnceTheNodesHaveItsFinalFile(t *testing.T) {
+	i := newInstallation(t, 3, 3)
+	i.requireCommand("up")
+	early, late := i.copyInstallation(), i.copyInstallation()
+	expected := i.shrinkWithAnotherCopy(2)
+	requireNoError(t, i.processes.Stop(3, 4, 5))
+	early.expectOutput("which lacked a removal of shards", "cancel-moves")
+	if early.loadConfig().GetSharding().GetGoal() == nil {
+		t.Fatal("the file has no goal, expected that of the unconfirmed shrink")
+	}
+	requireNoError(t, i.processes.Start(3, 4, 5))
+	i.waitForNode(3, func(status admin.Status) bool { return status.IsReady })
+	i.expectOutput("The cluster has 2 shards", "reshard", "--shards", "2")
+
+	requireNoError(t, i.processes.Stop(3, 4))
+	i.waitForNode(5, func(status admin.Status) bool { return status.Shard == nil })
+	for name, outdated := range map[string]*installation{"the file with the goal": early, "the initial file": late} {
+		waitUntil(newContext(t), t, func() bool {
+			output, err := outdated.runCommand("cancel-moves")
+			actual := outdated.loadConfig().GetSharding()
+			t.Logf("%s has the sharding %+v after %q and the error %v, expected %+v", name, actual, output, err, expected)
+			return actual != nil && actual.GroupCount == 2 && actual.Goal == nil && actual.NextGeneration == expected.NextGeneration
+		})
+	}
+}
+
 // growAndKeepHostCopy returns an installation with the file that a growth asks the operator to copy. It has the epoch before the growth.
 func (i *installation) growAndKeepHostCopy(shardCount int) (hostCopy *installation) {
 	requireNoError(i.t, i.processes.Reshard(newContext(i.t), &clusterfile.ShardingGoal{ShardCount: shardCount}, cluster.ReshardOptions{
