@@ -139,6 +139,9 @@ func (p *planner) addExport(source, target int, slots *keyspace.SlotSet) {
 		p.goal.MaxMigrationCount > 0 && p.MigrationCount+len(p.Commands) >= p.goal.MaxMigrationCount {
 		return
 	}
+	if limit := from.MaxExportSlotCount; limit > 0 && slots.CountSlots() > limit {
+		slots = keyspace.NewSlotSet(slices.Collect(slots.IterateSlots())[:limit]...)
+	}
 	// Pairs may share an ID: it need only rise for each shard and for each slot.
 	lastID := max(from.LastID, to.LastID)
 	for slot := range slots.IterateSlots() {

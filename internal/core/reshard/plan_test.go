@@ -140,3 +140,13 @@ func TestCommandsAndReportsSurviveJSON(t *testing.T) {
 		}
 	}
 }
+
+func TestExportAfterAFullOutboxHasFewerSlots(t *testing.T) {
+	shards := keyspace.NewInitialMap(2)
+	reports := newReports(shards)
+	reports[0].MaxExportSlotCount = 100
+	step, err := PlanStep(Goal{Slots: shards.GetShardSlots(0), Target: 1}, reports)
+	if err != nil || len(step.Commands) != 1 || step.Commands[0].Migration.Slots.CountSlots() != 100 {
+		t.Errorf("commands are %+v and the error is %v, expected one export of 100 slots", step.Commands, err)
+	}
+}

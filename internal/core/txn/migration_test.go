@@ -11,6 +11,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/txn/env"
 	"github.com/puckett-rail/puckett/internal/core/txn/migration"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
 	"github.com/puckett-rail/puckett/internal/core/wire"
@@ -258,6 +259,34 @@ func TestMigrationIsCanceledAtTheOutboxLimit(t *testing.T) {
 	h.expectCopy(10)
 	h.engines[1].state.migration.OutboxBytes = 8 << 30
 	h.waitForPurge()
+	if actual, expected := h.engines[1].GetShardReport().MaxExportSlotCount, (testMigration.Slots.CountSlots()+1)/2; actual != expected {
+		t.Errorf("MaxExportSlotCount is %d, expected %d", actual, expected)
+	}
+}
+
+func TestMigrationEnlargesItsPagesAsTheOutboxGrows(t *testing.T) {
+	h := newHarness(t)
+	for outboxBytes, expected := range map[uint64]int{0: 128 << 10, 128 << 20: 512 << 10, 1 << 30: 1 << 20} {
+		h.engines[1].state.migration.OutboxBytes = outboxBytes
+		if actual := h.engines[1].pulls.GetAnswerBytes(&protocol.SlotPull{ByteLimit: 128 << 10}); actual != expected {
+			t.Errorf("with an outbox of %d bytes, a page has %d bytes, expected %d", outboxBytes, actual, expected)
+		}
+	}
+}
+
+// A view keeps the deleted values of all slots, even if no change of its own slots ends the export.
+func TestMigrationClosesAnIdleOrOldView(t *testing.T) {
+	for erasureTime, maxAge := range map[time.Duration]time.Duration{0: 10 * time.Second, time.Minute: 5 * time.Second} {
+		h := newMigrationHarness(t)
+		h.engines[1].env.Options.ErasureTime = erasureTime
+		h.beginMigration(testMigration)
+		hasView := func() bool { return h.engines[1].pulls.CloseExpiredView() != env.Never }
+		h.waitUntil("the view", hasView)
+		h.isDropped = func(message envelope) bool { return wire.Kind(message.payload[0]) == protocol.KindSlotPull }
+		if h.runFor(maxAge + 100*time.Millisecond); hasView() {
+			t.Errorf("with ErasureTime %v, the view is open after %v, expected none", erasureTime, maxAge)
+		}
+	}
 }
 
 func TestMigrationRefusesInvalidCommands(t *testing.T) {

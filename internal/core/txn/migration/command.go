@@ -60,6 +60,8 @@ type Report struct {
 	Migration protocol.Migration      `json:"migration,omitzero"`
 	// MayExport is true if the leader would accept an ActionExport, even in protocol.MigrationPurging.
 	MayExport bool `json:"may_export,omitempty"`
+	// MaxExportSlotCount, unless it is 0, limits the next export, because a larger one has filled its outbox. Each release doubles it.
+	MaxExportSlotCount int `json:"max_export_slot_count,omitempty"`
 	// HasExpiredExport is true if the leader has cancelled an export because of Options.ErasureTime, and has completed none since.
 	HasExpiredExport bool `json:"has_expired_export,omitempty"`
 
@@ -76,8 +78,9 @@ func (m *Migrator) GetReport() *Report {
 		Term: m.Term, FormatVersion: m.AppliedLog.GetFormatVersion(),
 		Map: o.Map, Slots: o.Slots, Role: o.Role, RemainingShardCount: o.RemainingShardCount, RemovedTerm: o.RemovedTerm,
 		LastID: applied.LastID, Phase: applied.Phase, Migration: applied.Migration, MayExport: m.mayExport(), HasExpiredExport: m.hasExpiredExport,
-		Feeds:      m.AppliedFeeds.ListFeeds(m.Shard),
-		Watermarks: protocol.Watermarks{Clock: m.AppliedLog.GetClock(), MinIDTime: m.AppliedLog.GetMinIDTime(), HighestCutoff: m.AppliedLog.GetHighestCutoff()},
+		MaxExportSlotCount: m.maxExportSlotCount,
+		Feeds:              m.AppliedFeeds.ListFeeds(m.Shard),
+		Watermarks:         protocol.Watermarks{Clock: m.AppliedLog.GetClock(), MinIDTime: m.AppliedLog.GetMinIDTime(), HighestCutoff: m.AppliedLog.GetHighestCutoff()},
 	}
 	if err := m.checkReadiness(); err != nil {
 		report.Obstacle = err.Error()

@@ -12,7 +12,7 @@ import (
 
 const (
 	// maxOutboxBytes is the size at which a source cancels its migration, so that an unreachable target cannot fill its disk.
-	// It also bounds the duration of a copy: 5,000 purchases a second on the migrating slots reach it in 100 minutes.
+	// 5,000 purchases a second on the migrating slots reach it in 100 minutes. The next export then has half as many slots.
 	maxOutboxBytes = 8 << 30
 	// offerInterval is the period of a source's offers. After the release, they also ask for the target's confirmation.
 	offerInterval = 100 * time.Millisecond
@@ -41,7 +41,8 @@ type exportState struct {
 	drainDeadline, nextRefusalTime time.Duration
 	drainFailureCount              int
 	// usedKey is the last key that has delayed the drain.
-	usedKey string
+	usedKey  string
+	throttle writeThrottle
 }
 
 // beginExport logs the export of migration, unless the shard already has it.
@@ -79,10 +80,14 @@ func (m *Migrator) cancelExport(id keyspace.MigrationID) {
 	}
 }
 
-// ObservePull receives each valid pull that reaches this leader.
-func (m *Migrator) ObservePull(pull *protocol.SlotPull) {
-	maxBacklogBytes := max(pull.ByteLimit, maxCaughtUpPullCount*min(pull.ByteLimit, maxCaughtUpBytes/maxCaughtUpPullCount))
-	if m.Applied.isSourceOf(pull) && pull.Cursor.HasAllRows && pull.Cursor.OutboxOffset+uint64(maxBacklogBytes) >= m.Applied.OutboxBytes {
+// ObservePull receives each valid pull that reaches this leader, with its PullServer.GetAnswerBytes.
+func (m *Migrator) ObservePull(pull *protocol.SlotPull, answerBytes int) {
+	if !m.Applied.isSourceOf(pull) || !pull.Cursor.HasAllRows {
+		return
+	}
+	maxBacklogBytes := max(answerBytes, maxCaughtUpPullCount*min(answerBytes, maxCaughtUpBytes/maxCaughtUpPullCount))
+	isCaughtUp := pull.Cursor.OutboxOffset+uint64(maxBacklogBytes) >= m.Applied.OutboxBytes
+	if m.throttle.recordPull(m.Now, pull, m.Applied.OutboxBytes, isCaughtUp); isCaughtUp {
 		m.caughtUpEnd = m.Now + caughtUpDuration
 	}
 }
@@ -100,6 +105,7 @@ func (m *Migrator) advanceExport() {
 	case m.current.Phase == protocol.MigrationReleased:
 		m.hasExpiredExport = false
 	case m.Applied.OutboxBytes >= maxOutboxBytes:
+		m.maxExportSlotCount = (migration.Slots.CountSlots() + 1) / 2
 		m.beginPurge()
 	case m.Applied.OutboxBytes > 0 && m.isCopyTooOld() && !mutation.IsActive("outbox-outlives-erasure-time"):
 		m.hasExpiredExport = true
@@ -117,6 +123,10 @@ func (m *Migrator) advanceExport() {
 		m.isFrozen, m.nextRefusalTime = true, m.Now
 		m.SetFrozenSlots(migration.Slots)
 		m.advanceDrain()
+	case m.throttle.isExceeded(m.Now, m.Applied.OutboxBytes):
+		m.SetFrozenSlots(migration.Slots)
+	default:
+		m.SetFrozenSlots(nil)
 	}
 }
 
@@ -152,6 +162,7 @@ func (m *Migrator) releaseSlots() {
 		// The slots could return while such an entry still has its row.
 		m.Locks.ForgetContention(migration.Slots)
 	}
+	m.maxExportSlotCount = min(2*m.maxExportSlotCount, keyspace.SlotCount)
 	record.Phase, record.HasForeignRows = protocol.MigrationReleased, true
 	record.Handover = &protocol.Handover{Watermarks: m.getWatermarks(), HoldClocks: m.Expirer.ReadSlotClocks(migration.Slots)}
 	if mutation.IsActive("handover-omits-clock") {

@@ -7,7 +7,6 @@ import (
 	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
-	"github.com/puckett-rail/puckett/internal/core/txn/env"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
@@ -17,8 +16,6 @@ const (
 	pullTimeout = 500 * time.Millisecond
 	// pollInterval follows an answer without progress.
 	pollInterval = 20 * time.Millisecond
-	// outboxBytesPerSecond is the rate at which a target reads the outbox, as far as env.MaxPageBytes allows. It must exceed the source's writes.
-	outboxBytesPerSecond = 6 << 20
 )
 
 // importState is what a target's leader does not log.
@@ -26,7 +23,6 @@ type importState struct {
 	// failureCount selects the next replica of the source after each pull that had no answer or protocol.PullUnavailable.
 	failureCount int
 	isPulling    bool
-	pullTime     time.Duration
 }
 
 // handleOffer begins the import of migration, or tells its source that it has ended. The source repeats an offer that has no answer.
@@ -38,8 +34,15 @@ func (m *Migrator) handleOffer(from wire.Address, migration *protocol.Migration)
 	case migration.Target != m.Shard || migration.Source != from.GetShard() || m.checkReadiness() != nil || m.ownership.Role == protocol.RoleJoining:
 	case !m.Shards.HasShard(migration.Source):
 	case record.Phase == protocol.MigrationImporting && record.Migration.IsSameAs(migration):
+		if !record.Cursor.HasAllRows {
+			break
+		}
+		// The sender leads the source, and only its pulls let it freeze or throttle the slots.
+		if !mutation.IsActive("outbox-pulls-stay-with-a-follower") {
+			m.failureCount = from.GetReplica() + keyspace.ReplicaCount - m.Peers.GetLeader(migration.Source).GetReplica()
+		}
 		// A source sends an offer as soon as it has released the slots.
-		if record.Cursor.HasAllRows && !m.isPulling {
+		if !m.isPulling {
 			m.nextStepTime = m.Now
 		}
 	case mayImport && (record.Phase == protocol.MigrationIdle || record.Phase == protocol.MigrationPurging && mutation.IsActive("import-over-old-rows")):
@@ -66,20 +69,12 @@ func (m *Migrator) sendPull() {
 	if !cursor.HasAllRows {
 		replica++
 	}
-	pull := protocol.SlotPull{ID: migration.ID, SourceEpoch: migration.SourceEpoch, Cursor: cursor, ByteLimit: m.getPullBytes()}
+	pull := protocol.SlotPull{ID: migration.ID, SourceEpoch: migration.SourceEpoch, Cursor: cursor, ByteLimit: m.getStepBytes()}
 	m.SendMessage(wire.GetNodeAddress(migration.Source, replica%keyspace.ReplicaCount), pull.AppendMessage(m.Scratch[:0]))
-	m.isPulling, m.pullTime, m.nextStepTime = true, m.Now, m.Now+pullTimeout+m.Peers.GetVoteDelay()
+	m.isPulling, m.nextStepTime = true, m.Now+pullTimeout+m.Peers.GetVoteDelay()
 	if !m.Shards.HasShard(migration.Source) {
 		m.endImport()
 	}
-}
-
-// getPullBytes grows with the duration of the last pull of the outbox, because one pull runs at a time and load slows each.
-func (m *Migrator) getPullBytes() int {
-	if !m.current.Cursor.HasAllRows || m.Options.StagedChunkBytes != 0 || mutation.IsActive("slow-pulls-stay-small") {
-		return m.getStepBytes()
-	}
-	return max(m.getStepBytes(), int(min((m.Now-m.pullTime).Seconds()*outboxBytesPerSecond, env.MaxPageBytes)))
 }
 
 // handleData ignores an answer that does not continue at the current cursor.
@@ -98,7 +93,8 @@ func (m *Migrator) handleData(from wire.Address, data *protocol.SlotData) {
 	//exhaustive:enforce
 	switch data.Status {
 	case protocol.PullServed:
-		if !areRowRecordsOf(record.Migration.Slots, data.Records) {
+		lastRecordOffset, isValid := checkRowRecords(record.Migration.Slots, data.Records)
+		if !isValid {
 			m.Counters.MalformedMessages++
 			return
 		}
@@ -107,6 +103,10 @@ func (m *Migrator) handleData(from wire.Address, data *protocol.SlotData) {
 		}
 		// One entry must have both the rows and the cursor.
 		m.current.Cursor, m.nextStepTime = data.NextCursor, m.Now
+		// A source that exceeds the limit of the pull has a large outbox, and needs the copy at its full rate.
+		if m.pacedBytes = len(data.Records); lastRecordOffset >= 2*m.getStepBytes() {
+			m.pacedBytes = 0
+		}
 		if m.logRecords(append(m.current.AppendRecord(nil), data.Records...)); data.Handover != nil {
 			m.adoptSlots(data.Handover)
 		}
@@ -156,18 +156,19 @@ func (m *Migrator) adoptSlots(handover *protocol.Handover) {
 	}
 }
 
-// areRowRecordsOf reports whether records has only puts and deletes of keys in slots. Anything else could overwrite the
+// checkRowRecords reports whether records has only puts and deletes of keys in slots. Anything else could overwrite the
 // shard's own rows, or stop every replica that applies it.
-func areRowRecordsOf(slots *keyspace.SlotSet, records []byte) bool {
+func checkRowRecords(slots *keyspace.SlotSet, records []byte) (lastRecordOffset int, isValid bool) {
 	r := codec.NewReader(records)
 	for r.HasMore() {
+		lastRecordOffset = len(records) - r.CountRemainingBytes()
 		kind, key := protocol.RecordKind(r.ReadUint8()), r.ReadString()
 		if kind != protocol.RecordPutRow && kind != protocol.RecordDeleteRow || key == "" || key >= rowstore.KeyLimit || !slots.ContainsKey(key) {
-			return false
+			return 0, false
 		}
 		if kind == protocol.RecordPutRow {
 			r.ReadBytes()
 		}
 	}
-	return r.Finish() == nil
+	return lastRecordOffset, r.Finish() == nil
 }

@@ -59,8 +59,12 @@ type Migrator struct {
 	// stepBatch, unless it is 0, has the last step, which was logged at stepTime. The next one waits until that is applied.
 	stepBatch uint64
 	stepTime  time.Duration
+	// pacedBytes is the size of the rows or deletions of that step, as far as they need a pause.
+	pacedBytes int
 	// nextStepTime is that of the next offer, pull or page. It is env.Never while the store reads a page.
 	nextStepTime time.Duration
+	// maxExportSlotCount is Report.MaxExportSlotCount.
+	maxExportSlotCount int
 	exportState
 	importState
 	purgeState
@@ -189,13 +193,14 @@ func (m *Migrator) getStepBytes() int {
 
 // getStepPause follows a page of a copy or purge. While no transaction is queued, the pause is a fraction of that after a client's
 // large write, because a migration has a wait of its own for each page, and its outbox grows until it ends.
+// A page of a few slots is mostly empty, and pauses only in proportion.
 func (m *Migrator) getStepPause() time.Duration {
 	const unloadedPauseDivisor = 5
 	pause := m.Pacer.GetChunkPause(m.Now, m.Now-m.stepTime)
 	if m.Admission.GetQueuedCount() == 0 {
-		return pause / unloadedPauseDivisor
+		pause /= unloadedPauseDivisor
 	}
-	return pause
+	return pause * time.Duration(min(m.pacedBytes, m.getStepBytes())) / time.Duration(m.getStepBytes())
 }
 
 // GetNextDeadline returns env.Never while a step is in the log, whose progress causes the next call of AdvanceMigration.
@@ -244,7 +249,7 @@ func (m *Migrator) finishStep() {
 	if m.stepBatch = 0; m.current.Phase == protocol.MigrationPurging || m.current.Phase == protocol.MigrationImporting && !m.current.Cursor.HasAllRows {
 		m.nextStepTime = max(m.nextStepTime, m.Now+m.getStepPause())
 	}
-	if m.verification != nil && m.Applied.Ownership.VerifiedEpoch == m.verification.recoveryEpoch {
+	if m.pacedBytes = 0; m.verification != nil && m.Applied.Ownership.VerifiedEpoch == m.verification.recoveryEpoch {
 		m.verification = nil
 	}
 	if m.verification == nil && m.current.Phase != protocol.MigrationExporting {

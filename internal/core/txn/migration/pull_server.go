@@ -10,22 +10,31 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
-// pageRowCount bounds the time for which the rows of one page, or their deletions, occupy an event loop.
-const pageRowCount = 4096
+const (
+	// pageRowCount bounds the time for which the rows of one page, or their deletions, occupy an event loop.
+	pageRowCount = 4096
+	// A page of rows has at least 1/outboxPageDivisor of the size of the outbox, so a copy reaches its full rate far below maxOutboxBytes.
+	outboxPageDivisor = 256
+	// An answer from the outbox has catchUpFactor times what was written between two pulls. Each pull reduces that by 1/catchUpDecayDivisor.
+	catchUpFactor, catchUpDecayDivisor = 4, 8
+)
 
 // PullServer answers the pulls of a target from the applied state of a replica in any role.
 type PullServer struct {
 	*env.Environment
-	rows   rowstore.Scanner
+	rows   rowstore.Rows
 	log    *batchlog.State
 	state  *State
 	outbox *OutboxWriter
 	// isReading limits the server to one page in the store's queue.
 	isReading bool
+	view      copyView
+	// catchUpBytes is the size of an answer from the outbox, which had previousOutboxBytes at the last pull.
+	catchUpBytes, previousOutboxBytes uint64
 }
 
 // NewPullServer returns the server of a replica. rows, log and state are the applied ones.
-func NewPullServer(e *env.Environment, rows rowstore.Scanner, log *batchlog.State, state *State, outbox *OutboxWriter) *PullServer {
+func NewPullServer(e *env.Environment, rows rowstore.Rows, log *batchlog.State, state *State, outbox *OutboxWriter) *PullServer {
 	return &PullServer{Environment: e, rows: rows, log: log, state: state, outbox: outbox}
 }
 
@@ -51,7 +60,8 @@ func (s *PullServer) HandlePull(from wire.Address, payload []byte, isReady bool)
 		return nil
 	}
 	data := protocol.SlotData{ID: pull.ID, SourceEpoch: pull.SourceEpoch, Cursor: pull.Cursor, NextCursor: pull.Cursor, Status: protocol.PullUnavailable}
-	byteLimit := min(pull.ByteLimit, env.MaxPageBytes)
+	s.measureWrites()
+	byteLimit := s.GetAnswerBytes(&pull)
 	switch offset := pull.Cursor.OutboxOffset; {
 	case !s.state.isSourceOf(&pull) && s.hasEnded(&pull):
 		data.Status = protocol.PullCanceled
@@ -74,17 +84,45 @@ func (s *PullServer) HandlePull(from wire.Address, payload []byte, isReady bool)
 	return &pull
 }
 
+// measureWrites is called once for each pull.
+func (s *PullServer) measureWrites() {
+	writtenBytes := s.state.OutboxBytes - min(s.previousOutboxBytes, s.state.OutboxBytes)
+	s.catchUpBytes = min(max(s.catchUpBytes-s.catchUpBytes/catchUpDecayDivisor, catchUpFactor*writtenBytes), env.MaxPageBytes)
+	s.previousOutboxBytes = s.state.OutboxBytes
+}
+
+// GetAnswerBytes returns pull.ByteLimit, or more if the migration would otherwise fall behind the writes, which only the source knows.
+func (s *PullServer) GetAnswerBytes(pull *protocol.SlotPull) int {
+	var minBytes uint64
+	switch {
+	case s.Options.StagedChunkBytes != 0 || mutation.IsActive("slow-pulls-stay-small"):
+	case !pull.Cursor.HasAllRows:
+		minBytes = s.state.OutboxBytes / outboxPageDivisor
+	case s.state.Phase == protocol.MigrationReleased:
+		minBytes = env.MaxPageBytes
+	default:
+		minBytes = s.catchUpBytes
+	}
+	return int(min(max(uint64(pull.ByteLimit), minBytes), env.MaxPageBytes))
+}
+
 // readPage answers with rows or with chunks, as the cursor requires.
 func (s *PullServer) readPage(target wire.Address, data protocol.SlotData, selection rowstore.Range) {
 	state := *s.state
 	s.isReading, data.Status, selection.RowLimit = true, protocol.PullServed, pageRowCount
-	s.rows.BeginScan(selection, func(page rowstore.Page) {
+	var rows rowstore.Scanner = s.rows
+	if !data.Cursor.HasAllRows {
+		rows = s.getCopiedRows()
+	}
+	rows.BeginScan(selection, func(page rowstore.Page) {
 		if data.Cursor.HasAllRows {
 			addChunks(&data, page)
 		} else if addRows(&data, page); data.NextCursor.HasAllRows && mutation.IsActive("import-skips-changes-during-its-copy") {
 			data.NextCursor.OutboxOffset = state.OutboxBytes
 		}
-		s.isReading = false
+		if s.isReading = false; data.NextCursor.HasAllRows {
+			s.CloseView()
+		}
 		s.sendData(target, &data, &state)
 	})
 }

@@ -64,7 +64,7 @@ func (m *Migrator) purgePage() {
 		for _, row := range page.Rows {
 			records = appendDeleteRecord(records, row.Key)
 		}
-		if m.nextStepTime = m.Now; records != nil {
+		if m.nextStepTime, m.pacedBytes = m.Now, len(records); records != nil {
 			m.logRecords(records)
 		}
 		if m.remainingRanges[0].StartKey = page.NextKey; page.NextKey == "" {

@@ -2,7 +2,7 @@
 // See journal/slot-migration.md. Package reshard decides which of these steps to take.
 //
 // From its export record on, every replica of the source stores the changes of the slots in an outbox. The source offers the
-// migration to the target, whose leader pulls the current rows in pages, and then the outbox from its start. Changes are whole rows,
+// migration to the target, whose leader pulls the rows in pages, and then the outbox from its start. Changes are whole rows,
 // so they correct whatever a page has missed, whichever replica served it. The target logs each answer with its cursor.
 //
 // Once the target has caught up, the source's leader freezes the slots in memory, waits until no request uses their rows, and

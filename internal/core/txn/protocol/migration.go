@@ -158,7 +158,7 @@ type SlotPull struct {
 	ID          keyspace.MigrationID
 	SourceEpoch format.RecoveryEpoch
 	Cursor      ImportCursor
-	// The answer ends with the row or chunk that takes it to ByteLimit, which is positive.
+	// The answer ends with the row or chunk that takes it to ByteLimit, which is positive. The source may raise that.
 	ByteLimit int
 }
 
