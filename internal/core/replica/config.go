@@ -32,6 +32,7 @@ type Engine interface {
 	GetUnreachableShards() []keyspace.ShardID
 	CompareWithOtherLeaders(ownJitter time.Duration) health.Comparison
 	SetNetworkRoundTrip(roundTrip time.Duration)
+	SetCPUShortage(shortagePercent int)
 	SetSupportedFormat(version format.Version)
 }
 

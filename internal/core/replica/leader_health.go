@@ -51,6 +51,7 @@ func (l *leadership) applyHealthModel() {
 	if !mutation.IsActive("limits-ignore-the-round-trip") {
 		l.engine.SetNetworkRoundTrip(group.GetLeastFloor())
 	}
+	l.engine.SetCPUShortage(group.GetCPUShortagePercent())
 	l.appends.avoidSlowFollower(&group)
 	decision := l.judge.FindTransfer(l.now, &group)
 	if decision.Reason == "" || !l.transfer.canBegin() {

@@ -27,6 +27,13 @@ func (e *Engine) GetShardReport() *ShardReport {
 	return e.leader.migrator.GetReport()
 }
 
+// SetCPUShortage slows the copies and purges of a leader by shortagePercent, which is from 0 to 100.
+func (e *Engine) SetCPUShortage(shortagePercent int) {
+	if e.leader != nil {
+		e.leader.migrator.CPUShortagePercent = shortagePercent
+	}
+}
+
 // GetMigrationState returns the state as of the last Apply.
 func (e *Engine) GetMigrationState() migration.State { return e.state.migration }
 

@@ -51,6 +51,9 @@ type Migrator struct {
 	*env.Environment
 	Dependencies
 
+	// CPUShortagePercent is health.Group.GetCPUShortagePercent.
+	CPUShortagePercent int
+
 	// current and ownership include the open batch.
 	current   protocol.MigrationRecord
 	ownership protocol.Ownership
@@ -193,12 +196,16 @@ func (m *Migrator) getStepBytes() int {
 
 // getStepPause follows a page of a copy or purge. While no transaction is queued, the pause is a fraction of that after a client's
 // large write, because a migration has a wait of its own for each page, and its outbox grows until it ends.
+// A saturated host lengthens the pause also without transactions, because its other nodes need the time.
 // A page of a few slots is mostly empty, and pauses only in proportion.
 func (m *Migrator) getStepPause() time.Duration {
-	const unloadedPauseDivisor = 5
+	const unloadedPauseDivisor, maxShortagePause = 5, 100 * time.Millisecond
 	pause := m.Pacer.GetChunkPause(m.Now, m.Now-m.stepTime)
 	if m.Admission.GetQueuedCount() == 0 {
 		pause /= unloadedPauseDivisor
+	}
+	if !mutation.IsActive("migration-ignores-saturated-hosts") {
+		pause = max(pause, maxShortagePause*time.Duration(m.CPUShortagePercent)/100)
 	}
 	return pause * time.Duration(min(m.pacedBytes, m.getStepBytes())) / time.Duration(m.getStepBytes())
 }
