@@ -46,6 +46,24 @@ Every replica of the source derives an *outbox* of the slots' changes as it appl
 | A record kind for each step | One record replaces the whole state, and is also its metadata. |
 | A purge deletes the migration's slots | It deletes all that the shard does not own, so source and target share it, and a wrong phase cannot delete served rows. |
 
+## Convergence
+
+With orders of 4,000 bytes, [a migration never ended](bugs/migration-never-ended-beside-large-orders.md). Both the copy and the read of the outbox must be finite.
+
+| Option for the copy | Verdict |
+|---|---|
+| An end key | Orders, outcomes and holds each have their own point of appending. |
+| Omit rows with a later version | Needs a logged clock, and still scans the appended rows. |
+| One view for each replica that serves pages | Chosen. Any state after the export record is correct, so no message changes, and the event loop no longer copies the write buffer for each page. It closes when idle for 10 s, and after a twelfth of `erasure_time`. |
+
+| Option for the outbox | Verdict |
+|---|---|
+| A fixed rate, 6 MiB/s | The earlier rule. Any fixed rate has a load that exceeds it. |
+| Always 1 MiB for a pull | Not built: it would delay the target's transactions also after a slow trickle of writes. |
+| Four times the writes between two pulls | Chosen. Only the source knows them, and earlier targets accept a larger answer. |
+| Freeze in spite of a backlog | The pause would have no bound. |
+| Admit three quarters of what the target has read, after a slack of 32 MiB | Chosen as the last resort. It ends 2 s after the target's last progress. |
+
 ## The handover
 
 The source freezes the slots in memory, waits until none of their lock entries is in use, and logs the release. That one rule covers branches, members, own attempts, outcome rows, loads and unapplied writes.

@@ -71,8 +71,8 @@ func (*keyEngine) CompareWithOtherLeaders(time.Duration) health.Comparison {
 }
 func (e *keyEngine) SetNetworkRoundTrip(roundTrip time.Duration) { e.networkRoundTrip = roundTrip }
 
-func (*keyEngine) SetCPUShortage(int) {}
-func (*keyEngine) CheckInvariants() error                        { return nil }
+func (*keyEngine) SetCPUShortage(int)     {}
+func (*keyEngine) CheckInvariants() error { return nil }
 
 // group controls shard 0 of a simulated cluster. Its preferred leader is nodes[0], whose eager
 // follower is nodes[1].

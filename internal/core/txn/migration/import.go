@@ -103,12 +103,15 @@ func (m *Migrator) handleData(from wire.Address, data *protocol.SlotData) {
 		}
 		// One entry must have both the rows and the cursor.
 		m.current.Cursor, m.nextStepTime = data.NextCursor, m.Now
-		// A source that exceeds the limit of the pull has a large outbox, and needs the copy at its full rate.
-		if m.pacedBytes = len(data.Records); lastRecordOffset >= 2*m.getStepBytes() {
+		// A source that exceeds the limit of the pull needs the full rate. The next pull then overlaps the log round.
+		isUrgent, hasUnappliedStep := lastRecordOffset >= 2*m.getStepBytes(), m.stepBatch != 0
+		if m.pacedBytes = len(data.Records); isUrgent {
 			m.pacedBytes = 0
 		}
 		if m.logRecords(append(m.current.AppendRecord(nil), data.Records...)); data.Handover != nil {
 			m.adoptSlots(data.Handover)
+		} else if isUrgent && !hasUnappliedStep {
+			m.sendPull()
 		}
 	case protocol.PullUnavailable:
 		m.failureCount++

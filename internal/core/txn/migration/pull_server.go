@@ -71,7 +71,7 @@ func (s *PullServer) HandlePull(from wire.Address, payload []byte, isReady bool)
 		return &pull
 	case offset < s.state.OutboxBytes:
 		if data.Records = s.outbox.appendRecentChunks(nil, offset, byteLimit); data.Records == nil {
-			s.readPage(from, data, rowstore.Range{StartKey: getChunkKey(offset), EndKey: outboxEndKey, ByteLimit: byteLimit})
+			s.readPage(from, data, rowstore.Range{StartKey: getChunkKey(offset), EndKey: outboxEndKey, ByteLimit: byteLimit, IsUrgent: byteLimit > pull.ByteLimit})
 			return &pull
 		}
 		data.Status, data.NextCursor.OutboxOffset = protocol.PullServed, offset+uint64(len(data.Records))
