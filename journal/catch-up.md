@@ -25,7 +25,7 @@ a host is therefore hardly limited. Each step ends its pacing when clients wait 
 | Scan of the log at the start | 4 times the rate, in reads of 128 KiB | A peer is not ready |
 | Replay, missed entries, snapshot | The leader's write rate, plus the larger of that and the rate. That addition halves while CPU time is short. | The leader is idle, or the replica leads |
 | Sending missed entries | The leader holds acknowledgements until the next entries are in the page cache and the follower has applied the last | A commit is late |
-| Warm-up | After the catch-up and after the leader's warm-up, at twice the rate | A lookup reads the disk |
+| Warm-up | After the catch-up and after the leader's warm-up, at twice the rate | The replica leads, or [its leader waits for it](group-start.md) |
 | Start with an empty disk | 48 slots, 50 ms apart | A peer is not ready |
 | Memory of the write buffers | Up to 4 MiB ahead of use, instead of all at once | |
 | Return of leadership | See `cpu-starvation.md` | |

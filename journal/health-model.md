@@ -79,7 +79,7 @@ Wrong guesses:
 
 A host that pauses for 150 ms each second has 5 ms of jitter, and half of its leaders stayed in the simulator. Judging by `PastJitter` would move them, but also more leaders under steal time, which gives 4 to 8 ms.
 A leader now leaves once its own scheduling delay has been 100 ms for 4 s, while its followers have none and the other leaders little jitter. That takes 7 s with one such pause a second, and 11 s with one in 2 s.
-Servers with steal time reached 84 ms. A cluster of five shards or fewer has no such comparison, and keeps its leaders.
+Servers with steal time reached 84 ms. A cluster of five shards or fewer has no such comparison, and [uses the time between the delays](bugs/small-cluster-kept-a-pausing-leader.md).
 
 ## Whole runs
 

@@ -264,7 +264,7 @@ Steal time had risen by two thirds since the first run, so these do not measure 
 
 - At 750,000 the refusals came in the first 14 s, while leaders were still on those four. The last 20 s had a p99 of 120 to 350 ms.
 - At 1,000,000, **one leader stayed for 38 s on a server with 65% stolen,** and its replication took 102 ms instead of 19. That probably caused most refusals. I did not record why it stayed.
-  The rules that need spare CPU time at the target, or little jitter in the cluster, are the suspects. That is the next thing to fix.
+  The rules that need spare CPU time at the target, or little jitter in the cluster, are the suspects. [A rule for steal time](bugs/overload-hid-steal-time.md) now needs neither.
 - No server had more than 5.8 vCPUs busy. At 44 us a purchase and one vCPU for the tunnels, twelve servers without steal time could by calculation carry 1.9M a second.
 
 ### Faults

@@ -18,11 +18,17 @@ const (
 	busyClusterJitter                   = 6 * time.Millisecond
 	// A scheduling delay reaches longPause only after four pauses in a few seconds, since one can at most double it.
 	longPause = 100 * time.Millisecond
+	// A pause is pauseFactor times as long as the scheduling delays of the followers.
+	pauseFactor = 8
+	// Pauses that are more than maxPauseInterval apart count as single ones, unless other leaders show that they are unusual.
+	maxPauseInterval = 2500 * time.Millisecond
 	// A disk is slow if its syncs take slowSyncLatency, and slowSyncFactor times as long as the alternative's.
 	slowSyncLatency = 50 * time.Millisecond
 	slowSyncFactor  = 4
 	// A leader that uses busyLeaderCores is slow because of its own work, which would follow it.
 	busyLeaderCores = 0.7
+	// A replay uses a whole core if it can, and starvedReplayCores on a host with twice as many leaders as cores.
+	starvedReplayCores = 0.5
 	// NormalSchedulingDelay is the highest scheduling delay of a process that has the CPU time it needs.
 	NormalSchedulingDelay = 20 * time.Millisecond
 )
@@ -63,8 +69,12 @@ type Group struct {
 	Comparison
 	// HasLeaderZone is true if the applications and the other leaders are in the zone of Preferred.
 	HasLeaderZone bool
-	// IsStoreFull and HasUnreachableShards describe the leader.
-	IsStoreFull, HasUnreachableShards bool
+	// PromptDuration is how long the leader has recently run between two scheduling delays.
+	PromptDuration time.Duration
+	// IsStoreFull and HasUnreachableShards describe the leader. IsReplaying is true while it has many entries to apply before it serves.
+	IsStoreFull, HasUnreachableShards, IsReplaying bool
+	// wasReplayStarved is set by the Judge for some time after isReplayStarved.
+	wasReplayStarved bool
 }
 
 func (g *Group) getThirdReplica(follower int) int { return 0 + 1 + 2 - g.Leader - follower }
@@ -189,12 +199,38 @@ func (g *Group) hasSlowerVotes(target int) bool {
 		g.canTryLeader(target) && !g.Members[target].hasHighSteal(g.Members[g.Leader].Standing) && !mutation.IsActive("leader-ignores-slow-votes")
 }
 
-// hasRecurringPauses finds pauses that are too rare to raise the jitter. The leader measures them itself, and they may
-// be its own work, so both followers and the other leaders must be free of delays.
+// hasRecurringPauses finds pauses that are too rare to raise the jitter, or whose jitter a busy host would explain. The leader measures
+// them itself, so both followers must be free of delays. It may merely lack CPU time, unless the other leaders have no delays, or it is prompt between its delays.
 func (g *Group) hasRecurringPauses(target int) bool {
-	followerDelay := max(g.Members[target].SchedulingDelay, g.Members[g.getThirdReplica(target)].SchedulingDelay)
-	return g.Members[g.Leader].SchedulingDelay >= longPause && followerDelay <= NormalSchedulingDelay && g.canTryLeader(target) &&
-		!mutation.IsActive("leader-ignores-recurring-pauses")
+	leaderDelay, followerDelay := g.Members[g.Leader].SchedulingDelay, max(g.Members[target].SchedulingDelay, g.Members[g.getThirdReplica(target)].SchedulingDelay)
+	isPrompt := (g.PromptDuration >= longPause || mutation.IsActive("starvation-counts-as-pauses")) && g.PromptDuration <= maxPauseInterval
+	return leaderDelay >= longPause+g.getMargin(target)-leaderMargin && followerDelay <= max(NormalSchedulingDelay, leaderDelay/pauseFactor) &&
+		(g.canTryLeader(target) || isPrompt && g.Load.UsedCores < busyLeaderCores && !g.Members[target].IsBackingOff) && !mutation.IsActive("leader-ignores-recurring-pauses")
+}
+
+// isReplayStarved measures the CPU time that the leader's host can give it, before there are leaders to compare with.
+// While the hosts of both followers are exhausted too, a successor would only compete with the other leaders.
+func (g *Group) isReplayStarved() bool {
+	hasIdleTime := func(offset int) bool {
+		return g.Members[(g.Leader+offset)%keyspace.ReplicaCount].SparePercent > minSparePercent
+	}
+	return g.IsReplaying && g.Load.CoreCount > 0 && g.Load.UsedCores < starvedReplayCores && g.Members[g.Leader].SchedulingDelay >= longPause &&
+		(hasIdleTime(1) || hasIdleTime(2)) && !mutation.IsActive("leader-ignores-starved-replay")
+}
+
+// hasSlowerStart stays true when the leader begins to serve. The backlog of requests then gives all leaders too much jitter for hasSlowerProcess.
+func (g *Group) hasSlowerStart(target int) bool {
+	leaderDelay := g.Members[g.Leader].SchedulingDelay
+	return g.wasReplayStarved && leaderDelay >= longPause && g.Members[target].SchedulingDelay <= leaderDelay/2 && !g.Members[target].IsBackingOff
+}
+
+// hasSevereSteal needs no comparison with other leaders. Under overload all have so much jitter that none is an outlier,
+// but no load causes steal time on just one of the hosts.
+func (g *Group) hasSevereSteal(target int) bool {
+	member := &g.Members[target]
+	jitter, _ := g.GetLeaderJitter()
+	return g.Load.StolenPercent >= severeStealPercent && jitter >= g.getMargin(target)*3/2 && member.HasHostLoad && !member.IsStealOngoing && !member.IsBackingOff &&
+		!mutation.IsActive("overload-hides-steal-time")
 }
 
 // improvesOnLastTerm ends the moves of a leader that is equally slow on every replica.
@@ -237,7 +273,13 @@ func (g *Group) isSuitable(target int) bool {
 	return g.Members[target].IsPrepared && g.hasCapacity(target) && !isSlowerDisk(g.Members[target].SyncLatency, g.Members[g.Leader].SyncLatency)
 }
 
-// isNoWorse adds that target would not have a reason to leave again.
+// isNoSlower ignores the capacity of the host of target. Even a saturated one gives a leader more CPU time than a starved
+// one, and the slowest leader limits the whole cluster.
+func (g *Group) isNoSlower(target int) bool {
+	return g.Members[target].IsPrepared && !g.isSlowerReplica(target, g.Leader, g.getMargin(target))
+}
+
+// isNoWorse adds to isSuitable that target would not have a reason to leave again.
 func (g *Group) isNoWorse(target int) bool {
 	return g.isSuitable(target) && !g.isSlowerReplica(target, g.Leader, g.getMargin(target))
 }

@@ -21,6 +21,8 @@ const (
 	equalStealPercent = 15
 	// highStealPercent is the Standing.PeakStolenPercent from which a host's leaders are often slow enough to leave.
 	highStealPercent = 30
+	// severeStealPercent is the HostLoad.StolenPercent from which a leader leaves even an overloaded cluster's host.
+	severeStealPercent = 45
 )
 
 // Steal time comes in phases, and often only under a leader's load. So a host is judged by the peak of its
@@ -57,18 +59,20 @@ type Standing struct {
 	// LeaderLatency is then the mean latency that its followers observed at that moment.
 	IsBackingOff  bool
 	LeaderLatency time.Duration
+	// IsStealOngoing is true while the host loses highStealPercent. Builds that do not know this flag ignore it.
+	IsStealOngoing bool
 }
 
 // AppendTo appends the encoding that ReadStanding reads.
 func (s Standing) AppendTo(buffer []byte) []byte {
 	buffer = codec.AppendInt(codec.AppendCount(codec.AppendCount(buffer, s.SparePercent), s.PeakStolenPercent), s.LeaderLatency.Milliseconds())
-	return codec.AppendFlags(buffer, s.HasHostLoad, s.IsBackingOff)
+	return codec.AppendFlags(buffer, s.HasHostLoad, s.IsBackingOff, s.IsStealOngoing)
 }
 
 // ReadStanding leaves an error in reader.
 func ReadStanding(reader *codec.Reader) (s Standing) {
 	s.SparePercent, s.PeakStolenPercent, s.LeaderLatency = reader.ReadBounded(100), reader.ReadBounded(100), time.Duration(reader.ReadInt())*time.Millisecond
-	reader.ReadFlags(&s.HasHostLoad, &s.IsBackingOff)
+	reader.ReadFlags(&s.HasHostLoad, &s.IsBackingOff, &s.IsStealOngoing)
 	return s
 }
 
@@ -125,6 +129,7 @@ func (h *History) AcceptsReturn() bool {
 func (h *History) GetStanding(now time.Duration) Standing {
 	standing := Standing{
 		HasHostLoad: h.load.CoreCount > 0, SparePercent: h.load.SparePercent, PeakStolenPercent: int(h.peakStolenPercent), IsBackingOff: h.requiredUnusedPercent > 0,
+		IsStealOngoing: h.stolenPercent >= highStealPercent,
 	}
 	if h.backoff.IsActive(now) {
 		standing.IsBackingOff, standing.LeaderLatency = true, h.leaderLatency

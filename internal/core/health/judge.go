@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -37,6 +38,10 @@ const (
 	severeLatencyDelay = 280 * time.Millisecond
 	// pauseDelay outlasts the decay of the scheduling delay from 200 ms to longPause.
 	pauseDelay = 4 * time.Second
+	// stealDelay outlasts the lag of Standing.IsStealOngoing, when all hosts begin to lose time together.
+	stealDelay = 2 * time.Second
+	// A replay is starved after starvedReplayDelay. That counts for starvedReplayLifetime, in which a successor can prepare.
+	starvedReplayDelay, starvedReplayLifetime = 200 * time.Millisecond, 5 * time.Second
 	// On a slow network a transfer costs more, and the samples vary more. So that delay grows by roundTripsPerDelay.
 	roundTripsPerDelay = 8
 	// slowDiskDelay outlasts a checkpoint or a burst on a busy machine. It costs little, because the two followers commit meanwhile.
@@ -76,6 +81,8 @@ var rules = [...]rule{
 		return g.isSuitable(follower) && (g.hasSlowerLink(follower) || g.isNoWorse(follower))
 	}},
 	{ReasonHighLatency, (*Judge).getPauseDelay, (*Group).hasRecurringPauses, (*Group).isNoWorse},
+	{ReasonHighLatency, (*Judge).getStealDelay, (*Group).hasSevereSteal, (*Group).isNoSlower},
+	{ReasonHighLatency, (*Judge).getNoDelay, (*Group).hasSlowerStart, (*Group).isNoSlower},
 	{ReasonLateVotes, (*Judge).getHighLatencyDelay, (*Group).hasSlowerVotes, (*Group).isNoWorse},
 	{ReasonLateVotes, (*Judge).getLateVoteDelay, (*Group).hasMoreLateVotes, (*Group).isNoWorse},
 	{ReasonSlowDisk, (*Judge).getSlowDiskDelay, (*Group).hasSlowerDisk, func(g *Group, follower int) bool {
@@ -93,6 +100,8 @@ type Decision struct {
 	Target int
 	// LeaderLatency is the mean latency of the leader that Target observes.
 	LeaderLatency time.Duration
+	// IsTargetUnprepared is true if the transfer must wait until Target has caught up and loaded its caches.
+	IsTargetUnprepared bool
 }
 
 // Judge decides during one term whether its leader should transfer leadership.
@@ -102,6 +111,9 @@ type Judge struct {
 	// position, from 0 to 1, places this leader's delays within their spread.
 	position  float64
 	evidences []Evidence
+	// starvedReplayEnd is the time until which starvedReplay counts.
+	starvedReplay    Evidence
+	starvedReplayEnd time.Duration
 }
 
 // NewJudge returns a Judge without evidence.
@@ -112,22 +124,43 @@ func NewJudge(shard keyspace.ShardID, random *rand.Rand) Judge {
 // FindTransfer records the state of g, and returns the transfer that is due. The caller repeats it about every 100 ms.
 func (j *Judge) FindTransfer(now time.Duration, g *Group) (decision Decision) {
 	followers := [...]int{(g.Leader + 1) % keyspace.ReplicaCount, (g.Leader + 2) % keyspace.ReplicaCount}
+	if j.starvedReplay.RecordCondition(now, g.isReplayStarved(), starvedReplayDelay) {
+		j.starvedReplayEnd = now + starvedReplayLifetime
+	}
+	g.wasReplayStarved = now < j.starvedReplayEnd
+	var deferred Decision
 	for index, rule := range rules {
-		var targets []int
+		var targets, unpreparedTargets []int
 		isTrue := false
 		for _, follower := range followers {
-			if rule.isTrue(g, follower) && !isRuleRemoved(rule.reason) {
-				if isTrue = true; g.Members[follower].CanLead && rule.allowsTarget(g, follower) {
-					targets = append(targets, follower)
-				}
+			if !rule.isTrue(g, follower) || isRuleRemoved(rule.reason) {
+				continue
+			}
+			if isTrue = true; g.Members[follower].CanLead && rule.allowsTarget(g, follower) {
+				targets = append(targets, follower)
+			} else if rule.allowsTargetOncePrepared(g, follower) {
+				unpreparedTargets = append(unpreparedTargets, follower)
 			}
 		}
-		if j.evidences[index].RecordCondition(now, isTrue, rule.getDelay(j, g)) && len(targets) > 0 && decision.Reason == "" {
+		switch isDue := j.evidences[index].RecordCondition(now, isTrue, rule.getDelay(j, g)); {
+		case isDue && len(targets) > 0 && decision.Reason == "":
 			target := j.drawTarget(g, targets)
 			decision = Decision{Reason: rule.reason, Target: target, LeaderLatency: g.getLatency(target, g.Leader).GetMean()}
+		case isDue && len(unpreparedTargets) > 0 && deferred.Reason == "":
+			deferred = Decision{Reason: rule.reason, Target: j.drawTarget(g, unpreparedTargets), IsTargetUnprepared: true}
 		}
 	}
-	return decision
+	return cmp.Or(decision, deferred)
+}
+
+// allowsTargetOncePrepared is false for the reasons that hardly delay clients, which a catch-up at full speed would.
+func (r *rule) allowsTargetOncePrepared(g *Group, follower int) bool {
+	if g.Members[follower].IsPrepared || r.reason != ReasonHighLatency && r.reason != ReasonLateVotes || mutation.IsActive("slow-leader-paces-its-successor") {
+		return false
+	}
+	prepared := *g
+	prepared.Members[follower].IsPrepared = true
+	return r.allowsTarget(&prepared, follower)
 }
 
 func isRuleRemoved(reason Reason) bool {
@@ -154,6 +187,10 @@ func (j *Judge) getHighLatencyDelay(g *Group) time.Duration {
 
 func (j *Judge) getPauseDelay(*Group) time.Duration {
 	return pauseDelay + scaleDuration(slowSpread, j.position)
+}
+
+func (j *Judge) getStealDelay(*Group) time.Duration {
+	return stealDelay + scaleDuration(slowSpread, j.position)
 }
 
 func (j *Judge) getLateVoteDelay(*Group) time.Duration {

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/health"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 )
@@ -19,6 +20,8 @@ const (
 	// costs about as much CPU time as firstApplyBytes of entries.
 	firstApplyBytes = 8 << 20
 	maxStartOffset  = 10 * time.Second
+	// When a whole group starts, a follower defers its replay for up to maxReplayDeferral, and reconsiders that at deferralCheckInterval.
+	maxReplayDeferral, deferralCheckInterval = 5 * time.Second, 100 * time.Millisecond
 
 	// A state transfer may receive in accelerationTime as much as it has so far, up to maxTransferRate in bytes a second.
 	// So a small one keeps the usual pace, and a large one takes little longer. See journal/large-stores.md.
@@ -57,6 +60,10 @@ type catchUpPacer struct {
 	*environment
 	// writeRate is that of the leader's last header, in bytes a second. 0 disables pacing.
 	writeRate int
+	// isLeaderWarm is that of the leader's last header, and hasSeenColdLeader is true once one had false.
+	isLeaderWarm, hasSeenColdLeader bool
+	// isUrgent is true for a leader, and for the successor that one waits for.
+	isUrgent bool
 	// excessBytes is the part of the bytes so far that exceeded the limit at updateTime.
 	excessBytes float64
 	updateTime  time.Duration
@@ -64,11 +71,24 @@ type catchUpPacer struct {
 	pacingEnd time.Duration
 	// firstApplyTime is the earliest paced application of a backlog. It is 0 until there is one.
 	firstApplyTime time.Duration
+	// deferralEnd is the time until which yieldsToLeaders postpones firstApplyTime.
+	deferralEnd time.Duration
 	// transferBytes is the progress of a state transfer, which raises the limit until accelerationEnd.
 	transferBytes   int
 	accelerationEnd time.Duration
 	// isTransferring is true if the last bytes were those of a state transfer.
 	isTransferring bool
+}
+
+func (p *catchUpPacer) recordLeaderHeader(leader *header) {
+	p.writeRate, p.isUrgent = leader.writeRate, leader.needsSuccessor
+	p.isLeaderWarm, p.hasSeenColdLeader = leader.isWarm, p.hasSeenColdLeader || !leader.isWarm
+}
+
+// yieldsToLeaders reports whether the leaders need the CPU time for their own start, or for the requests that have
+// queued meanwhile. Commits need only the log of a follower.
+func (p *catchUpPacer) yieldsToLeaders() bool {
+	return !p.isUrgent && (!p.isLeaderWarm || p.hasSeenColdLeader && p.history.GetHostLoad().IsExhausted()) && !mutation.IsActive("followers-replay-beside-leaders")
 }
 
 func (p *catchUpPacer) isCPUTimeShort() bool {
@@ -115,7 +135,14 @@ func GetStartOffset(shard keyspace.ShardID, byteCount, bytesPerSecond int) time.
 // getApplyTime is getResumeTime for log entries. It keeps the replicas of a zone from beginning together.
 func (p *catchUpPacer) getApplyTime() time.Duration {
 	if p.firstApplyTime == 0 {
+		p.deferralEnd = p.now + maxReplayDeferral
+	}
+	if p.now < p.deferralEnd {
 		p.firstApplyTime = p.now + GetStartOffset(p.address.GetShard(), firstApplyBytes, p.options.CatchUpBytesPerSecond)
+		if p.yieldsToLeaders() {
+			return p.now + deferralCheckInterval
+		}
+		p.deferralEnd = 0
 	}
 	if p.writeRate == 0 {
 		return p.getResumeTime()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/replica"
+	"github.com/puckett-rail/puckett/internal/core/rowstore"
 	"github.com/puckett-rail/puckett/internal/tester/simcluster"
 )
 
@@ -113,15 +114,19 @@ func TestLeaderSendsNoFasterThanFollowerApplies(t *testing.T) {
 	}
 }
 
+func isWarmingUpInBackground(node *simcluster.Node) bool {
+	return node.Replica.GetWarmupPace() == rowstore.WarmupBackground
+}
+
 func TestFollowerWarmsUpAfterItsCatchUp(t *testing.T) {
 	g, _ := startLaggingGroup(t, simcluster.Config{})
 	g.nodes[2].Start()
 	g.RunFor(time.Second)
-	if g.nodes[2].Replica.MayWarmUp() {
-		t.Error("MayWarmUp is true during the catch-up, expected false")
+	if pace := g.nodes[2].Replica.GetWarmupPace(); pace != rowstore.WarmupPaused {
+		t.Errorf("the warm-up pace is %d during the catch-up, expected WarmupPaused", pace)
 	}
 	g.measureCatchUp()
-	g.waitUntil("the follower warms up", time.Second, g.nodes[2].Replica.MayWarmUp)
+	g.waitUntil("the follower warms up", time.Second, func() bool { return isWarmingUpInBackground(g.nodes[2]) })
 }
 
 func TestPacingEndsWhenCommitsNeedTheFollower(t *testing.T) {
@@ -183,12 +188,12 @@ func TestFollowersWarmUpAfterTheirLeader(t *testing.T) {
 	const warmupDuration = 2 * time.Second
 	g := newGroup(t, simcluster.Config{WarmupDuration: warmupDuration})
 	g.RunFor(warmupDuration / 2)
-	for index, expected := range []bool{true, false, false} {
-		if actual := g.nodes[index].Replica.MayWarmUp(); actual != expected {
-			t.Errorf("MayWarmUp of replica %d is %t while the leader is cold, expected %t", index, actual, expected)
+	for index, expected := range []rowstore.WarmupPace{rowstore.WarmupUrgent, rowstore.WarmupPaused, rowstore.WarmupPaused} {
+		if actual := g.nodes[index].Replica.GetWarmupPace(); actual != expected {
+			t.Errorf("the warm-up pace of replica %d is %d while the leader is cold, expected %d", index, actual, expected)
 		}
 	}
-	g.waitUntil("the followers warm up", warmupDuration, func() bool { return g.nodes[1].Replica.MayWarmUp() && g.nodes[2].Replica.MayWarmUp() })
+	g.waitUntil("the followers warm up", warmupDuration, func() bool { return isWarmingUpInBackground(g.nodes[1]) && isWarmingUpInBackground(g.nodes[2]) })
 }
 
 func TestLargeStateTransferAccelerates(t *testing.T) {

@@ -21,7 +21,9 @@ type follower struct {
 	// silentSince is the time of the first request after its latest message, or never.
 	silentSince time.Duration
 	// needsProbe is true if the next append to it must be sent even if it is empty.
-	needsProbe     bool
+	needsProbe bool
+	// isSuccessor is true from when the leader would leave for this follower, until the follower is prepared to lead.
+	isSuccessor    bool
 	stateTransfers stateTransferSender
 	fragments      fragmentSender
 	gate           catchUpGate
@@ -43,6 +45,7 @@ func (f *follower) sendRequest(message *raftpb.Message) {
 
 func (f *follower) recordResponse(report *header) {
 	f.lastResponseTime, f.silentSince, f.report = f.now, never, *report
+	f.isSuccessor = f.isSuccessor && !report.prefersToLead
 }
 
 // recordAcknowledgement records a MsgAppResp or MsgHeartbeatResp of the current term.

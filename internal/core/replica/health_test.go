@@ -118,6 +118,50 @@ func TestHealthKeepsLeadershipFromHostThatStallsInLongPauses(t *testing.T) {
 	}
 }
 
+// One shard has no other leaders to compare with, and saturated hosts explain any jitter.
+func TestHealthMovesPausingLeaderOfSmallCluster(t *testing.T) {
+	saturatedLoads := []health.HostLoad{saturatedLoad, saturatedLoad, saturatedLoad}
+	for name, c := range map[string]struct {
+		runTime, pause, timeout time.Duration
+		options                 replica.Options
+		loads                   []health.HostLoad
+	}{
+		"rare pauses":                    {1850 * time.Millisecond, 150 * time.Millisecond, 20 * time.Second, replica.Options{}, nil},
+		"rare pauses in a leader zone":   {1850 * time.Millisecond, 150 * time.Millisecond, 20 * time.Second, replica.Options{LeaderZone: "0"}, nil},
+		"long pauses of saturated hosts": {282 * time.Millisecond, 250 * time.Millisecond, 7 * time.Second, replica.Options{}, saturatedLoads},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for seed := range uint64(3) {
+				g := startGroupOnHosts(t, simcluster.Config{Seed: seed, Options: c.options}, c.loads...)
+				g.nodes[0].StartStalls(c.runTime, c.pause)
+				g.RunFor(c.timeout)
+				if stall := g.measureLongestStall(15 * time.Second); stall > 20*time.Millisecond {
+					t.Errorf("seed %d: longest stall is %v, expected at most 20ms", seed, stall)
+				}
+			}
+		})
+	}
+}
+
+// Every leader is busy and slow, and no host has spare time.
+func TestHealthMovesOverloadedLeaderOnlyFromSevereStealTime(t *testing.T) {
+	for _, c := range []struct {
+		stolenPercents [keyspace.ReplicaCount]int
+		expectedCount  uint64
+		expectedLeader int
+	}{{[...]int{65, 50, 20}, 1, 2}, {[...]int{35, 0, 0}, 0, 0}, {[...]int{65, 60, 60}, 0, 0}} {
+		var loads []health.HostLoad
+		for _, percent := range c.stolenPercents {
+			loads = append(loads, health.HostLoad{SparePercent: percent / 5, StolenPercent: percent, UsedCores: 0.9, CoreCount: 8})
+		}
+		g := startGroupOnHosts(t, simcluster.Config{}, loads...)
+		g.startSlownessOfRole()
+		g.expectTransferCount(4*time.Second, c.expectedCount)
+		g.expectTransferCount(30*time.Second, c.expectedCount)
+		g.waitForLeader(g.nodes[c.expectedLeader], time.Second)
+	}
+}
+
 // The queue of a narrow link grows faster than the leader can transfer leadership through it.
 func TestHealthReplacesLeaderBehindGrowingQueue(t *testing.T) {
 	for seed := range uint64(10) {

@@ -27,16 +27,6 @@ func TestKnownIssueExcludedReplicaCannotReplaceSurvivor(t *testing.T) {
 	g.expectConvergence()
 }
 
-func TestKnownIssueLeaderOfSmallClusterStaysDespiteRarePauses(t *testing.T) {
-	g := startGroupOnHosts(t, simcluster.Config{})
-	g.nodes[0].StartStalls(1850*time.Millisecond, 150*time.Millisecond)
-	var violation error
-	if g.RunFor(20 * time.Second); g.countTransfers() == 0 {
-		violation = errors.New("the leader has stayed through ten pauses of 150 ms")
-	}
-	knownbug.ExpectFailure(t, "A machine that pauses rarely keeps leaders", violation)
-}
-
 func TestKnownIssueRebootedReplicaWaitsForDeadPeer(t *testing.T) {
 	for name, injectFaults := range map[string]func(g *group, node, dead *simcluster.Node){
 		"before the exclusion": func(_ *group, node, dead *simcluster.Node) {

@@ -16,15 +16,28 @@ func (r *Replica) SetHostLoad(now time.Duration, load health.HostLoad) {
 
 // isEligibleToLead reports whether follower can become leader quickly.
 func (l *leadership) isEligibleToLead(follower *follower) bool {
-	return follower.report.canLead && follower.report.syncLatency < stalledSyncLatency &&
+	return follower.report.canLead && l.isReplicating(follower)
+}
+
+// isReplicating reports whether follower responds, and has nearly all entries on a working disk.
+func (l *leadership) isReplicating(follower *follower) bool {
+	return follower.report.syncLatency < stalledSyncLatency &&
 		!follower.isSilent(2*l.options.HeartbeatInterval+l.appends.commitLatency) &&
 		follower.matchIndex > 0 && l.log.countBytesAfter(follower.matchIndex) <= maxTransferLagBytes
 }
 
+// countReplayBytes returns the size of the entries that the leader must apply before it serves.
+func (l *leadership) countReplayBytes() int {
+	if l.applier.published.isServing {
+		return 0
+	}
+	return l.log.countBytesAfter(l.applier.applied.index)
+}
+
 func (l *leadership) describeGroup() health.Group {
 	group := health.Group{
-		Leader: l.self, Preferred: l.getPreferredLeader(), Load: l.history.GetHostLoad(),
-		IsStoreFull: l.store.IsFull(), HasUnreachableShards: len(l.engine.GetUnreachableShards()) > 0,
+		Leader: l.self, Preferred: l.getPreferredLeader(), Load: l.history.GetHostLoad(), PromptDuration: l.delay.promptDuration,
+		IsStoreFull: l.store.IsFull(), HasUnreachableShards: len(l.engine.GetUnreachableShards()) > 0, IsReplaying: l.countReplayBytes() > maxTransferLagBytes,
 	}
 	_, group.HasLeaderZone = l.options.LeaderZone.GetZone()
 	group.Members[l.self] = health.Member{
@@ -54,6 +67,10 @@ func (l *leadership) applyHealthModel() {
 	l.engine.SetCPUShortage(group.GetCPUShortagePercent())
 	l.appends.avoidSlowFollower(&group)
 	decision := l.judge.FindTransfer(l.now, &group)
+	if decision.IsTargetUnprepared {
+		l.requestSuccessor(l.followers.getFollower(decision.Target), decision.Reason)
+		return
+	}
 	if decision.Reason == "" || !l.transfer.canBegin() {
 		return
 	}
@@ -63,6 +80,29 @@ func (l *leadership) applyHealthModel() {
 		"leaders", group.Comparison, "sync_latency", group.Members[l.self].SyncLatency, "load", group.Load, "target_spare_percent", target.SparePercent)
 	if l.history.RecordDeparture(l.now, decision); decision.Reason == health.ReasonUnreachableShard {
 		l.pinger.blockShards(l.probe.exclusiveShards[decision.Target])
+	}
+}
+
+// requestSuccessor ends the pacing of target, unless the other follower is already preparing. A paced follower would
+// wait for the warm-up of a slow leader, and then leave that leader the CPU time for as long as it has clients.
+func (l *leadership) requestSuccessor(target *follower, reason health.Reason) {
+	if other := l.followers.getFollower(l.getThirdReplica(target.replica)); !target.isSuccessor && (!other.isSuccessor || other.isSilent(l.getQuorumTimeout())) {
+		l.logger.Info("preparing a successor", "target", target.replica, "reason", reason)
+		target.isSuccessor, other.isSuccessor = true, false
+	}
+}
+
+// returnBeforeReplay is for a leader that has not loaded its caches. Which replica wins the election after a start of the
+// whole group is accidental, and a host with twice its share of leaders needs twice as long for their replay. So the
+// preferred leader takes over while it is cold too, and most of that work remains.
+func (l *leadership) returnBeforeReplay() {
+	if !l.transfer.canBegin() || l.countReplayBytes() <= max(l.initialReplayBytes/2, maxTransferLagBytes) {
+		return
+	}
+	for _, follower := range l.followers {
+		if follower.replica == l.getPreferredLeader() && follower.report.acceptsEarlyReturn && l.isReplicating(follower) && !mutation.IsActive("first-leader-keeps-the-replay") {
+			l.transfer.beginTransfer(follower, health.ReasonReturn, l.appends.commitLatency)
+		}
 	}
 }
 

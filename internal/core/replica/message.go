@@ -77,7 +77,13 @@ type header struct {
 	isWarm bool
 	// isOutOfSpace is true while a full disk keeps the sender from taking entries.
 	isOutOfSpace bool
-	standing     health.Standing
+	// The two flags below affect only speed, and builds that do not know them ignore them.
+	//
+	// needsSuccessor, from a leader, asks the receiver to catch up and to load its caches at full speed.
+	needsSuccessor bool
+	// acceptsEarlyReturn is true if the sender is the preferred leader, and only its unapplied entries keep it from leading.
+	acceptsEarlyReturn bool
+	standing           health.Standing
 }
 
 func (h *header) appendTo(buffer []byte) []byte {
@@ -87,7 +93,8 @@ func (h *header) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(buffer, uint64(h.activeFormat)), h.retainIndex)
 	buffer = codec.AppendInt(codec.AppendInt(buffer, h.syncLatency.Milliseconds()), h.timeoutExtension.Milliseconds())
 	buffer = codec.AppendCount(codec.AppendInt(buffer, h.schedulingDelay.Milliseconds()), h.writeRate)
-	return codec.AppendFlags(h.standing.AppendTo(buffer), h.canLead, h.prefersToLead, h.hasContactWithThird, h.hasApplyBacklog, h.isWarm, h.isOutOfSpace, h.hasContactWithReceiver)
+	return codec.AppendFlags(h.standing.AppendTo(buffer), h.canLead, h.prefersToLead, h.hasContactWithThird, h.hasApplyBacklog, h.isWarm, h.isOutOfSpace, h.hasContactWithReceiver,
+		h.needsSuccessor, h.acceptsEarlyReturn)
 }
 
 func readHeader(reader *codec.Reader) header {
@@ -99,7 +106,8 @@ func readHeader(reader *codec.Reader) header {
 	h.syncLatency, h.timeoutExtension, h.schedulingDelay = readMilliseconds(reader), readMilliseconds(reader), readMilliseconds(reader)
 	h.writeRate = reader.ReadBounded(math.MaxInt / 2)
 	h.standing = health.ReadStanding(reader)
-	reader.ReadFlags(&h.canLead, &h.prefersToLead, &h.hasContactWithThird, &h.hasApplyBacklog, &h.isWarm, &h.isOutOfSpace, &h.hasContactWithReceiver)
+	reader.ReadFlags(&h.canLead, &h.prefersToLead, &h.hasContactWithThird, &h.hasApplyBacklog, &h.isWarm, &h.isOutOfSpace, &h.hasContactWithReceiver,
+		&h.needsSuccessor, &h.acceptsEarlyReturn)
 	return h
 }
 

@@ -26,6 +26,8 @@ const (
 type schedulingDelay struct {
 	// peak is the recent maximum of this process's samples, as of sampleTime.
 	peak, lastSample, sampleTime time.Duration
+	// lateSampleTime is that of the last sample above the normal delay, and promptDuration the recent peak of the time between two such delays.
+	lateSampleTime, promptDuration time.Duration
 	// peerPeaks has the peak in each peer's latest message, which arrived at peerTimes.
 	peerPeaks, peerTimes [keyspace.ReplicaCount]time.Duration
 }
@@ -38,6 +40,11 @@ func (d *schedulingDelay) recordSample(now, sample time.Duration) {
 	d.peak = decayDelay(d.peak, now-d.sampleTime)
 	// A shortage of CPU time repeats. The limit keeps one pause or clock jump from counting as one.
 	d.peak = max(d.peak, min(sample, 2*d.peak+health.NormalSchedulingDelay))
+	if sample > health.NormalSchedulingDelay {
+		// The backlog of a pause takes several late iterations.
+		d.promptDuration = max(now-sample-d.lateSampleTime, d.promptDuration-(now-d.lateSampleTime))
+		d.lateSampleTime = now
+	}
 	d.lastSample, d.sampleTime = sample, now
 }
 

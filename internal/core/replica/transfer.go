@@ -18,7 +18,7 @@ const (
 // leaderTransfer moves leadership to a follower.
 //
 // The leader first stops proposing and applies its last entry, so that every logged request gets
-// its answer. If the target fails, the leader resumes at the deadline, and waits before it retries.
+// its answer. One that does not serve yet has no such request. If the target fails, the leader resumes at the deadline, and waits before it retries.
 type leaderTransfer struct {
 	*environment
 	node          *raftNode
@@ -56,7 +56,7 @@ func (t *leaderTransfer) advanceTransfer() (next time.Duration) {
 		t.node.TransferLeader(getRaftID(t.self))
 		t.target, t.retryTime = nil, t.now+transferRetryDelay
 		return never
-	case !t.hasSignalled && (!t.applier.hasUnappliedEntries() || t.store.IsFull()):
+	case !t.hasSignalled && (!t.applier.hasUnappliedEntries() || t.store.IsFull() || !t.applier.published.isServing):
 		t.hasSignalled = true
 		t.node.TransferLeader(getRaftID(t.target.replica))
 	}

@@ -39,7 +39,7 @@ func TestOnlyAPersistentReadErrorIsCorruption(t *testing.T) {
 func TestDamageInOptionalWorkLeavesTheStoreUsable(t *testing.T) {
 	const rowCount = 100_000
 	for name, beginWork := range map[string]func(t *testing.T, store *DiskStore){
-		"warm-up": func(_ *testing.T, store *DiskStore) { store.SetWarmupPaused(false) },
+		"warm-up": func(_ *testing.T, store *DiskStore) { store.SetWarmupPace(rowstore.WarmupBackground) },
 		"state transfer": func(t *testing.T, store *DiskStore) {
 			reader := store.OpenStateTransfer()
 			reader.BeginChunk(nil, 1<<30, func([]byte, bool) { t.Error("a chunk was delivered") })

@@ -101,7 +101,7 @@ func TestWarmupThatDelaysErasureDoesNotPause(t *testing.T) {
 	store = openStore(t, config)
 	defer func() { requireNoError(t, store.Close()) }()
 	started := store.warmup
-	store.SetWarmupPaused(true)
+	store.SetWarmupPace(rowstore.WarmupPaused)
 	if waitForWarmup(t, store); !started.isUrgent.Load() {
 		t.Error("the paused warm-up has ended, but isUrgent is false")
 	}

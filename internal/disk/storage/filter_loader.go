@@ -14,6 +14,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/base/prefetch"
 	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/rowstore"
 )
 
 // A filter answers for absent keys, and an absent key seldom has an old UUIDv7. So a filter that is loaded from the tables omits
@@ -53,10 +54,13 @@ type filterLoader struct {
 	minPause time.Duration
 	// isUrgent ends all pauses.
 	isUrgent atomic.Bool
+	// pace is the rowstore.WarmupPace while isUrgent is false. Each element of pauseEnds ends one pause.
+	pace      atomic.Int32
+	pauseEnds chan struct{}
 }
 
 func (s *DiskStore) newFilterLoader(maxIDAge time.Duration) *filterLoader {
-	return &filterLoader{database: s.database, minIDTime: uint64(max(time.Now().Add(-maxIDAge).UnixMilli(), 0))}
+	return &filterLoader{database: s.database, minIDTime: uint64(max(time.Now().Add(-maxIDAge).UnixMilli(), 0)), pauseEnds: make(chan struct{}, 1)}
 }
 
 // startLoaderJob ends the pauses of loader in time for the erasure, because its iterators keep the tables that a rewrite has replaced.
@@ -69,8 +73,15 @@ func (s *DiskStore) startLoaderJob(action string, loader *filterLoader, work fun
 	})
 }
 
-func (l *filterLoader) getPause(chunkTime time.Duration) time.Duration {
+func (l *filterLoader) getPace() rowstore.WarmupPace {
 	if l.isUrgent.Load() {
+		return rowstore.WarmupUrgent
+	}
+	return rowstore.WarmupPace(l.pace.Load())
+}
+
+func (l *filterLoader) getPause(chunkTime time.Duration) time.Duration {
+	if l.getPace() == rowstore.WarmupUrgent {
 		return 0
 	}
 	return max(min(idleScanPauseRatio*chunkTime, maxReadDelay), l.minPause)
@@ -80,6 +91,7 @@ func (l *filterLoader) getPause(chunkTime time.Duration) time.Duration {
 // No run of rows is omitted while visit returns true for any of them.
 func (l *filterLoader) loadFilter(ctx context.Context, stored *pebble.Iterator, filter *keyFilter, minBitsPerKey int, visit func(hash uint64, key string, value []byte) (isNeeded bool)) error {
 	pacer := newReadPacer(ctx, l.getPause)
+	pacer.pauseEnds = l.pauseEnds
 	// A hash is added one row late, when its block has been prefetched.
 	var previousHash uint64
 	// runEnd is the result of findRunEnd for the last sampled key, unless a needed row has followed that.

@@ -4,18 +4,20 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync/atomic"
 	"time"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/puckett-rail/puckett/internal/core/rowstore"
 )
 
 const (
 	// warmupPageRowCount is the number of rows that the event loop caches in about 0.2 ms.
 	warmupPageRowCount = 2048
-	// warmupQueueLength is the number of pages that one Poll may have to cache.
-	warmupQueueLength = 8
+	// One Poll caches up to pagesPerPoll pages, or up to warmupQueueLength once lookups wait. Those make the iterations
+	// of the event loop long, and a lookup costs as much as 50 rows of a page.
+	pagesPerPoll, warmupQueueLength = 8, 64
 )
 
 // warmup loads the row cache and the key filter from the checkpoint on disk, after Open or after
@@ -27,7 +29,6 @@ type warmup struct {
 	wake  func()
 	// The loader is urgent once a lookup has had to read from Pebble. Followers do no lookups.
 	*filterLoader
-	isPaused atomic.Bool
 
 	// The job owns the remaining fields until it ends.
 	page rowBatch
@@ -74,16 +75,16 @@ func (w *warmup) readRows(ctx context.Context, stored *pebble.Iterator, filter *
 	})
 }
 
-// SetWarmupPaused stops or resumes the warm-up in progress. A lookup that reads from Pebble overrides it.
-func (s *DiskStore) SetWarmupPaused(isPaused bool) {
-	if s.warmup != nil {
-		s.warmup.isPaused.Store(isPaused)
+// SetWarmupPace applies to the warm-up in progress. A lookup that reads from Pebble overrides it.
+func (s *DiskStore) SetWarmupPace(pace rowstore.WarmupPace) {
+	if s.warmup != nil && s.warmup.pace.Swap(int32(pace)) != int32(pace) && pace == rowstore.WarmupUrgent {
+		sendSignal(s.warmup.pauseEnds)
 	}
 }
 
 func (w *warmup) sendPage(ctx context.Context) {
-	for w.isPaused.Load() && !w.isUrgent.Load() && ctx.Err() == nil {
-		_ = waitForDelay(ctx, maxReadDelay)
+	for w.getPace() == rowstore.WarmupPaused && ctx.Err() == nil {
+		_ = waitForSignal(ctx, w.pauseEnds, maxReadDelay)
 	}
 	select {
 	case w.pages <- w.page:
@@ -97,7 +98,12 @@ func (w *warmup) sendPage(ctx context.Context) {
 func (s *DiskStore) pollWarmup() {
 	// The flag is read first: once it is set, every page is in the queue.
 	isRead := s.warmup.job.hasSucceeded.Load()
-	for range len(s.warmup.pages) {
+	pageCount := len(s.warmup.pages)
+	if pageCount > pagesPerPoll && !s.warmup.isUrgent.Load() {
+		pageCount, isRead = pagesPerPoll, false
+		s.config.Wake()
+	}
+	for range pageCount {
 		page := <-s.warmup.pages
 		for rows := range slices.Chunk(page.rows, maxQueuedWriteCount) {
 			s.cacheStoredRows(page.records, rows)

@@ -8,7 +8,15 @@ var peakDetector = newTestDetector("peak scenarios", scenarioPackage, "-test.run
 
 var modelDetector = newTestDetector("health model tests", "./internal/core/health")
 
+var startDetector = newTestDetector("group start tests", replicaPackage, "-test.run", "TestStart")
+
 var healthMutations = []definition{
+	{name: "slow-leader-paces-its-successor", promise: 6, test: "StartOfSlowLeaderPreparesOneSuccessor", detectors: []*detector{startDetector}},
+	{name: "leader-ignores-starved-replay", promise: 6, test: "StartOfStarvedLeaderEndsInATransfer", detectors: []*detector{startDetector}},
+	{name: "followers-replay-beside-leaders", promise: 6, test: "StartOfFollowerYieldsToLeaders", detectors: []*detector{startDetector}},
+	{name: "first-leader-keeps-the-replay", promise: 6, test: "StartReturnsLeadershipBeforeTheReplay", detectors: []*detector{startDetector}},
+	{name: "overload-hides-steal-time", promise: 6, test: "HealthMovesOverloadedLeaderOnlyFromSevereStealTime", detectors: []*detector{healthDetector}},
+	{name: "starvation-counts-as-pauses", promise: 6, detectors: []*detector{newTestDetector("starvation tests", replicaPackage, "-test.run", "TestCPUStarvation")}},
 	{name: "limits-ignore-the-round-trip", promise: 6, test: "HealthGivesTheEngineTheRoundTripOfTheBestLink", detectors: []*detector{healthDetector}},
 	{name: "leader-ignores-recurring-pauses", promise: 6, test: "SlowMachineThatKeepsPausingLosesItsLeader", detectors: []*detector{machineDetector}},
 	{name: "leader-ignores-slow-votes", promise: 6, test: "PeakLeavesAThrottledZone", detectors: []*detector{peakDetector}},

@@ -11,6 +11,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/eventloop"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/replica"
+	"github.com/puckett-rail/puckett/internal/core/rowstore"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/disk/storage"
 )
@@ -95,13 +96,13 @@ func newSimulatedStore(node *Node) simulatedStore {
 
 func (s *simulatedStore) IsWarm() bool { return s.node.cluster.now >= s.warmupEnd }
 
-// SetWarmupPaused is called at intervals, and does not count the one that has just ended if it was paused.
-func (s *simulatedStore) SetWarmupPaused(isPaused bool) {
+// SetWarmupPace is called at intervals, and does not count the one that has just ended if it was paused.
+func (s *simulatedStore) SetWarmupPace(pace rowstore.WarmupPace) {
 	now := s.node.cluster.now
 	if s.isWarmupPaused && s.warmupCheckTime < s.warmupEnd {
 		s.warmupEnd += now - s.warmupCheckTime
 	}
-	s.isWarmupPaused, s.warmupCheckTime = isPaused, now
+	s.isWarmupPaused, s.warmupCheckTime = pace == rowstore.WarmupPaused, now
 }
 
 func (s *simulatedStore) Poll() {
