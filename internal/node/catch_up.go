@@ -17,7 +17,7 @@ const (
 	// catchUpBytesPerCore is the rate that a host's nodes divide for each of its cores. If a third of them
 	// catch up together, that takes about a tenth of the CPU time. See journal/catch-up.md.
 	catchUpBytesPerCore = 8 << 20
-	// replacementsPerHost is the default of copies_per_host.
+	// replacementsPerHost is the default of copies_per_host. Twice as many replacements run, and about half of them transfer.
 	replacementsPerHost = 2
 	// minCatchUpBytesPerSecond lets a state transfer chunk arrive within the retransmission timeout.
 	minCatchUpBytesPerSecond = 1 << 20

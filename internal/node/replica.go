@@ -67,7 +67,8 @@ func (n *node) runLoop(ctx context.Context, guard *datadir.GuardedFS) (*eventLoo
 	var releaseSlot func()
 	n.startRate, releaseSlot = n.acquireStartRate()
 	defer releaseSlot()
-	if n.startedEmpty.Load() {
+	// The controller starts only a few replacements at once.
+	if n.startedEmpty.Load() && !n.FollowsRetirement {
 		n.newRecoveryPacer().waitForStartSlot(ctx)
 	}
 	recorder := n.machine.NewRecorder(n.instance, n.directory, inspection.MachineRecord)

@@ -79,6 +79,10 @@ type agent struct {
 	applyMutex              sync.Mutex
 	processes               processTable
 	hasInstalledCredentials atomic.Bool
+	// unsaved is the latest view whose files could not be written. See getLatestView.
+	unsaved atomic.Pointer[view]
+	// documentSendTime belongs to updateOutdatedAgents.
+	documentSendTime time.Time
 	// The next fields belong to refreshDocument. outageTime is zero while the catalog answers.
 	nextPeer   int
 	outageTime time.Time

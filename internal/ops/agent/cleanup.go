@@ -15,7 +15,7 @@ import (
 
 // deleteFormerInstances deletes the directories that the document lists for deletion on this host, and those of earlier catalogs.
 func (a *agent) deleteFormerInstances(ctx context.Context) {
-	current := a.current.Load()
+	current := a.getLatestView()
 	if current == nil {
 		return
 	}

@@ -96,6 +96,7 @@ func (c *Client) GetHostStatus(ctx context.Context, host *catalog.Host) (*contro
 			status.PendingBuilds = append(status.PendingBuilds, build.Digest)
 		}
 	}
+	status.DocumentVersion = status.Version
 	return &status.HostStatus, nil
 }
 

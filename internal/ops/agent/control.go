@@ -2,7 +2,10 @@ package agent
 
 import (
 	"context"
+	"errors"
+	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/retry"
@@ -14,6 +17,8 @@ import (
 const (
 	idleRoundInterval = time.Second
 	busyRoundInterval = 200 * time.Millisecond
+	// documentSendInterval limits the entries in the audit log of an agent that cannot store the document.
+	documentSendInterval = 5 * time.Second
 )
 
 // runController runs a controller while the catalog's leader is on this host. It needs no lease: two at once only repeat work.
@@ -33,6 +38,7 @@ func (a *agent) runController(ctx context.Context) {
 		}
 		a.report.Store(nil)
 		a.problems.recordResult(controlTask, nil)
+		a.problems.recordResult(sendTask, nil)
 		// A node that is merely slow to answer must not restart the timers.
 		if isKnown && running != nil {
 			running.Close()
@@ -72,7 +78,29 @@ func (a *agent) runRound(ctx context.Context, running *controller.Controller) (i
 		a.Logger.Info("changed the catalog", "change", change)
 	}
 	a.problems.recordResult(applyTask, a.applyDocument(round.Document))
+	a.updateOutdatedAgents(ctx, &round)
 	return round.IsBusy
+}
+
+const sendTask = "send the catalog's document to an outdated agent"
+
+// updateOutdatedAgents reaches an agent that knows none of the current hosts, because it was down while they were exchanged.
+func (a *agent) updateOutdatedAgents(ctx context.Context, round *controller.Round) {
+	if len(round.OutdatedHosts) > 0 && time.Since(a.documentSendTime) < documentSendInterval {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	sendErrors := make([]error, len(round.OutdatedHosts))
+	var requests sync.WaitGroup
+	for index, id := range round.OutdatedHosts {
+		if host := round.Document.FindHost(id); host != nil {
+			a.documentSendTime = time.Now()
+			requests.Go(func() { sendErrors[index] = a.peers.sendDocument(ctx, host, http.MethodPut, cachePath, round.Document) })
+		}
+	}
+	requests.Wait()
+	a.problems.recordResult(sendTask, errors.Join(sendErrors...))
 }
 
 // publishReport also logs each new alert.

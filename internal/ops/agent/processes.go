@@ -122,6 +122,9 @@ func (a *agent) reconcileProcesses() {
 	}
 	a.problems.recordResult(seedTask, nil)
 	active, running := current.listActiveInstances(), current.listRunningInstances()
+	if latest := a.getLatestView(); latest != current {
+		active = slices.DeleteFunc(active, latest.isSuperseded)
+	}
 	var unknownErr error
 	for _, process := range running {
 		switch {
@@ -140,6 +143,16 @@ func (a *agent) reconcileProcesses() {
 			a.problems.recordResult(fmt.Sprint("start node ", instance.ReplicaID), a.startNode(current, instance))
 		}
 	}
+}
+
+// isSuperseded reports whether instance is a former one, or its replica has been removed or has a later instance on another host.
+func (v *view) isSuperseded(instance localInstance) bool {
+	if !v.HasReplica(instance.ReplicaID) {
+		return true
+	}
+	entry := v.GetReplica(instance.ReplicaID)
+	return entry.Instance.Generation > instance.Generation && entry.Instance.HostID != v.host.ID ||
+		slices.ContainsFunc(entry.FormerInstances, func(former catalog.Instance) bool { return former.Generation == instance.Generation })
 }
 
 // hasMoved reports whether a node of this host has recorded a successor of instance. The source of a move exits

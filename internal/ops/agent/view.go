@@ -72,7 +72,7 @@ func (a *agent) applyDocument(document *catalog.Document) error {
 	}
 	isNewEpoch := !a.directory.hasFile(documentFileName) || previous != nil && document.Version.Epoch > previous.Version.Epoch
 	if err := a.directory.saveDocument(document); err != nil {
-		return err
+		return errors.Join(err, a.recordUnsavedView(next, previous))
 	}
 	if isNewEpoch {
 		a.problems.recordResult("delete an unused catalog", a.deleteUnusedCatalogs(document))
@@ -92,7 +92,7 @@ func (a *agent) applyDocument(document *catalog.Document) error {
 			err = config.SaveActiveFormat(document.Release.ActiveFormat)
 		}
 		if err != nil {
-			return err
+			return errors.Join(err, a.recordUnsavedView(next, previous))
 		}
 		next.configs[group], next.monitors[group] = config, monitor.New(config, &a.credentials.Credentials)
 	}
@@ -103,6 +103,31 @@ func (a *agent) applyDocument(document *catalog.Document) error {
 		previous.close(next)
 	}
 	return nil
+}
+
+// recordUnsavedView completes next without a write, and with the connections of previous. The caller holds applyMutex.
+func (a *agent) recordUnsavedView(next, previous *view) (err error) {
+	if previous == nil || next.host == nil || next.Version.Epoch != previous.Version.Epoch || !next.Version.IsAfter(a.getLatestView().Version) {
+		return nil
+	}
+	next.monitors, next.store = previous.monitors, previous.store
+	for _, group := range next.ListGroups() {
+		if next.configs[group], err = next.BuildConfig(group, next.host, string(a.directory)); err != nil {
+			return err
+		}
+	}
+	a.unsaved.Store(next)
+	return nil
+}
+
+// getLatestView returns the current view, or a later one whose files could not be written. That may only stop and delete
+// superseded instances, which frees a full disk. If an earlier document starts one again, its peers ignore its generation.
+func (a *agent) getLatestView() *view {
+	current := a.current.Load()
+	if unsaved := a.unsaved.Load(); unsaved != nil && unsaved.Version.IsAfter(current.Version) {
+		return unsaved
+	}
+	return current
 }
 
 // applyRevocations needs no file, so the agent refuses a revoked token while its disk is full.

@@ -14,7 +14,7 @@ type Settings struct {
 	Tuning map[string]string `json:"tuning,omitempty"`
 	// ReplaceAfter is how long a replica stays excluded before it is replaced. Only a managed cluster replaces any.
 	ReplaceAfter time.Duration `json:"replace_after"`
-	// CopiesPerHost limits the moves and replacements in which a host takes part at once.
+	// CopiesPerHost limits the moves in which a host takes part at once. A multiple of it limits the replacements that it receives.
 	CopiesPerHost int `json:"copies_per_host"`
 	// BytesPerSecond limits the copy of each move, unless it is 0.
 	BytesPerSecond int64 `json:"bytes_per_second"`

@@ -92,8 +92,11 @@ func (p *planner) planManagedMoves(isRestarting bool) {
 		entry := p.GetReplica(id)
 		return entry.Operation.Phase == "" && p.FindHost(entry.Instance.HostID).State == catalog.HostDraining && canMove(id)
 	}
+	// A host that lacks the space for any one replica is no destination, or the next plan would repeat an abandoned move.
+	var largestBytes uint64
 	for _, id := range p.ListReplicas() {
 		zone := id.Address.GetReplica()
+		largestBytes = max(largestBytes, p.estimateBytes(id))
 		isZoneBusy[zone] = isZoneBusy[zone] || id.Group == catalog.DataGroup && p.GetReplica(id).Operation.Phase != ""
 		if !isDraining(id) {
 			continue
@@ -111,7 +114,7 @@ func (p *planner) planManagedMoves(isRestarting bool) {
 	spread := newSpread(p.Document, p.CountGroups())
 	for zone := range keyspace.ReplicaCount {
 		if !isZoneBusy[zone] && (isZoneDraining[zone] || !isRestarting) {
-			planZone(p.Document, spread, zone, p.isStable, func(host *catalog.Host) bool { return p.hasFreeBytes(host, reservedBytesPerNode) }, canMove)
+			planZone(p.Document, spread, zone, p.isStable, func(host *catalog.Host) bool { return p.canStore(host, largestBytes) }, canMove)
 		}
 	}
 }

@@ -5,44 +5,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
-	"github.com/puckett-rail/puckett/internal/node/admin"
 	"github.com/puckett-rail/puckett/internal/ops/catalog"
 	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 )
-
-func TestKnownIssueStalledMovesBlockTheReplacementOfADeadHost(t *testing.T) {
-	checkReplacement := func(isStalled bool) error {
-		m := newModel(t, 12, 6)
-		m.updateDocument(func(d *catalog.Document) error {
-			d.Settings.CopiesPerHost = 1
-			return nil
-		})
-		added := m.addHost(0)
-		dead := getHostID(0)
-		if id := m.runUntilPhase(catalog.PhaseMoving); m.loadDocument().GetReplica(id).Instance.HostID == dead {
-			dead = getHostID(3)
-		}
-		m.setHostDown(dead, true)
-		for end := m.now + 5*time.Minute; m.now < end; m.runStep() {
-			for _, process := range m.processes {
-				if isStalled && process.host == added && process.move.Phase == admin.MoveCopying {
-					process.directory.missingStepCount = copyStepCount
-				}
-			}
-		}
-		if nodeCount := countNodes(m.loadDocument(), dead); nodeCount > 0 && len(m.report.Alerts) == 0 {
-			return fmt.Errorf("the dead host has %d nodes after 5 minutes, and there is no alert", nodeCount)
-		}
-		return nil
-	}
-	if err := checkReplacement(false); err != nil {
-		t.Fatal(err)
-	}
-	knownbug.ExpectFailure(t, "A stalled move blocks the agents", checkReplacement(true))
-}
 
 func TestKnownIssuePlannedMovesLeaveAHostInMaintenance(t *testing.T) {
 	m, source := newModel(t, 6, 6), getHostID(0)

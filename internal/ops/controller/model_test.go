@@ -33,6 +33,9 @@ type model struct {
 	processes map[catalog.InstanceID]*modelProcess
 	// latest has the instance of each replica that its peers have last heard from.
 	latest map[catalog.ReplicaID]catalog.InstanceID
+	// stalledHost receives no bytes of a move, and replicaBytes is the size of every replica.
+	stalledHost  catalog.HostID
+	replicaBytes uint64
 	// exclusions has the number of the current exclusion of each excluded replica.
 	exclusions     map[catalog.ReplicaID]uint64
 	exclusionCount uint64
@@ -46,9 +49,11 @@ type model struct {
 }
 
 type modelHost struct {
-	isDown    bool
-	freeBytes uint64
-	cached    *catalog.Document
+	isDown bool
+	// ignoresCatalog keeps the agent at its cached document.
+	ignoresCatalog bool
+	freeBytes      uint64
+	cached         *catalog.Document
 }
 
 type modelProcess struct {
@@ -141,7 +146,7 @@ func (m *model) advanceCluster(refreshesAgent func() bool) {
 	document := m.loadDocument()
 	for _, id := range slices.Sorted(maps.Keys(m.hosts)) {
 		if host := m.hosts[id]; !host.isDown {
-			if refreshesAgent() {
+			if refreshesAgent() && !host.ignoresCatalog {
 				host.cached = document
 			}
 			m.runAgent(id, host.cached)
@@ -279,7 +284,7 @@ func (m *model) advanceTakeover(id catalog.InstanceID, process *modelProcess) bo
 	case source.move.Phase == admin.MoveSealed:
 		process.move, *process.directory = admin.Move{}, *source.directory
 		return true
-	case process.isMoveStarted && m.arePeersCurrent(id.ReplicaID):
+	case process.isMoveStarted && process.host != m.stalledHost && m.arePeersCurrent(id.ReplicaID):
 		if process.directory.missingStepCount--; process.directory.missingStepCount <= 1 {
 			source.move.Phase, process.move.Phase, process.move.IsSealConfirmed = admin.MoveSealed, admin.MoveFinishing, true
 		}
@@ -291,7 +296,7 @@ func (m *model) describeProcess(id catalog.InstanceID) *admin.Status {
 	process := m.processes[id]
 	status := &admin.Status{Move: process.move, IsMoveStarted: process.isMoveStarted, HasOpenedFiles: true, SharingNodeCount: process.sharingNodeCount}
 	status.HasRejoined, status.MinGenerations = process.directory.missingStepCount == 0 && m.latest[id.ReplicaID] == id, process.directory.minGenerations
-	status.LowersMemoryInPlace = !process.hasEarlierBuild
+	status.LowersMemoryInPlace, status.Storage.DiskBytes = !process.hasEarlierBuild, m.replicaBytes
 	status.IsReady = m.isCurrent(id) && m.exclusions[id.ReplicaID] == 0
 	for _, peer := range id.ListPeers() {
 		if m.exclusions[peer] != 0 {
@@ -306,7 +311,7 @@ func (m *model) pollCluster(document *catalog.Document) Snapshot {
 	snapshot := Snapshot{Nodes: map[catalog.InstanceID]*admin.Status{}, Agents: map[catalog.HostID]*HostStatus{}, KnownGenerations: map[catalog.ReplicaID]replica.Generation{}}
 	for id, host := range m.hosts {
 		if !host.isDown {
-			snapshot.Agents[id] = &HostStatus{FreeBytes: host.freeBytes, DeletedInstances: listRemovedInstances(host.cached, id)}
+			snapshot.Agents[id] = &HostStatus{FreeBytes: host.freeBytes, DocumentVersion: host.cached.Version, DeletedInstances: listRemovedInstances(host.cached, id)}
 		}
 	}
 	for _, id := range document.ListReplicas() {

@@ -3,6 +3,7 @@ package controller
 import (
 	"cmp"
 	"fmt"
+	"time"
 
 	"github.com/puckett-rail/puckett/internal/node/admin"
 	"github.com/puckett-rail/puckett/internal/ops/catalog"
@@ -29,7 +30,9 @@ func (p *planner) advanceMove(id catalog.ReplicaID) {
 	case isAbandoned:
 		p.setPhase(id, catalog.PhaseCancelling)
 	default:
-		p.reportWait(id, p.continueMove(id))
+		if p.reportWait(id, p.continueMove(id)); p.isMoveStalled(id) {
+			p.raiseAlert("moves to %s make no progress, and delay removals and restarts; repair that host, or remove it", p.FindHost(operation.Destination.HostID).Address)
+		}
 	}
 }
 
@@ -37,9 +40,27 @@ func (p *planner) setPhase(id catalog.ReplicaID, phase catalog.Phase) {
 	p.setOperation(id, catalog.Operation{Phase: phase, Destination: p.GetReplica(id).Operation.Destination})
 }
 
+// isDestinationLost reports whether the move of id should be given up. Only an agent that answers can report a lack of space.
 func (p *planner) isDestinationLost(id catalog.ReplicaID) bool {
-	return p.IsManaged() && (p.FindHost(p.GetReplica(id).Operation.Destination.HostID).State == catalog.HostDraining ||
+	operation := p.GetReplica(id).Operation
+	host, byteCount := p.FindHost(operation.Destination.HostID), uint64(reservedBytesPerNode)
+	if operation.Phase == catalog.PhasePlanned {
+		byteCount = p.estimateBytes(id)
+	}
+	status := p.Agents[host.ID]
+	return p.IsManaged() && (host.State == catalog.HostDraining || status != nil && status.FreeBytes < byteCount ||
 		hasLasted(p.silenceTimes, getDestinationID(p.Document, id), p.Settings.ReplaceAfter, p.now))
+}
+
+// A move is stalled after minMoveTimeout, plus moveTimeFactor times what its copy should take.
+const minMoveTimeout, moveTimeFactor = 5 * time.Minute, 5
+
+// isMoveStalled is false while a peer is not ready, because the move then waits for that.
+func (p *planner) isMoveStalled(id catalog.ReplicaID) bool {
+	bytesPerSecond := cmp.Or(p.Settings.BytesPerSecond, catalog.DefaultSettings.BytesPerSecond)
+	timeoutSeconds := minMoveTimeout.Seconds() + moveTimeFactor*float64(p.estimateBytes(id))/float64(bytesPerSecond)
+	elapsed := p.now - getStartTime(p.moveTimes, getDestinationID(p.Document, id), p.now)
+	return p.IsManaged() && elapsed.Seconds() >= timeoutSeconds && p.explainUnready(id.ListPeers()...) == ""
 }
 
 // isSealed reports whether id has a move whose source is known to have given the replica up.
@@ -116,7 +137,11 @@ func (p *planner) startMoves(memoryWaits map[catalog.HostID]string) {
 		if p.isShardBusy(id) || id.Group == catalog.DataGroup && max(p.loads[source].copyCount, p.loads[destination].copyCount) >= p.Settings.CopiesPerHost {
 			continue
 		}
-		if reason := cmp.Or(p.explainUnreadyMove(id), memoryWaits[destination]); reason == "" {
+		reason := cmp.Or(p.explainUnreadyMove(id), memoryWaits[destination])
+		if host := p.FindHost(destination); reason == "" && p.IsManaged() && !p.canCopyTo(host, id) {
+			reason = fmt.Sprintf("waiting until the agent of %s reports enough free space", host.Address)
+		}
+		if reason == "" {
 			p.setPhase(id, catalog.PhaseMoving)
 		} else {
 			p.reportWait(id, reason)

@@ -19,6 +19,8 @@ type HostStatus struct {
 	DeletedInstances []catalog.InstanceID `json:"deleted_instances,omitempty"`
 	// PendingBuilds are those that the host has stored, and its agent does not run. The client derives them from the response.
 	PendingBuilds []catalog.BuildDigest `json:"-"`
+	// DocumentVersion is that of the document whose nodes the agent runs, or zero if it has none. The client copies it from the response.
+	DocumentVersion catalog.Version `json:"-"`
 }
 
 // Snapshot has the answers to one poll. A node or an agent that did not answer is absent.
@@ -48,6 +50,10 @@ type Observations struct {
 	silenceTimes map[catalog.InstanceID]time.Duration
 	// availabilityTimes has the time since which an agent has answered.
 	availabilityTimes map[catalog.HostID]time.Duration
+	// lagTimes has the time since which an agent has stayed at one earlier version of the document.
+	lagTimes map[catalog.HostID]time.Duration
+	// moveTimes has the time since which the move to a destination has been in catalog.PhaseMoving.
+	moveTimes map[catalog.InstanceID]time.Duration
 }
 
 // RecordSnapshot adds the result of a poll of the nodes and agents of document, which ended at now.
@@ -55,8 +61,12 @@ func (o *Observations) RecordSnapshot(document *catalog.Document, snapshot Snaps
 	previous := *o
 	o.Snapshot, o.availabilityTimes = snapshot, map[catalog.HostID]time.Duration{}
 	o.exclusionTimes, o.silenceTimes = map[catalog.InstanceID]time.Duration{}, map[catalog.InstanceID]time.Duration{}
-	for id := range snapshot.Agents {
+	o.lagTimes, o.moveTimes = map[catalog.HostID]time.Duration{}, map[catalog.InstanceID]time.Duration{}
+	for id, status := range snapshot.Agents {
 		o.availabilityTimes[id] = getStartTime(previous.availabilityTimes, id, now)
+		if version, last := status.DocumentVersion, previous.Agents[id]; version != (catalog.Version{}) && document.Version.IsAfter(version) && last != nil && last.DocumentVersion == version {
+			o.lagTimes[id] = getStartTime(previous.lagTimes, id, now)
+		}
 	}
 	for _, id := range document.ListReplicas() {
 		instance := document.GetInstanceID(id)
@@ -68,8 +78,12 @@ func (o *Observations) RecordSnapshot(document *catalog.Document, snapshot Snaps
 		if snapshot.Nodes[instance] == nil {
 			o.silenceTimes[instance] = getStartTime(previous.silenceTimes, instance, now)
 		}
-		if destination := getDestinationID(document, id); document.GetReplica(id).Operation.Phase.IsMove() && snapshot.Nodes[destination] == nil {
+		destination, phase := getDestinationID(document, id), document.GetReplica(id).Operation.Phase
+		if phase.IsMove() && snapshot.Nodes[destination] == nil {
 			o.silenceTimes[destination] = getStartTime(previous.silenceTimes, destination, now)
+		}
+		if phase == catalog.PhaseMoving {
+			o.moveTimes[destination] = getStartTime(previous.moveTimes, destination, now)
 		}
 	}
 	maps.DeleteFunc(o.reports, func(key retirementKey, _ replica.RetirementReport) bool {

@@ -80,6 +80,8 @@ type Decision struct {
 	Document *catalog.Document
 	// Calls follow from the document that Plan was given, so they do not depend on the change.
 	Calls []Call
+	// OutdatedHosts have an agent that must be sent the document, because it does not fetch it.
+	OutdatedHosts []catalog.HostID
 	Report
 }
 
@@ -95,7 +97,8 @@ type planner struct {
 }
 
 // hostLoad counts the data nodes that a host has or will receive, the preferred leaders among them, and the copies in which it takes part.
-type hostLoad struct{ nodeCount, leaderCount, copyCount int }
+// replacementCount is the number of those that are replacements, and can make progress.
+type hostLoad struct{ nodeCount, leaderCount, copyCount, replacementCount int }
 
 func (l *hostLoad) addNode(id catalog.ReplicaID, factor int) {
 	l.nodeCount, l.leaderCount = l.nodeCount+factor, l.leaderCount+factor*countPreferredLeader(id)
@@ -134,6 +137,7 @@ func Plan(document *catalog.Document, observations *Observations, now time.Durat
 		p.forgetRemovedNodes()
 		p.removeDrainedHosts()
 		p.startReplacements()
+		p.decision.OutdatedHosts = p.listOutdatedHosts()
 	}
 	memoryWaits := p.lowerMemoryBudgets()
 	if !p.Settings.IsPaused {
@@ -220,6 +224,9 @@ func (p *planner) countOperation(id catalog.ReplicaID, factor int) {
 	}
 	if phase.IsActive() && phase != catalog.PhaseCopying {
 		destination.copyCount += factor
+	}
+	if receiver := cmp.Or(destination, source); (phase == catalog.PhaseRetiring || phase == catalog.PhaseCopying) && !p.hasSilentPeer(id) {
+		receiver.replacementCount += factor
 	}
 	if destination != nil {
 		destination.addNode(id, factor)

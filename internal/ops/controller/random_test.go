@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"flag"
 	"math/rand/v2"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/ops/catalog"
 )
 
@@ -19,6 +21,8 @@ type randomRun struct {
 	random      *rand.Rand
 	controllers [2]Observations
 	rounds      [2]*pendingRound
+	// hasLackedPeer has the replicas whose current replacement has had a peer that did not run.
+	hasLackedPeer map[catalog.ReplicaID]bool
 }
 
 func (r *randomRun) advanceController(index int) {
@@ -78,11 +82,25 @@ func (r *randomRun) injectFault() {
 }
 
 func (r *randomRun) checkCopyLimit() {
-	p := planner{Document: r.loadDocument()}
-	p.countLoads()
-	for _, host := range p.Hosts {
-		if copyCount := p.loads[host.ID].copyCount; copyCount > p.Settings.CopiesPerHost {
-			r.t.Fatalf("host %s has %d copies, expected at most %d", host.ID, copyCount, p.Settings.CopiesPerHost)
+	document := r.loadDocument()
+	moveCounts, replacementCounts := map[catalog.HostID]int{}, map[catalog.HostID]int{}
+	for address, entry := range document.Data.Replicas {
+		id, phase, destination := getDataID(wire.Address(address)), entry.Operation.Phase, entry.Operation.Destination.HostID
+		isReplacement := phase == catalog.PhaseRetiring || phase == catalog.PhaseCopying
+		r.hasLackedPeer[id] = isReplacement && (r.hasLackedPeer[id] || slices.ContainsFunc(id.ListPeers(), func(peer catalog.ReplicaID) bool {
+			process := r.processes[document.GetInstanceID(peer)]
+			return process == nil || !process.isRunning
+		}))
+		if isReplacement && !r.hasLackedPeer[id] {
+			replacementCounts[cmp.Or(destination, entry.Instance.HostID)]++
+		} else if !isReplacement && phase.IsActive() {
+			moveCounts[entry.Instance.HostID]++
+			moveCounts[destination]++
+		}
+	}
+	for _, host := range document.Hosts {
+		if limit := document.Settings.CopiesPerHost; moveCounts[host.ID] > limit || replacementCounts[host.ID] > replacementsPerCopy*limit {
+			r.t.Fatalf("host %s has %d moves and %d replacements, expected at most %d and %d", host.ID, moveCounts[host.ID], replacementCounts[host.ID], limit, replacementsPerCopy*limit)
 		}
 	}
 }
@@ -96,7 +114,7 @@ func runRandomFaults(t *testing.T, isResharded bool) {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 0))
-			r := &randomRun{model: newModel(t, 3+random.IntN(6), 3*(1+random.IntN(3))), random: random}
+			r := &randomRun{model: newModel(t, 3+random.IntN(6), 3*(1+random.IntN(3))), random: random, hasLackedPeer: map[catalog.ReplicaID]bool{}}
 			for range 500 {
 				if r.random.IntN(6) == 0 {
 					r.injectFault()

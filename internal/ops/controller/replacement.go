@@ -20,8 +20,12 @@ const exclusionAllowance = 30 * time.Second
 // startAllowance is the least time that a new instance beside a running agent gets to contact its peers.
 const startAllowance = time.Minute
 
-// reservedBytesPerNode is the space that a host must keep for a checkpoint and a compaction of each node.
-const reservedBytesPerNode = 256 << 20
+// A host receives replacementsPerCopy replacements at once for each of copies_per_host, whatever its moves. A replacement
+// transfers for only half of its time, and yields to a shortage of CPU time. See journal/takeover.md.
+const replacementsPerCopy = 2
+
+// silentPeerTimeout is the silence of a peer after which a replacement no longer counts toward the limit of its host.
+const silentPeerTimeout = 10 * time.Second
 
 // startReplacements begins with the preferred leaders, as the balancer does, so that it needs no move afterwards.
 func (p *planner) startReplacements() {
@@ -102,39 +106,23 @@ func (p *planner) selectFreeHost(id catalog.ReplicaID) *catalog.Host {
 	host := p.selectHost(id)
 	if host == nil {
 		p.reportMissingCapacity(id)
-	} else if id.Group == catalog.DataGroup && p.loads[host.ID].copyCount >= p.Settings.CopiesPerHost {
-		p.reportWait(id, "its replacement waits for the other copies to "+host.Address)
+	} else if id.Group == catalog.DataGroup && p.loads[host.ID].replacementCount >= replacementsPerCopy*p.Settings.CopiesPerHost {
+		p.reportWait(id, "its replacement waits for the other replacements on "+host.Address)
 		return nil
 	}
 	return host
 }
 
+// hasSilentPeer reports whether a replacement of id must wait for a second failed replica.
+func (p *planner) hasSilentPeer(id catalog.ReplicaID) bool {
+	return slices.ContainsFunc(id.ListPeers(), func(peer catalog.ReplicaID) bool {
+		return hasLasted(p.silenceTimes, p.GetInstanceID(peer), silentPeerTimeout, p.now)
+	})
+}
+
 func (p *planner) reportMissingCapacity(id catalog.ReplicaID) {
 	p.reportWait(id, "no host can receive it")
 	p.raiseAlert("replicas of zone %d must leave their host, but there is no spare, and no other host of the zone has a running agent and capacity; add a host", id.Address.GetReplica())
-}
-
-// hasFreeBytes reports whether the agent of host answers, and its data disk is mounted and has byteCount free. Every choice of a host for a new instance needs it.
-func (p *planner) hasFreeBytes(host *catalog.Host, byteCount uint64) bool {
-	status := p.Agents[host.ID]
-	return status != nil && status.FreeBytes >= byteCount
-}
-
-// canReceive reports whether host could run a new instance of id.
-func (p *planner) canReceive(host *catalog.Host, id catalog.ReplicaID) bool {
-	load := p.loads[host.ID]
-	if host.State != catalog.HostActive || host.ID == p.GetReplica(id).Instance.HostID || host.Zone != catalog.NoZone && host.Zone != id.Address.GetReplica() {
-		return false
-	}
-	var replicaBytes uint64
-	for _, peer := range id.ListPeers() {
-		if peerStatus := p.getStatus(peer); peerStatus != nil {
-			replicaBytes = max(replicaBytes, peerStatus.Storage.DiskBytes)
-		}
-	}
-	// The copies in progress are assumed to have the same size, and not to have begun.
-	hasSpace := p.hasFreeBytes(host, uint64(load.copyCount+1)*(replicaBytes+reservedBytesPerNode))
-	return hasSpace && (id.Group == catalog.CatalogGroup || host.MaxNodeCount == 0 || load.nodeCount < host.MaxNodeCount)
 }
 
 // selectHost returns the host for a new instance of id, or nil. It takes a spare once no host of the zone has
@@ -219,7 +207,7 @@ func (p *planner) advanceRetirement(id catalog.ReplicaID) {
 // keepDestinationAvailable reports whether the destination of the retirement of id can start. It selects another if necessary.
 func (p *planner) keepDestinationAvailable(id catalog.ReplicaID) bool {
 	operation := p.GetReplica(id).Operation
-	if current := p.FindHost(operation.Destination.HostID); current.State == catalog.HostActive && p.Agents[current.ID] != nil {
+	if current := p.FindHost(operation.Destination.HostID); p.canStore(current, reservedBytesPerNode) {
 		return true
 	}
 	host := p.selectFreeHost(id)

@@ -214,8 +214,7 @@ func (p *planner) selectNewNodeHost(id catalog.ReplicaID, spread *placement.Spre
 	for index, host := range p.Hosts {
 		// The only host of a cluster has no zone.
 		isInZone := host.Zone == id.Address.GetReplica() || p.CheckHasZones() != nil
-		hasCapacity := host.MaxNodeCount == 0 || p.loads[host.ID].nodeCount < host.MaxNodeCount
-		if isInZone && hasCapacity && host.State == catalog.HostActive && (!p.IsManaged() || p.hasFreeBytes(&host, reservedBytesPerNode)) {
+		if isInZone && p.isBelowMaxNodeCount(&host) && p.canStore(&host, reservedBytesPerNode) {
 			candidates = append(candidates, index)
 		}
 	}

@@ -79,6 +79,8 @@ type Round struct {
 	Report
 	// Changes describes what the round has committed.
 	Changes []string
+	// OutdatedHosts are those of the Decision.
+	OutdatedHosts []catalog.HostID
 	// IsBusy is true if the round has changed the document, made a call or waits for a migration, so that the next can follow soon.
 	IsBusy bool
 }
@@ -100,7 +102,7 @@ func (c *Controller) RunRound(ctx context.Context) (Round, error) {
 	now := time.Since(c.startTime)
 	c.observations.RecordSnapshot(document, snapshot, now)
 	decision := c.Planner(document, &c.observations, now)
-	round := Round{Document: document, Report: decision.Report, IsBusy: decision.Document != nil || len(decision.Calls) > 0 || decision.Resharding != nil}
+	round := Round{Document: document, Report: decision.Report, OutdatedHosts: decision.OutdatedHosts, IsBusy: decision.Document != nil || len(decision.Calls) > 0 || decision.Resharding != nil}
 	if decision.Document != nil {
 		switch err := c.store.CompareAndSwap(ctx, decision.Document); {
 		case errors.Is(err, catalog.ErrConflict):

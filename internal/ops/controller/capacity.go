@@ -1,0 +1,60 @@
+package controller
+
+import (
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/ops/catalog"
+)
+
+// reservedBytesPerNode is the space that a host must keep for a checkpoint and a compaction of each node.
+const reservedBytesPerNode = 256 << 20
+
+// outdatedAgentTimeout is how long an agent may stay at one earlier version of the document. It fetches that twice a second.
+const outdatedAgentTimeout = 10 * time.Second
+
+// canStore reports whether host is active, and its agent answers, follows the catalog, and has byteCount free on a mounted data disk.
+// Every choice of a host for a new instance needs it. A cluster without agents knows only the state.
+func (p *planner) canStore(host *catalog.Host, byteCount uint64) bool {
+	status := p.Agents[host.ID]
+	return host.State == catalog.HostActive && (!p.IsManaged() || status != nil && status.FreeBytes >= byteCount && !p.isAgentOutdated(host.ID))
+}
+
+func (p *planner) isAgentOutdated(host catalog.HostID) bool {
+	return hasLasted(p.lagTimes, host, outdatedAgentTimeout, p.now)
+}
+
+func (p *planner) listOutdatedHosts() (outdated []catalog.HostID) {
+	for _, host := range p.original.Hosts {
+		if p.isAgentOutdated(host.ID) {
+			outdated = append(outdated, host.ID)
+		}
+	}
+	return outdated
+}
+
+// estimateBytes returns the space that a new instance of id needs.
+func (p *planner) estimateBytes(id catalog.ReplicaID) uint64 {
+	var replicaBytes uint64
+	for _, peer := range id.ListPeers() {
+		if status := p.getStatus(peer); status != nil {
+			replicaBytes = max(replicaBytes, status.Storage.DiskBytes)
+		}
+	}
+	return replicaBytes + reservedBytesPerNode
+}
+
+// canCopyTo reports whether a copy of id to host may begin now. The copies in progress are assumed to have the same size, and not to have begun.
+func (p *planner) canCopyTo(host *catalog.Host, id catalog.ReplicaID) bool {
+	return p.canStore(host, uint64(p.loads[host.ID].copyCount+1)*p.estimateBytes(id))
+}
+
+// isBelowMaxNodeCount reports whether max_nodes lets host have another data node.
+func (p *planner) isBelowMaxNodeCount(host *catalog.Host) bool {
+	return host.MaxNodeCount == 0 || p.loads[host.ID].nodeCount < host.MaxNodeCount
+}
+
+// canReceive reports whether host could run a new instance of id.
+func (p *planner) canReceive(host *catalog.Host, id catalog.ReplicaID) bool {
+	isInZone := host.Zone == catalog.NoZone || host.Zone == id.Address.GetReplica()
+	return isInZone && host.ID != p.GetReplica(id).Instance.HostID && p.canCopyTo(host, id) && (id.Group == catalog.CatalogGroup || p.isBelowMaxNodeCount(host))
+}

@@ -1,0 +1,103 @@
+package controller
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/ops/catalog"
+)
+
+func countPhase(document *catalog.Document, phase catalog.Phase) (replicaCount int) {
+	for _, entry := range document.Data.Replicas {
+		if entry.Operation.Phase == phase {
+			replicaCount++
+		}
+	}
+	return replicaCount
+}
+
+func TestStalledMovesDelayNoReplacementAndRaiseAnAlert(t *testing.T) {
+	m := newModel(t, 12, 6)
+	m.updateDocument(func(d *catalog.Document) error { return d.SetValue("copies_per_host", "1") })
+	m.stalledHost = m.addHost(0)
+	dead := getHostID(0)
+	if id := m.runUntilPhase(catalog.PhaseMoving); m.loadDocument().GetReplica(id).Instance.HostID == dead {
+		dead = getHostID(3)
+	}
+	m.setHostDown(dead, true)
+	m.runFor(modelReplaceAfter + time.Minute)
+	if nodeCount := countNodes(m.loadDocument(), dead); nodeCount > 0 || len(m.report.Alerts) > 0 {
+		t.Errorf("the dead host has %d nodes, and the alerts are %v, expected neither", nodeCount, m.report.Alerts)
+	}
+	m.runFor(minMoveTimeout)
+	m.expectReport("moves to " + string(m.stalledHost) + " make no progress")
+	m.stalledHost = ""
+	m.expectConvergence()
+}
+
+func TestHostReceivesTwiceAsManyReplacementsAsMoves(t *testing.T) {
+	m := newModel(t, 48, 6)
+	m.setHostDown(getHostID(5), true)
+	m.runUntilPhase(catalog.PhaseRetiring)
+	if actual := countPhase(m.loadDocument(), catalog.PhaseRetiring); actual != 4 {
+		t.Errorf("%d replacements have begun, expected 4", actual)
+	}
+}
+
+func TestReplacementsThatLackASecondPeerDelayNoOther(t *testing.T) {
+	m, dead, second := newModel(t, 48, 6), getHostID(0), getHostID(1)
+	m.updateDocument(func(d *catalog.Document) error { return d.SetValue("copies_per_host", "1") })
+	m.setHostDown(dead, true)
+	m.runUntilPhase(catalog.PhaseRetiring)
+	m.setHostDown(second, true)
+	m.runFor(10 * time.Minute)
+	document := m.loadDocument()
+	for _, address := range listHostNodes(document, dead) {
+		if peer := getDataID(address + 1); document.GetReplica(peer).Instance.HostID != second {
+			t.Errorf("node %v is still on the dead host, although both of its peers run; the report is %v", address, m.report)
+		}
+	}
+}
+
+func TestMovesAvoidAndLeaveAHostWithoutSpace(t *testing.T) {
+	const replicaBytes = 1 << 30
+	for name, c := range map[string]struct {
+		phase     catalog.Phase
+		freeBytes uint64
+	}{"before the plan": {"", replicaBytes}, "planned": {catalog.PhasePlanned, replicaBytes}, "moving": {catalog.PhaseMoving, 1 << 20}} {
+		t.Run(name, func(t *testing.T) {
+			m, drained := newModel(t, 8, 6), getHostID(0)
+			m.replicaBytes, m.stalledHost = replicaBytes, m.addHost(0)
+			if c.phase != "" {
+				m.runUntilPhase(c.phase)
+			}
+			m.hosts[m.stalledHost].freeBytes = c.freeBytes
+			m.runFor(2 * maxBalancingDelay)
+			m.updateDocument(func(d *catalog.Document) error { return d.DrainHosts([]string{string(drained)}) })
+			m.runUntilIdle()
+			if document := m.loadDocument(); countNodes(document, getHostID(3)) != 8 || CountMoves(document) > 0 {
+				t.Errorf("the host with space has %d nodes, and %d moves remain, expected 8 and 0", countNodes(document, getHostID(3)), CountMoves(document))
+			}
+		})
+	}
+}
+
+func TestOutdatedAgentReceivesTheDocumentAndNoReplica(t *testing.T) {
+	m := newModel(t, 4, 6)
+	spare, member := m.addHost(catalog.NoZone), m.addHost(1)
+	m.hosts[spare].ignoresCatalog, m.hosts[member].ignoresCatalog = true, true
+	m.updateDocument(func(d *catalog.Document) error { return d.SetValue("copies_per_host", "3") })
+	m.runFor(outdatedAgentTimeout + time.Second)
+	if actual := m.runStep().OutdatedHosts; !slices.Equal(actual, []catalog.HostID{spare, member}) {
+		t.Errorf("the outdated hosts are %v, expected %s and %s", actual, spare, member)
+	}
+	m.setGoal(clusterfile.ShardingGoal{ShardCount: 6})
+	m.runUntil("the end of the growth", func(d *catalog.Document) bool { return d.Sharding.Goal == nil })
+	m.setHostDown(getHostID(0), true)
+	m.runUntilIdle()
+	if document := m.loadDocument(); countNodes(document, spare)+countNodes(document, member)+CountMoves(document) > 0 || countNodes(document, getHostID(3)) != 6 {
+		t.Errorf("the replicas are %+v, expected none on an outdated host, and all of zone 0 on %s", document.Data.Replicas, getHostID(3))
+	}
+}
