@@ -62,6 +62,8 @@ var migrationMutations = []definition{
 	{name: "outbox-pulls-stay-with-a-follower", promise: 6, test: "HandoverThrottlesWrites"},
 	{name: "throttle-outlives-its-target", promise: 6, test: "HandoverStopsThrottling"},
 	{name: "migration-ignores-saturated-hosts", promise: 6, test: "HandoverIsPaced"},
+	{name: "hot-slots-are-paced", promise: 6, test: "HandoverIsPaced"},
+	{name: "drain-ignores-its-progress", promise: 6, test: "HandoverDrainsSlowHolders"},
 	{name: "needed-shard-retires", promise: 6, test: "MembershipCancelsARemoval"},
 	{name: "removal-ignores-decisions", promise: 2, test: "MembershipKeepsAShardWithAnUndelivered"},
 	{name: "removal-ignores-feed", promise: 1, test: "MembershipKeepsAShardWithUnread"},

@@ -7,6 +7,8 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/core/health"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/reshard"
+	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -14,19 +16,45 @@ import (
 func TestHandoverIsPacedByTheBusiestHostOfItsTarget(t *testing.T) {
 	c := newHandoverConfig(2)
 	c.Transaction.StagedChunkBytes = 0
-	for sparePercent, limits := range map[int][2]time.Duration{50: {0, 500 * time.Millisecond}, 0: {1500 * time.Millisecond, 2500 * time.Millisecond}} {
+	for _, expected := range []struct {
+		sparePercent, slotCount  int
+		minDuration, maxDuration time.Duration
+	}{
+		{50, 100, 0, 500 * time.Millisecond},
+		{0, 100, 1500 * time.Millisecond, 2500 * time.Millisecond},
+		{0, 1, 0, 500 * time.Millisecond},
+	} {
 		runSeeds(t, c, 1, func(f *fixture) {
 			tag := f.NewKey("row/", 0)
 			for index := range 32 {
 				f.commitOperations(0, kv.Put(fmt.Sprintf("{%s}%d", tag, index), make([]byte, 64<<10)))
 			}
 			follower := f.GetGroup(1)[(f.FindLeader(1).Address.GetReplica()+1)%keyspace.ReplicaCount]
-			follower.Replica.SetHostLoad(follower.GetClock(), health.HostLoad{SparePercent: sparePercent, CoreCount: 8})
+			follower.Replica.SetHostLoad(follower.GetClock(), health.HostLoad{SparePercent: expected.sparePercent, CoreCount: 8})
 			f.RunFor(time.Second)
-			startTime := f.GetTime()
-			f.handOverKeys(1, tag)
+			slots, startTime := getKeySlots(tag), f.GetTime()
+			for slot := range keyspace.Slot(expected.slotCount - 1) {
+				slots.AddSlot(slot)
+			}
+			f.reachGoal(f.StartResharder(reshard.Goal{Slots: slots, Target: 1}))
 			duration := f.GetTime() - startTime
-			f.requireTrue(duration >= limits[0] && duration < limits[1], "with SparePercent %d the migration took %v, expected %v to %v", sparePercent, duration, limits[0], limits[1])
+			f.requireTrue(duration >= expected.minDuration && duration < expected.maxDuration, "the migration took %v, expected %+v", duration, expected)
 		})
 	}
+}
+
+// Each debit holds its slot for 300 ms, as on an overloaded shard, whose own votes do not show that.
+func TestHandoverDrainsSlowHoldersAtItsFirstAttempt(t *testing.T) {
+	c := newHandoverConfig(3)
+	c.Transaction.StagedChunkBytes = 0
+	runSeeds(t, c, 2, func(f *fixture) {
+		counter := f.createCounter("counter/", 0, 1000)
+		f.DelayMessages(300*time.Millisecond, matchFromShard(1), matchToShard(0))
+		debits := f.startOpenLoop(10*time.Millisecond, func() *call { return f.client.Commit(f.NewTransactionID(1), kv.Add(counter, -1)) })
+		f.RunFor(time.Second)
+		resharder := f.startHandover(2, counter)
+		f.requireTrue(f.RunUntil(600*time.Millisecond, func() bool { return f.isInPhase(0, protocol.MigrationReleased) }), "the slot is not released after 600 ms")
+		f.reachGoal(resharder)
+		debits.stopCalls()
+	})
 }

@@ -21,8 +21,9 @@ const (
 	maxCaughtUpBytes     = 256 << 10
 	maxCaughtUpPullCount = 64
 	caughtUpDuration     = 100 * time.Millisecond
-	// A drain fails after minDrainTimeout or drainVoteCount vote delays. That timeout grows by its first value after each
-	// drainFailuresPerIncrease failures, up to maxDrainTimeoutFactor times, so that slow transactions cannot prevent a release.
+	// A drain fails after minDrainTimeout or drainVoteCount vote delays without a write to its slots. That timeout grows by its first value
+	// after each drainFailuresPerIncrease failures, so that slow transactions cannot prevent a release. A drain lasts at most
+	// maxDrainTimeoutFactor times that first value.
 	minDrainTimeout                                 = 200 * time.Millisecond
 	drainVoteCount                                  = 4
 	drainFailuresPerIncrease, maxDrainTimeoutFactor = 4, 8
@@ -40,6 +41,9 @@ type exportState struct {
 	isFrozen                       bool
 	drainDeadline, nextRefusalTime time.Duration
 	drainFailureCount              int
+	// Each growth of the outbox beyond drainedOutboxBytes moves drainDeadline to drainTimeout later, up to maxDrainDeadline.
+	drainTimeout, maxDrainDeadline time.Duration
+	drainedOutboxBytes             uint64
 	// usedKey is the last key that has delayed the drain.
 	usedKey  string
 	throttle writeThrottle
@@ -119,7 +123,9 @@ func (m *Migrator) advanceExport() {
 			return
 		}
 		timeoutFactor := min(1+m.drainFailureCount/drainFailuresPerIncrease, maxDrainTimeoutFactor)
-		m.drainDeadline = m.Now + time.Duration(timeoutFactor)*max(minDrainTimeout, drainVoteCount*m.Peers.GetVoteDelay())
+		baseTimeout := max(minDrainTimeout, drainVoteCount*m.Peers.GetVoteDelay())
+		m.drainTimeout, m.maxDrainDeadline = time.Duration(timeoutFactor)*baseTimeout, m.Now+maxDrainTimeoutFactor*baseTimeout
+		m.drainDeadline, m.drainedOutboxBytes = m.Now+m.drainTimeout, m.Applied.OutboxBytes
 		m.isFrozen, m.nextRefusalTime = true, m.Now
 		m.SetFrozenSlots(migration.Slots)
 		m.advanceDrain()
@@ -135,6 +141,10 @@ func (m *Migrator) advanceDrain() {
 	if m.Now >= m.nextRefusalTime {
 		m.nextRefusalTime = m.Now + refusalInterval
 		m.RefuseFrozenRequests()
+	}
+	// The holders on an overloaded shard finish slowly, and a new drain would have as many.
+	if m.Applied.OutboxBytes > m.drainedOutboxBytes && !mutation.IsActive("drain-ignores-its-progress") {
+		m.drainDeadline, m.drainedOutboxBytes = min(m.Now+m.drainTimeout, m.maxDrainDeadline), m.Applied.OutboxBytes
 	}
 	var isInDoubt bool
 	switch m.usedKey, isInDoubt = m.Locks.FindUsedKey(m.current.Migration.Slots, m.usedKey); {

@@ -103,14 +103,15 @@ func (m *Migrator) handleData(from wire.Address, data *protocol.SlotData) {
 		}
 		// One entry must have both the rows and the cursor.
 		m.current.Cursor, m.nextStepTime = data.NextCursor, m.Now
-		// A source that exceeds the limit of the pull needs the full rate. The next pull then overlaps the log round.
-		isUrgent, hasUnappliedStep := lastRecordOffset >= 2*m.getStepBytes(), m.stepBatch != 0
+		// A source that exceeds the limit of the pull needs the full rate too. The next pull then overlaps the log round,
+		// except the first of the outbox, which can make the source freeze the slots.
+		isUrgent, hasUnappliedStep := lastRecordOffset >= 2*m.getStepBytes() || !record.Cursor.HasAllRows && separatesHotSlots(&record.Migration), m.stepBatch != 0
 		if m.pacedBytes = len(data.Records); isUrgent {
 			m.pacedBytes = 0
 		}
 		if m.logRecords(append(m.current.AppendRecord(nil), data.Records...)); data.Handover != nil {
 			m.adoptSlots(data.Handover)
-		} else if isUrgent && !hasUnappliedStep {
+		} else if isUrgent && !hasUnappliedStep && data.NextCursor.HasAllRows == record.Cursor.HasAllRows {
 			m.sendPull()
 		}
 	case protocol.PullUnavailable:

@@ -194,10 +194,17 @@ func (m *Migrator) getStepBytes() int {
 	return cmp.Or(m.Options.StagedChunkBytes, m.Pacer.GetChunkBytes())
 }
 
+// separatesHotSlots reports whether migration has so few slots that its purpose is to move their load. Its copy has no pauses,
+// because the overload that it ends would lengthen each.
+func separatesHotSlots(migration *protocol.Migration) bool {
+	const maxHotSlotCount = 16
+	return migration.Slots.CountSlots() <= maxHotSlotCount && !mutation.IsActive("hot-slots-are-paced")
+}
+
 // getStepPause follows a page of a copy or purge. While no transaction is queued, the pause is a fraction of that after a client's
 // large write, because a migration has a wait of its own for each page, and its outbox grows until it ends.
 // A saturated host lengthens the pause also without transactions, because its other nodes need the time.
-// A page of a few slots is mostly empty, and pauses only in proportion.
+// A page that is partly empty pauses only in proportion.
 func (m *Migrator) getStepPause() time.Duration {
 	const unloadedPauseDivisor, maxShortagePause = 5, 100 * time.Millisecond
 	pause := m.Pacer.GetChunkPause(m.Now, m.Now-m.stepTime)

@@ -67,7 +67,10 @@ func (s *PullServer) HandlePull(from wire.Address, payload []byte, isReady bool)
 		data.Status = protocol.PullCanceled
 	case !s.state.isSourceOf(&pull) || !isReady || s.isReading:
 	case !pull.Cursor.HasAllRows:
-		s.readPage(from, data, rowstore.Range{StartKey: pull.Cursor.NextKey, EndKey: rowstore.KeyLimit, ByteLimit: byteLimit, Slots: s.state.Migration.Slots})
+		migration := &s.state.Migration
+		s.readPage(from, data, rowstore.Range{
+			StartKey: pull.Cursor.NextKey, EndKey: rowstore.KeyLimit, ByteLimit: byteLimit, Slots: migration.Slots, IsUrgent: separatesHotSlots(migration),
+		})
 		return &pull
 	case offset < s.state.OutboxBytes:
 		if data.Records = s.outbox.appendRecentChunks(nil, offset, byteLimit); data.Records == nil {
