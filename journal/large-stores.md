@@ -140,7 +140,7 @@ The count falls only when a whole compaction of level 0 ends, which takes about 
 | **Unpaced from 90 s before the limit, at the current interval of checkpoints** | 7.3, 10.7 | 68,000 | 293 |
 
 Nothing changes while checkpoints are more than 10 s apart, as at a shard's share of 400,000 purchases a second. The remaining waits are those of a load above what one thread can compact, which is seven times that share.
-To turn them into refusals, admission would have to follow the sublevel count. A wait that grows with that count would only divide one stall into many of about a second, because a replica takes writes at full speed until its buffer is full. Neither was built.
+To turn them into refusals, admission would have to follow the sublevel count. A wait that grows with that count would only divide one stall into many of about a second, because a replica takes writes at full speed until its buffer is full. The [write limit](write-limit.md) now does the first, and has replaced the 90 s.
 
 ## What is missing at 60M
 

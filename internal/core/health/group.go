@@ -49,6 +49,8 @@ type Member struct {
 	IsPreferred bool
 	// ReachesMoreShards is true if the replica reaches a shard that the leader cannot.
 	ReachesMoreShards bool
+	// HasWritePressure is true if the checkpoints or compactions of a follower have recently been too slow for the shard's writes.
+	HasWritePressure bool
 }
 
 // Comparison sets a leader against those of the other shards. The zero value means that too few have reported.
@@ -73,6 +75,8 @@ type Group struct {
 	PromptDuration time.Duration
 	// IsStoreFull and HasUnreachableShards describe the leader. IsReplaying is true while it has many entries to apply before it serves.
 	IsStoreFull, HasUnreachableShards, IsReplaying bool
+	// IsAtWriteLimit is true while the leader's checkpoints or compactions limit the shard's writes.
+	IsAtWriteLimit bool
 	// wasReplayStarved is set by the Judge for some time after isReplayStarved.
 	wasReplayStarved bool
 }
@@ -268,6 +272,11 @@ func (g *Group) isSlowerReplica(subject, alternative int, margin time.Duration) 
 		g.getLatency(observer, subject).IsSlowerThan(g.getLatency(observer, alternative), margin)
 }
 
+// hasSlowerStore reports whether the leader limits the shard's writes to a rate that follower would exceed.
+func (g *Group) hasSlowerStore(follower int) bool {
+	return g.IsAtWriteLimit && !g.Members[follower].HasWritePressure
+}
+
 // isSuitable reports whether a leader may leave for target without urgency.
 func (g *Group) isSuitable(target int) bool {
 	return g.Members[target].IsPrepared && g.hasCapacity(target) && !isSlowerDisk(g.Members[target].SyncLatency, g.Members[g.Leader].SyncLatency)
@@ -291,7 +300,7 @@ func (g *Group) isFitToReturn(target int) bool {
 	// While both lack CPU time, a transfer would only abort the transactions in progress.
 	hasCPUTime := max(member.SchedulingDelay, leader.SchedulingDelay) <= 2*NormalSchedulingDelay || member.SchedulingDelay <= NormalSchedulingDelay/2
 	isPreferred := target == g.Preferred && (member.IsPreferred || mutation.IsActive("leader-returns-to-unwilling-replica"))
-	if !isPreferred || !member.CanLead || !member.IsPrepared || !hasCPUTime || isSlowerDisk(2*member.SyncLatency, leader.SyncLatency) || member.hasMoreSteal(leader.Standing) ||
+	if !isPreferred || !member.CanLead || !member.IsPrepared || member.HasWritePressure || !hasCPUTime || isSlowerDisk(2*member.SyncLatency, leader.SyncLatency) || member.hasMoreSteal(leader.Standing) ||
 		member.IsBackingOff && !mutation.IsActive("leader-returns-without-backoff") {
 		return false
 	}

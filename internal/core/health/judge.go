@@ -32,6 +32,8 @@ var Reasons = [...]Reason{
 // These are the times for which a reason must last.
 const (
 	fullStoreDelay = time.Second
+	// writeLimitDelay outlasts a burst, and the catch-up of a new leader.
+	writeLimitDelay = 3 * time.Second
 	// highLatencyDelay outlasts the jitter that one pause leaves.
 	highLatencyDelay = 800 * time.Millisecond
 	// severeLatencyDelay outlasts the time for which one pause shows in Latency.RecentFloor.
@@ -76,6 +78,7 @@ var rules = [...]rule{
 		func(g *Group, follower int) bool { return g.Members[follower].ReachesMoreShards }, func(g *Group, follower int) bool { return g.Members[follower].IsPrepared },
 	},
 	{ReasonFullStore, (*Judge).getFullStoreDelay, func(g *Group, _ int) bool { return g.IsStoreFull }, func(*Group, int) bool { return true }},
+	{ReasonFullStore, (*Judge).getWriteLimitDelay, (*Group).hasSlowerStore, (*Group).isSuitable},
 	{ReasonHighLatency, (*Judge).getSevereLatencyDelay, (*Group).hasSeverelySlowerLink, (*Group).isSuitable},
 	{ReasonHighLatency, (*Judge).getHighLatencyDelay, (*Group).hasHigherLatency, func(g *Group, follower int) bool {
 		return g.isSuitable(follower) && (g.hasSlowerLink(follower) || g.isNoWorse(follower))
@@ -173,6 +176,8 @@ func isRuleRemoved(reason Reason) bool {
 func (*Judge) getNoDelay(*Group) time.Duration { return 0 }
 
 func (*Judge) getFullStoreDelay(*Group) time.Duration { return fullStoreDelay }
+
+func (*Judge) getWriteLimitDelay(*Group) time.Duration { return writeLimitDelay }
 
 func (*Judge) getSevereLatencyDelay(g *Group) time.Duration {
 	return severeLatencyDelay + roundTripsPerDelay*g.GetLeastFloor()

@@ -5,6 +5,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/core/health"
+	"github.com/puckett-rail/puckett/internal/core/rowstore"
 )
 
 // This file gives the health model what a leader knows, and executes its decisions.
@@ -38,6 +39,7 @@ func (l *leadership) describeGroup() health.Group {
 	group := health.Group{
 		Leader: l.self, Preferred: l.getPreferredLeader(), Load: l.history.GetHostLoad(), PromptDuration: l.delay.promptDuration,
 		IsStoreFull: l.store.IsFull(), HasUnreachableShards: len(l.engine.GetUnreachableShards()) > 0, IsReplaying: l.countReplayBytes() > maxTransferLagBytes,
+		IsAtWriteLimit: l.store.GetWritePressure() == rowstore.PressureAtLimit,
 	}
 	_, group.HasLeaderZone = l.options.LeaderZone.GetZone()
 	group.Members[l.self] = health.Member{
@@ -48,8 +50,8 @@ func (l *leadership) describeGroup() health.Group {
 		group.Members[follower.replica] = health.Member{
 			Standing: report.standing, Observed: l.prober.getObservations(follower.replica), Distance: l.prober.distances[follower.replica],
 			SyncLatency: report.syncLatency, SchedulingDelay: report.schedulingDelay,
-			IsPreferred: l.prober.reports[follower.replica].isPreferred,
-			CanLead:     l.isEligibleToLead(follower), IsPrepared: report.prefersToLead, ReachesMoreShards: len(l.probe.exclusiveShards[follower.replica]) > 0,
+			IsPreferred: l.prober.reports[follower.replica].isPreferred, HasWritePressure: report.hasWritePressure,
+			CanLead: l.isEligibleToLead(follower), IsPrepared: report.prefersToLead, ReachesMoreShards: len(l.probe.exclusiveShards[follower.replica]) > 0,
 		}
 	}
 	return group

@@ -75,6 +75,8 @@ type Rows interface {
 	Put(key string, value []byte)
 	// Delete removes key if it exists.
 	Delete(key string)
+	// GetWriteLimit returns the rate within which a leader must keep its writes, or the store may become full.
+	GetWriteLimit() WriteLimit
 	Scanner
 	// OpenView returns the current rows. Later writes, checkpoints and state transfers do not affect it.
 	OpenView() View

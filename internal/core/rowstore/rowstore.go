@@ -45,6 +45,8 @@ type Store interface {
 	// IsFull reports whether the buffered writes have reached their memory bound. Writes still
 	// succeed, but the caller should apply no more entries until it is false.
 	IsFull() bool
+	// GetWritePressure compares the recent writes with GetWriteLimit.
+	GetWritePressure() WritePressure
 
 	// OpenStateTransfer returns a reader of the latest durable checkpoint, which is GetCheckpoint or a
 	// later one. Later writes and checkpoints do not affect it.

@@ -106,6 +106,8 @@ func (l *leader) finishBatch(term, sequence uint64) {
 
 // advanceTime runs the due timers, and returns the time of the next one.
 func (l *leader) advanceTime() time.Duration {
+	writeLimit := l.reads.GetWriteLimit()
+	l.admission.Writes.UpdateLimit(l.Now, writeLimit.BytesPerSecond, writeLimit.WrittenBytes)
 	l.commits.AdvanceAttempts()
 	if l.peers.TakeNewLeader() || l.Now >= l.nextTick {
 		l.nextTick = l.Now + tickInterval

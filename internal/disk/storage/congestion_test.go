@@ -104,16 +104,6 @@ func TestCompactionsYieldUnlessTheyAreUrgent(t *testing.T) {
 	}
 }
 
-func TestFrequentCheckpointsEndThePausesOfCompactionsEarlier(t *testing.T) {
-	for interval, expectedCount := range map[time.Duration]int{time.Minute: 40, 12 * time.Second: 40, 5 * time.Second: 30, time.Second: 15, 0: 15} {
-		var store DiskStore
-		store.recordWriteRate(initialBufferBytes, interval)
-		if below, at := computeSublevelBacklogPercent(expectedCount-1, store.getPeak()), computeSublevelBacklogPercent(expectedCount, store.getPeak()); below >= 100 || at != 100 {
-			t.Errorf("with a checkpoint every %v the backlog is %d%% at %d sublevels and %d%% at one less, expected 100%% and less", interval, at, expectedCount, below)
-		}
-	}
-}
-
 // beginBlockedCheckpoint returns a store whose checkpoint writes nothing until resume is closed.
 func beginBlockedCheckpoint(t *testing.T, memoryBytes int) (store *DiskStore, resume chan struct{}) {
 	config, resume := getTestConfig(nil), make(chan struct{})

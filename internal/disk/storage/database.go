@@ -31,7 +31,7 @@ const (
 	maxCompactionSublevelCount = 14
 	// unpacedSublevelCount is the count from which compactions no longer pause.
 	unpacedSublevelCount = 40
-	// maxSublevelCount is the count at which checkpoints wait for compaction.
+	// maxSublevelCount is the count at which checkpoints wait for compaction. The write limit keeps a leader below it.
 	maxSublevelCount = 48
 	// maxLevel0TableCount also starts a compaction. It allows for the small tables of rows that arrived just too late
 	// to be appended, which stay in level 0 until the store has baseLevelBytes.
@@ -190,7 +190,11 @@ func (s *DiskStore) getDatabaseOptions(scheduler pebble.CompactionScheduler) *pe
 					s.config.OnFatal(s.describeError("compact tables", err))
 				}
 			},
-			CompactionEnd: func(pebble.CompactionInfo) { s.requestTableMetrics() },
+			CompactionBegin: s.limiter.debt.recordBegin,
+			CompactionEnd: func(info pebble.CompactionInfo) {
+				s.limiter.debt.recordEnd(info)
+				s.requestTableMetrics()
+			},
 			TableIngested: func(pebble.TableIngestInfo) { s.requestTableMetrics() },
 			// The default ends the process. With a handler, the read returns the error instead.
 			DataCorruption: func(pebble.DataCorruptionInfo) {},

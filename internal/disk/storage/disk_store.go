@@ -85,8 +85,9 @@ type DiskStore struct {
 	congestion                                    diskCongestion
 	// rewriteStartTime is nil unless rewriteTables is running.
 	rewriteStartTime atomic.Pointer[time.Time]
-	// lastPeak is nil before the first peak of writes.
-	lastPeak atomic.Pointer[writePeak]
+	// peakEnd is nil before the first peak of writes.
+	peakEnd atomic.Pointer[time.Time]
+	limiter writeLimiter
 	// generation counts the times that buffered writes were discarded, always after Pebble had them.
 	generation atomic.Uint64
 	// hasRecentWrite is set by writes, and cleared by each page of a scan.
@@ -180,6 +181,7 @@ func (s *DiskStore) Poll() {
 	} else if s.checkpointJob != nil {
 		s.pollCheckpoint()
 	}
+	s.updateWriteLimit(time.Now())
 	s.beginSpills()
 	s.pollSpills()
 	if s.warmup != nil && s.install == nil {

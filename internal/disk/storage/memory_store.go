@@ -33,6 +33,10 @@ type memoryState struct {
 // because they share copy-on-write trees.
 type MemoryStore struct {
 	Disk MemoryDisk
+	// WriteLimit, in bytes a second, and WritePressure are what the store reports. Its owner sets them.
+	WriteLimit    float64
+	WritePressure rowstore.WritePressure
+	writtenBytes  int64
 	// completions are the reads that the next Poll delivers.
 	completions []func()
 
@@ -90,7 +94,7 @@ func (s *MemoryStore) PeekRows(visit func(key string, value []byte)) {
 func (s *MemoryStore) Put(key string, value []byte) {
 	checkKey(key)
 	s.rows.ReplaceOrInsert(copyMemoryRow(key, value))
-	s.writeCount++
+	s.writeCount, s.writtenBytes = s.writeCount+1, s.writtenBytes+int64(len(key)+len(value))
 }
 
 func copyMemoryRow(key string, value []byte) memoryRow {
@@ -101,7 +105,7 @@ func copyMemoryRow(key string, value []byte) memoryRow {
 func (s *MemoryStore) Delete(key string) {
 	checkKey(key)
 	s.rows.Delete(memoryRow{key: key})
-	s.writeCount++
+	s.writeCount, s.writtenBytes = s.writeCount+1, s.writtenBytes+int64(len(key))
 }
 
 // GetCheckpoint implements Store.
@@ -127,6 +131,14 @@ func (s *MemoryStore) NeedsCheckpoint() bool {
 
 // IsFull implements Store.
 func (s *MemoryStore) IsFull() bool { return s.writeCount/2 >= s.checkpointWriteCount }
+
+// GetWriteLimit implements rowstore.Rows.
+func (s *MemoryStore) GetWriteLimit() rowstore.WriteLimit {
+	return rowstore.WriteLimit{BytesPerSecond: s.WriteLimit, WrittenBytes: s.writtenBytes}
+}
+
+// GetWritePressure implements Store.
+func (s *MemoryStore) GetWritePressure() rowstore.WritePressure { return s.WritePressure }
 
 // BeginDigest implements Store. It calls onDone before it returns.
 func (s *MemoryStore) BeginDigest(appliedIndex uint64, onDone func(rowstore.Digest)) {

@@ -1,5 +1,7 @@
 package storage
 
+import "github.com/puckett-rail/puckett/internal/core/rowstore"
+
 // Statistics describes a DiskStore. Counts of events start at Open.
 type Statistics struct {
 	// CheckpointIndex is the log index of the latest durable checkpoint.
@@ -28,6 +30,8 @@ type Statistics struct {
 	CompactionBytes uint64 `json:"compaction_bytes"`
 	// ReadAmplification is the highest number of tables that a lookup on disk reads.
 	ReadAmplification uint64 `json:"read_amplification"`
+	// WriteLimit is the rate, in bytes a second, at which checkpoints and compactions limit the writes. It is 0 unless they are at that rate.
+	WriteLimit uint64 `json:"write_limit"`
 }
 
 // GetStatistics returns the current statistics. Those of Pebble are from its latest change of the
@@ -48,5 +52,8 @@ func (s *DiskStore) GetStatistics() Statistics {
 	statistics.DiskBytes = metrics.diskBytes
 	statistics.CheckpointBytes, statistics.CompactionBytes = s.checkpointBytes.Load(), s.compactionBytes.Load()
 	statistics.ReadAmplification = uint64(metrics.ReadAmp())
+	if s.limiter.pressure == rowstore.PressureAtLimit {
+		statistics.WriteLimit = uint64(s.limiter.bytesPerSecond)
+	}
 	return statistics
 }

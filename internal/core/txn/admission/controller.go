@@ -88,6 +88,8 @@ type Controller struct {
 	// longestTimeout is that of a request which arrived at longestTimeoutTime.
 	longestTimeout, longestTimeoutTime time.Duration
 	bulkPacer                          *flow.BulkPacer
+	// Writes keeps the transactions and prepares within the write limit of the store.
+	Writes flow.WriteThrottle
 
 	// decided has the tickets of the transactions whose decision is not applied, in the order of their batches.
 	decided []decidedTicket
@@ -140,7 +142,8 @@ func (a *Controller) hasCapacity(headroom int) bool {
 	return a.limit.GetCount() < headroom*a.limit.GetLimit() && a.classBytes[ClassLockWait] < maxTotalLockWaitBytes+(headroom-1)*maxLockWaitBytes &&
 		a.classCounts[ClassLockWait] < maxTotalLockWaitCount+(headroom-1)*maxLockWaitCount && a.classCounts[ClassDiskWait] < headroom*MaxDiskWaitCount &&
 		a.classCounts[ClassUnitWait] < headroom*maxUnitWaitCount &&
-		otherBytes < headroom*maxActiveBytes && a.log.CountQueuedBatches() < headroom*maxQueuedBatchCount
+		otherBytes < headroom*maxActiveBytes && a.log.CountQueuedBatches() < headroom*maxQueuedBatchCount &&
+		a.Writes.HasCapacity(flow.WriteClass{HasPriority: headroom > 1})
 }
 
 // hasBulkCapacity with ignoresWaiters is for a transaction that needs no key for which a started one waits.
@@ -149,12 +152,14 @@ func (a *Controller) hasBulkCapacity(ignoresWaiters bool) bool {
 	if ignoresWaiters {
 		ignoredBytes, ignoredCost = min(a.bulkWaitBytes, maxBulkWaitBytes), min(a.bulkWaitCost, maxBulkWaitBytes)
 	}
-	return a.hasCapacity(1) && a.classBytes[ClassBulk]-ignoredCost < maxActiveBytes && a.bulkPacer.HasCapacityWithout(a.Now, ignoredBytes)
+	return a.hasCapacity(1) && a.classBytes[ClassBulk]-ignoredCost < maxActiveBytes && a.bulkPacer.HasCapacityWithout(a.Now, ignoredBytes) &&
+		a.Writes.HasCapacity(flow.WriteClass{IsBulk: true})
 }
 
 // hasClassCapacity adds the byte limit of bulk transactions to hasCapacity.
 func (a *Controller) hasClassCapacity(class Class, headroom int) bool {
-	return a.hasCapacity(headroom) && (class != ClassBulk || a.classBytes[ClassBulk] < headroom*maxActiveBytes)
+	return a.hasCapacity(headroom) && (class != ClassBulk ||
+		a.classBytes[ClassBulk] < headroom*maxActiveBytes && a.Writes.HasCapacity(flow.WriteClass{IsBulk: true, HasPriority: headroom > 1}))
 }
 
 // hasPriorityCapacity reports whether the head of the priority queue may start.
@@ -182,7 +187,7 @@ func (a *Controller) SubmitTransaction(t Candidate, hasPriority bool) {
 		// An older client takes it for a small commit, which would keep the others out of its window.
 		a.reportBulkWait(t, 0)
 	}
-	switch {
+	switch ticket.hasPriority = hasPriority; {
 	case hasPriority:
 		a.startOrQueue(t, &a.priority, a.hasClassCapacity(ticket.class, priorityHeadroom))
 	case ticket.class == ClassBulk && len(a.bulk.waiting) == 0 && a.hasBulkCapacity(true):
@@ -236,6 +241,7 @@ func (a *Controller) passPeerLimits(t Candidate) {
 func (a *Controller) StartTransaction(t Candidate) {
 	ticket := t.GetTicket()
 	ticket.candidate = t
+	a.Writes.RecordStart(flow.WriteClass{IsBulk: ticket.class == ClassBulk, HasPriority: ticket.hasPriority || ticket.class == ClassInternal}, ticket.getQueuedBytes())
 	a.activeBytes += int(ticket.payloadBytes)
 	a.classBytes[ticket.class] += int(ticket.payloadBytes)
 	a.classCounts[ticket.class]++

@@ -49,6 +49,7 @@ type Ticket struct {
 	// isStaged is true if most of its bytes are values that batchlog.Stager paces.
 	isStaged    bool
 	isCongested bool
+	hasPriority bool
 	// isBulkWaiter is true if bulkBytes count in Controller.bulkWaitBytes.
 	isBulkWaiter bool
 	// NeedsStages is that of the request.

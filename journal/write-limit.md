@@ -1,0 +1,46 @@
+# A write limit instead of stalls
+
+## Problem
+
+A store frees space in steps: its write buffer at the end of a checkpoint, and level 0 at the end of a compaction. A leader took writes at full speed until neither had any, and then
+[stalled](large-stores.md#stalls-under-a-sustained-overload) for the rest of the job. Its followers were in the same state, so a transfer of leadership only added unknown outcomes.
+
+## What Pebble does (2.1.7)
+
+- An ingestion is never stalled. `L0StopWritesThreshold` applies only when a memtable rotates.
+- A compaction of level 0 takes the sublevels that exist at its start, up to about 500 MB, and frees none before its end.
+- A level's score is its fill divided by that of the next, so the compactions of an overfull base level precede the next one of level 0.
+- `EstimatedDebt` includes the work that follows a compaction of level 0, and assumes that no row replaces another. So it is not the time until a sublevel is free.
+
+## Design
+
+**The limit** is the free space divided by the time that the job would need without pauses, and the lower of two: one for the running checkpoint, and one for the running compaction.
+A meter times each chunk between two pauses, so CPU shortage, reads and syncs all count. The age of the current chunk is added, so the limit falls on a stalled disk too.
+An ordinary load never reaches a limit that is defined in this way, however slowly its jobs are paced.
+
+**Jobs stop pausing first,** at half of a checkpoint's limit and a third of a compaction's. That replaces the fixed 90 s before the 48th sublevel, which was too early for a small store and too late for a slow disk.
+
+**Only half of a compaction's progress counts.** With all of it, the writes would use every free sublevel by its end. The next compaction would then be the largest and have none: 47, 1, 47. With none of it, the rate
+falls to 37% in each cycle. With half it falls to 50%, and cycles converge on about 21 sublevels.
+
+**Admission enforces it,** with a token bucket (`flow.WriteThrottle`). The existing queue then refuses the excess early, and reads do not wait. A start is charged its encoded size until the store reports the real bytes.
+Prepares cannot wait, so they may run 250 ms ahead, and are then refused. Small transactions and small prepares each keep a quarter of the limit, whatever a large transaction or a migration has written.
+
+**Only the leader's store counts.** A commit needs two logs and no follower's store, so a slow follower just applies later. The wait at 48 sublevels remains as its bound.
+A leader that stays at its limit for 3 s leaves for a follower that has not been at half of its own for four times the job's duration. That is a new flag in the header, which earlier builds ignore.
+
+| Rejected, without a measurement | Why |
+|---|---|
+| Delaying proposals, which covers every writer | Reads and votes would wait too, and late votes move a leader. |
+| A rate by the sublevel count alone | It cannot tell a compaction that is paced from one that is slow, so it would limit an ordinary peak. |
+| The lowest limit of the three replicas | One slow follower would slow its shard. |
+| More than 48 sublevels | It postpones the stall and lengthens it. A store may have only 64 descriptors. |
+
+## Measurements
+
+One shard with `memory_bytes` of 16 MiB, random IDs and orders of 1,500 bytes, on a machine with a load average of 50 to 80.
+
+| Load | Build | Committed | Slowest second | Unknown | Changes of leader |
+|---|---|--:|--:|--:|--:|
+| 5,000 a second for 90 s, three nodes on one core | Before | 388,000 | 0, for up to 2 s | 2,128 | 8 |
+| | After | 315,000 | 1,384 | 0 | 0 |
