@@ -25,19 +25,35 @@ const (
 	DecayInterval = 100 * time.Millisecond
 	// maxContendedCount bounds the entries that stay in the table only because of their contention score.
 	maxContendedCount = 1 << 14
+	// Beyond that, a new key replaces the one with the lowest score among evictionSampleCount.
+	evictionSampleCount = 4
 )
 
 func (t *Table) addContention(entry *Entry, weight float32) {
 	if entry.contentionScore == 0 {
-		if len(t.contendedEntries) >= maxContendedCount {
-			return
-		}
 		t.PinEntry(entry)
-		entry.writeRate = 0
-		t.contendedEntries = append(t.contendedEntries, entry)
+		if entry.writeRate = 0; len(t.contendedEntries) < maxContendedCount {
+			t.contendedEntries = append(t.contendedEntries, entry)
+		} else {
+			t.replaceContendedEntry(entry)
+		}
 	}
 	entry.contentionScore = min(entry.contentionScore+weight, maxContentionScore)
 	entry.isHot = entry.isHot || entry.contentionScore >= hotThreshold
+}
+
+// replaceContendedEntry samples the full contendedEntries in rotation, so entry has a whole rotation in which to gain a score.
+func (t *Table) replaceContendedEntry(entry *Entry) {
+	samples := t.contendedEntries[t.evictionIndex:][:evictionSampleCount]
+	t.evictionIndex = (t.evictionIndex + evictionSampleCount) % maxContendedCount
+	lowest := &samples[0]
+	for index := range samples {
+		if samples[index].contentionScore < (*lowest).contentionScore {
+			lowest = &samples[index]
+		}
+	}
+	t.removeContention(*lowest)
+	*lowest = entry
 }
 
 // HasContention reports whether any key has a contention score.

@@ -63,8 +63,10 @@ type Table struct {
 	scratch          []requestReference
 	waiterCount      int
 	contendedEntries []*Entry
-	lastDecayTime    time.Duration
-	commitTime       time.Duration
+	// evictionIndex starts the next sample of replaceContendedEntry.
+	evictionIndex int
+	lastDecayTime time.Duration
+	commitTime    time.Duration
 	// ownValue and mergedValue are the memory of a row's value after a request's own bit operations, and with the reserved bits.
 	ownValue, mergedValue []byte
 	unitScratch           []int
