@@ -48,8 +48,8 @@ An attempt or branch that costs 4 KiB or more waits before it loads its rows. It
 3. Its rows fit in the budget. That bounds what all decisions can log at once, also under a new leader, which restores the charges.
 
 Only the third wait can be part of a cycle across shards. It ends with refusals after 0.5 s without progress, or 0.1 s while requests wait for locks.
-A member of a group cannot wait, so it may search 64 KiB while the medium queue is open, and otherwise becomes a branch. A row from the disk has no known size, so its request passes the pacer again,
-and waits there with its rows in a second budget of the same size.
+A member of a group cannot wait, so it may search 64 KiB while the medium queue is open, and otherwise becomes a branch. A row from the disk has no known size. That of a bit operation is [estimated](bugs/uncached-coaches-were-refused-early.md).
+A request whose rows exceed its charge passes the pacer again, and waits there with them in a second budget of the same size.
 
 ## Measurements
 

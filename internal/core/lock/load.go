@@ -119,7 +119,7 @@ func (c *claim) requestValue(needsValue bool) {
 func (r *Request) ReadsValues() bool { return r.readsValues }
 
 // MeasureRows returns the cost of the values that the steps of a built request load, search or log. It copies only those without a
-// cost, and omits those that only the disk has.
+// cost. Of those that only the disk has, it estimates the rows of bit operations and omits the others.
 func (t *Table) MeasureRows(r *Request) (byteCount int) {
 	for index := range r.claims {
 		c := &r.claims[index]
@@ -129,6 +129,8 @@ func (t *Table) MeasureRows(r *Request) (byteCount int) {
 			row, isCached := t.rows.GetCachedRow(entry.Key)
 			if valueBytes = len(row.Value); isCached && cost.GetRowBytes(valueBytes) == 0 {
 				t.setLoadedRow(entry, row, false)
+			} else if !isCached && entry.needsBits {
+				valueBytes = t.bitRowSizes.getBytes()
 			}
 		}
 		if entry.needsValueOfSize(valueBytes) {
@@ -198,6 +200,9 @@ func (t *Table) beginLoad(r *Request, entry *Entry) {
 // finishLoad ignores row if a write has set the entry's row meanwhile, because the store does not
 // have that write until its batch is applied.
 func (t *Table) finishLoad(entry *Entry, row kv.Row) {
+	if entry.needsBits {
+		t.bitRowSizes.recordBytes(len(row.Value))
+	}
 	keepsLargeValue := false
 	for _, waiter := range t.loads[entry] {
 		if !waiter.isInState(stateLoading) {

@@ -47,6 +47,7 @@ type Table struct {
 	// loadedRequests have received their last row since the last DispatchEvents.
 	loadedRequests []requestReference
 	writeBudget    int32
+	bitRowSizes    bitRowEstimate
 
 	queues           []*waitQueue
 	changedQueues    []*waitQueue

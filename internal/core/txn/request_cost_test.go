@@ -291,7 +291,11 @@ func TestRowsFromTheDiskWaitForTheBudgetInBoundedMemory(t *testing.T) {
 	const budgetCount = flow.MaxHoldBytes / (rowCount * kv.MaxBitRowBytes)
 	h := newHarness(t)
 	h.engines[0].env.Options.CommitRounds = 2
-	keys, disk := h.storeCoaches(rowCount), h.evictRows()
+	keys, smallKey := h.storeCoaches(rowCount), getKey("small", 1)
+	h.expectStatus(h.sendPinnedCommit(1, "small", kv.Put(smallKey, []byte{1})), kv.StatusCommitted)
+	disk := h.evictRows()
+	// After a small row, the leader does not expect large ones.
+	h.expectStatus(h.sendPinnedCommit(1, "release", buildReleases([]string{smallKey}, 0)...), kv.StatusCommitted)
 	disk.isPaused = true
 	var requestIDs []uint64
 	for unit := range transactionCount {
@@ -301,6 +305,28 @@ func TestRowsFromTheDiskWaitForTheBudgetInBoundedMemory(t *testing.T) {
 	disk.resumeReads()
 	if commitCount := h.countCommits(requestIDs); commitCount <= budgetCount || commitCount > 2*budgetCount {
 		t.Errorf("%d transactions committed, expected the first ones and the %d that may wait with their rows", commitCount, budgetCount)
+	}
+}
+
+func TestRequestsWaitForTheBudgetBeforeTheyLoadLargeRows(t *testing.T) {
+	const rowCount, transactionCount = 16, 3 * flow.MaxHoldBytes / (16 * kv.MaxBitRowBytes)
+	h := newHarness(t)
+	h.engines[0].env.Options.CommitRounds = 2
+	keys, disk := h.storeCoaches(rowCount*transactionCount), h.evictRows()
+	// The second burst follows the sizes that the leader has seen in the first.
+	for burst := range 2 {
+		disk.isPaused = true
+		var requestIDs []uint64
+		for index := range transactionCount {
+			requestIDs = append(requestIDs, h.sendPinnedCommit(0, fmt.Sprint("refund", burst, "-", index), buildReleases(keys[index*rowCount:][:rowCount], burst)...))
+		}
+		if h.runFor(100 * time.Millisecond); len(disk.pausedReads)*kv.MaxBitRowBytes > flow.MaxHoldBytes*11/10 {
+			t.Errorf("burst %d: %d rows are being loaded, expected about %d bytes of them", burst, len(disk.pausedReads), flow.MaxHoldBytes)
+		}
+		disk.resumeReads()
+		if commitCount := h.countCommits(requestIDs); commitCount != transactionCount {
+			t.Errorf("burst %d: %d transactions committed, expected %d", burst, commitCount, transactionCount)
+		}
 	}
 }
 

@@ -141,6 +141,10 @@ func (p *costPacer) submitRequest(r pacedRequest, waiter costWaiter) {
 	waiter.rowBytes = p.measureRows(locks)
 	requests, byteCount := p.selectPool(r.isInternal()), int(state.requestBytes)+waiter.rowBytes
 	if byteCount < pacedCostBytes || state.hasRows && waiter.rowBytes <= int(state.rowCharge) || mutation.IsActive("costly-request-is-not-paced") {
+		if state.hasRows && waiter.rowBytes < int(state.rowCharge) {
+			// The charge was an estimate.
+			requests.budget.SetCharge(&state.rowCharge, waiter.rowBytes)
+		}
 		r.resumeLoading()
 		return
 	}
