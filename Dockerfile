@@ -5,6 +5,7 @@ WORKDIR /source
 COPY . .
 ARG VERSION
 RUN CGO_ENABLED=0 go build -trimpath -ldflags "-X main.releaseVersion=$VERSION" -o /image/usr/local/bin/puckett ./cmd/puckett && \
+    install -D -m 644 /etc/ssl/certs/ca-certificates.crt /image/etc/ssl/certs/ca-certificates.crt && \
     install -d -m 1777 /image/tmp && \
     install -d -m 750 /state/puckett
 

@@ -80,3 +80,11 @@ func startProgram(t *testing.T, path string, arguments ...string) *exec.Cmd {
 	})
 	return command
 }
+
+// crypto/x509 reads this file, and the image scratch has none.
+func TestImageHasRootCertificates(t *testing.T) {
+	const bundlePath = "/etc/ssl/certs/ca-certificates.crt"
+	if dockerfile := readFile(t, "../Dockerfile"); !strings.Contains(dockerfile, bundlePath+" /image"+bundlePath) {
+		t.Errorf("the Dockerfile does not install %s, expected it for HTTPS to object storage", bundlePath)
+	}
+}

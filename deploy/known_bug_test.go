@@ -1,7 +1,6 @@
 package deploy_test
 
 import (
-	"errors"
 	"fmt"
 	"os/exec"
 	"path/filepath"
@@ -58,17 +57,6 @@ func TestKnownIssueRemovedShardPages(t *testing.T) {
 	requireNoError(t, checkPageCount(t, 0, series))
 	series[`up{job="puckett", shard="1", node="1.0"}`] = 1
 	knownbug.ExpectFailure(t, "Paging alerts are missing or false", checkPageCount(t, 0, series))
-}
-
-func TestKnownIssueImageLacksRootCertificates(t *testing.T) {
-	dockerfile := readFile(t, "../Dockerfile")
-	dependencies, err := exec.CommandContext(t.Context(), "go", "list", "-deps", "../cmd/puckett").Output()
-	requireNoError(t, err)
-	var violation error
-	if strings.Contains(dockerfile, "\nFROM scratch\n") && !strings.Contains(dockerfile, "/etc/ssl") && !strings.Contains(string(dependencies), "x509roots") {
-		violation = errors.New("the image is built from scratch without /etc/ssl, and the binary embeds no root certificates")
-	}
-	knownbug.ExpectFailure(t, "The image lacks root certificates", violation)
 }
 
 func TestKnownIssueManifestDoesNotRequireAnAvailabilityZone(t *testing.T) {
