@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path"
+	"strings"
 	"sync"
 	"time"
 
@@ -151,12 +152,17 @@ func (b *bucketStore) Pin(ctx context.Context, name string) (unpin func()) {
 
 // ExcludePins also deletes the expired pins.
 func (b *bucketStore) ExcludePins(ctx context.Context, name string) (release func(), _ error) {
-	pins, err := b.listObjects(ctx, getPinPrefix(name))
+	// A directory bucket lists only prefixes that end with a slash.
+	directory, _ := path.Split(name)
+	objects, err := b.listObjects(ctx, directory)
 	if err != nil {
 		return nil, err
 	}
 	var expired []string
-	for _, pin := range pins {
+	for _, pin := range objects {
+		if !strings.HasPrefix(pin.Key, b.prefix+getPinPrefix(name)) {
+			continue
+		}
 		if time.Since(pin.LastModified) < pinDuration {
 			return nil, ErrPinned
 		}

@@ -126,3 +126,15 @@ func TestProxyWithoutBackendIsAnOutage(t *testing.T) {
 	faultCount.Store(2)
 	requireContent(t, store, "object", content, version)
 }
+
+// A directory bucket lists only prefixes that end with a slash.
+func TestPinsInADirectoryBucket(t *testing.T) {
+	startMock(t).SetInterceptor(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		if prefix := request.URL.Query().Get("prefix"); prefix != "" && !strings.HasSuffix(prefix, "/") {
+			s3test.WriteError(writer, http.StatusBadRequest, "InvalidRequest")
+			return
+		}
+		next.ServeHTTP(writer, request)
+	})
+	testPins(t, bucketURL+"/backup")
+}
