@@ -78,6 +78,7 @@ func planRestore(output io.Writer, opened *backup.Backup, arguments []string, op
 	printRestoration(output, "Planned", opened, config, options)
 	fmt.Fprintf(output, "Copy %s, without credentials/ca-key.pem, to every host, and run on each, with the backup's key if it has one:\n", arguments[1])
 	fmt.Fprintf(output, "  puckett restore %s %s --host HOST\n", arguments[0], arguments[1])
+	fmt.Fprintf(output, "Once it is copied, rename %s to %s in the original, to operate the cluster from there.\n", backup.PlannedClusterFileName, clusterfile.FileName)
 	return nil
 }
 

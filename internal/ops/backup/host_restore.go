@@ -20,7 +20,8 @@ import (
 // A restore on several hosts begins with a plan, which is a cluster directory without data. Each host fills a copy of it.
 // The cluster file gets its name last, so no node starts on a host whose restore is incomplete.
 const (
-	plannedClusterFileName = clusterfile.FileName + ".planned"
+	// PlannedClusterFileName is the name of the cluster file until then.
+	PlannedClusterFileName = clusterfile.FileName + ".planned"
 	planDirectoryName      = "restore"
 	planName               = "plan.json"
 	// An empty file with a node's name and one of these suffixes records the progress of its data directory.
@@ -63,7 +64,7 @@ func (b *Backup) PlanRestore(directory string, options RestoreOptions) (*cluster
 			return err
 		}
 		planned := *config
-		planned.Path = filepath.Join(config.GetDirectory(), plannedClusterFileName)
+		planned.Path = filepath.Join(config.GetDirectory(), PlannedClusterFileName)
 		return planned.Save()
 	})
 }
@@ -131,7 +132,7 @@ func RestoreHost(ctx context.Context, location Location, directory, host string,
 		return err
 	}
 	defer unlock()
-	h, plannedPath := &hostRestoration{HostOptions: options}, filepath.Join(directory, plannedClusterFileName)
+	h, plannedPath := &hostRestoration{HostOptions: options}, filepath.Join(directory, PlannedClusterFileName)
 	_, statErr := os.Lstat(filepath.Join(directory, clusterfile.FileName))
 	isPlanned := errors.Is(statErr, fs.ErrNotExist)
 	if isPlanned {

@@ -147,3 +147,17 @@ func testHostRestoreRefusals(t *testing.T, backupDirectory, directory string) {
 	requireNoError(t, errors.Join(os.CopyFS(incomplete, os.DirFS(fixtureDirectory)), os.Remove(filepath.Join(incomplete, "shard-0001.rows.zst"))))
 	requireCommandOutput(t, false, "shard-0001.rows.zst is missing", "restore", incomplete, t.TempDir(), "--plan")
 }
+
+func TestPlannedRestoreNamesTheStepThatYieldsAClusterFile(t *testing.T) {
+	t.Parallel()
+	source, backupDirectory, planDirectory := clustertest.Start(t, 1).GetConfig(), t.TempDir(), t.TempDir()
+	commitRound(t, clienttest.Open(t, source.Path), 0)
+	startFollower(t, source, backupDirectory)
+	waitForPoint(t, backupDirectory)
+	basePort := fmt.Sprint(reservePorts(t, clusterfile.PortsPerNode))
+	requireCommandOutput(t, true, "rename cluster.yaml.planned to cluster.yaml",
+		"restore", backupDirectory, planDirectory, "--plan", "--hosts", strings.Join(restoreHosts[:3], ","), "--base-port", basePort)
+	requireNoError(t, os.Rename(filepath.Join(planDirectory, "cluster.yaml.planned"), filepath.Join(planDirectory, "cluster.yaml")))
+	_, err := clusterfile.Load(planDirectory)
+	requireNoError(t, err)
+}

@@ -3,14 +3,11 @@ package backup_test
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"os/exec"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
-	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/net/transport"
 	"github.com/puckett-rail/puckett/internal/node/admin"
 	"github.com/puckett-rail/puckett/internal/ops/backup"
@@ -66,19 +63,4 @@ func TestKilledSingleBackupLeavesAllFeedsToUsers(t *testing.T) {
 		requireNoError(t, err)
 	}
 	knownbug.ExpectFailure(t, "A killed single backup leaves its feed", err)
-}
-
-func TestPlannedRestoreLeavesAClusterFile(t *testing.T) {
-	t.Parallel()
-	source, backupDirectory, planDirectory := clustertest.Start(t, 1).GetConfig(), t.TempDir(), t.TempDir()
-	commitRound(t, clienttest.Open(t, source.Path), 0)
-	startFollower(t, source, backupDirectory)
-	waitForPoint(t, backupDirectory)
-	basePort := fmt.Sprint(reservePorts(t, clusterfile.PortsPerNode))
-	requireCommandOutput(t, true, "--host HOST", "restore", backupDirectory, planDirectory, "--plan", "--hosts", strings.Join(restoreHosts[:3], ","), "--base-port", basePort)
-	_, err := clusterfile.Load(planDirectory)
-	if !errors.Is(err, fs.ErrNotExist) {
-		requireNoError(t, err)
-	}
-	knownbug.ExpectFailure(t, "A planned restore's directory lacks `cluster.yaml`", err)
 }
