@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/ops/backup"
 	"github.com/puckett-rail/puckett/internal/ops/catalog"
 	"github.com/puckett-rail/puckett/internal/ops/objectstore"
+	"github.com/puckett-rail/puckett/kv"
 )
 
 const (
@@ -22,6 +24,8 @@ const (
 	// backupStallTimeout is the time without a row or a restore point after which a host that cannot reach the catalog
 	// gives up the backup, for that time again. It is then probably cut off from the cluster, but not from the object storage.
 	backupStallTimeout = 15 * time.Second
+	// The pause after full copies that the feed has not outlasted grows from minBackupPause by backupPauseFactor, up to the copy interval.
+	minBackupPause, backupPauseFactor = time.Minute, 4
 )
 
 var (
@@ -66,6 +70,7 @@ func (s *backupState) getStatus() *BackupStatus {
 // runBackup tries to write the backup while this host has a replica of the catalog. The lock in the object storage
 // elects one of those hosts, so the backup needs no catalog, and moves once its host stops renewing that lock.
 func (a *agent) runBackup(ctx context.Context) {
+	var pause backupPause
 	for delay := time.Duration(0); retry.Sleep(ctx, delay) == nil; {
 		delay = backupRetryInterval
 		current := a.current.Load()
@@ -76,11 +81,45 @@ func (a *agent) runBackup(ctx context.Context) {
 		switch err := a.writeBackup(ctx, current); {
 		case errors.Is(err, objectstore.ErrLocked), errors.Is(err, errBackupSettingsChanged), ctx.Err() != nil:
 			a.problems.recordResult(backupTask, nil)
+		case errors.Is(err, kv.ErrFeedExpired):
+			pause = pause.getNext(time.Now(), cmp.Or(current.Settings.Backup.CopyInterval, backup.DefaultCopyInterval))
+			a.pauseBackup(ctx, current.Settings.Backup, pause.end)
 		case errors.Is(err, errBackupHostIsolated):
 			delay = backupStallTimeout
 			fallthrough
 		default:
 			a.problems.recordResult(backupTask, err)
+		}
+	}
+}
+
+// backupPause follows full copies that no restore point continues, and that therefore cannot be pruned.
+type backupPause struct {
+	duration time.Duration
+	end      time.Time
+}
+
+// getNext returns the pause that begins at now. It is the shortest one if p has ended more than copyInterval ago.
+func (p backupPause) getNext(now time.Time, copyInterval time.Duration) backupPause {
+	duration := backupPauseFactor * p.duration
+	if now.Sub(p.end) > copyInterval {
+		duration = minBackupPause
+	}
+	duration = min(duration, max(copyInterval, minBackupPause))
+	return backupPause{duration: duration, end: now.Add(duration)}
+}
+
+// pauseBackup returns at end, or once settings have changed or another agent has stored a restore point.
+func (a *agent) pauseBackup(ctx context.Context, settings catalog.BackupSettings, end time.Time) {
+	start := time.Now()
+	a.problems.recordResult(backupTask, fmt.Errorf("its feed has expired during a full copy; raise backup_max_bytes, or wait for the next attempt at %s", backup.FormatTime(end)))
+	defer a.problems.recordResult(backupTask, nil)
+	hasNewPoint := func(status *Status) bool {
+		return status != nil && status.Backup != nil && status.Backup.LastPoint.After(start)
+	}
+	for time.Now().Before(end) && retry.Sleep(ctx, backupRetryInterval) == nil {
+		if current := a.current.Load(); current.Settings.Backup != settings || slices.ContainsFunc(a.peers.queryStatuses(ctx, current.Document), hasNewPoint) {
+			return
 		}
 	}
 }

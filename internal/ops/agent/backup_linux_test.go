@@ -5,11 +5,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -89,6 +91,39 @@ func TestBackupOfAgentsFollowsTheShardCount(t *testing.T) {
 		c.waitForBackupWriter()
 		c.requireRestoredRows(server.GetEnvironment(), shardCount, (step+1)*rowsPerStep, location, "--no-encryption")
 	}
+}
+
+func TestAgentsPauseABackupWhoseFeedExpiresDuringEachCopy(t *testing.T) {
+	c, server := startUnmanagedCluster(t, 1, 3), s3test.StartMock(t)
+	for _, m := range c.machines {
+		m.environment = server.GetEnvironment()
+	}
+	c.adoptCluster()
+	store := clienttest.Open(t, c.directory)
+	var copyCount atomic.Int32
+	server.SetInterceptor(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		if request.Method == http.MethodPut && strings.HasSuffix(request.URL.Path, "/manifest.json") {
+			copyCount.Add(1)
+			for range 3 {
+				if _, err := store.Commit(request.Context(), client.NewTransactionID(), kv.Put("large", make([]byte, 20_000))); err != nil {
+					s3test.WriteError(writer, http.StatusServiceUnavailable, "SlowDown")
+					return
+				}
+			}
+		}
+		next.ServeHTTP(writer, request)
+	})
+	for _, setting := range []string{"backup_encryption_key_file=none", "backup_max_bytes=10000", "backup_location=s3://" + s3test.Bucket + "/prod"} {
+		c.requireCommand("set", setting)
+	}
+	c.waitUntil(func() error {
+		if output, _ := c.runCommand("status"); strings.Count(output, "raise backup_max_bytes") < len(c.machines) {
+			return fmt.Errorf("the status after %d copies is %q, expected a pause on each host", copyCount.Load(), output)
+		}
+		return nil
+	})
+	c.requireCommand("set", "backup_max_bytes=")
+	c.waitForBackupWriter()
 }
 
 func TestAgentsShareTheBackupAndMoveIt(t *testing.T) {
