@@ -25,3 +25,13 @@ func (r *Request) DelaysDeltas() (isDelaying, followsFailures bool) {
 	}
 	return isDelaying, followsFailures
 }
+
+// CountStoppedDeltas returns the number of deltas that wait for the keys of a waiting request.
+func (r *Request) CountStoppedDeltas() (count int) {
+	for index := range r.claims {
+		if c := &r.claims[index]; c.mode != ModeNone {
+			count += len(c.entry.queue.waiters[ModeDelta])
+		}
+	}
+	return count
+}

@@ -31,5 +31,10 @@ var barrierMutations = []definition{
 	{name: "slow-shard-lengthens-barrier-timeout", promise: 6, test: "ExactReadWaitsBrieflyForASlow"},
 	{name: "barrier-is-requested-from-a-silent-shard", promise: 6, test: "ExactReadWaitsBrieflyForASilent"},
 	{name: "barrier-read-defers-for-a-slow-shard", promise: 6, test: "ExactReadsBesideASlowShard"},
+	{name: "congested-read-takes-locks", promise: 6, test: "ExactReadOfBusyShards"},
+	{name: "congestion-explains-an-outage", promise: 6, test: "ExactReadOfBusyShards"},
+	{name: "short-read-shortens-its-group", promise: 6, test: "ShortTimeoutOfAnExactRead"},
+	{name: "deferred-decision-leaves-the-limit", promise: 6, test: "ConcurrencyLimitCountsTheDecisions"},
+	{name: "read-groups-queue-behind-each-other", promise: 6, test: "SurgeBesideReadsOfHotRows"},
 	{name: "write-ties-with-barrier", promise: 1, detectors: []*detector{scenarioDetector, simulatorDetector}},
 }

@@ -2,6 +2,8 @@ package barrier
 
 import (
 	"bytes"
+	"cmp"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -40,9 +42,11 @@ type ReadScheduler struct {
 	nextStartTime time.Duration
 	// barrierDuration and armDuration are the moving averages of the latency of a barrier request and of an arm request.
 	barrierDuration, armDuration time.Duration
-	// failureCount counts no group that began before lastFailureTime, because it may have shared the barrier that failed then.
-	failureCount                   int
-	lastFailureTime, suspensionEnd time.Duration
+	// failureCount counts no group that began before lastResultTime. It may have shared the barrier that failed then, or
+	// had less time than the one that succeeded. firstFailureTime is that of the first of these failures.
+	failureCount                                    int
+	firstFailureTime, lastResultTime, suspensionEnd time.Duration
+	congestion                                      congestionDetector
 }
 
 // Read is one read of distinct keys.
@@ -57,6 +61,8 @@ type Read struct {
 	attemptCount int
 	// barrierDeadline is the time at which the read takes locks, unless it has a confirmed timestamp.
 	barrierDeadline time.Duration
+	// attemptDeadline ends the current attempt unless it has a timestamp, and rowDeadline in any case.
+	attemptDeadline, rowDeadline time.Duration
 }
 
 // NewReadScheduler returns an idle ReadScheduler.
@@ -84,20 +90,31 @@ func (c *ReadScheduler) recordDuration(average *time.Duration, startTime time.Du
 	*average += (c.router.GetTime() - startTime - *average) / sampleWeight
 }
 
-func (c *ReadScheduler) areBarriersAvailable(now time.Duration) bool {
+func (c *ReadScheduler) mayRequestBarrier() bool {
 	isSilent := c.router.IsLeaderSilent(wire.BarrierShard) && !mutation.IsActive("barrier-is-requested-from-a-silent-shard")
-	return !c.router.IsClosed() && now >= c.suspensionEnd && !isSilent
+	return !c.router.IsClosed() && !isSilent
+}
+
+// explainsFailures reports whether congestion accounts for the recent failures of barriers.
+func (c *ReadScheduler) explainsFailures(now time.Duration) bool {
+	isOutage := c.failureCount > 0 && now-c.firstFailureTime >= congestionDuration && !mutation.IsActive("congestion-explains-an-outage")
+	return c.congestion.isCongested(now) && !isOutage && !mutation.IsActive("congested-read-takes-locks")
 }
 
 // QueueRead adds read to the next group, unless its barrier would probably fail or end too late.
 func (c *ReadScheduler) QueueRead(read *Read) {
 	now := c.router.GetTime()
-	if read.barrierDeadline == 0 || mutation.IsActive("barrier-attempt-renews-its-timeout") {
+	isRetry, isCongested := read.attemptCount > 0, c.explainsFailures(now)
+	if isRetry && isCongested && c.refuseLateRead(read) {
+		return
+	}
+	if read.barrierDeadline == 0 || isCongested || mutation.IsActive("barrier-attempt-renews-its-timeout") {
 		read.barrierDeadline = now + max(usualBarrierTimeout, c.getSlowTimeout())
 	}
-	// A retry with less time than a barrier takes would make the other reads of its group time out too.
-	isLateRetry := read.attemptCount > 0 && read.barrierDeadline-now <= c.barrierDuration
-	if !c.areBarriersAvailable(now) || read.attemptCount >= maxBarrierAttemptCount || isLateRetry || read.Scope.Deadline-now < minReadTimeout {
+	// A retry with less time than a barrier takes would probably fail.
+	isLateRetry := isRetry && read.barrierDeadline-now <= c.barrierDuration
+	hasFailed := now < c.suspensionEnd || read.attemptCount >= maxBarrierAttemptCount || isLateRetry
+	if !c.mayRequestBarrier() || hasFailed && !isCongested || read.Scope.Deadline-now < minReadTimeout {
 		read.TakeLocks()
 		return
 	}
@@ -105,26 +122,45 @@ func (c *ReadScheduler) QueueRead(read *Read) {
 	c.waiting, c.nextStartTime = append(c.waiting, read), max(c.nextStartTime, now)
 }
 
-// repeatSlowRead follows a timeout of the wait for the writers of read. Locks would wait for them too, and stop all later ones.
-func (c *ReadScheduler) repeatSlowRead(read *Read) {
-	if read.Scope.Deadline-c.router.GetTime() < groupInterval+minReadTimeout {
+// refuseLateRead ends read if it has too little time for another barrier.
+func (c *ReadScheduler) refuseLateRead(read *Read) (isRefused bool) {
+	if isRefused = read.Scope.Deadline-c.router.GetTime() < groupInterval+max(minReadTimeout, c.barrierDuration); isRefused {
 		read.Done(nil, 0, &exchange.RefusedError{Reason: kv.RefusalTimeout})
-		return
 	}
-	read.attemptCount, read.barrierDeadline = read.attemptCount-1, 0
-	c.QueueRead(read)
+	return isRefused
 }
 
-// StartDueReads starts the waiting reads, in groups of at most kv.MaxOperationCount keys.
+// repeatSlowRead follows a timeout of the wait for the writers of read. Locks would wait for them too, and stop all later ones.
+func (c *ReadScheduler) repeatSlowRead(read *Read) {
+	if !c.refuseLateRead(read) {
+		read.attemptCount, read.barrierDeadline = read.attemptCount-1, 0
+		c.QueueRead(read)
+	}
+}
+
+// StartDueReads starts the waiting reads, in groups of at most kv.MaxOperationCount keys. A group has the earliest
+// deadlines of its reads, so their timeouts differ by less than a factor of two.
 func (c *ReadScheduler) StartDueReads(now time.Duration) {
 	if len(c.waiting) == 0 || now < c.nextStartTime {
 		return
 	}
 	reads := c.waiting
 	c.waiting, c.nextStartTime = nil, c.router.GetTime()+max(groupInterval, c.barrierDuration/groupsPerBarrier)
+	for _, read := range reads {
+		// The other half of the time is for the next attempt, in case a leader has failed.
+		read.rowDeadline = (now + read.Scope.Deadline) / 2
+		read.attemptDeadline = min(read.rowDeadline, read.barrierDeadline, now+max((read.Scope.Deadline-now)/3, c.getSlowTimeout()))
+	}
+	compareTimeouts := func(a, b *Read) int {
+		if mutation.IsActive("short-read-shortens-its-group") {
+			return 0
+		}
+		return cmp.Or(compareMagnitudes(a.attemptDeadline-now, b.attemptDeadline-now), compareMagnitudes(a.rowDeadline-now, b.rowDeadline-now))
+	}
+	slices.SortStableFunc(reads, compareTimeouts)
 	for len(reads) > 0 {
-		group := newReadGroup(c)
-		for keyCount := 0; len(reads) > 0 && (keyCount == 0 || keyCount+len(reads[0].Keys) <= kv.MaxOperationCount); reads = reads[1:] {
+		group, first := newReadGroup(c), reads[0]
+		for keyCount := 0; len(reads) > 0 && (keyCount == 0 || keyCount+len(reads[0].Keys) <= kv.MaxOperationCount) && compareTimeouts(first, reads[0]) == 0; reads = reads[1:] {
 			keyCount += len(reads[0].Keys)
 			group.addRead(reads[0])
 		}
@@ -132,13 +168,30 @@ func (c *ReadScheduler) StartDueReads(now time.Duration) {
 	}
 }
 
+// compareMagnitudes compares the binary logarithms of two timeouts.
+func compareMagnitudes(a, b time.Duration) int {
+	return cmp.Compare(bits.Len64(uint64(max(a, 0))), bits.Len64(uint64(max(b, 0))))
+}
+
+func (c *ReadScheduler) recordArm(startTime time.Duration) {
+	c.recordDuration(&c.armDuration, startTime)
+	c.congestion.recordArm(c.router.GetTime(), c.router.GetTime()-startTime)
+}
+
+func (c *ReadScheduler) recordSuccess(startTime time.Duration) {
+	c.failureCount, c.lastResultTime, c.suspensionEnd = 0, c.router.GetTime(), 0
+	c.recordDuration(&c.barrierDuration, startTime)
+}
+
 func (c *ReadScheduler) recordFailure(startTime time.Duration) {
-	if startTime < c.lastFailureTime {
+	if startTime < c.lastResultTime {
 		return
 	}
-	c.lastFailureTime = c.router.GetTime()
+	if c.lastResultTime = c.router.GetTime(); c.failureCount == 0 {
+		c.firstFailureTime = c.lastResultTime
+	}
 	if c.failureCount++; c.failureCount >= maxBarrierAttemptCount {
-		c.suspensionEnd = c.lastFailureTime + minSuspension<<min(c.failureCount-maxBarrierAttemptCount, maxSuspensionDoublings)
+		c.suspensionEnd = c.lastResultTime + minSuspension<<min(c.failureCount-maxBarrierAttemptCount, maxSuspensionDoublings)
 	}
 }
 
@@ -184,10 +237,9 @@ func newReadGroup(scheduler *ReadScheduler) *readGroup {
 }
 
 func (c *readGroup) addRead(read *Read) {
-	router, now := c.scheduler.router, c.scheduler.router.GetTime()
-	// The other half of the time is for the next attempt, in case a leader has failed.
-	c.rowDeadline, c.scope.MinTimestamp = min(c.rowDeadline, (now+read.Scope.Deadline)/2), max(c.scope.MinTimestamp, read.Scope.MinTimestamp)
-	c.scope.Deadline = min(c.scope.Deadline, c.rowDeadline, read.barrierDeadline, now+max((read.Scope.Deadline-now)/3, c.scheduler.getSlowTimeout()))
+	router := c.scheduler.router
+	c.rowDeadline, c.scope.MinTimestamp = min(c.rowDeadline, read.rowDeadline), max(c.scope.MinTimestamp, read.Scope.MinTimestamp)
+	c.scope.Deadline = min(c.scope.Deadline, read.attemptDeadline)
 	c.reads, c.isRetry = append(c.reads, read), c.isRetry || read.attemptCount > 1
 	read.groups = router.GroupKeys(nil, len(read.Keys), func(index int) string { return read.Keys[index] })
 	for _, group := range read.groups {
@@ -218,7 +270,7 @@ func (c *readGroup) armShards() {
 		c.callShard(shard, &wire.Request{Body: &wire.BarrierReadArmRequest{Keys: shard.keys}}, func(response *wire.Response) {
 			if shard.isArmed = response.Code == wire.CodeOK; !shard.isArmed {
 				c.finishShard(shard, response)
-			} else if c.scheduler.recordDuration(&c.scheduler.armDuration, startTime); c.timestamp != 0 {
+			} else if c.scheduler.recordArm(startTime); c.timestamp != 0 {
 				c.requestRows(shard)
 			}
 			if c.unarmedCount--; c.unarmedCount == 0 && c.isRetry {
@@ -245,8 +297,7 @@ func (c *readGroup) requestBarrier() {
 			c.repeatReads()
 			return
 		}
-		scheduler.failureCount = 0
-		scheduler.recordDuration(&scheduler.barrierDuration, startTime)
+		scheduler.recordSuccess(startTime)
 		if c.setTimestamp(timestamp); c.timestamp != timestamp && !mutation.IsActive("barrier-read-trusts-its-preview") {
 			c.repeatReads()
 			return

@@ -231,18 +231,20 @@ func (table *Table) endBarrier(b *Barrier, state barrierState) {
 }
 
 // DeferDecision reports whether an attempt, which is ready to be decided at timestamp, must wait for a barrier. If so,
-// AdvanceBarriers resumes it. The attempt keeps the timestamp, so no later barrier defers it.
-func (table *Table) DeferDecision(id protocol.AttemptID, timestamp uint64, operations []kv.Operation) (isDeferred bool) {
+// AdvanceBarriers resumes it. The attempt keeps the timestamp, so no later barrier defers it. isLongWait is true if the
+// barrier covers all keys, because only such a deferral may outlast a few vote delays.
+func (table *Table) DeferDecision(id protocol.AttemptID, timestamp uint64, operations []kv.Operation) (isDeferred, isLongWait bool) {
 	for _, b := range table.barriers {
 		if timestamp > b.timestamp && b.coversDecision(operations) {
 			b.deferralStart, b.deadline, isDeferred = min(b.deferralStart, table.Now), min(b.deadline, table.Now+b.deferralTimeout), true
+			isLongWait = isLongWait || b.coversAllKeys || mutation.IsActive("deferred-decision-leaves-the-limit")
 		}
 	}
 	if isDeferred {
 		table.Counters.DeferredDecisions++
 		table.deferrals = append(table.deferrals, deferral{id, timestamp})
 	}
-	return isDeferred
+	return isDeferred, isLongWait
 }
 
 // GetResolvedTimestamp returns the clock, or a lower timestamp that is below every deferred decision.

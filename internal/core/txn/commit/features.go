@@ -32,7 +32,8 @@ type AdvisoryLocks interface {
 type DecisionGate interface {
 	// DeferDecision reports whether an attempt must not be decided at timestamp yet. If so, the gate later calls
 	// Manager.ResumeDecision, and is asked again with the same timestamp. operations is nil for a rejection.
-	DeferDecision(id protocol.AttemptID, timestamp uint64, operations []kv.Operation) bool
+	// isLongWait takes the attempt out of the concurrency limit.
+	DeferDecision(id protocol.AttemptID, timestamp uint64, operations []kv.Operation) (isDeferred, isLongWait bool)
 }
 
 // DecisionRecorder adds this coordinator's decisions to the batches that have them.

@@ -74,9 +74,11 @@ func (t *transaction) takeDecisionTimestamp() uint64 {
 }
 
 // deferDecision reports whether the attempt, which is ready to be decided at timestamp, must wait for Manager.ResumeDecision.
-func (t *transaction) deferDecision(timestamp uint64) (isDeferred bool) {
+func (t *transaction) deferDecision(timestamp uint64) bool {
 	c := t.coordinator
-	if isDeferred = c.features.Barriers.DeferDecision(t.id, timestamp, t.listDecidedWrites()); isDeferred {
+	// Frequent barrier reads defer most purchases, which the concurrency limit must therefore still count.
+	isDeferred, isLongWait := c.features.Barriers.DeferDecision(t.id, timestamp, t.listDecidedWrites())
+	if isLongWait {
 		c.admission.SuspendTransaction(&t.ticket, admission.ClassLockWait, "")
 	}
 	return isDeferred

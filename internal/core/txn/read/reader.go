@@ -162,7 +162,7 @@ func (r *Reader) handleFetch(request *env.Request, body *wire.FetchRequest) {
 		abortCount:  body.AbortCount, lockTimes: r.leases.getEstimate(body.IsMultiShard),
 		deadline: r.Now + request.Timeout, index: len(r.fetches), arrivalTime: r.Now,
 	}
-	f.mayRegroup = f.isExclusive && (body.MayDefer || body.IsGrouped) && !r.Options.DisableReadGroups
+	f.mayRegroup = (body.MayDefer || body.IsGrouped) && !r.Options.DisableReadGroups
 	f.locks.Handler, f.locks.Owner = f, request.Owner
 	f.setLockPolicy(body.IsMultiShard)
 	r.fetches = append(r.fetches, f)
@@ -178,6 +178,10 @@ func (r *Reader) handleFetch(request *env.Request, body *wire.FetchRequest) {
 		if !f.isExclusive && !r.Options.DisableBarrierReads {
 			// Even a lone read stops no delta if it can use a barrier.
 			interval = max(interval, loneReadInterval)
+		}
+		if r.Now < r.grouper.recoveryEnd && f.mayRegroup {
+			f.deferFetch(maxGroupInterval)
+			return
 		}
 		if interval > 0 && body.MayDefer {
 			f.deferFetch(interval)
