@@ -89,7 +89,7 @@ func TestLimitGrowsAfterARoundTripJumpAtHighUseOnlyWithMinBaseLatency(t *testing
 		var limit Limit
 		runRounds(&limit, 20, time.Millisecond, 200*time.Microsecond, target)
 		previousLimit := limit.GetLimit()
-		limit.MinBaseLatency = minBaseLatency
+		limit.RecordNetworkLatency(0, minBaseLatency)
 		runRounds(&limit, 2, roundTrip, 200*time.Microsecond, target)
 		if actual := limit.GetLimit(); (actual > previousLimit) != expectsGrowth {
 			t.Errorf("limit is %d after %d with MinBaseLatency %v, expected growth: %t", actual, previousLimit, minBaseLatency, expectsGrowth)
@@ -208,7 +208,7 @@ func TestWindowSettlesAtTheCongestionThreshold(t *testing.T) {
 			for window.HasCapacity() {
 				window.BeginRequest()
 			}
-			window.RecordResponse(window.count > threshold, 0)
+			window.RecordResponse(0, window.count > threshold, 0, time.Second)
 			window.EndRequest()
 		}
 		if window.count < threshold*9/10 || window.count > threshold*11/10 {

@@ -51,9 +51,11 @@ func GetTarget(timeout time.Duration) time.Duration {
 // Limit bounds the work in progress so that its latency stays near a target. Latency is work in
 // progress over throughput, so the limit follows the throughput. The zero value is ready for use.
 type Limit struct {
-	// MinBaseLatency is the part of a latency that the network is known to take. Without it, a jump of the round
-	// trip at a high use counts as queueing for as long as the load lasts.
-	MinBaseLatency time.Duration
+	// networkLatency is the part of a latency that the network is known to take, and transitCount the work that it holds.
+	networkLatency time.Duration
+	transitCount   float64
+	// sampleRate counts completions. A rate of starts would include the growth of the limit, and so amplify it.
+	sampleRate PeakRate
 	// count is the work in progress. The limit is spareLimit>>shift + offset.
 	count  int
 	offset float64
@@ -92,6 +94,13 @@ func (l *Limit) BeginWork() {
 
 // EndWork undoes one BeginWork.
 func (l *Limit) EndWork() { l.count-- }
+
+// RecordNetworkLatency precedes each RecordLatency with the part of its latency that the network is known to take. The
+// limit then stays high enough for the recent throughput, however far that part has jumped.
+func (l *Limit) RecordNetworkLatency(now, latency time.Duration) {
+	l.sampleRate.AddEvent(now)
+	l.networkLatency, l.transitCount = latency, l.sampleRate.GetRate(now)*latency.Seconds()
+}
 
 // scaleTarget returns the target for usedCount transactions in progress.
 func (l *Limit) scaleTarget(target time.Duration, usedCount int) time.Duration {
@@ -137,10 +146,15 @@ func (l *Limit) RecordLatency(latency, target time.Duration) {
 	l.updateLatencies(latency, usedCount)
 	target = l.scaleTarget(target, usedCount)
 	// Far below the target, one round covers half of the distance to it.
-	ratio := float64(max(latency, 1)) / max(float64(target), baseLatencyFactor*float64(max(l.baseLatency, l.MinBaseLatency)))
+	ratio := float64(max(latency, 1)) / max(float64(target), baseLatencyFactor*float64(max(l.baseLatency, l.networkLatency)))
 	step := 1 - ratio
 	if ratio < 0.5 {
 		step /= 2 * ratio
 	}
-	l.offset = min(max(l.offset+min(max(step, -maxDecrease), maxIncrease), float64(int(minLimit-spareLimit)>>l.shift)), 2*float64(usedCount), maxLimit)
+	offset := min(l.offset+min(max(step, -maxDecrease), maxIncrease), 2*float64(usedCount))
+	lowestLimit := float64(int(minLimit) >> l.shift)
+	if !mutation.IsActive("limit-ignores-work-in-transit") {
+		lowestLimit = max(lowestLimit, baseLatencyFactor*l.transitCount)
+	}
+	l.offset = min(max(offset, lowestLimit-float64(int(spareLimit)>>l.shift)), maxLimit)
 }

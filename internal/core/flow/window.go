@@ -1,6 +1,10 @@
 package flow
 
-import "time"
+import (
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/base/mutation"
+)
 
 const (
 	// A window stays between minWindow and maxWindow, and exceeds twice its use by at most spareWindow.
@@ -26,6 +30,7 @@ type Window struct {
 	latency time.Duration
 	// congestedLatency is the same average, in which a response without a mark counts as 0.
 	congestedLatency time.Duration
+	responseRate     PeakRate
 }
 
 // HasCapacity reports whether another commit may be sent.
@@ -59,17 +64,24 @@ func (w *Window) RecordLateResponse() {
 }
 
 // RecordResponse adjusts the window for a commit that has yet to call EndRequest.
-func (w *Window) RecordResponse(isCongested bool, latency time.Duration) {
+//
+// Without marks, a higher latency is no queue at the leader. The window then keeps the size that the recent rate
+// needs at that latency, unless that is so near the commit's timeout that the added commits could end as unknown.
+func (w *Window) RecordResponse(now time.Duration, isCongested bool, latency, timeout time.Duration) {
+	w.responseRate.AddEvent(now)
 	w.latency += (latency - w.latency) / smoothingWeight
 	w.congestedLatency -= w.congestedLatency / smoothingWeight
 	if isCongested {
 		w.congestedLatency += latency / smoothingWeight
 	}
 	size, count := spareWindow+w.offset, float64(w.count)
+	hasNoMarks, transitCount := w.congestedLatency < time.Microsecond, w.responseRate.GetRate(now)*min(latency, w.latency).Seconds()
 	switch {
 	case isCongested:
 		size = min(size, count) - windowStep
-	case w.offset < 2*count && w.congestedLatency < time.Microsecond && latency < fastLatency:
+	case hasNoMarks && size < transitCount && latency < timeout/WaitsPerTimeout && !mutation.IsActive("window-ignores-work-in-transit"):
+		size = transitCount
+	case w.offset < 2*count && hasNoMarks && latency < fastLatency:
 		size += fastStep
 	case w.offset < 2*count:
 		size += windowStep

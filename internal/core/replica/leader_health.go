@@ -64,7 +64,7 @@ func (l *leadership) applyHealthModel() {
 		group.Comparison = l.engine.CompareWithOtherLeaders(jitter)
 	}
 	if !mutation.IsActive("limits-ignore-the-round-trip") {
-		l.engine.SetNetworkRoundTrip(group.GetLeastFloor())
+		l.engine.SetNetworkRoundTrip(group.GetRecentRoundTrip())
 	}
 	l.engine.SetCPUShortage(group.GetCPUShortagePercent())
 	l.appends.avoidSlowFollower(&group)

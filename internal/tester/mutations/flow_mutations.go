@@ -1,8 +1,9 @@
 package main
 
 var (
-	slowLinkDetector = newTestDetector("slow-link scenarios", scenarioPackage, "-test.run", "SlowLink|RoundTripJump")
-	epochDetector    = newTestDetector("epoch scenarios", scenarioPackage, "-test.run", "TestEpoch")
+	slowLinkDetector      = newTestDetector("slow-link scenarios", scenarioPackage, "-test.run", "SlowLink|RoundTripJump")
+	roundTripJumpDetector = newTestDetector("round-trip jump scenario", scenarioPackage, "-test.run", "RoundTripJumpAtHighRate")
+	epochDetector         = newTestDetector("epoch scenarios", scenarioPackage, "-test.run", "TestEpoch")
 )
 
 var flowMutations = []definition{
@@ -12,6 +13,8 @@ var flowMutations = []definition{
 	{name: "costly-request-is-not-paced", promise: 6, detectors: []*detector{newTestDetector("cost tests", "./internal/core/txn", "-test.run", "TestWideSearches")}},
 	{name: "choice-repeats-earlier-steps", promise: 6, detectors: []*detector{newTestDetector("projection tests", "./internal/core/lock", "-test.run", "TestChoicesEvaluate")}},
 	{name: "round-trip-jump-counts-as-queueing", promise: 6, detectors: []*detector{newTestDetector("limit tests", "./internal/core/flow")}},
+	{name: "limit-ignores-work-in-transit", promise: 6, detectors: []*detector{roundTripJumpDetector}},
+	{name: "window-ignores-work-in-transit", promise: 6, detectors: []*detector{roundTripJumpDetector}},
 	{name: "epoch-has-many-entries", promise: 6, detectors: []*detector{epochDetector}},
 	{name: "leader-awaits-overdue-epoch", promise: 6, detectors: []*detector{epochDetector}},
 }

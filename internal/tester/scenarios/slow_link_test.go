@@ -96,3 +96,22 @@ func TestRoundTripJumpCausesNoElection(t *testing.T) {
 		}
 	})
 }
+
+// The work in progress must grow by the factor of the jump, which is far beyond the spare capacity of the limits and windows.
+func TestRoundTripJumpAtHighRateKeepsTheThroughput(t *testing.T) {
+	t.Parallel()
+	const shardCount, commitsPerSecond, roundTrip = 2, 4000, 150 * time.Millisecond
+	c := newDefaultConfig(shardCount)
+	c.Cluster.InvariantInterval = 100 * time.Millisecond
+	runOnce(t, c, func(f *fixture) {
+		f.client.Timeout = 5 * time.Second
+		l := f.startUncontendedCommits(shardCount, commitsPerSecond)
+		f.requireOnlyCommits(l, time.Second)
+		delay := f.DelayMessages(roundTrip / 2)
+		// A commit needs up to 6 round trips. One that meets the old limits also waits for the first answer, which needs 5.
+		l.requireLatency(3*time.Second, 11*roundTrip)
+		l.stopCalls()
+		delay.Remove()
+		f.AwaitDelayedMessages()
+	})
+}

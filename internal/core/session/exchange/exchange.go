@@ -326,7 +326,7 @@ func (r *Router) handleResponse(route *route, replica int, response *wire.Respon
 	isPending := response.Outcome.Status == kv.StatusPending && (e.IsContinuation || !mutation.IsActive("lookup-returns-pending"))
 	// A quick refusal is no sign of spare capacity.
 	if isLatestCopy && e.holdsWindow && (response.Code == wire.CodeOK || response.IsCongested) {
-		route.recordResponse(r.config.Clock(), e.sendTime, response.IsCongested)
+		route.recordResponse(r.config.Clock(), e, response.IsCongested)
 	} else if !isLatestCopy && e.isNewCommit() && response.Code == wire.CodeOK && !response.IsCongested {
 		route.window.RecordLateResponse()
 	}

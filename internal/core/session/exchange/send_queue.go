@@ -58,9 +58,9 @@ func (r *route) canSendNow(e *exchange) bool {
 	}
 }
 
-func (q *sendQueue) recordResponse(now, sendTime time.Duration, isCongested bool) {
-	q.window.RecordResponse(isCongested, now-sendTime)
-	q.usefulDeadline = now + usefulLatencyFactor*(now-sendTime)
+func (q *sendQueue) recordResponse(now time.Duration, e *exchange, isCongested bool) {
+	q.window.RecordResponse(now, isCongested, now-e.sendTime, e.timeout)
+	q.usefulDeadline = now + usefulLatencyFactor*(now-e.sendTime)
 }
 
 // getUsefulTimeout returns the least time that a commit needs under overload. Once few are in flight, the mean

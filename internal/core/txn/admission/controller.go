@@ -386,7 +386,7 @@ func (a *Controller) ReturnTicket(ticket *Ticket, isDecided bool) {
 	case ticket.class != ClassRunning:
 	case isSample:
 		// The decision's replication follows the two round trips of a vote.
-		a.limit.MinBaseLatency = 3 * a.peers.GetNetworkRoundTrip()
+		a.limit.RecordNetworkLatency(a.Now, 3*a.peers.GetNetworkRoundTrip())
 		a.limit.RecordLatency(latency, a.GetTarget())
 		fallthrough
 	default:

@@ -263,7 +263,7 @@ func (t *Table) getAllowance(p *peer) time.Duration {
 func (t *Table) RecordVoteDelay(shard keyspace.ShardID, delay, target time.Duration, isResent bool) {
 	if !isResent {
 		// A vote needs the prepare's round trip and that of its replication.
-		t.peers[shard].voteLimit.MinBaseLatency = 2 * t.networkRoundTrip
+		t.peers[shard].voteLimit.RecordNetworkLatency(t.Now, 2*t.networkRoundTrip)
 		t.peers[shard].voteLimit.RecordLatency(delay, target)
 	}
 	t.peers[shard].voteRate.AddEvent(t.Now)
