@@ -268,6 +268,7 @@ func (m *model) advanceReplica(id catalog.ReplicaID) {
 				}
 			}
 		}
+	case m.contactTimes[id] == 0: // A new group waits for all three replicas.
 	case !isExcluded && m.now-m.contactTimes[id] > time.Second && !slices.ContainsFunc(id.ListPeers(), func(peer catalog.ReplicaID) bool { return m.exclusions[peer] != 0 }):
 		m.exclusionCount++
 		m.exclusions[id] = m.exclusionCount

@@ -152,11 +152,12 @@ func (p *planner) advanceResharding(memoryWaits map[catalog.HostID]string) {
 
 // advanceNewGroups returns what the added groups wait for. Package reshard sees them only once no node may create its directory
 // any more. Until then no shard has heard of them, so a cancellation just deletes them, even if one of their hosts is dead.
+// So does the loss of a host, because a group that has never run cannot exclude its replica. The next step adds them on other hosts.
 func (p *planner) advanceNewGroups(reports []*txn.ShardReport, memoryWaits map[catalog.HostID]string) string {
 	firstShard := int(p.Sharding.NewGroups.FirstShard)
 	// A recovered catalog, or another copy of a cluster file, can lack the end of this step.
 	mayKnowGroups := func(report *txn.ShardReport) bool { return report == nil || report.Map.GetShardCount() > firstShard }
-	if p.Sharding.Goal.IsCancelled && !slices.ContainsFunc(reports[:firstShard], mayKnowGroups) {
+	if (p.Sharding.Goal.IsCancelled || p.hasLostNewNode(firstShard)) && !slices.ContainsFunc(reports[:firstShard], mayKnowGroups) {
 		p.removeGroups(firstShard)
 		return "deleting the new groups"
 	}
@@ -173,6 +174,15 @@ func (p *planner) advanceNewGroups(reports []*txn.ShardReport, memoryWaits map[c
 		p.Sharding.NewGroups = nil
 	}
 	return cmp.Or(memoryWait, "the new groups have started")
+}
+
+// hasLostNewNode reports whether a node of the groups from firstShard on is due for a replacement, and its agent does not answer either.
+func (p *planner) hasLostNewNode(firstShard int) bool {
+	return p.IsManaged() && !p.Settings.IsPaused && slices.ContainsFunc(p.ListReplicas(), func(id catalog.ReplicaID) bool {
+		host := p.FindHost(p.GetReplica(id).Instance.HostID)
+		return id.Group == catalog.DataGroup && int(id.Address.GetShard()) >= firstShard && host.State != catalog.HostMaintenance && p.Agents[host.ID] == nil &&
+			hasLasted(p.silenceTimes, p.GetInstanceID(id), max(p.Settings.ReplaceAfter, silentPeerTimeout), p.now)
+	})
 }
 
 // removeGroups waits for the next round if this one has changed their replicas, because it may list only committed instances for deletion.

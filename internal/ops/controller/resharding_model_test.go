@@ -97,7 +97,7 @@ func (m *model) followGroups(document *catalog.Document) {
 		if previous, wasUsed := m.latest[id]; wasUsed && previous.Generation >= instance.Generation || m.processes[instance] != nil {
 			m.t.Fatalf("the new %+v does not supersede %+v", instance, previous)
 		}
-		m.latest[id], m.contactTimes[id] = instance, m.now
+		m.latest[id], m.contactTimes[id] = instance, 0
 		m.processes[instance] = &modelProcess{host: document.GetReplica(id).Instance.HostID, directory: &modelDirectory{}}
 		if delete(m.exclusions, id); id.Address.GetReplica() == 0 {
 			report := txn.ShardReport{Map: document.GetSlotMap(), Slots: keyspace.NewSlotSet(), Role: protocol.RoleJoining}

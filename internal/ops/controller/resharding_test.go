@@ -88,6 +88,18 @@ func TestHostWithoutFreeSpaceGivesReplicasToAnAddedHost(t *testing.T) {
 	m.runUntil("the moves to the added host", func(d *catalog.Document) bool { return len(listHostNodes(d, added)) == 2 })
 }
 
+func TestGrowthContinuesOnASpareIfAHostDiesBeforeItsNewNodeStarts(t *testing.T) {
+	m := newModel(t, 2, 3)
+	spare := m.addHost(catalog.NoZone)
+	m.setGoal(clusterfile.ShardingGoal{ShardCount: 3})
+	m.runUntil("a new group", func(d *catalog.Document) bool { return d.CountGroups() == 3 })
+	m.setHostDown(getHostID(2), true)
+	m.runUntil("the end of the growth", func(d *catalog.Document) bool { return d.Sharding.Goal == nil })
+	if document := m.loadDocument(); document.Sharding.WasCancelled || countNodes(document, spare) != 3 {
+		t.Errorf("the spare has %d nodes, and WasCancelled is %t, expected 3 and false", countNodes(document, spare), document.Sharding.WasCancelled)
+	}
+}
+
 func TestCancellationDeletesGroupsThatCannotStart(t *testing.T) {
 	m := newModel(t, 2, 3)
 	m.setGoal(clusterfile.ShardingGoal{ShardCount: 3})
