@@ -105,7 +105,7 @@ func (m *Migrator) handleData(from wire.Address, data *protocol.SlotData) {
 		m.current.Cursor, m.nextStepTime = data.NextCursor, m.Now
 		// A source that exceeds the limit of the pull needs the full rate too. The next pull then overlaps the log round,
 		// except the first of the outbox, which can make the source freeze the slots.
-		isUrgent, hasUnappliedStep := lastRecordOffset >= 2*m.getStepBytes() || !record.Cursor.HasAllRows && separatesHotSlots(&record.Migration), m.stepBatch != 0
+		isUrgent, hasUnappliedStep := lastRecordOffset >= 2*m.getStepBytes() || !record.Cursor.HasAllRows && separatesHotSlots(m.Shards, &record.Migration), m.stepBatch != 0
 		if m.pacedBytes = len(data.Records); isUrgent {
 			m.pacedBytes = 0
 		}

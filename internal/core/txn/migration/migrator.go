@@ -195,10 +195,14 @@ func (m *Migrator) getStepBytes() int {
 }
 
 // separatesHotSlots reports whether migration has so few slots that its purpose is to move their load. Its copy has no pauses,
-// because the overload that it ends would lengthen each.
-func separatesHotSlots(migration *protocol.Migration) bool {
-	const maxHotSlotCount = 16
-	return migration.Slots.CountSlots() <= maxHotSlotCount && !mutation.IsActive("hot-slots-are-paced")
+// because the overload that it ends would lengthen each. A change of the count of many shards moves as few, but they are a large part of a shard's.
+func separatesHotSlots(shards keyspace.Map, migration *protocol.Migration) bool {
+	const maxHotSlotCount, hotSlotDivisor = 16, 8
+	slotCount := migration.Slots.CountSlots()
+	isSmallPartOf := func(shard keyspace.ShardID) bool {
+		return shards.HasShard(shard) && slotCount <= shards.GetShardSlots(shard).CountSlots()/hotSlotDivisor
+	}
+	return slotCount <= maxHotSlotCount && isSmallPartOf(migration.Source) && isSmallPartOf(migration.Target) && !mutation.IsActive("hot-slots-are-paced")
 }
 
 // getStepPause follows a page of a copy or purge. While no transaction is queued, the pause is a fraction of that after a client's

@@ -69,7 +69,7 @@ func (s *PullServer) HandlePull(from wire.Address, payload []byte, isReady bool)
 	case !pull.Cursor.HasAllRows:
 		migration := &s.state.Migration
 		s.readPage(from, data, rowstore.Range{
-			StartKey: pull.Cursor.NextKey, EndKey: rowstore.KeyLimit, ByteLimit: byteLimit, Slots: migration.Slots, IsUrgent: separatesHotSlots(migration),
+			StartKey: pull.Cursor.NextKey, EndKey: rowstore.KeyLimit, ByteLimit: byteLimit, Slots: migration.Slots, IsUrgent: separatesHotSlots(s.Shards, migration),
 		})
 		return &pull
 	case offset < s.state.OutboxBytes:
