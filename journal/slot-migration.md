@@ -64,6 +64,17 @@ With orders of 4,000 bytes, [a migration never ended](bugs/migration-never-ended
 | Freeze in spite of a backlog | The pause would have no bound. |
 | Admit three quarters of what the target has read, after a slack of 32 MiB | Chosen as the last resort. It ends 2 s after the target's last progress. |
 
+Two shards on 4 shared cores, with orders of 4,000 bytes, and a migration of 2,001 slots after 5 s. Single runs, at a load average of 60 to 120:
+
+| Purchases/s; seconds of load after the command | Before | After |
+|---|--:|--:|
+| 5,000; 40 | 10.3 s | 4.1 s |
+| 7,000; 40 | 67.0 s | 6.2 s |
+| 8,000; 25 | 50.0 s | 27.8 s |
+
+At 8,000 the copy took 5 s, but the target, with its own 16 MB/s, then pulled only 7 to 28 MB/s. 183 of 240,000 purchases failed, and the migration ended after the load.
+The throttle needs up to four times as long as the target takes to read the backlog and the slack. Overlapping a pull with the log round gained little there (29.6 and 27.4 s without it).
+
 ## The handover
 
 The source freezes the slots in memory, waits until none of their lock entries is in use, and logs the release. That one rule covers branches, members, own attempts, outcome rows, loads and unapplied writes.
