@@ -16,6 +16,7 @@ A store frees space in steps: its write buffer at the end of a checkpoint, and l
 
 **The limit** is the free space divided by the time that the job would need without pauses, and the lower of two: one for the running checkpoint, and one for the running compaction.
 A meter times each chunk between two pauses, so CPU shortage, reads and syncs all count. The age of the current chunk is added, so the limit falls on a stalled disk too.
+The output of a compaction is predicted from that of the last one, and after a start from the store's compression. A fixed half was too low for large random values.
 An ordinary load never reaches a limit that is defined in this way, however slowly its jobs are paced.
 
 **Jobs stop pausing first,** at half of a checkpoint's limit and a third of a compaction's. That replaces the fixed 90 s before the 48th sublevel, which was too early for a small store and too late for a slow disk.
@@ -27,7 +28,9 @@ falls to 37% in each cycle. With half it falls to 50%, and cycles converge on ab
 Prepares cannot wait, so they may run 250 ms ahead, and are then refused. Small transactions and small prepares each keep a quarter of the limit, whatever a large transaction or a migration has written.
 
 **Only the leader's store counts.** A commit needs two logs and no follower's store, so a slow follower just applies later. The wait at 48 sublevels remains as its bound.
-A leader that stays at its limit for 3 s leaves for a follower that has not been at half of its own for four times the job's duration. That is a new flag in the header, which earlier builds ignore.
+A leader that stays at its limit for 3 s leaves only for a faster store: one that has not been at half of its limit for four times the job's duration, and would not have been with just 8 free sublevels.
+The first version lacked that last condition. I had assumed that equal disks reach their limits within one cycle, but a follower that had just compacted looked fast, and three of four shards on slow disks changed their leader once.
+A return to the preferred leader checks only the first condition, because an ordinary peak can meet the second. Both are flags in the header, which earlier builds ignore.
 
 | Rejected, without a measurement | Why |
 |---|---|

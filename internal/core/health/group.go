@@ -50,7 +50,8 @@ type Member struct {
 	// ReachesMoreShards is true if the replica reaches a shard that the leader cannot.
 	ReachesMoreShards bool
 	// HasWritePressure is true if the checkpoints or compactions of a follower have recently been too slow for the shard's writes.
-	HasWritePressure bool
+	// HasLatentWritePressure is also true if they would have been with the debt of a leader that is at its write limit.
+	HasWritePressure, HasLatentWritePressure bool
 }
 
 // Comparison sets a leader against those of the other shards. The zero value means that too few have reported.
@@ -274,7 +275,7 @@ func (g *Group) isSlowerReplica(subject, alternative int, margin time.Duration) 
 
 // hasSlowerStore reports whether the leader limits the shard's writes to a rate that follower would exceed.
 func (g *Group) hasSlowerStore(follower int) bool {
-	return g.IsAtWriteLimit && !g.Members[follower].HasWritePressure
+	return g.IsAtWriteLimit && !g.Members[follower].HasLatentWritePressure
 }
 
 // isSuitable reports whether a leader may leave for target without urgency.

@@ -50,7 +50,7 @@ func (l *leadership) describeGroup() health.Group {
 		group.Members[follower.replica] = health.Member{
 			Standing: report.standing, Observed: l.prober.getObservations(follower.replica), Distance: l.prober.distances[follower.replica],
 			SyncLatency: report.syncLatency, SchedulingDelay: report.schedulingDelay,
-			IsPreferred: l.prober.reports[follower.replica].isPreferred, HasWritePressure: report.hasWritePressure,
+			IsPreferred: l.prober.reports[follower.replica].isPreferred, HasWritePressure: report.hasWritePressure, HasLatentWritePressure: report.hasLatentWritePressure,
 			CanLead: l.isEligibleToLead(follower), IsPrepared: report.prefersToLead, ReachesMoreShards: len(l.probe.exclusiveShards[follower.replica]) > 0,
 		}
 	}

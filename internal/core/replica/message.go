@@ -77,15 +77,15 @@ type header struct {
 	isWarm bool
 	// isOutOfSpace is true while a full disk keeps the sender from taking entries.
 	isOutOfSpace bool
-	// The three flags below affect only speed, and builds that do not know them ignore them.
+	// The flags below affect only speed, and builds that do not know them ignore them.
 	//
 	// needsSuccessor, from a leader, asks the receiver to catch up and to load its caches at full speed.
 	needsSuccessor bool
 	// acceptsEarlyReturn is true if the sender is the preferred leader, and only its unapplied entries keep it from leading.
 	acceptsEarlyReturn bool
-	// hasWritePressure is true if the sender's store has recently been near its write limit.
-	hasWritePressure bool
-	standing         health.Standing
+	// hasWritePressure is true from rowstore.PressureRecent, and hasLatentWritePressure from rowstore.PressureLatent.
+	hasWritePressure, hasLatentWritePressure bool
+	standing                                 health.Standing
 }
 
 func (h *header) appendTo(buffer []byte) []byte {
@@ -96,7 +96,7 @@ func (h *header) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendInt(codec.AppendInt(buffer, h.syncLatency.Milliseconds()), h.timeoutExtension.Milliseconds())
 	buffer = codec.AppendCount(codec.AppendInt(buffer, h.schedulingDelay.Milliseconds()), h.writeRate)
 	return codec.AppendFlags(h.standing.AppendTo(buffer), h.canLead, h.prefersToLead, h.hasContactWithThird, h.hasApplyBacklog, h.isWarm, h.isOutOfSpace, h.hasContactWithReceiver,
-		h.needsSuccessor, h.acceptsEarlyReturn, h.hasWritePressure)
+		h.needsSuccessor, h.acceptsEarlyReturn, h.hasWritePressure, h.hasLatentWritePressure)
 }
 
 func readHeader(reader *codec.Reader) header {
@@ -109,7 +109,7 @@ func readHeader(reader *codec.Reader) header {
 	h.writeRate = reader.ReadBounded(math.MaxInt / 2)
 	h.standing = health.ReadStanding(reader)
 	reader.ReadFlags(&h.canLead, &h.prefersToLead, &h.hasContactWithThird, &h.hasApplyBacklog, &h.isWarm, &h.isOutOfSpace, &h.hasContactWithReceiver,
-		&h.needsSuccessor, &h.acceptsEarlyReturn, &h.hasWritePressure)
+		&h.needsSuccessor, &h.acceptsEarlyReturn, &h.hasWritePressure, &h.hasLatentWritePressure)
 	return h
 }
 

@@ -11,7 +11,7 @@ import (
 func TestLeaderAtItsWriteLimitLeavesOnlyForAFasterStore(t *testing.T) {
 	g := startGroupOnHosts(t, simcluster.Config{})
 	g.nodes[0].Store.WritePressure = rowstore.PressureAtLimit
-	g.nodes[1].Store.WritePressure, g.nodes[2].Store.WritePressure = rowstore.PressureRecent, rowstore.PressureAtLimit
+	g.nodes[1].Store.WritePressure, g.nodes[2].Store.WritePressure = rowstore.PressureLatent, rowstore.PressureAtLimit
 	g.expectTransferCount(15*time.Second, 0)
 	g.nodes[2].Store.WritePressure = rowstore.PressureNone
 	g.expectTransferCount(5*time.Second, 1)
@@ -21,6 +21,6 @@ func TestLeaderAtItsWriteLimitLeavesOnlyForAFasterStore(t *testing.T) {
 	// Neither a slow follower nor the return to the preferred one moves this leader.
 	g.nodes[0].Store.WritePressure = rowstore.PressureRecent
 	g.expectTransferCount(15*time.Second, 1)
-	g.nodes[0].Store.WritePressure = rowstore.PressureNone
+	g.nodes[0].Store.WritePressure = rowstore.PressureLatent
 	g.waitForLeader(g.nodes[0], 10*time.Second)
 }

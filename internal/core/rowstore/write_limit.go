@@ -14,8 +14,10 @@ type WritePressure uint8
 // The pressures.
 const (
 	PressureNone WritePressure = iota
-	// PressureRecent means that the writes have been near the limit within the last few checkpoints or compactions. As a
-	// leader, the replica would probably have to refuse some.
+	// PressureLatent means that the compactions are so slow that a larger debt would have put the recent writes near the limit.
+	// The replicas of a shard reach their largest debt at different times.
+	PressureLatent
+	// PressureRecent means that the writes have been near the limit within the last few checkpoints or compactions.
 	PressureRecent
 	// PressureAtLimit means that the writes are at the limit, or above it.
 	PressureAtLimit

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"math"
 	"sync/atomic"
 	"time"
@@ -8,12 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-const (
-	// defaultOutputRatio is compactionDebt.outputRatio before the first compaction.
-	defaultOutputRatio = 0.5
-	// minSampledOutputBytes excludes moves and small compactions from that ratio.
-	minSampledOutputBytes = 4 * chunkBytes
-)
+// minSampledOutputBytes excludes moves and small compactions from compactionDebt.outputRatio.
+const minSampledOutputBytes = 4 * chunkBytes
 
 // compactionDebt predicts the time until the sublevel count next falls, which it does only at the end of a compaction of level 0.
 type compactionDebt struct {
@@ -34,9 +31,6 @@ type runningCompaction struct {
 
 func (d *compactionDebt) recordBegin(info pebble.CompactionInfo) {
 	compaction := &runningCompaction{isFromLevel0: len(info.Input) > 0 && info.Input[0].Level == 0, outputRatio: d.outputRatio}
-	if compaction.outputRatio == 0 {
-		compaction.outputRatio = defaultOutputRatio
-	}
 	for _, level := range info.Input {
 		for index := range level.Tables {
 			compaction.inputBytes += float64(level.Tables[index].Size)
@@ -56,17 +50,18 @@ func (d *compactionDebt) recordEnd(info pebble.CompactionInfo) {
 //
 // It subtracts only half of the progress of a compaction of level 0. The limit thus halves until the end, and leaves a quarter of the
 // free sublevels. Otherwise the next, larger compaction could begin with none.
-func (d *compactionDebt) predictSeconds(now time.Time, metrics *pebble.Metrics) float64 {
+func (d *compactionDebt) predictSeconds(now time.Time, metrics *tableMetrics) float64 {
 	compaction := d.running.Load()
 	if compaction == nil {
 		return 0
 	}
+	outputRatio := cmp.Or(compaction.outputRatio, metrics.compressionRatio)
 	// The results grow again once a compaction exceeds expectedBytes.
-	writtenBytes, expectedBytes := d.meter.getWrittenBytes(), compaction.inputBytes*compaction.outputRatio
+	writtenBytes, expectedBytes := d.meter.getWrittenBytes(), compaction.inputBytes*outputRatio
 	if compaction.isFromLevel0 {
 		return d.meter.predictSeconds(now, max(expectedBytes-writtenBytes/2, writtenBytes/2))
 	}
-	return d.meter.predictSeconds(now, math.Abs(expectedBytes-writtenBytes)+countLaterInputBytes(metrics)*compaction.outputRatio)
+	return d.meter.predictSeconds(now, math.Abs(expectedBytes-writtenBytes)+countLaterInputBytes(metrics.Metrics)*outputRatio)
 }
 
 // countLaterInputBytes estimates the input of the next compaction of level 0, and of those of the overfull levels, which may precede it.

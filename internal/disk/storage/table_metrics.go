@@ -10,11 +10,13 @@ type tableMetrics struct {
 	// fileSizes has the size of each live table by its file number, and diskBytes is their sum.
 	fileSizes map[uint64]uint64
 	diskBytes uint64
+	// compressionRatio is diskBytes divided by the size before compression.
+	compressionRatio float64
 }
 
 // readTableMetrics reads only the sizes of the files that previous lacks.
 func (s *DiskStore) readTableMetrics(previous *tableMetrics) *tableMetrics {
-	metrics := &tableMetrics{Metrics: s.database.Metrics(), fileSizes: previous.fileSizes, diskBytes: previous.diskBytes}
+	metrics := &tableMetrics{Metrics: s.database.Metrics(), fileSizes: previous.fileSizes, diskBytes: previous.diskBytes, compressionRatio: previous.compressionRatio}
 	if metrics.Total().TablesSize == previous.Total().TablesSize {
 		return metrics
 	}
@@ -37,6 +39,7 @@ func (s *DiskStore) readTableMetrics(previous *tableMetrics) *tableMetrics {
 	for _, size := range metrics.fileSizes {
 		metrics.diskBytes += size
 	}
+	metrics.compressionRatio = min(float64(metrics.diskBytes)/float64(max(metrics.Total().TablesSize, 1)), 1)
 	return metrics
 }
 

@@ -15,8 +15,9 @@ const (
 	// A job no longer pauses from these ratios of the write rate to its limit. The limit of a compaction falls until its end.
 	unpacedCheckpointLoad, unpacedCompactionLoad = 0.5, 0.33
 	// From highLoad the pressure is rowstore.PressureRecent for pressureTimeFactor times the job's duration, up to maxPressureTime.
-	// The replicas of a shard reach their limits at different times.
 	highLoad, pressureTimeFactor, maxPressureTime = 0.5, 4, 10 * time.Minute
+	// It is rowstore.PressureLatent for as long, if only latentSublevelCount free sublevels would give highLoad.
+	latentSublevelCount = maxSublevelCount - unpacedSublevelCount
 	// From limitLoad it is rowstore.PressureAtLimit for limitPressureTime.
 	limitLoad, limitPressureTime = 0.9, time.Second
 	// writeRateInterval is the time of one sample of the write rate.
@@ -43,9 +44,9 @@ type writeLimiter struct {
 	sampleTime  time.Time
 	sampleBytes int64
 	// bytesPerSecond is 0 if there is no limit.
-	bytesPerSecond                         float64
-	recentPressureEnd, limitingPressureEnd time.Time
-	pressure                               rowstore.WritePressure
+	bytesPerSecond                                            float64
+	latentPressureEnd, recentPressureEnd, limitingPressureEnd time.Time
+	pressure                                                  rowstore.WritePressure
 }
 
 // GetWriteLimit implements rowstore.Rows. The rate is that of the last Poll.
@@ -91,11 +92,17 @@ func (l *writeLimiter) applyLimit(now time.Time, headroomBytes int64, jobSeconds
 	if load = l.writeRate / limit; load >= limitLoad {
 		l.limitingPressureEnd = now.Add(limitPressureTime)
 	}
-	pressureSeconds := min(pressureTimeFactor*jobSeconds, maxPressureTime.Seconds())
-	if end := now.Add(limitPressureTime + time.Duration(pressureSeconds*float64(time.Second))); load >= highLoad && end.After(l.recentPressureEnd) {
-		l.recentPressureEnd = end
+	if load >= highLoad {
+		extendPressure(&l.recentPressureEnd, now, jobSeconds)
 	}
 	return load
+}
+
+func extendPressure(end *time.Time, now time.Time, jobSeconds float64) {
+	pressureSeconds := min(pressureTimeFactor*jobSeconds, maxPressureTime.Seconds())
+	if newEnd := now.Add(limitPressureTime + time.Duration(pressureSeconds*float64(time.Second))); newEnd.After(*end) {
+		*end = newEnd
+	}
 }
 
 // updateWriteLimit is part of Poll.
@@ -114,13 +121,19 @@ func (s *DiskStore) updateWriteLimit(now time.Time) {
 	checkpointLoad := limiter.applyLimit(now, freeBytes, checkpointSeconds)
 	setUrgency(&limiter.isCheckpointUrgent, checkpointLoad >= unpacedCheckpointLoad, s.checkpointCredits)
 	sublevelBytes := cmp.Or(limiter.sublevelBytes, int64(s.bufferCapacityBytes)*minCheckpointPercent/100)
-	compactionLoad := limiter.applyLimit(now, freeBytes+freeSublevelCount*sublevelBytes, limiter.debt.predictSeconds(now, metrics.Metrics))
+	compactionSeconds := limiter.debt.predictSeconds(now, metrics)
+	if limiter.writeRate*compactionSeconds >= highLoad*latentSublevelCount*float64(sublevelBytes) {
+		extendPressure(&limiter.latentPressureEnd, now, compactionSeconds)
+	}
+	compactionLoad := limiter.applyLimit(now, freeBytes+freeSublevelCount*sublevelBytes, compactionSeconds)
 	setUrgency(&limiter.isCompactionUrgent, compactionLoad >= unpacedCompactionLoad, s.compactionCredits)
 	switch {
 	case now.Before(limiter.limitingPressureEnd):
 		limiter.pressure = rowstore.PressureAtLimit
 	case now.Before(limiter.recentPressureEnd):
 		limiter.pressure = rowstore.PressureRecent
+	case now.Before(limiter.latentPressureEnd):
+		limiter.pressure = rowstore.PressureLatent
 	default:
 		limiter.pressure = rowstore.PressureNone
 	}

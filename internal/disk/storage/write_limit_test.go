@@ -50,6 +50,18 @@ func TestWriteLimitFallsGraduallyWhileACompactionIsLate(t *testing.T) {
 	// The time of the test itself is negligible beside that of this compaction.
 	const compactionTime = time.Hour
 	store.limiter.debt.meter.beginChunk(time.Now().Add(-compactionTime))
+	// applyLoad begins a new sample, so that the write rate is independent of the test's speed.
+	applyLoad := func(load float64) rowstore.WritePressure {
+		store.Poll()
+		limiter := &store.limiter
+		limiter.latentPressureEnd, limiter.recentPressureEnd, limiter.limitingPressureEnd = time.Time{}, time.Time{}, time.Time{}
+		limiter.writeRate, limiter.sampleTime = load*limiter.bytesPerSecond, time.Now()
+		store.updateWriteLimit(limiter.sampleTime)
+		return store.GetWritePressure()
+	}
+	if low, medium := applyLoad(0.05), applyLoad(0.25); low != rowstore.PressureNone || medium != rowstore.PressureLatent {
+		t.Errorf("the pressure is %d at 5%% of the limit and %d at 25%%, expected PressureNone and PressureLatent", low, medium)
+	}
 	for previousLimit := 0.0; store.getSublevelCount() < maxSublevelCount; {
 		addSublevel()
 		store.Poll()
@@ -59,10 +71,7 @@ func TestWriteLimitFallsGraduallyWhileACompactionIsLate(t *testing.T) {
 		}
 		previousLimit = limit
 	}
-	// The replacement of a sample that has just begun makes the write rate independent of the test's speed.
-	store.limiter.writeRate, store.limiter.sampleTime = store.GetWriteLimit().BytesPerSecond, time.Now()
-	store.updateWriteLimit(store.limiter.sampleTime)
-	if pressure, isUrgent := store.GetWritePressure(), store.limiter.isCompactionUrgent.Load(); pressure != rowstore.PressureAtLimit || !isUrgent {
+	if pressure, isUrgent := applyLoad(1), store.limiter.isCompactionUrgent.Load(); pressure != rowstore.PressureAtLimit || !isUrgent {
 		t.Errorf("at the limit the pressure is %d and isCompactionUrgent %t, expected PressureAtLimit and true", pressure, isUrgent)
 	}
 	resumeCompactions()
@@ -133,7 +142,7 @@ func TestCompactionDebtCountsTheWorkUntilLevel0Shrinks(t *testing.T) {
 		var debt compactionDebt
 		debt.recordBegin(pebble.CompactionInfo{Input: []pebble.LevelInfo{{Level: test.inputLevel, Tables: []pebble.TableInfo{{Size: 200 * megabyte}}}}})
 		debt.meter.chunkStartTime, debt.meter.secondsPerByte, debt.meter.writtenBytes = time.Time{}, 1.0/megabyte, test.writtenMegabytes*megabyte
-		if seconds := debt.predictSeconds(time.Now(), &metrics); math.Abs(seconds-test.expectedMegabytes) > 0.01 {
+		if seconds := debt.predictSeconds(time.Now(), &tableMetrics{Metrics: &metrics, compressionRatio: 0.5}); math.Abs(seconds-test.expectedMegabytes) > 0.01 {
 			t.Errorf("%+v: the prediction at 1 MiB/s is %v s", test, seconds)
 		}
 	}
