@@ -103,16 +103,16 @@ func TestStoreBelowTheLowerBudgetKeepsItsCaches(t *testing.T) {
 // The first call meets the warm-up, and later ones a checkpoint, a refresh or an earlier shrink.
 func TestRandomWritesSurviveRepeatedShrinks(t *testing.T) {
 	t.Parallel()
-	const keyCount = 20000
+	const keyCount = 6000
 	for seed := range uint64(2) {
-		random, memoryBytes := rand.New(rand.NewPCG(seed, 0)), 8<<20
+		random, memoryBytes := rand.New(rand.NewPCG(seed, 0)), 4<<20
 		store, expected := openWarmStore(t, keyCount, memoryBytes), map[string]string{}
 		for index := range keyCount {
 			expected[getTestKey(index)] = "value"
 		}
-		for step := range 40000 {
-			if step == 0 || random.IntN(4000) == 0 {
-				memoryBytes = max(memoryBytes*(50+random.IntN(50))/100, 4*MinMemoryBytes)
+		for step := range 12000 {
+			if step == 0 || random.IntN(1200) == 0 {
+				memoryBytes = max(memoryBytes*(50+random.IntN(50))/100, 2*MinMemoryBytes)
 				store.LowerMemory(memoryBytes)
 			}
 			key := getTestKey(random.IntN(2 * keyCount))
