@@ -41,9 +41,34 @@ A return to the preferred leader checks only the first condition, because an ord
 
 ## Measurements
 
-One shard with `memory_bytes` of 16 MiB, random IDs and orders of 1,500 bytes, on a machine with a load average of 50 to 80.
+One shard with `memory_bytes` of 16 MiB, random IDs and orders of 1,500 bytes. The machine had a load average of 35 to 80, and steal time was not recorded. Each figure is one run.
 
 | Load | Build | Committed | Slowest second | Unknown | Changes of leader |
 |---|---|--:|--:|--:|--:|
 | 5,000 a second for 90 s, three nodes on one core | Before | 388,000 | 0, for up to 2 s | 2,128 | 8 |
 | | After | 315,000 | 1,384 | 0 | 0 |
+| The same, both builds at the same time | Before | 363,000 | 0, for 2 s | 174 | 8 |
+| | After | 343,000 | 1,036 | 0 | 0 |
+| 1,000 a second for 100 s on a store of 230 MiB, with 35 ms for each writeback | Before | 85,000 | 0, for 14 s | 265 | about 9 |
+| | None of the progress counts | 67,000 | 139 | 0 | 0 |
+| | Half of it counts | 77,000 | 326 | 0 | 1 |
+| | And the follower's latent pressure | 83,000 | 489 | 0 | 0 |
+
+The last four runs began with different sublevel counts, which explains part of their differences. Two shards with 50 ms for each writeback went from 925 to 232 purchases a second during one compaction of 90 s, without a transfer.
+Their median latency was 240 to 420 ms, after up to 1.9 s in the first seconds of the overload. With 100 ms on the leader alone, it left after 5 and 10 s in two runs, and the shard then took its whole load beside that follower.
+
+A build that logged each engagement ran `crush` on 12 cores, before the latent pressure and the measured compression were added:
+
+| Shards, purchases a second | Highest ratio of the writes to a checkpoint's limit | To a compaction's | Engagements | Stolen cores |
+|---|--:|--:|--:|--:|
+| 4, 100,000 for 70 s | 0.28 | 0.13 | 2, while it loaded the rows | 0.8 |
+| 8, overloaded at 183,000 for 40 s | 0.48 | 0.14 | 0 | 0 |
+
+The first of those charged a start with its cost, which is several times the bytes of a transaction with many keys. The second charged the encoded size.
+
+## What remains
+
+- A migration's import and the expiries of holds count against the limit, but do not wait for it. They can still fill a store.
+- A follower can reach 48 sublevels before its leader does. If the leader then fails and the other follower is full too, the shard waits for a compaction as before.
+- A compaction of level 0 rewrites the whole base level, so the sustained rate falls with the size of a checkpoint. Smaller compactions would need tables that share their boundaries.
+- The limit was not measured under pressure with full-size buffers, or on a disk that was really saturated.
