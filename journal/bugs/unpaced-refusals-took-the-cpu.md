@@ -38,6 +38,6 @@ Six nodes shared one core for 30 s, on a machine with a load average near 80, so
 | Pausing the reads of a connection while it sends refusals | 2,551 and 1,876. No clear gain, so it was dropped. |
 | Also yielding after every 64 reads | 2,762 and 1,535, with 500 MiB instead of 600 to 840. Dropped too. |
 
-**Open, and cost.** Callers that ignore `retry_after` still take the CPU time. One that follows it can return up to 30 s after the overload has ended.
+**Open, and cost.** Callers that ignore `retry_after` still took the CPU time, until [early refusals](ignored-retry-delays-took-the-cpu.md). One that follows it can return up to 30 s after the overload has ended.
 
 **Tests.** `TestSchedulingDelayPacesRefusalsOfCallsWithoutMemory`, `TestRetryDelaysOfCallsWithoutMemoryFollowTheRateOfStarts`.

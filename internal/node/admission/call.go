@@ -72,7 +72,9 @@ func (c *Call) reserveOverhead() (isReserved bool) {
 		c.isHeavy.Store(true)
 		return claimFreeRequest() || reserveIn(c.class)
 	}
-	c.isRefused = !reserveIn(c.class)
+	if c.isRefused = !reserveIn(c.class); c.isRefused {
+		c.controller.queue.recordMemoryRefusal(c.class)
+	}
 	return !c.isRefused || reserveIn(ClassRefusal) || claimFreeRequest()
 }
 

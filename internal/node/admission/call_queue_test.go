@@ -20,7 +20,8 @@ import (
 // blockedCalls has unary calls that execute until their context ends.
 type blockedCalls struct {
 	*Controller
-	header                     http.Header
+	bodyBytes                  int
+	isHTTP2                    bool
 	startedCount, refusedCount atomic.Int64
 	lastRetryDelay             atomic.Int64
 }
@@ -45,8 +46,10 @@ func (b *blockedCalls) sendCalls(ctx context.Context, class Class, callCount int
 		<-request.Context().Done()
 	})
 	for range callCount {
-		request := newRequest(ctx, strings.NewReader("{}"))
-		request.Header = b.header
+		request := newRequest(ctx, strings.NewReader(strings.Repeat(" ", b.bodyBytes)))
+		if b.isHTTP2 {
+			request.ProtoMajor = 2
+		}
 		go b.Admit(class, httptest.NewRecorder(), request, handler)
 	}
 }
@@ -100,7 +103,7 @@ func TestRefusalOfAGRPCCallPrecedesItsDeadline(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const excessCount = 1000
 		calls := newBlockedCalls()
-		calls.header, calls.queue.waitForRound = http.Header{"Grpc-Timeout": {"10S"}}, newFixedRound(session.DefaultTimeout)
+		calls.isHTTP2, calls.queue.waitForRound = true, newFixedRound(session.DefaultTimeout)
 		calls.sendCalls(t.Context(), ClassCall, unpacedCallCount+excessCount)
 		time.Sleep(session.DefaultTimeout * 3 / 4)
 		calls.expectCounts(t, unpacedCallCount, excessCount)
@@ -182,4 +185,68 @@ func TestSchedulingDelayPacesRefusalsOfCallsWithoutMemory(t *testing.T) {
 		cancel()
 		time.Sleep(2 * roundDuration) // The dispatcher exits.
 	})
+}
+
+func TestSchedulingDelayPacesBatchesByTheirSize(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const weight, roundDuration = unpacedCallCount / 2, 2 * maxRoundDuration
+		calls := newBlockedCalls()
+		calls.bodyBytes, calls.queue.waitForRound = weight*SmallMessageBytes-1, newFixedRound(roundDuration)
+		ctx, cancel := context.WithCancel(t.Context())
+		calls.sendCalls(ctx, ClassCommitBatch, 10)
+		calls.expectCounts(t, 2, 0)
+		time.Sleep(weight * roundDuration)
+		calls.expectCounts(t, 3, 0)
+		time.Sleep(roundDuration)
+		calls.expectCounts(t, 4, 0)
+		cancel()
+		time.Sleep(2 * roundDuration) // The dispatcher exits.
+	})
+}
+
+func TestOnlySchedulingDelayPacesAStreamWithRefusals(t *testing.T) {
+	const turnCount, slowRound = 20, 2 * maxRoundDuration
+	measureTurns := func(roundDuration time.Duration, refusedCount int) (duration time.Duration) {
+		synctest.Test(t, func(t *testing.T) {
+			call, startTime := &Call{controller: NewController(1, nil), class: ClassStream}, time.Now()
+			call.controller.queue.waitForRound = newFixedRound(roundDuration)
+			for range turnCount {
+				call.RecordRefusals(refusedCount)
+				call.PaceRefusals(t.Context())
+			}
+			duration = time.Since(startTime)
+		})
+		return duration
+	}
+	if actual := measureTurns(slowRound, minPacedRefusalCount/turnCount); actual != 0 {
+		t.Errorf("a stream with few refusals waits for %v, expected 0", actual)
+	}
+	if actual := measureTurns(roundInterval, minPacedRefusalCount); actual > 10*turnCount*roundInterval {
+		t.Errorf("without a scheduling delay a stream waits for %v, expected at most %v", actual, 10*turnCount*roundInterval)
+	}
+	expected := (turnCount - 1) * minPacedRefusalCount / refusedItemsPerCall / minRefusalQuota * slowRound
+	if actual := measureTurns(slowRound, minPacedRefusalCount); actual < expected {
+		t.Errorf("with a scheduling delay a stream waits for %v, expected at least %v", actual, expected)
+	}
+}
+
+func TestNewestCallStartsFirstOnlyBehindAStaleOne(t *testing.T) {
+	for roundDuration, expectedIndex := range map[time.Duration]int{400 * time.Millisecond: 0, 600 * time.Millisecond: 2} {
+		synctest.Test(t, func(t *testing.T) {
+			queue, started := &callQueue{waitForRound: newFixedRound(roundDuration)}, make(chan int, 3)
+			queue.beginCall(t.Context(), ClassCall, unpacedCallCount, false, 0)
+			for index := range cap(started) {
+				go func() {
+					if queue.beginCall(t.Context(), ClassCall, 1, false, time.Second) {
+						started <- index
+					}
+				}()
+				synctest.Wait()
+			}
+			if actual := <-started; actual != expectedIndex {
+				t.Errorf("call %d starts first after %v of 1 s, expected call %d", actual, roundDuration, expectedIndex)
+			}
+			time.Sleep(2 * time.Second) // The dispatcher exits.
+		})
+	}
 }

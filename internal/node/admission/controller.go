@@ -4,6 +4,7 @@
 //     free, so the total is bounded, and every class finds some.
 //   - A class that is full ends its requests whose client has stalled. If that frees too little, the new one is refused.
 //   - While the process lacks CPU time, unary calls and their refusals start at a pace that leaves some for the event loops.
+//   - While a class is full or its queue is too long, its unary HTTP/2 calls are refused from their headers, without a handler.
 //
 // See journal/server-admission.md.
 package admission
@@ -13,6 +14,7 @@ import (
 	"io"
 	"net/http"
 	"sync"
+	"time"
 
 	"github.com/puckett-rail/puckett/internal/node/httpserver"
 )
@@ -38,7 +40,7 @@ func NewController(maxConnectionCount int, reserveProcessors func(workerCount in
 	}
 	return &Controller{
 		memory: ledger{limitBytes: memoryLimitBytes, maxStreamCount: max(maxConnectionCount, minStreamLimit)},
-		queue:  callQueue{waitForRound: waitForRound}, reserveProcessors: reserveProcessors,
+		queue:  callQueue{waitForRound: waitForRound, startTime: time.Now()}, reserveProcessors: reserveProcessors,
 	}
 }
 

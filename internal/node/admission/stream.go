@@ -23,6 +23,9 @@ const (
 	lightReserveBytes = MaxClassBytes / 4
 	// idleStreamTimeout is the time without a message after which a full class may end a stream.
 	idleStreamTimeout = 5 * time.Second
+	// A stream takes a turn of the call queue for at least minPacedRefusalCount refused requests. refusedItemsPerCall
+	// of them count as one refused call.
+	minPacedRefusalCount, refusedItemsPerCall = 1024, 8
 )
 
 // streamState is the part of a Call that only a stream uses. One goroutine may receive and reserve, and another send and release.
@@ -35,6 +38,8 @@ type streamState struct {
 	// messageClass has the copies of messageBytes for the current message.
 	messageClass Class
 	messageBytes int
+	// refusedCount requests have been refused since the stream's last turn.
+	refusedCount atomic.Int64
 }
 
 // OpenStream begins a stream whose requests count in itemClass, unless the server has its limit of streams.
@@ -74,6 +79,16 @@ func (c *Call) SendUpdate(byteCount int, send func() error) (isSent bool, _ erro
 
 // InterruptReceive makes the current and all later calls of ReceiveMessage fail instead of waiting. It may follow the end of the call.
 func (c *Call) InterruptReceive() { c.receiving.expireReadDeadline() }
+
+// RecordRefusals counts requests of a stream that have been refused.
+func (c *Call) RecordRefusals(count int) { c.refusedCount.Add(int64(count)) }
+
+// PaceRefusals precedes ReceiveMessage. While the process lacks CPU time, it delays a stream that keeps sending despite refusals.
+func (c *Call) PaceRefusals(ctx context.Context) {
+	if c.refusedCount.Load() >= minPacedRefusalCount {
+		c.controller.queue.waitAfterRefusals(ctx, c.class, int(c.refusedCount.Swap(0)/refusedItemsPerCall))
+	}
+}
 
 // ReceiveMessage makes the next message readable from the request's Body, and calls decode. It returns io.EOF only between
 // messages. The message's reservation lasts until the next call.

@@ -17,8 +17,9 @@ const refusalReadTimeout = time.Second
 type unaryState struct {
 	// responseBytes is the size of the response that has been reserved.
 	responseBytes int
-	// isExecuting is true while the queue counts the call.
-	isExecuting, hasLargeRequest, holdsCodecMutex bool
+	// executingWeight is not 0 while the queue counts the call.
+	executingWeight                  int
+	hasLargeRequest, holdsCodecMutex bool
 }
 
 // ReceiveRequest makes the request's Body readable, and then waits for the call's turn, for at most getMaxWait(). It returns a
@@ -27,6 +28,10 @@ func (c *Call) ReceiveRequest(getMaxWait func() time.Duration) error {
 	body, err := c.receiveBody()
 	// Unlike the deadline of the call, the request's context ends only when no client waits for the refusal.
 	ctx, queue, maxWait := c.request.Context(), &c.controller.queue, getMaxWait()
+	weight := 1
+	if c.class == ClassCommitBatch || c.class == ClassBoundsBatch {
+		weight = min(1+len(body)/SmallMessageBytes, maxCallWeight)
+	}
 	switch {
 	case c.isRefused:
 		// Three quarters of ClassRefusal stay free for the refusals that are being sent.
@@ -36,15 +41,15 @@ func (c *Call) ReceiveRequest(getMaxWait func() time.Duration) error {
 		return queue.refuseCall(ctx, c.class, maxWait)
 	case err != nil:
 		return err
-	case !queue.beginCall(ctx, c.class, maxWait):
-		// A gRPC library ends its call at the deadline, so a later refusal saves no work, and leaves the outcome unknown.
-		// A plain HTTP caller may wait longer, and only the pace keeps its refusals from taking the CPU time.
-		if c.request.Header.Get("Grpc-Timeout") != "" {
+	case !queue.beginCall(ctx, c.class, weight, c.request.ProtoMajor == 2, maxWait):
+		// A client ends its call at the deadline, so a later refusal saves no work, and leaves the outcome unknown. An HTTP/1
+		// caller without one may wait longer, and since it gets no early refusals, only the pace keeps it from taking the CPU time.
+		if c.request.ProtoMajor == 2 || c.request.Header.Get("Connect-Timeout-Ms") != "" {
 			return queue.refuseCall(ctx, c.class, maxWait/2)
 		}
 		return queue.refuseCall(ctx, c.class, math.MaxInt64)
 	}
-	c.isExecuting = true
+	c.executingWeight = weight
 	c.received.Reset(body)
 	c.lockCodec(len(body))
 	return nil
@@ -158,9 +163,9 @@ func (c *Call) releaseLargeRequest() {
 
 // endExecution frees what the call does not need for sending its response.
 func (c *Call) endExecution() {
-	if c.isExecuting {
-		c.isExecuting = false
-		c.controller.queue.endCall(c.class)
+	if c.executingWeight > 0 {
+		c.controller.queue.endCall(c.class, c.executingWeight)
+		c.executingWeight = 0
 	}
 	c.unlockCodec()
 	c.releaseLargeRequest()

@@ -54,6 +54,8 @@ type Service struct {
 	excess        excessBudget
 	issuedPages   issuedPageSet
 	deletionPacer deletionPacer
+	// earlyRefusals maps an earlyRefusalKey to its *httpserver.EarlyResponse.
+	earlyRefusals sync.Map
 	// draining ends at EndStreams.
 	draining      context.Context
 	beginDraining context.CancelFunc

@@ -17,6 +17,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/node/admission"
 	"github.com/puckett-rail/puckett/internal/node/apiwire"
 	"github.com/puckett-rail/puckett/internal/node/httpserver"
+	"github.com/puckett-rail/puckett/kv"
 )
 
 const (
@@ -96,6 +97,7 @@ func (s *itemStream[Request, Response]) serveStream(ctx context.Context) error {
 			}
 			results, nextSendTime = s.queue.takeResults(results), time.Now().Add(sendInterval)
 			s.window.removeItems(results)
+			s.call.RecordRefusals(countRefusals(results))
 			if sendErr = s.sendResults(results, sendErr); s.call.GetPendingBytes() == 0 {
 				results = nil
 				s.queue.releaseMemory()
@@ -105,12 +107,23 @@ func (s *itemStream[Request, Response]) serveStream(ctx context.Context) error {
 	return cmp.Or(sendErr, receiveErr)
 }
 
+// countRefusals includes unknown outcomes, which replace the refusals once the process is too slow even for those.
+func countRefusals(results []itemResult) (count int) {
+	for index := range results {
+		if result := &results[index]; result.outcome.Status == kv.StatusRefused || result.outcome.Status == kv.StatusUnknown || isRefusal(result.err) {
+			count++
+		}
+	}
+	return count
+}
+
 // receiveRequests returns nil once the client has closed its side.
 func (s *itemStream[Request, Response]) receiveRequests(ctx context.Context) error {
 	maxItemCount := windowItemsPerShard * s.service.config.Monitor.GetConfig().ShardCount
 	for {
 		s.window.addItems(s.nextIndex)
 		s.window.waitForCapacity(ctx, maxItemCount)
+		s.call.PaceRefusals(ctx)
 		var message apiwire.Encoded[Request]
 		var decodeErr error
 		err := s.call.ReceiveMessage(func() { decodeErr = s.connection.Receive(&message) })

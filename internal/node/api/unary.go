@@ -118,8 +118,12 @@ func (s *Service) limitResponse(next connect.UnaryFunc) connect.UnaryFunc {
 // refuseCommit answers a commit that does not reach the SDK. If its deadline has passed, its timeout is
 // unknown, and the metrics use the default.
 func (s *Service) refuseCommit(ctx context.Context, refusal *client.RefusedError) connect.AnyResponse {
-	if store, err := s.GetClient(); err == nil {
-		store.ReportRefusals(client.CallOptions{Timeout: max(computeCallTimeout(ctx), 0)}, 1)
-	}
+	s.reportRefusal(max(computeCallTimeout(ctx), 0))
 	return connect.NewResponse(encodeOutcome(new(session.NewRefusedOutcome(*refusal, false)), nil))
+}
+
+func (s *Service) reportRefusal(timeout time.Duration) {
+	if store, err := s.GetClient(); err == nil {
+		store.ReportRefusals(client.CallOptions{Timeout: timeout}, 1)
+	}
 }

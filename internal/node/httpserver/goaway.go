@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"sync"
+	"time"
 
 	"golang.org/x/net/http2"
 )
@@ -21,6 +22,8 @@ type frameScanner struct {
 	// isInHeaderBlock is true while the next frame must be a CONTINUATION.
 	isInHeaderBlock bool
 	hasGoAway       bool
+	// dataBytes sums the lengths of the DATA frames.
+	dataBytes int64
 }
 
 // scanPrefix consumes data up to the end of the current frame header or payload, and returns that length.
@@ -36,6 +39,9 @@ func (s *frameScanner) scanPrefix(data []byte) (length int) {
 		s.headerLength, s.remainingBytes = 0, int(s.header[0])<<16|int(s.header[1])<<8|int(s.header[2])
 		s.isInHeaderBlock = (frameType == http2.FrameHeaders || frameType == http2.FrameContinuation) && !flags.Has(http2.FlagHeadersEndHeaders)
 		s.hasGoAway = s.hasGoAway || frameType == http2.FrameGoAway
+		if frameType == http2.FrameData {
+			s.dataBytes += int64(s.remainingBytes)
+		}
 	}
 	return length
 }
@@ -46,7 +52,8 @@ func (s *frameScanner) canInsertFrame() bool {
 
 // goAwayConn is a connection above TLS that can insert initialGoAwayFrame into the output of net/http.
 // The GOAWAY of net/http names the last stream that it has received, and so discards the calls that cross it.
-// No library offers both frames; see journal/draining.md. It also delays some resets; see resetDelay.
+// No library offers both frames; see journal/draining.md. It also delays some resets (see resetDelay), and sends
+// each EarlyResponse.
 type goAwayConn struct {
 	net.Conn
 	// open ends at Close.
@@ -55,6 +62,9 @@ type goAwayConn struct {
 	// onHTTP2 is called before the first write, if that is HTTP/2.
 	onHTTP2 func(*goAwayConn)
 
+	input        requestFilter
+	earlyStreams earlyStreams
+
 	// mutex is held during each write.
 	mutex                                 sync.Mutex
 	hasOutput, isHTTP2, isGoAwayRequested bool
@@ -62,10 +72,18 @@ type goAwayConn struct {
 	delayedResets                         []delayedReset
 }
 
-func newGoAwayConn(connection net.Conn, onHTTP2 func(*goAwayConn)) *goAwayConn {
+// newGoAwayConn accepts nil for respond.
+func newGoAwayConn(connection net.Conn, onHTTP2 func(*goAwayConn), respond EarlyResponder) *goAwayConn {
 	open, markClosed := context.WithCancel(context.Background())
-	return &goAwayConn{Conn: connection, open: open, markClosed: markClosed, onHTTP2: onHTTP2}
+	c := &goAwayConn{Conn: connection, open: open, markClosed: markClosed, onHTTP2: onHTTP2}
+	c.input = requestFilter{connection: c, respond: respond, isBypassed: respond == nil}
+	c.earlyStreams.windowUpdated, c.earlyStreams.timer = make(chan struct{}, 1), time.AfterFunc(time.Hour, c.writeEarlyResponses)
+	c.earlyStreams.timer.Stop()
+	c.earlyStreams.sendLimitBytes.Store(initialWindowBytes)
+	return c
 }
+
+func (c *goAwayConn) Read(buffer []byte) (int, error) { return c.input.Read(buffer) }
 
 func (c *goAwayConn) Write(data []byte) (writtenBytes int, err error) {
 	c.mutex.Lock()
@@ -81,6 +99,7 @@ func (c *goAwayConn) Write(data []byte) (writtenBytes int, err error) {
 		return c.Conn.Write(data)
 	}
 	if writtenBytes, err = c.writeFrames(data); err == nil {
+		c.writeDueResponses()
 		c.writeDueResets()
 		c.writeDueGoAway()
 	}
@@ -90,6 +109,7 @@ func (c *goAwayConn) Write(data []byte) (writtenBytes int, err error) {
 // sendGoAway makes an HTTP/2 client start its further calls on another connection. The server still accepts
 // the calls of this one. Within a frame or a header block, the GOAWAY waits for a write that ends outside of both.
 func (c *goAwayConn) sendGoAway() {
+	c.earlyStreams.disableStreams()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.isGoAwayRequested = c.isHTTP2
@@ -124,6 +144,7 @@ func (c *goAwayConn) Close() error {
 type goAwayListener struct {
 	net.Listener
 	onHTTP2 func(*goAwayConn)
+	respond EarlyResponder
 }
 
 func (l goAwayListener) Accept() (net.Conn, error) {
@@ -131,5 +152,5 @@ func (l goAwayListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newGoAwayConn(connection, l.onHTTP2), nil
+	return newGoAwayConn(connection, l.onHTTP2, l.respond), nil
 }

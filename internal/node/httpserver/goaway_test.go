@@ -22,7 +22,7 @@ func (r *outputRecorder) Write(data []byte) (int, error) { return r.output.Write
 // insertGoAway writes output, byte by byte after the first requestOffset, where it calls sendGoAway.
 func insertGoAway(output string, requestOffset int) string {
 	recorder := &outputRecorder{}
-	connection := newGoAwayConn(recorder, func(*goAwayConn) {})
+	connection := newGoAwayConn(recorder, func(*goAwayConn) {}, nil)
 	_, _ = connection.Write([]byte(output[:requestOffset])) // A bytes.Buffer cannot fail.
 	connection.sendGoAway()
 	for part := range slices.Chunk([]byte(output[requestOffset:]), 1) {
@@ -78,7 +78,7 @@ func TestDrainClosesTheListenerBeforeItsGoAway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := New(Config{MaxConnectionCount: 1, Logger: slog.New(slog.DiscardHandler)})
 		listener, recorder := blockingListener{closed: make(chan struct{})}, &outputRecorder{}
-		if err := http2.NewFramer(newGoAwayConn(recorder, s.trackHTTP2Connection), nil).WriteSettings(); err != nil {
+		if err := http2.NewFramer(newGoAwayConn(recorder, s.trackHTTP2Connection, nil), nil).WriteSettings(); err != nil {
 			t.Fatal(err)
 		}
 		recorder.output.Reset()

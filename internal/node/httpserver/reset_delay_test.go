@@ -30,7 +30,7 @@ func TestResetAfterAResponseIsDelayed(t *testing.T) {
 	data := encodeFrame(t, func(f *http2.Framer) error { return f.WriteData(3, false, []byte(finalReset+finalReset)) })
 	synctest.Test(t, func(t *testing.T) {
 		recorder := &outputRecorder{}
-		connection := newGoAwayConn(recorder, func(*goAwayConn) {})
+		connection := newGoAwayConn(recorder, func(*goAwayConn) {}, nil)
 		expectOutput := func(input, expected string) {
 			t.Helper()
 			if byteCount, err := connection.Write([]byte(input)); byteCount != len(input) || err != nil {

@@ -10,7 +10,7 @@ import (
 // around a *tls.Conn, so decryptedServer serves the goAwayConn as unencrypted HTTP/2.
 func (s *Server) serveSecureHTTP2(_ *http.Server, secured *tls.Conn, _ http.Handler) {
 	unwrapConnection(secured).tlsState = new(secured.ConnectionState())
-	connection := newGoAwayConn(secured, s.trackHTTP2Connection)
+	connection := newGoAwayConn(secured, s.trackHTTP2Connection, s.config.RespondEarly)
 	listener := &singleListener{connection: connection}
 	_ = s.decryptedServer.Serve(listener) // It fails at the second Accept, or before the first after a shutdown.
 	if listener.isAccepted {

@@ -34,6 +34,8 @@ const (
 // Config describes a server.
 type Config struct {
 	Handler http.Handler
+	// RespondEarly may be nil.
+	RespondEarly EarlyResponder
 	// TLS is nil for a port without encryption.
 	TLS    *tls.Config
 	Logger *slog.Logger
@@ -99,7 +101,7 @@ func (s *Server) Serve(listener net.Listener) error {
 	if s.config.TLS != nil {
 		err = s.httpServer.ServeTLS(listener, "", "")
 	} else {
-		err = s.httpServer.Serve(goAwayListener{listener, s.trackHTTP2Connection})
+		err = s.httpServer.Serve(goAwayListener{listener, s.trackHTTP2Connection, s.config.RespondEarly})
 	}
 	if errors.Is(err, http.ErrServerClosed) || errors.Is(err, net.ErrClosed) && s.IsDraining() {
 		return nil

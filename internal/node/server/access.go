@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/node/admin"
 	"github.com/puckett-rail/puckett/internal/node/admission"
 	"github.com/puckett-rail/puckett/internal/node/api"
+	"github.com/puckett-rail/puckett/internal/node/httpserver"
 )
 
 // ServeHTTP authenticates and admits every request before it is routed, so that even an error or a redirect has a reservation.
@@ -27,6 +29,25 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		route.Class = admission.ClassRefusal
 	}
 	s.admission.Admit(route.Class, writer, api.AttachCaller(request, caller), s.mux)
+}
+
+// refuseEarly is an httpserver.EarlyResponder. It leaves a request that would fail a check of access to its handler.
+func (s *Server) refuseEarly(head *httpserver.RequestHead) (response *httpserver.EarlyResponse, sendDelay time.Duration) {
+	route := s.procedures[head.GetPath()]
+	if !s.admission.MayRefuseEarly(route.Class) {
+		return nil, 0
+	}
+	request := head.GetRequest()
+	timeout, isRefusable := api.ParseEarlyTimeout(request.Header)
+	if caller := s.authenticateRequest(request); !isRefusable || caller == nil || caller.Role < route.Role || route.Role == wire.RoleAdmin ||
+		s.checkOrigin(request) != nil || s.checkClusterID(request) != nil {
+		return nil, 0
+	}
+	retryDelay, sendDelay := s.admission.RefuseEarly(route.Class, timeout)
+	if retryDelay == 0 {
+		return nil, 0
+	}
+	return s.service.RefuseEarly(request, timeout, retryDelay, sendDelay), sendDelay
 }
 
 // requireRole passes to handler only the requests that have at least the role required, and that
@@ -125,13 +146,18 @@ const clusterIDHeader = "Puckett-Cluster-Id"
 
 // requireClusterID refuses a request for another cluster before its body is read. Clients match the start of the message.
 func (s *Server) requireClusterID(handler http.Handler) http.Handler {
-	ownID := s.config.Cluster.ClusterID.String()
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if expectedID := request.Header.Get(clusterIDHeader); expectedID != "" && expectedID != ownID {
-			api.WriteError(writer, request, connect.CodeFailedPrecondition,
-				fmt.Errorf("cluster ID mismatch: the header %s is %.32q, but this server belongs to cluster %s", clusterIDHeader, expectedID, ownID))
+		if err := s.checkClusterID(request); err != nil {
+			api.WriteError(writer, request, connect.CodeFailedPrecondition, err)
 			return
 		}
 		handler.ServeHTTP(writer, request)
 	})
+}
+
+func (s *Server) checkClusterID(request *http.Request) error {
+	if expectedID := request.Header.Get(clusterIDHeader); expectedID != "" && expectedID != s.clusterID {
+		return fmt.Errorf("cluster ID mismatch: the header %s is %.32q, but this server belongs to cluster %s", clusterIDHeader, expectedID, s.clusterID)
+	}
+	return nil
 }

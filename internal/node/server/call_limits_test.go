@@ -146,9 +146,8 @@ func TestStalledStreamsAreEvicted(t *testing.T) {
 	c.waitForResponse("Read", `{"keys":["absent"]}`, `"rows"`)
 }
 
-// startServerWithFullLargePool returns the URL of a server in this process whose memory for large messages is full.
-// A ResponseRecorder has no deadlines, so no eviction can end the uploads that fill it.
-func (c *isolationCluster) startServerWithFullLargePool() (url string) {
+// startLocalServer starts a server in this process.
+func (c *isolationCluster) startLocalServer() (_ *server.Server, url string) {
 	logger := slog.New(slog.DiscardHandler)
 	credentials, err := c.config.LoadNodeCredentials(logger)
 	c.requireNoError(err)
@@ -158,7 +157,13 @@ func (c *isolationCluster) startServerWithFullLargePool() (url string) {
 	serveResult := make(chan error, 1)
 	go func() { serveResult <- s.Serve(listener) }()
 	c.tb.Cleanup(func() { c.requireNoError(errors.Join(s.Shutdown(context.Background()), <-serveResult)) })
-	url = "http://" + listener.Addr().String()
+	return s, "http://" + listener.Addr().String()
+}
+
+// startServerWithFullLargePool returns the URL of a server in this process whose memory for large messages is full.
+// A ResponseRecorder has no deadlines, so no eviction can end the uploads that fill it.
+func (c *isolationCluster) startServerWithFullLargePool() string {
+	s, url := c.startLocalServer()
 	for range largestUploadCount {
 		body := startLargestUpload(c.tb.Context(), s, url+servicePath+"Commit")
 		// The server reads the body after it has reserved the memory.

@@ -42,6 +42,7 @@ type Config struct {
 // Server serves the HTTP port of one node or gateway.
 type Server struct {
 	config    Config
+	clusterID string
 	http      *httpserver.Server
 	admission *admission.Controller
 	monitor   *monitor.Monitor
@@ -56,12 +57,12 @@ type Server struct {
 func New(config Config) *Server {
 	credentials := &config.Credentials.Credentials
 	s := &Server{
-		config: config, admission: admission.NewController(config.MaxConnectionCount, config.ReserveProcessors),
+		config: config, clusterID: config.Cluster.ClusterID.String(), admission: admission.NewController(config.MaxConnectionCount, config.ReserveProcessors),
 		monitor: monitor.New(config.Cluster, credentials), mux: http.NewServeMux(), procedures: map[string]api.Route{},
 	}
 	s.monitor.FollowsGroups = config.Node == nil
 	s.service = api.NewService(api.Config{Monitor: s.monitor, Credentials: credentials, Logger: config.Logger, LoopCount: config.LoopCount, IsGateway: config.Node == nil})
-	httpConfig := httpserver.Config{Handler: s, Logger: config.Logger, MaxConnectionCount: config.MaxConnectionCount}
+	httpConfig := httpserver.Config{Handler: s, RespondEarly: s.refuseEarly, Logger: config.Logger, MaxConnectionCount: config.MaxConnectionCount}
 	if config.Cluster.IsSecure() {
 		httpConfig.TLS = config.Credentials.ListenTLS
 	}
