@@ -224,9 +224,9 @@ func (g *Group) isReplayStarved() bool {
 }
 
 // hasSlowerStart stays true when the leader begins to serve. The backlog of requests then gives all leaders too much jitter for hasSlowerProcess.
+// The scheduling delay of target does not count, because its own replay has just raised that.
 func (g *Group) hasSlowerStart(target int) bool {
-	leaderDelay := g.Members[g.Leader].SchedulingDelay
-	return g.wasReplayStarved && leaderDelay >= longPause && g.Members[target].SchedulingDelay <= leaderDelay/2 && !g.Members[target].IsBackingOff
+	return g.wasReplayStarved && g.Members[g.Leader].SchedulingDelay > 2*NormalSchedulingDelay && !g.Members[target].IsBackingOff
 }
 
 // hasSevereSteal needs no comparison with other leaders. Under overload all have so much jitter that none is an outlier,

@@ -1,6 +1,9 @@
 package health
 
-import "testing"
+import (
+	"math/rand/v2"
+	"testing"
+)
 
 // The leaders beside a slow zone would otherwise make its leaders look usual.
 func TestSlowFollowerDoesNotRaiseTheJitterOfItsLeader(t *testing.T) {
@@ -75,5 +78,26 @@ func TestStealTimeOfTargetOutweighsSlowVotesButNotLateOnes(t *testing.T) {
 		if hasSlowerVotes, hasLateVotes := group.hasSlowerVotes(1), group.hasMoreLateVotes(1); hasSlowerVotes != c.expectsSlowerVotes || !hasLateVotes {
 			t.Errorf("case %+v: hasSlowerVotes is %t and hasMoreLateVotes %t, expected %t and true", c, hasSlowerVotes, hasLateVotes, c.expectsSlowerVotes)
 		}
+	}
+}
+
+func TestLeaderWithStarvedReplayLeavesForSuccessorThatHasJustReplayed(t *testing.T) {
+	judge := NewJudge(0, rand.New(rand.NewPCG(1, 0)))
+	group := Group{IsReplaying: true, Load: HostLoad{UsedCores: 0.3, CoreCount: 8}}
+	group.Members[0].SchedulingDelay, group.Members[1].SparePercent, group.Members[2].IsBackingOff = 200*millisecond, 20, true
+	var decision Decision
+	for now := 100 * millisecond; now <= 500*millisecond; now += 100 * millisecond {
+		decision = judge.FindTransfer(now, &group)
+	}
+	if decision.Target != 1 || !decision.IsTargetUnprepared {
+		t.Fatalf("the decision during the replay is %+v, expected the unprepared target 1", decision)
+	}
+	group.IsReplaying, group.Members[0].SchedulingDelay = false, 90*millisecond
+	group.Members[1] = Member{CanLead: true, IsPrepared: true, SchedulingDelay: 80 * millisecond}
+	if decision = judge.FindTransfer(2000*millisecond, &group); decision.Target != 1 || decision.IsTargetUnprepared {
+		t.Errorf("the decision after the replay is %+v, expected a transfer to 1", decision)
+	}
+	if decision = judge.FindTransfer(6000*millisecond, &group); decision != (Decision{}) {
+		t.Errorf("the decision after starvedReplayLifetime is %+v, expected none", decision)
 	}
 }
