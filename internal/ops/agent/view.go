@@ -20,6 +20,9 @@ import (
 const (
 	// refreshTimeout limits one read of the catalog, and one of the other agents.
 	refreshTimeout = time.Second
+	// bootCatalogTimeout is how long a booting agent waits for the catalog once it has asked all other agents. After a power
+	// loss of all hosts, the catalog cannot answer until the agents have started its nodes.
+	bootCatalogTimeout = 150 * time.Millisecond
 	// outageReportDelay keeps an election or a slow sync of the catalog from counting as a problem.
 	outageReportDelay = 10 * time.Second
 	// catalogClientBytes limits the unfinished requests to the catalog.
@@ -211,7 +214,15 @@ func (a *agent) refreshDocument(ctx context.Context, isBooting bool) {
 			}
 		})
 	}
-	document, err := a.Load(ctx)
+	loadContext, cancelLoad := context.WithCancel(ctx)
+	defer cancelLoad()
+	if isBooting {
+		go func() {
+			requests.Wait()
+			time.AfterFunc(bootCatalogTimeout, cancelLoad)
+		}()
+	}
+	document, err := a.Load(loadContext)
 	switch {
 	case err == nil:
 		a.outageTime = time.Time{}
