@@ -55,7 +55,7 @@ The joins made 2 GB of garbage and three collections. A worker that allocates du
 |---|---|
 | The rows of a complete response share two allocations, instead of two each. The tester keeps four recent updates instead of a map for each watcher. | 0.3M live objects, where the rows alone had been 1.7M |
 | With those, a ballast of 2 GB | Worse: one collection of 124 ms, and a p99 of 94 ms against 35 in a run of 20 s. The generator lagged by 137 ms, while the coordinators' p99 stayed at 32. |
-| A ballast of 1.5 KB for each watcher and coach, so that no collection falls in the run (kept) | A p99 of 42.5 ms against 37.6, with 0.56 cores stolen. The two seconds of the joins had 46 and 39, where they had had 109 and 57. |
+| A ballast of 1.5 KB for each watcher and coach, so that no collection falls in the run (removed, because a gateway that serves both would still pay) | A p99 of 42.5 ms against 37.6, with 0.56 cores stolen. The two seconds of the joins had 46 and 39, where they had had 109 and 57. |
 
 The last change is in the tester, and removes a cost that real buyers have only if their process also serves such watchers. A gateway that does both still pays for its collections.
 Not built: readers that join could share a recent reset and replay the changes since, which would save about 0.8 GB here. Their first state would be up to a second old.

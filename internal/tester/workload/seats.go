@@ -185,14 +185,6 @@ func (l *Layout) GetSeatRowCount() int64 {
 	return l.departureStarts[l.TrainCount] * l.Seating.getRowsPerDeparture()
 }
 
-// GetMaxCoachCount returns the highest number of coaches that one train has in all its departures.
-func (l *Layout) GetMaxCoachCount() (coachCount int) {
-	for train := 1; train < len(l.departureStarts); train++ {
-		coachCount = max(coachCount, int(l.departureStarts[train]-l.departureStarts[train-1])*l.Seating.CoachCount)
-	}
-	return coachCount
-}
-
 // HasSeatRow reports whether key is that of a loaded coach or fare.
 func (l *Layout) HasSeatRow(key string) bool {
 	formatKey, rowCount := rail.FormatCoachKey, l.Seating.CoachCount
