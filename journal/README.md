@@ -41,6 +41,8 @@ The [manual](../docs/architecture.md) describes the present.
 | [shared-barriers](shared-barriers.md) | A leader runs the barriers of all clients |
 | [return-groups](return-groups.md) | Refunds and expiries that share one pause, and long queues of choices |
 | [read-groups](read-groups.md) | Exact reads of hot rows that share one pause |
+| [group-start](group-start.md) | The start of all replicas after a power loss |
+| [six-servers](six-servers.md) | Growths, power losses and replacements at peak on separate servers |
 | [read-pauses](read-pauses.md) | Why reads kept a cluster collapsed after a surge |
 | [snapshot-reads](snapshot-reads.md) | The first exact reads without locks, now called barrier reads |
 | [cuts](cuts.md) | Backups that are a prefix of the strict serial order |
