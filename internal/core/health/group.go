@@ -129,7 +129,7 @@ func (g *Group) isLoadBound(target int) bool {
 	if g.HasOtherLeaders && !mutation.IsActive("leader-ignores-other-leaders") {
 		isUsual = g.Own.Jitter < g.Usual.Jitter*5/2+leaderMargin/2
 	}
-	return (isUsual || g.Load.UsedCores >= busyLeaderCores) && !mutation.IsActive("load-counts-as-slowness")
+	return (isUsual || g.isLeaderBusy(target)) && !mutation.IsActive("load-counts-as-slowness")
 }
 
 // hasSlowerLink requires that target sees the delay itself, and that the third replica reaches target sooner than
@@ -183,7 +183,7 @@ func (g *Group) hasHigherLatency(target int) bool {
 // A leader stays in a leader zone, because elsewhere all its votes would be slow. While most leaders wait for a CPU, votes are late at random.
 func (g *Group) canTryLeader(target int) bool {
 	isClusterBusy := g.Usual.Jitter >= busyClusterJitter && !mutation.IsActive("overload-counts-as-late-votes")
-	return g.HasOtherLeaders && !isClusterBusy && !g.HasLeaderZone && g.Load.UsedCores < busyLeaderCores && !g.Members[target].IsBackingOff
+	return g.HasOtherLeaders && !isClusterBusy && !g.HasLeaderZone && !g.isLeaderBusy(target) && !g.Members[target].IsBackingOff
 }
 
 // hasMoreLateVotes ignores the target's past steal time, because retransmissions cost more than that could.
@@ -210,7 +210,7 @@ func (g *Group) hasRecurringPauses(target int) bool {
 	leaderDelay, followerDelay := g.Members[g.Leader].SchedulingDelay, max(g.Members[target].SchedulingDelay, g.Members[g.getThirdReplica(target)].SchedulingDelay)
 	isPrompt := (g.PromptDuration >= longPause || mutation.IsActive("starvation-counts-as-pauses")) && g.PromptDuration <= maxPauseInterval
 	return leaderDelay >= longPause+g.getMargin(target)-leaderMargin && followerDelay <= max(NormalSchedulingDelay, leaderDelay/pauseFactor) &&
-		(g.canTryLeader(target) || isPrompt && g.Load.UsedCores < busyLeaderCores && !g.Members[target].IsBackingOff) && !mutation.IsActive("leader-ignores-recurring-pauses")
+		(g.canTryLeader(target) || isPrompt && !g.isLeaderBusy(target) && !g.Members[target].IsBackingOff) && !mutation.IsActive("leader-ignores-recurring-pauses")
 }
 
 // isReplayStarved measures the CPU time that the leader's host can give it, before there are leaders to compare with.

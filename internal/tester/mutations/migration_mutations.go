@@ -64,6 +64,7 @@ var migrationMutations = []definition{
 	{name: "migration-ignores-saturated-hosts", promise: 6, test: "HandoverIsPaced"},
 	{name: "hot-slots-are-paced", promise: 6, test: "HandoverIsPaced"},
 	{name: "drain-ignores-its-progress", promise: 6, test: "HandoverDrainsSlowHolders"},
+	{name: "busy-leader-moves-between-full-hosts", promise: 6, detectors: []*detector{modelDetector}},
 	{name: "needed-shard-retires", promise: 6, test: "MembershipCancelsARemoval"},
 	{name: "removal-ignores-decisions", promise: 2, test: "MembershipKeepsAShardWithAnUndelivered"},
 	{name: "removal-ignores-feed", promise: 1, test: "MembershipKeepsAShardWithUnread"},
