@@ -65,6 +65,7 @@ var migrationMutations = []definition{
 	{name: "hot-slots-are-paced", promise: 6, test: "HandoverIsPaced"},
 	{name: "drain-ignores-its-progress", promise: 6, test: "HandoverDrainsSlowHolders"},
 	{name: "busy-leader-moves-between-full-hosts", promise: 6, detectors: []*detector{modelDetector}},
+	{name: "late-followers-leave-the-copy-to-the-leader", promise: 6, test: "HandoverSparesTheLeader"},
 	{name: "needed-shard-retires", promise: 6, test: "MembershipCancelsARemoval"},
 	{name: "removal-ignores-decisions", promise: 2, test: "MembershipKeepsAShardWithAnUndelivered"},
 	{name: "removal-ignores-feed", promise: 1, test: "MembershipKeepsAShardWithUnread"},

@@ -9,6 +9,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/reshard"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
+	"github.com/puckett-rail/puckett/internal/tester/simcluster"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -56,5 +57,22 @@ func TestHandoverDrainsSlowHoldersAtItsFirstAttempt(t *testing.T) {
 		f.requireTrue(f.RunUntil(600*time.Millisecond, func() bool { return f.isInPhase(0, protocol.MigrationReleased) }), "the slot is not released after 600 ms")
 		f.reachGoal(resharder)
 		debits.stopCalls()
+	})
+}
+
+func TestHandoverSparesTheLeaderOnceAFollowerAnswers(t *testing.T) {
+	runSeeds(t, newHandoverConfig(2), 1, func(f *fixture) {
+		tag, leader, leaderPullCount := f.NewKey("row/", 0), f.FindLeader(0).Address, 0
+		for index := range 10 {
+			f.commitOperations(0, kv.Put(fmt.Sprintf("{%s}%d", tag, index), make([]byte, 32)))
+		}
+		f.DropMessages(simcluster.MatchName("slot-pull"), func(message *simcluster.Message) bool {
+			if message.To == leader && !f.getMigrationState(1).Cursor.HasAllRows {
+				leaderPullCount++
+			}
+			return leaderPullCount == 0
+		})
+		f.handOverKeys(1, tag)
+		f.requireTrue(leaderPullCount == 1, "the leader has served %d pages, expected 1", leaderPullCount)
 	})
 }

@@ -14,6 +14,8 @@ import (
 const (
 	// pullTimeout, plus the vote delay, is the time after which another replica is asked. A late answer is still accepted.
 	pullTimeout = 500 * time.Millisecond
+	// followerRetryInterval is the period in which a target that gets its rows from the source's leader asks the followers again.
+	followerRetryInterval = time.Second
 	// pollInterval follows an answer without progress.
 	pollInterval = 20 * time.Millisecond
 )
@@ -21,8 +23,9 @@ const (
 // importState is what a target's leader does not log.
 type importState struct {
 	// failureCount selects the next replica of the source after each pull that had no answer or protocol.PullUnavailable.
-	failureCount int
-	isPulling    bool
+	failureCount          int
+	isPulling             bool
+	nextFollowerRetryTime time.Duration
 }
 
 // handleOffer begins the import of migration, or tells its source that it has ended. The source repeats an offer that has no answer.
@@ -100,6 +103,8 @@ func (m *Migrator) handleData(from wire.Address, data *protocol.SlotData) {
 		}
 		if data.NextCursor.HasAllRows != record.Cursor.HasAllRows {
 			m.failureCount = 0
+		} else if !record.Cursor.HasAllRows {
+			m.returnToFollowers(from)
 		}
 		// One entry must have both the rows and the cursor.
 		m.current.Cursor, m.nextStepTime = data.NextCursor, m.Now
@@ -119,6 +124,14 @@ func (m *Migrator) handleData(from wire.Address, data *protocol.SlotData) {
 	case protocol.PullCanceled:
 		m.endImport()
 	case protocol.PullCaughtUp:
+	}
+}
+
+// returnToFollowers follows a page of rows from sender. The followers of an overloaded source apply its export late,
+// and its leader would serve all further pages far more slowly.
+func (m *Migrator) returnToFollowers(sender wire.Address) {
+	if sender == m.Peers.GetLeader(sender.GetShard()) && m.Now >= m.nextFollowerRetryTime && !mutation.IsActive("late-followers-leave-the-copy-to-the-leader") {
+		m.failureCount, m.nextFollowerRetryTime = 0, m.Now+followerRetryInterval
 	}
 }
 
