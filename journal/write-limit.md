@@ -49,12 +49,17 @@ One shard with `memory_bytes` of 16 MiB, random IDs and orders of 1,500 bytes. T
 | | After | 315,000 | 1,384 | 0 | 0 |
 | The same, both builds at the same time | Before | 363,000 | 0, for 2 s | 174 | 8 |
 | | After | 343,000 | 1,036 | 0 | 0 |
+| The same, alone | The final build | 360,000 | Not kept | 0 | 0 |
 | 1,000 a second for 100 s on a store of 230 MiB, with 35 ms for each writeback | Before | 85,000 | 0, for 14 s | 265 | about 9 |
 | | None of the progress counts | 67,000 | 139 | 0 | 0 |
 | | Half of it counts | 77,000 | 326 | 0 | 1 |
 | | And the follower's latent pressure | 83,000 | 489 | 0 | 0 |
+| | The final build | 44,000 | Above 0 | 0 | 0 |
+| The same, both builds at the same time | Before | 87,000 | 0, for 12 s | 1,740 | about 10 |
+| | The final build | 82,000 | 453 | 0 | 1 |
 
-The last four runs began with different sublevel counts, which explains part of their differences. Two shards with 50 ms for each writeback went from 925 to 232 purchases a second during one compaction of 90 s, without a transfer.
+The runs on the slow disk began with different sublevel counts, which explains part of their differences. Those of the run with 44,000 were not kept. *Inferred:* its leader restarted with few free ones.
+The reason for the last run's change of leader was not kept either. It may have been the return to the preferred leader after the restart. Two shards with 50 ms for each writeback went from 925 to 232 purchases a second during one compaction of 90 s, without a transfer.
 Their median latency was 240 to 420 ms, after up to 1.9 s in the first seconds of the overload. With 100 ms on the leader alone, it left after 5 and 10 s in two runs, and the shard then took its whole load beside that follower.
 
 A build that logged each engagement ran `crush` on 12 cores, before the latent pressure and the measured compression were added:
