@@ -211,3 +211,20 @@ The generator's lag arises in the first 0.7 s of a surge, before the SDK has a s
 On 32 cores with 1.6 stolen, surges of 1.1M and 5.5M a second for 9 s committed 4.9M and 3.7M purchases (76%), and the lag reached 1.4 s, so that run is `inconclusive` too. *Inferred:* what is lost is mostly the generator's CPU time, on the cluster's own cores.
 
 In the burst of `release-day` the generator is not the limit. It took 3.7 of 24 cores, while the nodes took 18, so its lag is time that the requests would otherwise spend in the SDK's queue.
+
+## With the generator on its own cores
+
+Earlier runs could not tell the store's loss from the generator's. Here 12 shards had 5 cores and the generator 7 others, with 1.2M rows and a timeout of 2 s. Each phase lasted 7 s, and a cell is the mean of its last six, in thousands of commits a second.
+All four runs passed, with a generator lag of at most 24 ms and at most 0.05 stolen cores. Other cores of the machine were saturated, and equal loads differ by about 20%.
+
+| Offered/s | 150,000 | 260,000 | 520,000 | 260,000, and a leader is killed | 520,000, and a leader is paused |
+|---|--:|--:|--:|--:|--:|
+| Local sockets | 152 | 146 | 141 | 177 | 155 |
+| `--hosts 6` | 127 | 116 | 141 | 108 | 104 |
+| The same, with the failovers first | 126 | 133 | 182 | 156 | 120 |
+| That order, before the fix of [round-trip jumps](bugs/round-trip-jump-halved-goodput.md) | 139 | 142 | 137 | 135 | 121 |
+
+- Twice the capacity kept 91 to 106% of the first column, and four times 93% or more, so nothing was changed. The loss on [24 servers](scale-out.md#bottlenecks) did not appear at this size.
+- A killed leader left 85 to 124%. A paused one left 82 to 102%; its phase has up to two seconds at two thirds, and 1,000 to 3,600 unknown outcomes.
+- In the second second after a phase, a light load had a p99 of 23 to 99 ms, against 25 to 87 before the first.
+- With 4 cores for the generator and 8 for the nodes, it fell 2 s behind at 720,000 a second with TLS, and that run was `inconclusive`.

@@ -54,11 +54,12 @@ Six nodes shared one core of a machine with a load average of 50 to 70 and at mo
 |---|--:|---|--:|
 | 16,000 JSON over HTTP/2 | 13, 15 and 40%, and up to 7,700 timeouts | Early refusals, delayed for up to 1 s, parsed by `Framer.ReadMetaHeaders` | 54% |
 | | | Up to 2 s, and a parser that reuses its memory | 84 and 76% |
+| | | All steps | 106% |
 | 16,000 gRPC | | All steps | 63%, no timeouts |
 | gRPC at two to three times the capacity, open loop, 2 s timeout | | Early refusals | 43 and 53%, with 1,900 and 10,400 timeouts |
 | | | The oldest call starts first, unless it is stale | 78%, with 118 |
 | 100 batches of 1,000, 1 s timeout | 33%, and three quarters of the calls timed out | A batch counts once for each KiB | 72 and 85% |
-| 50 streams without a limit, 500 ms timeout | About 80% | Without pacing 16 and 40%; a stream takes a turn after 1,024 refusals | 83 and 67% |
+| 50 streams without a limit, 500 ms timeout | About 80% | A stream takes a turn after 1,024 refusals. One run without that had 40%, so its gain is not established. | 83 and 67% |
 | 4,000 HTTP/1 connections, 2 s timeout | 59%, and 13,000 timeouts | Refusals precede the deadline, as for gRPC | 60 and 70%, with 58 and 23 |
 
 Batches, streams and HTTP/1 with the default timeout of 10 s had 90% or more before. In three alternating pairs, light loads of unary calls and of batches showed no difference beyond the core's two speeds.

@@ -7,7 +7,7 @@
 **Cause.** A refusal by a handler costs about as much as a commit, and only those with memory were paced. The call queue also counted a batch of 1,000 commits as one call.
 
 **Fix.** The server [refuses excess HTTP/2 calls from their headers](../server-admission.md#early-refusals), and delays those refusals once they would take a tenth of its time. Batches count by their size, and streams with many refusals
-take turns in the queue. The same load now keeps 76%, and every call has a result.
+take turns in the queue. The same load kept 76 and 106% in two runs, and every call has a result.
 
 **Cost.** Each HTTP/2 header block is decoded twice. Under heavy overload a refusal takes up to 2 s, also for a caller that follows `retry_after`. While calls are queued, an invalid token counts as two denials.
 
