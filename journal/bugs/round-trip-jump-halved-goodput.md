@@ -11,7 +11,7 @@ because it used the least round trip of the last second.
 **Fix.** Each follows Little's law for the peak rate of completions in the last 3 s:
 
 - A limit is at least twice that rate times the network's part of the latency. That part now comes from the last two probes of the best link.
-- A window without recent marks is at least that rate times its latency. That ends at a latency of a third of the timeout.
+- A window without recent marks is at least that rate times its latency. That begins after 300 ms without a fast response, and ends at a latency of a third of the timeout.
 
 | Step, one run each | Simulator at 6,000/s: highest latency (830 ms afterwards) | Refused on the real cluster |
 |---|--:|--:|
@@ -22,6 +22,8 @@ because it used the least round trip of the last second.
 
 **What failed.** The first version counted starts too, as in the two middle rows. A larger window then raised the rate, which enlarged the window. Fifty streams with a timeout of 500 ms on a
 starved server had 515,000 unknown outcomes in 10 s, against 3,800 before.
+
+Without the 300 ms, each TCP retransmission opened the window too, and `TestSlowMachinesOfAZoneThatLosesPacketsLoseTheirLeaders` recovered half a second late. Two other rules also passed it, so that may be chance.
 
 **Not chosen.** A limit that follows the rate times its own measured latency would need no probes. But a stalled leader would then start all its backlog at once.
 

@@ -15,6 +15,8 @@ const (
 	// While responses take less than fastLatency, a round without marks triples a window instead, so that
 	// a surge which the leader can carry builds no backlog in the client.
 	fastLatency, fastStep = 120 * time.Millisecond, 2
+	// A higher latency counts as distance once no response has been fast for minDistanceTime, which outlasts one TCP retransmission.
+	minDistanceTime = 300 * time.Millisecond
 	// fairIncrease is added in every round, which lets a small window gain on a large one.
 	fairIncrease = 2
 )
@@ -31,6 +33,8 @@ type Window struct {
 	// congestedLatency is the same average, in which a response without a mark counts as 0.
 	congestedLatency time.Duration
 	responseRate     PeakRate
+	// lastFastTime is that of the last response within fastLatency.
+	lastFastTime time.Duration
 }
 
 // HasCapacity reports whether another commit may be sent.
@@ -65,10 +69,12 @@ func (w *Window) RecordLateResponse() {
 
 // RecordResponse adjusts the window for a commit that has yet to call EndRequest.
 //
-// Without marks, a higher latency is no queue at the leader. The window then keeps the size that the recent rate
+// Without marks, a lasting high latency is no queue at the leader. The window then keeps the size that the recent rate
 // needs at that latency, unless that is so near the commit's timeout that the added commits could end as unknown.
 func (w *Window) RecordResponse(now time.Duration, isCongested bool, latency, timeout time.Duration) {
-	w.responseRate.AddEvent(now)
+	if w.responseRate.AddEvent(now); latency < fastLatency {
+		w.lastFastTime = now
+	}
 	w.latency += (latency - w.latency) / smoothingWeight
 	w.congestedLatency -= w.congestedLatency / smoothingWeight
 	if isCongested {
@@ -76,10 +82,11 @@ func (w *Window) RecordResponse(now time.Duration, isCongested bool, latency, ti
 	}
 	size, count := spareWindow+w.offset, float64(w.count)
 	hasNoMarks, transitCount := w.congestedLatency < time.Microsecond, w.responseRate.GetRate(now)*min(latency, w.latency).Seconds()
+	isDistant := hasNoMarks && now-w.lastFastTime > minDistanceTime && latency < timeout/WaitsPerTimeout
 	switch {
 	case isCongested:
 		size = min(size, count) - windowStep
-	case hasNoMarks && size < transitCount && latency < timeout/WaitsPerTimeout && !mutation.IsActive("window-ignores-work-in-transit"):
+	case isDistant && size < transitCount && !mutation.IsActive("window-ignores-work-in-transit"):
 		size = transitCount
 	case w.offset < 2*count && hasNoMarks && latency < fastLatency:
 		size += fastStep
