@@ -10,7 +10,7 @@ import (
 
 // Each node that uses relays measures the round trip to the relay of its own group. If that is slow it measures the
 // substitutes too, and reports a relay that stays slower than one of them in the header of all its frames. Every source,
-// the node included, avoids the relays that any member of their group has lately reported. So all choose the same one,
+// the node included, avoids the relays that any member of their group in another shard has lately reported. So all leaders choose the same one,
 // and no node needs a connection to the relays of another host. See journal/relays.md.
 const (
 	// The time between two probes is random, so that it follows no periodic pause, and at most maxHealthProbeInterval.

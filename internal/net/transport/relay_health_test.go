@@ -144,3 +144,18 @@ func TestRelayThatHasNeverDeliveredIsSuspendedBriefly(t *testing.T) {
 		}
 	}
 }
+
+// Only its leader hears a follower, so following its report would divide a group between two relays, which both start epochs.
+func TestReportFromOwnShardIsIgnored(t *testing.T) {
+	r := newSlowRelayTest(t)
+	router := r.source.router
+	relay := router.routes.groups[0].candidates[0]
+	for reporter, isExpected := range map[wire.Address]bool{1: false, r.destinations[0]: true} {
+		now := readClock()
+		relay.slowReportEnd = 0
+		router.handleHeader(now, router.getLink(reporter), &frameHeader{flags: flagFirstRelaySlow})
+		if router.routes.updateAvoidedRelays(now); relay.isAvoided != isExpected {
+			t.Errorf("isAvoided is %v on 0.0 after a report from %v, expected %v", relay.isAvoided, reporter, isExpected)
+		}
+	}
+}
