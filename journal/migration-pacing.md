@@ -19,8 +19,9 @@ A new shard has no transactions, so it never paused. Its leader now also pauses 
 |---|--:|--:|--:|--:|
 | Before | 827 ms | 3 | 1.3 to 1.6 | 12 |
 | After | 391 ms | 2 | 1.1 to 1.65 | 9 |
+| After, with later changes to starts and to the choice of leaders | 225 ms | 0 | | |
 
-The other slow seconds of both runs had transfers of leadership for late votes. With spare CPU time, a shrink from 3 to 2 shards of a million rows took 5.5, 6.3 and 5.5 s before, and 5.9, 6.7 and 5.1 s after, in alternation.
+The other slow seconds of the first two runs had transfers of leadership for late votes. With spare CPU time, a shrink from 3 to 2 shards of a million rows took 5.5, 6.3 and 5.5 s before, and 5.9, 6.7 and 5.1 s after, in alternation.
 
 ## Off an overloaded shard
 
@@ -41,9 +42,18 @@ The command knows the purpose, but passing it on needs a new record.
 |---|---|
 | Before, 4.4% steal time | The gathering met the load with its last slots, and ended after 98 s, when the load had stopped. No verdict. |
 | With only the view of the rows, 0.1% | Five of nine migrations in 40 s. No verdict. |
-| After, 0.1% | Nine migrations in 34 s, then 70,000/s with a p99 of 42 to 245 ms. `pass`. |
+| After, 0.1%, gathered before the load | Nine migrations in 34 s, then 70,000/s with a p99 of 42 to 245 ms. `pass`. |
+| After, 0.1%, gathered under the load in 39 s | Six migrations in the remaining 50 s, of 5 to 12 s each. `pass`. |
+| With the return to followers, 9.1%, gathered under the load in 69 s | Four migrations in the remaining 31 s, of 7 to 9 s each. My timeout ended the check. |
+
+So the target of 60 s is met only while the shard is small. Two more causes showed in these runs:
+
+- **Transfers of leadership.** Each collapse, to as little as 4,000 purchases/s, coincided with one. The overloaded leader got less than 0.7 cores, so it counted as slow, and moved to a replica that had no more.
+  A leader with 0.4 cores now stays if both hosts have at most 5% to spare. The shard then had 0 and 2 transfers in 95 and 105 s, against 3 to 6 in about 65 s. The earlier throttled runs probably collapsed so too, but a quota leaves its host idle, and this rule does not cover that.
+- **Pages from the leader.** Its followers apply the export late, so the target tried the leader, and stayed. One such migration took 10.6 s, by the followers' idle CPUs. The target now returns to them.
 
 ## Limits
 
-- The migrations run one after another, and each scans the whole source: about 0.15 s of CPU time for a million rows, by the store's estimate. From about 30 million rows in a shard, nine would take over a minute.
+- The migrations run one after another, and each scans the whole source: 2.3 s for an estimated two million rows without load, and 5.4 to 5.7 s on the overloaded core. That is what stands in the way.
+  One scan for several targets would remove it, but needs an export with several targets, and so a new record.
 - Requests for the hot slots were refused until the last migrations, since the one core was nearly saturated even with few trains.
