@@ -53,9 +53,16 @@ func startColdFixture(t *testing.T, scrubInterval string) (f *fixture, values ma
 		values[key], operations = value, append(operations, kv.Put(key, value))
 	}
 	f.requireSuccess(f.commitUntilFinal("cold", operations...))
+	// An earlier checkpoint may have the staged values instead of the rows.
+	var commitIndex uint64
+	for address := range wire.Address(3) {
+		status, err := f.GetStatus(f.ctx, address)
+		f.requireSuccess(err)
+		commitIndex = max(commitIndex, status.CommitIndex)
+	}
 	for address := range wire.Address(3) {
 		f.waitForStatus(address, "has the rows only in a table", func(status admin.Status) bool {
-			return status.Storage.DiskBytes > 200<<10 && status.FirstIndex > 1 && status.IsReady
+			return status.Storage.DiskBytes > 200<<10 && status.Storage.CheckpointIndex >= commitIndex && status.FirstIndex > 1 && status.IsReady
 		})
 	}
 	f.requireSuccess(f.Stop(2))

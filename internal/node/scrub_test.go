@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -33,10 +34,14 @@ func startScrubbedFixture(t *testing.T, checkpointInterval string) *fixture {
 	return f
 }
 
-// flipByte inverts a byte of the first file of node that matches pattern, at the result of findOffset unless that is negative.
+// flipByte inverts a byte of a file of node that matches pattern, at the result of findOffset unless that is negative.
 func (f *fixture) flipByte(node wire.Address, pattern string, findOffset func(content []byte) int) {
 	f.waitUntil("a file matches "+pattern, func() bool {
 		paths, _ := filepath.Glob(filepath.Join(f.getDataDirectory(node), pattern))
+		if filepath.Ext(pattern) == ".sst" {
+			// An earlier table may have only the outdated metadata of a checkpoint.
+			slices.Reverse(paths)
+		}
 		for _, path := range paths {
 			content, _ := os.ReadFile(path) // A deleted file has no offset.
 			if offset := findOffset(content); offset >= 0 {
