@@ -45,6 +45,7 @@ The [manual](../docs/architecture.md) describes the present.
 | [six-servers](six-servers.md) | Growths, power losses and replacements at peak on separate servers |
 | [takeover](takeover.md) | The time to rebuild a dead host's replicas |
 | [write-limit](write-limit.md) | A write limit from the speed of checkpoints and compactions, instead of stalls |
+| [migration-pacing](migration-pacing.md) | How migrations yield to saturated hosts, and why those of hot slots do not |
 | [read-pauses](read-pauses.md) | Why reads kept a cluster collapsed after a surge |
 | [snapshot-reads](snapshot-reads.md) | The first exact reads without locks, now called barrier reads |
 | [cuts](cuts.md) | Backups that are a prefix of the strict serial order |

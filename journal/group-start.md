@@ -50,7 +50,7 @@ Purchases that arrive before a shard serves are refused as `unreachable` in ever
 | One server at 40%, from 0.6 s after the start | 85,000 | 3 s | 80,881 | 2 s | 0 |
 | The same from 1.2 s | 105,000 | 20 s | 568,788 | 2 s, 4 s | 25,149, 109,960 |
 
-- In the run with 77,426 refusals, all leaders served after 1.7 s and refused almost nothing, but the connected client sent hardly any request for another second, and then refused by itself. Its generator lagged by 640 ms. The cause is not known.
+- In the run with 77,426 refusals, all leaders served after 1.7 s and refused almost nothing, but the connected client sent hardly any request for another second, and then refused by itself. Its generator lagged by 640 ms, and the client [had forgotten the shards' rate](bugs/client-refused-after-a-power-loss.md).
 - A server that becomes slow late in its leaders' replay is not recognized as starved. Its warm leaders then leave only after 5 to 9 s, once the backlog has drained and they are outliers again. The last row precedes the second change below.
 - Two runs with 14 and 22% steal time had the full rate only after 9 and 12 s. They had the first version below.
 - A zone's return at 105,000 a second refused nothing, and had a p99 of at most 148 ms afterwards.

@@ -86,9 +86,12 @@ func (b *Backlog) RemoveItem(now time.Duration, wasServed bool) {
 }
 
 // ResumeService discards the measurements of a time in which the queue had no server, unless it
-// is overloaded anyway.
+// is overloaded anyway. Throughput does not decay in that time, because a new server starts slowly.
 func (b *Backlog) ResumeService(now time.Duration) {
 	if !b.IsRefusing(now) {
+		if !mutation.IsActive("outage-erases-the-throughput") {
+			b.Throughput.intervalStart, b.Throughput.count = now, 0
+		}
 		*b = Backlog{Throughput: b.Throughput, count: b.count, meanTimeout: b.meanTimeout, busyStart: now, intervalStart: now, emptyStart: now}
 	}
 }

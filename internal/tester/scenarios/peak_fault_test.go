@@ -98,3 +98,26 @@ func TestPeakSurvivesANarrowLinkAtOneHost(t *testing.T) {
 	p.finishLoad(3 * time.Second)
 	p.expectLatency(startTime+2500*time.Millisecond, 40*time.Millisecond)
 }
+
+// The shards have been silent for longer than a client remembers their rate, and stall once more after their first answers.
+func TestPeakIsNotRefusedAsOverloadedAfterAPowerLoss(t *testing.T) {
+	const outageDuration, stallDuration = 3500 * time.Millisecond, 1200 * time.Millisecond
+	p := startPeakLoad(t)
+	for _, node := range p.GetNodes() {
+		node.LosePower()
+	}
+	p.RunFor(outageDuration)
+	for _, node := range p.GetNodes() {
+		node.Start()
+	}
+	responses := p.ObserveMessages(simcluster.MatchName("commit-response"))
+	if !p.RunUntil(peakTimeout, func() bool { return len(responses.Messages) > 100 }) {
+		t.Fatalf("%d commits were answered within %v of the start, expected more than 100", len(responses.Messages), peakTimeout)
+	}
+	responses.Remove()
+	p.firstCheckedIndex = len(p.purchases)
+	slowResponses := p.DeferMessages(simcluster.MatchName("commit-response"))
+	p.RunFor(stallDuration)
+	slowResponses.Release()
+	p.finishLoad(500 * time.Millisecond)
+}
