@@ -71,6 +71,23 @@ func TestJSONHasTheDocumentedFields(t *testing.T) {
 	}
 }
 
+func TestJSONOmitsOnlyLatenciesWithoutSamples(t *testing.T) {
+	for _, c := range []struct {
+		stream   Stream
+		expected string
+	}{
+		{Stream{Timeline: []Second{{Committed: 1}}}, ""},
+		{Stream{Offered: 10, Refused: 10}, "p50_ms p99_ms p999_ms max_ms"},
+		{Stream{Offered: 1, ReachableOffered: 1, Timeline: []Second{{Offered: 1}}}, "p99_ms p50_ms p99_ms p999_ms max_ms reachable_p99_ms"},
+	} {
+		r := buildReport("k", true)
+		r.Streams = map[string]*Stream{"buyers": &c.stream}
+		if actual := strings.Join(regexp.MustCompile(`\b(\w*p\d+|max)_ms\b`).FindAllString(saveAndRead(t, r.SaveJSON), -1), " "); actual != c.expected {
+			t.Errorf("stream %+v has the latencies %q, expected %q", c.stream, actual, c.expected)
+		}
+	}
+}
+
 func TestFailureSurvivesJSONAndInconclusiveReasons(t *testing.T) {
 	failed := buildReport("k", false)
 	failed.MarkInconclusive("interrupted")
