@@ -110,8 +110,16 @@ func (t target) openConnection(ctx context.Context, applicationProtocol string) 
 	return tlsConnection, tlsConnection.HandshakeContext(ctx)
 }
 
-// SelectNodeAddresses returns the API addresses of nodeCount nodes, round-robin by host, with the preferred leaders last.
+// SelectNodeAddresses returns the API addresses of the result of SelectNodes.
 func SelectNodeAddresses(config *clusterfile.Config, nodeCount int) (addresses []string) {
+	for _, node := range SelectNodes(config, nodeCount) {
+		addresses = append(addresses, config.Nodes[node].HTTPAddress)
+	}
+	return addresses
+}
+
+// SelectNodes returns nodeCount nodes, round-robin by host, with the preferred leaders last.
+func SelectNodes(config *clusterfile.Config, nodeCount int) []wire.Address {
 	nodes := config.GetAllNodes()
 	ranks, hostCounts := make([]int, len(nodes)), map[string]int{}
 	for _, node := range nodes {
@@ -123,8 +131,5 @@ func SelectNodeAddresses(config *clusterfile.Config, nodeCount int) (addresses [
 		}
 	}
 	slices.SortStableFunc(nodes, func(a, b wire.Address) int { return cmp.Compare(ranks[a], ranks[b]) })
-	for _, node := range nodes[:min(nodeCount, len(nodes))] {
-		addresses = append(addresses, config.Nodes[node].HTTPAddress)
-	}
-	return addresses
+	return nodes[:min(nodeCount, len(nodes))]
 }

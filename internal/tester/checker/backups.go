@@ -73,6 +73,9 @@ func (t *transactionCalls) checkBackupOutcomes(outcomeRows []history.Record) {
 			continue
 		}
 		index := slices.IndexFunc(outcomeRows, func(row history.Record) bool { return row.Timestamp == b.Timestamp })
+		if index < 0 && b.MayLackOutcome(t.calls[0].TransactionID) {
+			continue
+		}
 		t.narrowCuts(b.cuts, index >= 0)
 		var problem string
 		switch {

@@ -73,10 +73,11 @@ type worker struct {
 	findings
 	record history.Record
 	// callBuffer holds the records of the current transaction ID.
-	callBuffer       []history.Record
-	newInferredSteps []inferredStep
-	newAnswers       []answer
-	committedHolds   []committedHold
+	callBuffer        []history.Record
+	newInferredSteps  []inferredStep
+	newAnswers        []answer
+	committedHolds    []committedHold
+	unexplainedBounds []wideBounds
 	// partialBackups are check.backups with the cuts of the IDs that this worker has visited.
 	partialBackups []backup
 	events         eventStore
@@ -116,14 +117,18 @@ func (c *check) runChecks(options Options) *Result {
 	c.checkOutcomes()
 	c.workers[0].checkAudits()
 	c.workers[0].reportWatchViolations()
+	c.workers[0].reportPastOrderViolations()
 	c.workers[0].checkIsolation()
 	c.checkCuts()
 	// Without every outcome there is no serial order to compare anything with.
-	if unresolvedCount := c.sumTotals().unresolvedCount; unresolvedCount > 0 {
+	switch unresolvedCount := c.sumTotals().unresolvedCount; {
+	case unresolvedCount > 0:
 		c.addInconclusiveReason("%d transaction IDs ended unknown and were never resolved, so the history cannot be replayed", unresolvedCount)
-	} else if c.mayLackExpiries() {
+	case c.metadata.HasExpiredHoldLookup:
+		c.addInconclusiveReason("outcome_retention deleted holds before the run had looked up their expiries, so the history cannot be replayed; use a retention longer than the run")
+	case c.mayLackExpiries():
 		c.addInconclusiveReason("the run ended before it had looked up the expiries of its holds, so the history cannot be replayed")
-	} else {
+	default:
 		c.checkSerialOrder(options)
 	}
 	c.checkCompleteness()
@@ -137,6 +142,7 @@ func (c *check) checkSerialOrder(options Options) {
 	}
 	c.loadScanPages()
 	c.replayKeys()
+	c.checkBoundsWidths()
 	if c.metadata.HasFinalState {
 		c.workers[0].checkUnseenInitialRows()
 		c.workers[0].checkConservation()

@@ -15,6 +15,11 @@ func (t *transactionCalls) checkFeeds(deliveries []history.Position) {
 	if len(t.calls) > 0 && t.final == nil && t.hasCall(mayHaveEffect) {
 		return
 	}
+	if len(t.calls) == 0 && len(deliveries) > 0 && t.lacksHoldLookups() {
+		if t.history.ReadRecord(deliveries[0], &t.record); isExpiry(&t.record) {
+			return
+		}
+	}
 	for index := range t.metadata.Feeds {
 		feed, request, deliveryCount := &t.metadata.Feeds[index], t.findCommittedRequest(), 0
 		t.checkedCounts[PropertyFeeds]++

@@ -95,10 +95,15 @@ func (w *worker) recordCommittedHold(request *history.Request, timestamp uint64)
 	}
 }
 
-// mayLackExpiries reports whether a hold can have expired without a record. No client sends an expiry, and a run
-// has looked up all of them only once it reads the final state. It must follow checkOutcomes.
+// lacksHoldLookups reports whether a hold can have expired without a record. No client sends an expiry, and a run
+// looks them up only after its streams.
+func (c *check) lacksHoldLookups() bool {
+	return c.metadata.HasExpiredHoldLookup || !c.metadata.HasFinalState && !c.metadata.HasHoldLookups
+}
+
+// mayLackExpiries is lacksHoldLookups for a history in which a hold has committed. It must follow checkOutcomes.
 func (c *check) mayLackExpiries() bool {
-	return !c.metadata.HasFinalState && slices.ContainsFunc(c.workers, func(w *worker) bool { return len(w.committedHolds) > 0 })
+	return c.lacksHoldLookups() && slices.ContainsFunc(c.workers, func(w *worker) bool { return len(w.committedHolds) > 0 })
 }
 
 // holdIndex has the timestamp of each committed hold. It is built only for a history with a reversal.

@@ -92,6 +92,17 @@ func TestMissingExpiryIsNoViolationWithoutAFinalState(t *testing.T) {
 	}
 }
 
+func TestHistoryWithAllHoldLookupsIsReplayedWithoutAFinalState(t *testing.T) {
+	b := newBuilder()
+	b.addHold()
+	b.addExpiry()
+	b.addCommit(110, 120, "p", newCommitted(30), kv.Add("seat", -2))
+	b.Metadata.HasHoldLookups = true
+	if result := Check(history.Merge(b.History), Options{}); result.Properties[PropertyCounterBounds].Verdict != VerdictFail {
+		t.Errorf("result is %v, expected a violation of the counter's bounds", result.Err())
+	}
+}
+
 func TestHistoryWithoutHoldsIsReplayedWithoutAFinalState(t *testing.T) {
 	b := newBuilder()
 	b.addCommit(10, 20, "t", newCommitted(10), kv.Add("seat", -2))

@@ -111,10 +111,10 @@ func listLongOutages(outages []history.Outage) (periods []history.Interval) {
 	return slices.DeleteFunc(periods, func(period history.Interval) bool { return period.Completed-period.Invoked <= maxStallDuration })
 }
 
-// listExcuses returns the outages, and each fault as one of the shards of which it has only some replicas: the other two
+// listExcuses returns the outages of shards and of the API, and each fault as one of the shards of which it has only some replicas: the other two
 // may wait for such a replica. A fault without nodes counts for all shards. The result is in order of Start.
 func listExcuses(metadata *history.Metadata) []history.Outage {
-	excuses := slices.Clone(metadata.Outages)
+	excuses := slices.Concat(metadata.Outages, metadata.APIOutages)
 	for _, fault := range metadata.Faults {
 		if fault.Kind == ClockSkewKind {
 			continue

@@ -118,6 +118,20 @@ func TestRareSuccessesDoNotEndAStall(t *testing.T) {
 	}
 }
 
+func TestOutageOfTheAPINodesExcusesAStall(t *testing.T) {
+	for key, expected := range map[string]Verdict{"hot": VerdictNotExercised, "other": VerdictFail} {
+		b := newBuilder()
+		b.Metadata.ShardCount, b.Metadata.Outages = slotShards.GetShardCount(), []history.Outage{newOutage(1000, 16000, "other")}
+		b.Metadata.APIOutages = []history.Outage{newOutage(1000, 16000, key)}
+		for invoked := 1000; invoked < 16000; invoked += 100 {
+			b.addCommit(invoked, invoked+1, fmt.Sprint("{hot}", invoked), kv.Outcome{Status: kv.StatusRefused, Refusal: kv.RefusalTimeout}, kv.Add("hot", -1))
+		}
+		if property := Check(history.Merge(b.finishHistory()), Options{}).Properties[PropertyIsolation]; property.Verdict != expected {
+			t.Errorf("API outage of the shard of %q: the property is %+v, expected %s", key, property, expected)
+		}
+	}
+}
+
 func TestDecidedTransactionExplainsNoLaterRefusal(t *testing.T) {
 	unrelated := newOutage(40_000, 55_000, "unrelated")
 	for _, c := range []struct {

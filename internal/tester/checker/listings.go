@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/tester/history"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -77,6 +78,8 @@ func (w *worker) compareNextListing(events []event) {
 	if index == len(w.backups) {
 		found = wrongFinalRow
 	} else if snapshot := w.backups[index].Snapshot; snapshot != nil && (snapshot.OmitsRows || isOmittedHold(r.key, r.row, observed)) {
+		return
+	} else if isOmittedHold(r.key, r.row, observed) && w.backups[index].MayLackOutcome(keyspace.GetHoldID(r.key)) {
 		return
 	}
 	w.countComparison(found.property)

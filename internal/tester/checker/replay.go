@@ -28,7 +28,9 @@ type keyReplay struct {
 	writeCount   int
 	watchedRows  []watchedRow
 	// changes is kept only if the history has scans, or the key has watchedRows.
-	changes []rowChange
+	changes             []rowChange
+	wideBounds          []wideBounds
+	committedDirections directionSet
 	// hasFailed ends the replay at the first violation, because later ones would follow from it.
 	hasFailed bool
 }
@@ -105,6 +107,7 @@ func (w *worker) replayKey(events []event) (collisions []event) {
 	w.compareAllListings(events)
 	w.checkListedLoadVersions(w.replay.listingRows)
 	w.checkScans()
+	w.keepWideBounds()
 	w.checkWatchedRows()
 	return collisions
 }
@@ -113,6 +116,7 @@ func (w *worker) beginReplay(key string) {
 	r := &w.replay
 	r.key, r.nextListing, r.writeCount, r.changes, r.hasFailed = key, 0, 0, r.changes[:0], false
 	r.initial, r.initialAssets, r.watchedRows = history.Row{}, history.Assets{}, r.watchedRows[:0]
+	r.wideBounds, r.committedDirections = r.wideBounds[:0], 0
 	w.hasListKey = w.hasListKey || w.metadata.ListPrefix != "" && w.isListKey(key)
 	if initial := w.findInitialRange(key); initial != nil {
 		w.seenInitialCounts[initial.index]++
@@ -144,6 +148,9 @@ func (w *worker) replayStep(s step, item int) {
 		})
 		return
 	}
+	if s.Kind == history.KindBounds {
+		r.recordWideBounds(s, item)
+	}
 	if s.request == nil || s.Outcome.Status != kv.StatusCommitted {
 		return
 	}
@@ -155,6 +162,7 @@ func (w *worker) replayStep(s step, item int) {
 	if summary.isWrite {
 		r.recentWrites[r.writeCount%recentWriteCount] = s.Position
 		r.writeCount++
+		r.recordDirection(&before, summary.hasOtherWrite)
 		if summary.hasOtherWrite || before.Kind == kv.RowAbsent {
 			w.checkListedLoadVersions(r.listingRows[:r.nextListing])
 			r.hasLoadedVersion = false

@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -81,10 +82,21 @@ type Backup struct {
 	RestoreTime *time.Duration `json:"restore_time,omitempty"`
 	Timestamp   uint64         `json:"timestamp"`
 	Invoked     time.Duration  `json:"invoked_ns"`
+	// MinIDTime, in Unix milliseconds, is 0 unless outcome retention may have deleted the outcomes of the UUIDv7 below it.
+	MinIDTime uint64 `json:"min_id_time_ms,omitempty"`
 	// Generator is set by Merge.
 	Generator int `json:"generator"`
 	// Snapshot is nil for a backup.
 	Snapshot *Snapshot `json:"snapshot,omitempty"`
+}
+
+// MayLackOutcome reports whether outcome retention may have deleted the outcome and the ended hold of transactionID.
+func (b *Backup) MayLackOutcome(transactionID string) bool {
+	if b.MinIDTime == 0 {
+		return false
+	}
+	idTime, isUUIDv7 := format.GetIDTime(transactionID)
+	return isUUIDv7 && idTime < b.MinIDTime
 }
 
 // Snapshot marks a Backup as a reader's snapshot, which has no outcome rows.
@@ -103,6 +115,10 @@ type Metadata struct {
 	HasAssets     bool      `json:"has_assets"`
 	HasFinalState bool      `json:"has_final_state"`
 	Partition     Partition `json:"partition,omitzero"`
+	// HasHoldLookups is true if all generators have looked up the ends of their holds. HasFinalState implies that.
+	HasHoldLookups bool `json:"has_hold_lookups,omitempty"`
+	// HasExpiredHoldLookup is true if outcome retention had deleted a hold before its lookup.
+	HasExpiredHoldLookup bool `json:"has_expired_hold_lookup,omitempty"`
 	// RunID is common to the generators of one run. It is empty in a merged history, and in one of an earlier release.
 	RunID string `json:"run_id,omitempty"`
 	// LoadTimestamp, unless it is 0, is the highest commit timestamp of the initial rows.
@@ -116,18 +132,21 @@ type Metadata struct {
 	Reshardings []Resharding  `json:"reshardings,omitempty"`
 	// Outages has the effect on the shards of those Faults that name their nodes.
 	Outages []Outage `json:"outages,omitempty"`
+	// APIOutages are the periods in which faults separated the clients from shards on every route through the run's API nodes.
+	APIOutages []Outage `json:"api_outages,omitempty"`
 	// ConfirmedOutages has, in order of time, the parts of Outages in which no message can have connected the majorities.
 	ConfirmedOutages []Outage `json:"confirmed_outages,omitempty"`
 	// HasAcceptedLoss is true if a shard has accepted a loss, after which a write may raise the high 32 bits of a delta count.
 	HasAcceptedLoss bool `json:"has_accepted_loss,omitempty"`
 	// GeneratorCount is the number of merged histories. Times compare only within one generator.
-	GeneratorCount  int              `json:"generator_count"`
-	InitialRanges   []InitialRange   `json:"initial_ranges"`
-	Faults          []Fault          `json:"faults"`
-	Audits          []Audit          `json:"audits"`
-	Backups         []Backup         `json:"backups"`
-	Feeds           []Feed           `json:"feeds,omitempty"`
-	WatchViolations []WatchViolation `json:"watch_violations,omitempty"`
+	GeneratorCount      int                  `json:"generator_count"`
+	InitialRanges       []InitialRange       `json:"initial_ranges"`
+	Faults              []Fault              `json:"faults"`
+	Audits              []Audit              `json:"audits"`
+	Backups             []Backup             `json:"backups"`
+	Feeds               []Feed               `json:"feeds,omitempty"`
+	WatchViolations     []WatchViolation     `json:"watch_violations,omitempty"`
+	PastOrderViolations []PastOrderViolation `json:"past_order_violations,omitempty"`
 	// Measurements has the latencies and counts of each generator, as package runner encodes them.
 	Measurements []json.RawMessage `json:"measurements,omitempty"`
 }
@@ -206,14 +225,16 @@ func (m *Metadata) mergePart(part *Metadata) {
 		m.Name, m.ListPrefix, m.HasAssets = part.Name, part.ListPrefix, part.HasAssets
 	}
 	m.HasFinalState = m.HasFinalState || part.HasFinalState
+	m.HasHoldLookups, m.HasExpiredHoldLookup = m.HasHoldLookups || part.HasHoldLookups, m.HasExpiredHoldLookup || part.HasExpiredHoldLookup
 	m.InitialRanges = slices.Concat(m.InitialRanges, part.InitialRanges)
 	m.LoadTimestamp = max(m.LoadTimestamp, part.LoadTimestamp)
 	m.Faults = slices.Concat(m.Faults, part.Faults)
 	m.ShardCount, m.Outages = max(m.ShardCount, part.ShardCount), slices.Concat(m.Outages, part.Outages)
 	m.FinalShardCount, m.SlotMap, m.Reshardings = max(m.FinalShardCount, part.FinalShardCount), cmp.Or(m.SlotMap, part.SlotMap), slices.Concat(m.Reshardings, part.Reshardings)
-	m.ConfirmedOutages = slices.Concat(m.ConfirmedOutages, part.ConfirmedOutages)
+	m.ConfirmedOutages, m.APIOutages = slices.Concat(m.ConfirmedOutages, part.ConfirmedOutages), slices.Concat(m.APIOutages, part.APIOutages)
 	m.HasAcceptedLoss = m.HasAcceptedLoss || part.HasAcceptedLoss
 	m.WatchViolations = slices.Concat(m.WatchViolations, part.WatchViolations)
+	m.PastOrderViolations = slices.Concat(m.PastOrderViolations, part.PastOrderViolations)
 	m.Audits = slices.Concat(m.Audits, part.Audits)
 	m.Measurements = slices.Concat(m.Measurements, part.Measurements)
 	for _, backup := range part.Backups {

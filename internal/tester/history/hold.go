@@ -97,6 +97,13 @@ func (r *Recorder) RecordHoldState(call *OutcomeQuery) {
 	}
 }
 
+// RecordExpiredHoldLookup records that outcome retention has deleted a hold whose end the history may lack.
+func (r *Recorder) RecordExpiredHoldLookup() {
+	r.history.mutex.Lock()
+	defer r.history.mutex.Unlock()
+	r.history.Metadata.HasExpiredHoldLookup = true
+}
+
 // RecordHoldEnd records, once for each hold, the call of GetOutcome that found it ended. A hold that a recorded
 // call has confirmed or released needs none. No client calls an expiry, so it is recorded from the answer, as a
 // transaction that was invoked at earliestExpiry, and each failed reversal as a rejected one. inflow is

@@ -6,8 +6,8 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-// maxWatchViolationCount limits those that a history keeps.
-const maxWatchViolationCount = 100
+// maxViolationCount limits the violations of each type that a history keeps.
+const maxViolationCount = 100
 
 // WatchViolation is a contradiction among the updates of watches. They are too many to record, so their readers compare them.
 type WatchViolation struct {
@@ -19,7 +19,7 @@ type WatchViolation struct {
 func (h *History) AddWatchViolation(violation WatchViolation) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if len(h.Metadata.WatchViolations) < maxWatchViolationCount {
+	if len(h.Metadata.WatchViolations) < maxViolationCount {
 		h.Metadata.WatchViolations = append(h.Metadata.WatchViolations, violation)
 	}
 }

@@ -17,6 +17,8 @@ type connectivity struct {
 	candidates [][]wire.Address
 	// cutLinks has a set of peers for each node. It is nil for a node whose links all work.
 	cutLinks [][]bool
+	// servesClients is true for each node that is up and linked to clients.
+	servesClients []bool
 }
 
 // computeConnectivity also counts the targets of faults of downKinds as down.
@@ -43,7 +45,7 @@ func computeConnectivity(shardCount int, injections []*injection, downKinds ...w
 			peer := wire.GetNodeAddress(shard, replica)
 			hasPeer = hasPeer || peer != node && !isDown[peer] && c.isLinked(node, peer)
 		}
-		if hasPeer && !isDown[node] && !isCutFromClients[node] {
+		if c.servesClients = append(c.servesClients, !isDown[node] && !isCutFromClients[node]); hasPeer && c.servesClients[node] {
 			c.candidates[shard] = append(c.candidates[shard], node)
 		}
 	}
@@ -76,6 +78,13 @@ func (c *connectivity) isReachable(shards []keyspace.ShardID) bool {
 		}
 	}
 	return true
+}
+
+// canForward reports whether the API of node has clients, and a link to a candidate of each of shards.
+func (c *connectivity) canForward(node wire.Address, shards []keyspace.ShardID) bool {
+	return c.servesClients[node] && !slices.ContainsFunc(shards, func(shard keyspace.ShardID) bool {
+		return !slices.ContainsFunc(c.candidates[shard], func(peer wire.Address) bool { return c.isLinked(node, peer) })
+	})
 }
 
 func (c *connectivity) hasLinkedCandidates(a, b keyspace.ShardID) bool {

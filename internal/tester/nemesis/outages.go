@@ -12,11 +12,23 @@ import (
 
 // ListOutages returns the periods in which some shards were not reachable. Unlike IsReachable it counts a slowed
 // node as down, because a workload can slow a majority by more than the time limit of a resolution.
-func (t *Timeline) ListOutages() (outages []history.Outage) {
+func (t *Timeline) ListOutages() []history.Outage {
+	return t.listOutages((*connectivity).isReachable)
+}
+
+// ListAPIOutages returns the periods in which some shards were not reachable through any of apiNodes.
+func (t *Timeline) ListAPIOutages(apiNodes []wire.Address) []history.Outage {
+	return t.listOutages(func(c *connectivity, shards []keyspace.ShardID) bool {
+		return slices.ContainsFunc(apiNodes, func(node wire.Address) bool { return c.canForward(node, shards) })
+	})
+}
+
+func (t *Timeline) listOutages(isReachable func(*connectivity, []keyspace.ShardID) bool) (outages []history.Outage) {
 	epochs := *t.epochs.Load()
 	for index, period := range epochs {
 		c := computeConnectivity(t.shardCount, period.injections, workload.FaultSlowDisk, workload.FaultSlowCPU, workload.FaultDelay)
-		outage := history.Outage{Start: period.start, End: math.MaxInt64, ShardSets: listUnreachableSets(t.shardCount, c.isReachable)}
+		shardSets := listUnreachableSets(t.shardCount, func(shards []keyspace.ShardID) bool { return isReachable(c, shards) })
+		outage := history.Outage{Start: period.start, End: math.MaxInt64, ShardSets: shardSets}
 		if index+1 < len(epochs) {
 			outage.End = epochs[index+1].start
 		}

@@ -4,7 +4,26 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/wire"
 )
+
+func TestAPIOutagesNameTheShardsThatNoAPINodeReaches(t *testing.T) {
+	for fields, expected := range map[string]string{
+		`kind: kill, target: "node:0.1"`:     "[]",
+		`kind: kill, target: "shard:2"`:      "[{1s 2s [[2]]}]",
+		`kind: kill, target: "shard:0"`:      "[{1s 2s [[0] [1] [2] [3]]}]",
+		`kind: partition, target: "shard:0"`: "[{1s 2s [[1] [2] [3]]}]",
+	} {
+		n := newTestNemesis(t)
+		injected := newTestInjection(t, n, fields)
+		n.Timeline.addInjection(injected, func() time.Duration { return time.Second })
+		n.Timeline.removeInjection(injected, func() time.Duration { return 2 * time.Second })
+		if actual := fmt.Sprint(n.Timeline.ListAPIOutages([]wire.Address{1, 2})); actual != expected {
+			t.Errorf("%s: outages are %s, expected %s", fields, actual, expected)
+		}
+	}
+}
 
 func TestOutagesNameOnlyShardsWithoutAReachableMajority(t *testing.T) {
 	for fields, expected := range map[string]string{

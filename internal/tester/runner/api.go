@@ -77,7 +77,7 @@ func (r *run) openAPIClient(ctx context.Context, shared *load) (closeClient func
 	if status, err := r.supervisor.GetStatus(ctx, 0); r.ClusterFile == "" || err == nil && status.Faults.Network.RoundTrip+status.Faults.Network.Jitter > 0 {
 		config.Network = r.plan.Network
 	}
-	config.Addresses = apiclient.SelectNodeAddresses(config.Cluster, r.APINodeCount)
+	r.apiNodes, config.Addresses = apiclient.SelectNodes(config.Cluster, r.APINodeCount), apiclient.SelectNodeAddresses(config.Cluster, r.APINodeCount)
 	for _, gateway := range shared.gateways {
 		config.Addresses = append(config.Addresses, gateway.Address)
 	}

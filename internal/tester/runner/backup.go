@@ -99,7 +99,9 @@ func (r *run) recordBackup(ctx context.Context, opened *backup.Backup, recorded 
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	recorded.Timestamp = timestamp
+	if recorded.Timestamp = timestamp; r.hasOutcomeRetention {
+		recorded.MinIDTime = opened.State.MinIDTime
+	}
 	r.history.AddBackup(recorded)
 	return nil
 }

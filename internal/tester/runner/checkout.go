@@ -1,9 +1,11 @@
 package runner
 
 import (
+	"errors"
 	"slices"
 	"time"
 
+	"github.com/puckett-rail/puckett/client"
 	"github.com/puckett-rail/puckett/internal/tester/history"
 	"github.com/puckett-rail/puckett/internal/tester/report"
 	"github.com/puckett-rail/puckett/internal/tester/workload"
@@ -13,8 +15,9 @@ import (
 const (
 	// holdEndSuffix follows a checkout stream's name in that of the statistics of its confirmations and releases.
 	holdEndSuffix = " ends"
-	// wallClockTolerance is the drift that one machine's wall clock may have within a hold's timeout.
-	wallClockTolerance = 50 * time.Millisecond
+	// A node's monotonic clock may gain expiryTolerance and 1/clockDriftDivisor of a hold's timeout on the generator's.
+	// NTP changes the rate of each by up to 500 ppm.
+	expiryTolerance, clockDriftDivisor = 50 * time.Millisecond, 1000
 )
 
 // unendedHold is a checkout whose hold may have committed, and which no answer has shown to be ended.
@@ -81,6 +84,8 @@ func (w *worker) processHoldLookup(c *call) {
 	switch {
 	case hold != nil && hold.State.IsFinal():
 		w.recordHoldEnd(c)
+	case w.hasOutcomeRetention && errors.Is(c.err, client.ErrIDExpired):
+		w.recorder.RecordExpiredHoldLookup()
 	case (hold != nil || !status.IsFinal() && status != kv.StatusNotFound) && !w.isAbandoned.Load():
 		c.dueTime = c.interval.Invoked + resolveInterval
 		w.delayCall(c)
@@ -91,10 +96,9 @@ func (w *worker) processHoldLookup(c *call) {
 }
 
 func (w *worker) recordHoldEnd(c *call) {
-	hold, totals, earliestExpiry := c.outcome.Hold, w.statistics.getHolds(c), c.holdArrival
-	if w.hasExactClocks {
-		earliestExpiry += max(c.request.Stream.GetHoldTimeout(c.holdArrival)-wallClockTolerance, 0)
-	}
+	hold, totals, timeout := c.outcome.Hold, w.statistics.getHolds(c), c.request.Stream.GetHoldTimeout(c.holdArrival)
+	// The timeout runs on monotonic clocks, so this holds whatever the wall clocks show.
+	earliestExpiry := c.holdArrival + max(timeout-expiryTolerance-timeout/clockDriftDivisor, 0)
 	c.request.Assignments, w.recordedRequest = workload.ParseAssignments(c.outcome.Selections), &c.request
 	lookup := history.OutcomeQuery{Interval: c.interval, TransactionID: c.request.ID.String(), Outcome: c.outcome}
 	w.recorder.RecordHoldEnd(&lookup, earliestExpiry, history.Assets{Seats: c.request.CountSeats()})

@@ -118,7 +118,12 @@ func (r *run) attachToCluster(ctx context.Context, specification *workload.Workl
 	if r.supervisor, err = cluster.NewSupervisor(config, options); err != nil {
 		return err
 	}
-	r.supervisor.RefreshPlacement(ctx)
+	// The file may be a copy from before a change of the shard count.
+	r.supervisor.FollowsGroups = true
+	if r.supervisor.RefreshPlacement(ctx); r.supervisor.GetConfig().ShardCount != config.ShardCount {
+		config = r.supervisor.GetConfig()
+		r.supervisor = r.supervisor.WithConfig(config)
+	}
 	if len(specification.Faults) == 0 {
 		return nil
 	}

@@ -159,7 +159,7 @@ func (r *run) recordFinalRows(ctx context.Context) (int64, error) {
 			recorder := r.history.NewRecorder()
 			return r.scanShard(ctx, shard, "", func(entries []kv.Entry) {
 				advanceBar(len(entries))
-				pastOrderCount.Add(r.countPastOrders(entries))
+				pastOrderCount.Add(r.checkPastOrders(entries))
 				entries = slices.DeleteFunc(entries, func(entry kv.Entry) bool { return !isRecorded(entry.Key) })
 				for index := range entries {
 					recorder.RecordFinalRow(entries[index].Key, entries[index].Row)
@@ -169,8 +169,8 @@ func (r *run) recordFinalRows(ctx context.Context) (int64, error) {
 		})
 	}
 	err := group.Wait()
-	if actual, expected := pastOrderCount.Load(), r.plan.Dataset.PastOrderCount; err == nil && actual < expected {
-		err = fmt.Errorf("found %d past orders, expected at least %d", actual, expected)
+	if actual := pastOrderCount.Load(); err == nil && actual != r.pastOrderCount {
+		r.reportPastOrder(history.KindFinalRow, "the final state has %d past orders, expected %d", actual, r.pastOrderCount)
 	}
 	return rowCount.Load(), err
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/retry"
@@ -21,21 +22,73 @@ func (r *run) compareNodeProcesses(ctx context.Context, phases func(context.Cont
 		return phases(ctx)
 	}
 	r.nemesis.TrackProcesses()
-	before := r.waitForStatuses(ctx)
-	start := time.Now()
+	firstStatuses := newTimedStatuses(r.waitForStatuses(ctx), time.Now())
+	polling, stopPolling := context.WithCancel(ctx)
+	var poller sync.WaitGroup
+	poller.Go(func() {
+		for retry.Sleep(polling, watchInterval) == nil {
+			firstStatuses = r.pollAddedNodes(polling, firstStatuses)
+		}
+	})
 	phaseErr := phases(ctx)
-	elapsed := time.Since(start)
-	return errors.Join(r.compareStatuses(before, r.waitForStatuses(ctx), elapsed), phaseErr)
+	stopPolling()
+	poller.Wait()
+	firstStatuses = r.pollAddedNodes(ctx, firstStatuses)
+	endTime := time.Now()
+	return errors.Join(r.compareStatuses(firstStatuses, r.waitForStatuses(ctx), endTime), phaseErr)
 }
 
-// compareStatuses returns the restarts without a fault, and sets r.uncheckedNodes. elapsed separates before and after.
-func (r *run) compareStatuses(before, after []admin.Status, elapsed time.Duration) (exitErr error) {
+// timedStatus is the first status of a node, which was read before time. It is zero if the node did not answer.
+type timedStatus struct {
+	admin.Status
+	time time.Time
+	// isAwaited is true for a node of an added shard until it has answered.
+	isAwaited bool
+}
+
+func newTimedStatuses(statuses []admin.Status, readTime time.Time) (timed []timedStatus) {
+	for index := range statuses {
+		timed = append(timed, timedStatus{Status: statuses[index], time: readTime})
+	}
+	return timed
+}
+
+// pollAddedNodes returns statuses without the nodes of removed shards, and with the first status of each node of an added one.
+func (r *run) pollAddedNodes(ctx context.Context, statuses []timedStatus) []timedStatus {
+	r.supervisor.RefreshPlacement(ctx)
+	nodeCount := len(r.supervisor.GetConfig().Nodes)
+	for statuses = statuses[:min(nodeCount, len(statuses))]; len(statuses) < nodeCount; {
+		statuses = append(statuses, timedStatus{isAwaited: true})
+	}
+	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
+	defer cancel()
+	var group sync.WaitGroup
+	for node := range wire.Address(nodeCount) {
+		if !statuses[node].isAwaited {
+			continue
+		}
+		group.Go(func() {
+			if status, err := r.supervisor.GetStatus(ctx, node); err == nil {
+				statuses[node] = timedStatus{Status: status, time: time.Now()}
+			}
+		})
+	}
+	group.Wait()
+	return statuses
+}
+
+// compareStatuses returns the restarts without a fault, and sets r.uncheckedNodes. lastStatuses were read after endTime.
+func (r *run) compareStatuses(firstStatuses []timedStatus, lastStatuses []admin.Status, endTime time.Time) (exitErr error) {
 	var restarts []string
 	addRestart := func(node wire.Address, uptime time.Duration) {
 		restarts = append(restarts, fmt.Sprintf("node %v restarted %v before the end of the run", node, uptime.Round(time.Millisecond)))
 	}
-	for node := range wire.Address(min(len(before), len(after))) {
-		first, last := &before[node], &after[node]
+	for node := range wire.Address(len(lastStatuses)) {
+		if int(node) >= len(firstStatuses) || firstStatuses[node].isAwaited {
+			r.uncheckedNodes = append(r.uncheckedNodes, node)
+			continue
+		}
+		first, last, elapsed := &firstStatuses[node].Status, &lastStatuses[node], endTime.Sub(firstStatuses[node].time)
 		hasFirst, wasKilled := first.Process.PID != 0, r.nemesis.Timeline.WasKilled(node)
 		switch {
 		case last.Process.PID == 0, !hasFirst && last.Process.Uptime < elapsed:

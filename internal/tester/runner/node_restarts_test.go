@@ -92,11 +92,12 @@ func TestNodeThatExitsAfterItsAuditMakesRunInconclusive(t *testing.T) {
 
 func TestRestartOfAMovedReplicaFailsRun(t *testing.T) {
 	const elapsed = time.Minute
-	before := []admin.Status{{Process: admin.Process{PID: 1}}}
+	endTime := time.Now()
+	before := newTimedStatuses([]admin.Status{{Process: admin.Process{PID: 1}}}, endTime.Add(-elapsed))
 	for replicaUptime, expected := range map[time.Duration]error{elapsed: nil, elapsed - 1: nemesis.ErrNodeExited} {
 		r := &run{nemesis: &nemesis.Nemesis{Timeline: nemesis.NewTimeline(1)}}
 		after := []admin.Status{{Generation: 1, Process: admin.Process{PID: 2, Uptime: time.Second, ReplicaUptime: replicaUptime}}}
-		if err := r.compareStatuses(before, after, elapsed); !errors.Is(err, expected) || r.measured.WatchedNodeCount != 1 {
+		if err := r.compareStatuses(before, after, endTime); !errors.Is(err, expected) || r.measured.WatchedNodeCount != 1 {
 			t.Errorf("replica uptime %v: error %v and %d watched nodes, expected %v and 1", replicaUptime, err, r.measured.WatchedNodeCount, expected)
 		}
 	}

@@ -3,6 +3,7 @@ package runner
 import (
 	"testing"
 
+	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
 	"github.com/puckett-rail/puckett/internal/tester/apiclient"
 	"github.com/puckett-rail/puckett/internal/tester/checker"
 	"github.com/puckett-rail/puckett/internal/tester/workload"
@@ -48,5 +49,19 @@ func TestAssignedSeatsThroughEveryProtocol(t *testing.T) {
 				t.Errorf("%d buyers were rejected and the holds are %+v, expected a sell-out and expiries without failures", buyers.Rejected, holds)
 			}
 		})
+	}
+}
+
+func TestWatchersIgnoreTheCoachesOfAnEarlierRun(t *testing.T) {
+	t.Parallel()
+	options := Options{ClusterFile: clustertest.Start(t, 1).GetConfig().Path}
+	parsed := parseWorkload(t, `
+clients: {timeout: 30s}
+streams:
+  - {name: buyers, kind: seat_purchase, duration: 500ms, count: 20}
+  - {name: watchers, kind: watch, duration: 100ms, count: 5}`)
+	for _, coachCount := range []int{13, 10} {
+		parsed.Dataset.Seating.CoachCount = coachCount
+		checkPropertiesPassed(t, runWorkloadToVerdict(t, parsed, options, checker.VerdictPass), checker.PropertyWatches)
 	}
 }

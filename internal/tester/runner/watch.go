@@ -43,6 +43,8 @@ type watchGroup struct {
 	watchers sync.WaitGroup
 	// trains has an element for each train of the dataset, by the prefix of its coaches.
 	trains map[string]*watchedTrain
+	// isRecordedKey is false for a coach that only an earlier run has loaded.
+	isRecordedKey func(key string) bool
 
 	mutex        sync.Mutex
 	recorder     *history.Recorder
@@ -84,6 +86,7 @@ func (r *run) newWatchGroup(ctx context.Context, apiSource watchSource) (*watchG
 	}
 	g := &watchGroup{run: r, trains: map[string]*watchedTrain{}, recorder: r.history.NewRecorder(), lagStatistics: make([]streamStatistics, len(r.plan.Streams))}
 	g.ctx, g.stop = context.WithCancel(ctx)
+	g.isRecordedKey = r.newKeyFilter()
 	for train := range int(r.plan.Dataset.TrainCount) {
 		g.trains[rail.FormatTrainPrefix(train)] = &watchedTrain{}
 	}

@@ -80,7 +80,7 @@ func (w *watcher) applyUpdate(update *client.WatchUpdate) {
 	if isRecorded {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
-		w.recorder.RecordWatchedRows(now, update.Entries)
+		w.recorder.RecordWatchedRows(now, slices.DeleteFunc(slices.Clone(update.Entries), func(entry kv.Entry) bool { return !w.isRecordedKey(entry.Key) }))
 	}
 }
 

@@ -16,6 +16,7 @@ const watchedKey = "c/{1}/0/0"
 func newWatchers() (first, second *watcher) {
 	r, train := &run{history: history.New(history.Config{}), clock: clock{origin: time.Now().Add(-time.Minute)}}, &watchedTrain{}
 	group := &watchGroup{run: r, trains: map[string]*watchedTrain{"c/{1}/": train}, recorder: r.history.NewRecorder(), lagStatistics: make([]streamStatistics, 1)}
+	group.isRecordedKey = func(string) bool { return true }
 	train.watchers = []*watcher{{watchGroup: group, train: train}, {watchGroup: group, train: train}}
 	return train.watchers[0], train.watchers[1]
 }
