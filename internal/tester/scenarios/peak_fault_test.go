@@ -101,7 +101,7 @@ func TestPeakSurvivesANarrowLinkAtOneHost(t *testing.T) {
 
 // The shards have been silent for longer than a client remembers their rate, and stall once more after their first answers.
 func TestPeakIsNotRefusedAsOverloadedAfterAPowerLoss(t *testing.T) {
-	const outageDuration, stallDuration = 3500 * time.Millisecond, 1200 * time.Millisecond
+	const outageDuration, stallDuration, discoveryDuration = 3500 * time.Millisecond, 1200 * time.Millisecond, 200 * time.Millisecond
 	p := startPeakLoad(t)
 	for _, node := range p.GetNodes() {
 		node.LosePower()
@@ -115,9 +115,11 @@ func TestPeakIsNotRefusedAsOverloadedAfterAPowerLoss(t *testing.T) {
 		t.Fatalf("%d commits were answered within %v of the start, expected more than 100", len(responses.Messages), peakTimeout)
 	}
 	responses.Remove()
-	p.firstCheckedIndex = len(p.purchases)
 	slowResponses := p.DeferMessages(simcluster.MatchName("commit-response"))
-	p.RunFor(stallDuration)
+	// A shard is unreachable until the client's next probe.
+	p.RunFor(discoveryDuration)
+	p.firstCheckedIndex = len(p.purchases)
+	p.RunFor(stallDuration - discoveryDuration)
 	slowResponses.Release()
 	p.finishLoad(500 * time.Millisecond)
 }
