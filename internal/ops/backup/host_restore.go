@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/puckett-rail/puckett/internal/base/fileutil"
 	"github.com/puckett-rail/puckett/internal/core/format"
@@ -155,7 +156,10 @@ func RestoreHost(ctx context.Context, location Location, directory, host string,
 	}
 	switch {
 	case !isPlanned && len(unfinished) > 0:
-		return fmt.Errorf("the restore of another host has completed in %s; expected a copy of the directory from before that", directory)
+		if slices.ContainsFunc(h.config.GetAllNodes(), func(address wire.Address) bool { return h.hasProgressFile(address, finishedSuffix) }) {
+			return fmt.Errorf("the restore of another host has completed in %s; expected a copy of the directory from before that", directory)
+		}
+		return fmt.Errorf("%s has %s but no restored replica; if it was copied after the rename of %s, rename that file back and repeat the command", directory, clusterfile.FileName, PlannedClusterFileName)
 	case !isPlanned:
 		return nil
 	}

@@ -84,6 +84,10 @@ func TestEachHostRestoresItsOwnReplicas(t *testing.T) {
 
 // restoreHostAlone restores host from a copy of the backup that lacks the rows of the other hosts' shards.
 func restoreHostAlone(t *testing.T, backupDirectory, directory, host string) *cluster.Supervisor {
+	clusterPath := filepath.Join(directory, clusterfile.FileName)
+	requireNoError(t, os.Rename(clusterPath+".planned", clusterPath))
+	requireCommandOutput(t, false, "copied after the rename of cluster.yaml.planned", "restore", backupDirectory, directory, "--host", host)
+	requireNoError(t, os.Rename(clusterPath, clusterPath+".planned"))
 	planned, err := clusterfile.Load(filepath.Join(directory, "cluster.yaml.planned"))
 	requireNoError(t, err)
 	nodes, err := planned.GetHostNodes(host)
