@@ -109,17 +109,30 @@ func (p backupPause) getNext(now time.Time, copyInterval time.Duration) backupPa
 	return backupPause{duration: duration, end: now.Add(duration)}
 }
 
-// pauseBackup returns at end, or once settings have changed or another agent has stored a restore point.
+// pauseBackup returns at end, or once settings have changed, or another agent has stored a restore point or died as the writer.
 func (a *agent) pauseBackup(ctx context.Context, settings catalog.BackupSettings, end time.Time) {
 	start := time.Now()
 	a.problems.recordResult(backupTask, fmt.Errorf("its feed has expired during a full copy; raise backup_max_bytes, or wait for the next attempt at %s", backup.FormatTime(end)))
 	defer a.problems.recordResult(backupTask, nil)
-	hasNewPoint := func(status *Status) bool {
-		return status != nil && status.Backup != nil && status.Backup.LastPoint.After(start)
-	}
+	var writerID catalog.HostID
 	for time.Now().Before(end) && retry.Sleep(ctx, backupRetryInterval) == nil {
-		if current := a.current.Load(); current.Settings.Backup != settings || slices.ContainsFunc(a.peers.queryStatuses(ctx, current.Document), hasNewPoint) {
+		current := a.current.Load()
+		if current.Settings.Backup != settings {
 			return
+		}
+		for index, status := range a.peers.queryStatuses(ctx, current.Document) {
+			switch hostID := current.Hosts[index].ID; {
+			case status == nil && hostID == writerID:
+				a.Logger.Info("ending the pause, because the writer of the continuous backup does not answer", "host", current.Hosts[index].Address)
+				return
+			case status != nil && status.Backup != nil && status.Backup.LastPoint.After(start):
+				return
+			case status != nil && status.Backup != nil:
+				writerID = hostID
+			case hostID == writerID:
+				// That agent has paused too, or repeats its attempt.
+				writerID = ""
+			}
 		}
 	}
 }

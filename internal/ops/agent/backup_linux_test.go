@@ -126,6 +126,68 @@ func TestAgentsPauseABackupWhoseFeedExpiresDuringEachCopy(t *testing.T) {
 	c.waitForBackupWriter()
 }
 
+func TestPausedAgentsReplaceAWriterThatDiesDuringItsCopy(t *testing.T) {
+	c, server := startUnmanagedCluster(t, 1, 3), s3test.StartMock(t)
+	for _, m := range c.machines {
+		m.environment = server.GetEnvironment()
+	}
+	c.adoptCluster()
+	store := clienttest.Open(t, c.directory)
+	queryHosts := func() (pausedCount int, writerAddress string) {
+		var status struct{ Managed agent.Overview }
+		output, _ := c.runCommand("status", "--json") // It fails while a host has a problem.
+		_ = json.Unmarshal([]byte(output), &status)   // The callers repeat the query.
+		for _, host := range status.Managed.Hosts {
+			if host.Status != nil && strings.Contains(strings.Join(host.Status.Problems, " "), "raise backup_max_bytes") {
+				pausedCount++
+			} else if host.Status != nil && host.Status.Backup != nil {
+				writerAddress = host.Address
+			}
+		}
+		return pausedCount, writerAddress
+	}
+	var isCopyBlocked, isWriterDead atomic.Bool
+	server.SetInterceptor(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		if request.Method == http.MethodPut && strings.HasSuffix(request.URL.Path, "/manifest.json") && !isWriterDead.Load() {
+			if pausedCount, _ := queryHosts(); pausedCount == 2 {
+				isCopyBlocked.Store(true)
+				s3test.WriteError(writer, http.StatusServiceUnavailable, "SlowDown")
+				return
+			}
+			for range 3 {
+				if _, err := store.Commit(request.Context(), client.NewTransactionID(), kv.Put("large", make([]byte, 20_000))); err != nil {
+					s3test.WriteError(writer, http.StatusServiceUnavailable, "SlowDown")
+					return
+				}
+			}
+		}
+		next.ServeHTTP(writer, request)
+	})
+	for _, setting := range []string{"backup_encryption_key_file=none", "backup_max_bytes=10000", "backup_location=s3://" + s3test.Bucket + "/prod"} {
+		c.requireCommand("set", setting)
+	}
+	var writerAddress string
+	c.waitUntil(func() error {
+		if _, writerAddress = queryHosts(); !isCopyBlocked.Load() || writerAddress == "" {
+			return errors.New("no agent writes beside two paused ones")
+		}
+		return nil
+	})
+	time.Sleep(3 * time.Second) // A paused agent polls every 2 s.
+	c.machines[slices.IndexFunc(c.machines, func(m *machine) bool { return m.address == writerAddress })].killAgent()
+	isWriterDead.Store(true)
+	c.waitForBackupWriter()
+	var log []byte
+	for _, m := range c.machines {
+		content, err := os.ReadFile(filepath.Join(m.directory, "..", "agent.log"))
+		requireNoError(t, err)
+		log = append(log, content...)
+	}
+	if !strings.Contains(string(log), "the writer of the continuous backup does not answer") {
+		t.Errorf("the pauses have lasted until their deadlines, expected one to end with the writer: %s", log)
+	}
+}
+
 func TestAgentsShareTheBackupAndMoveIt(t *testing.T) {
 	const location, shardCount = "s3://" + s3test.Bucket + "/prod", 3
 	c, server := startUnmanagedCluster(t, shardCount, 3, "--tls"), s3test.StartMock(t)
