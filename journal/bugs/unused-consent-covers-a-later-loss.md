@@ -21,5 +21,6 @@ These options were rejected by reasoning. The first guess was that the fix needs
 
 **Cost.** One replacement beside two lost or outdated disks needs `force-rejoin` after `replace-host --accept-data-loss`, as `cluster status` says. One case of `TestAcceptedLossOfAReplacementCoversNoLaterLoss` expected service there, and now expects that wait. Nothing can tell it from the bug.
 A peer whose [rollback leaves no evidence](machine-rollback-goes-unnoticed.md) counts as complete, and a machine that has lost its records counts as never joined unless a peer remembers it.
+The old rule still applies while any of the three replicas runs the previous release.
 
 **Tests.** `TestAcceptedLossOfAnUnstartedReplacementCoversNoLaterCommit`, `TestAcceptedLossOfTwoReplacementsCoversAnOutdatedDisk` and `TestAcceptedLossOfAnUnstartedReplacementCoversNoLossDuringACatchUp` in `internal/core/replica`, and the mutations `unused-consent-covers-both-peers` and `catch-up-keeps-unused-consent`.
