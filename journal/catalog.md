@@ -36,6 +36,21 @@ Each catalog has a directory named by its own ID, so a recovery can prepare the 
 | Does a missed poll restart the timer? | No. Only a survivor that reports no exclusion does, or a busy one could postpone a replacement for ever. |
 | Which key does an invitation pin? | The node key. A server does not send the CA's certificate, and a renewal keeps that key. |
 
+## The fence of a recovery
+
+A recovery must not drop a change that the old catalog has confirmed. One agent performs it: it sets `replaced_epoch` in its status, reads the old catalog and the caches, installs the new document, and clears the field.
+A change is stored first, and then asks all agents for that field or a later epoch. So the recovery reads the change, or the change is not confirmed. The other options were rejected by reasoning, except for the first.
+
+| Option | Why not |
+|---|---|
+| A fence in each agent's memory, with a timeout | It [lost changes](bugs/recovery-outlasted-its-fence.md) through a returning agent, and after a pause of the command. |
+| A fence in the old catalog's row | A lost catalog cannot commit it, and may return later. After a killed recovery it blocks changes, or needs a timeout again. |
+| Install only if the revision is unchanged | Frequent changes starve the recovery, and a change just after the check is still lost. |
+| Wait for every agent before a confirmation | One dead host would block all changes, including its own replacement. |
+
+No option is complete. A recovery needs only one host in each zone, and a change only two replicas of the catalog, so a partition can give each its own side.
+To the change, that recovery is indistinguishable from a dead host. It therefore waits 2 s for a silent agent, and an agent that was paused for 1 s repeats its read.
+
 ## What the tests found
 
 - On 12 loopback hosts with 24 shards, TLS, 1,500 purchases a second and `replace_after=10s`, two hosts of different zones were killed in turn. All 72 nodes were ready 26 and 31 s after

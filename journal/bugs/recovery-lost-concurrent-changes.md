@@ -6,11 +6,11 @@
 
 **Cause.** The command fenced the agents only if it saw two catalogs, and otherwise took their cached documents. It merged only revocations.
 
-**Fix.** Every recovery fences the agents, and then reads the catalog. `PUT /agent/fence` names the replaced epoch, and applies no document. The command first checks that each zone has a host, because the operator otherwise needs the old catalog to invite one.
+**Fix.** Every recovery fences the catalog, and then reads it ([how](recovery-outlasted-its-fence.md)). The command first checks that each zone has a host, because the operator otherwise needs the old catalog to invite one.
 If a concurrent recovery has completed meanwhile, the command continues with that catalog. The tokens of two catalogs are merged.
 
-**Cost.** The recovery of a lost catalog waits for one more read, which has a timeout of 5 s. After one that fails later, changes are refused for 2 minutes, or until it is repeated.
+**Cost.** The recovery of a lost catalog waits for one more read, which has a timeout of 5 s.
 
-**What remains.** Two catalogs have no common document from which to merge settings, so the higher revision still decides those, and between two tokens of one name. An agent of the previous release has no fence, and one that restarts forgets it.
+**What remains.** Two catalogs have no common document from which to merge settings, so the higher revision still decides those, and between two tokens of one name.
 
 **Tests.** `TestOperatorRecoversFromADeadHostBesideARebootedOne`, which now changes a setting throughout the recovery, and `TestRecoveryKeepsTheTokensOfBothCatalogs`.

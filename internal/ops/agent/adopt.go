@@ -75,7 +75,7 @@ func (c *Cluster) claimEpoch(ctx context.Context, document *catalog.Document, ho
 	}
 	ctx, cancel := context.WithTimeout(ctx, syncTimeout)
 	defer cancel()
-	first := slices.MinFunc(hosts, func(a, b catalog.Host) int { return cmp.Compare(a.ID, b.ID) })
+	first := findFirstHost(hosts)
 	if prepareErr != nil {
 		// An agent refuses the preparation once a concurrent command has claimed the epoch.
 		if accepted, err := c.client.GetCachedDocument(ctx, &first); err == nil && accepted.Version.Epoch >= document.Version.Epoch {
@@ -84,8 +84,17 @@ func (c *Cluster) claimEpoch(ctx context.Context, document *catalog.Document, ho
 		return nil, prepareErr
 	}
 	sendErr := c.client.sendDocument(ctx, &first, http.MethodPut, cachePath, document)
-	accepted, err := c.client.GetCachedDocument(ctx, &first)
-	if err != nil || accepted.Version.Epoch < document.Version.Epoch {
+	return c.getAcceptedDocument(ctx, &first, document.Version.Epoch, sendErr)
+}
+
+func findFirstHost(hosts []catalog.Host) catalog.Host {
+	return slices.MinFunc(hosts, func(a, b catalog.Host) int { return cmp.Compare(a.ID, b.ID) })
+}
+
+// getAcceptedDocument returns the document of first if it has reached epoch, even after sendErr.
+func (c *Cluster) getAcceptedDocument(ctx context.Context, first *catalog.Host, epoch uint64, sendErr error) (*catalog.Document, error) {
+	accepted, err := c.client.GetCachedDocument(ctx, first)
+	if err != nil || accepted.Version.Epoch < epoch {
 		return nil, fmt.Errorf("host %s has not confirmed the new catalog; repeat the command: %w", first.Address, errors.Join(sendErr, err))
 	}
 	return accepted, nil

@@ -87,6 +87,10 @@ type agent struct {
 	nextPeer   int
 	outageTime time.Time
 
+	// recoveryMutex serializes the recoveries, each of which sets replacedEpoch while it runs.
+	recoveryMutex sync.Mutex
+	replacedEpoch atomic.Uint64
+
 	conflict         atomic.Pointer[catalogConflict]
 	deletedInstances atomic.Pointer[[]catalog.InstanceID]
 	// report is nil unless this agent runs the controller.

@@ -28,13 +28,12 @@ const (
 	statusPath = "/agent/status"
 	// cachePath is the agent's own document. Before the adoption it describes the host's files.
 	cachePath = "/agent/cache"
-	// fencePath receives the document of the catalog that a recovery replaces.
-	fencePath = "/agent/fence"
 	// publicPath is the part of that document which a reader may see.
 	publicPath = "/agent/public"
 	// catalogPath is the catalog.Store.
 	catalogPath = "/agent/catalog"
 	preparePath = "/agent/prepare-catalog"
+	recoverPath = "/agent/recover-catalog"
 	restartPath = "/agent/restart"
 	joinPath    = "/agent/join"
 )
@@ -61,6 +60,8 @@ type Status struct {
 	Version catalog.Version `json:"version"`
 	// CatalogID is the cluster ID of that document's catalog. An earlier build omits it.
 	CatalogID clusterfile.ID `json:"catalog_id,omitzero"`
+	// ReplacedEpoch is the epoch of the catalog that the agent is replacing, or 0.
+	ReplacedEpoch uint64 `json:"replaced_epoch,omitempty"`
 	controller.HostStatus
 	// UnmanagedInstances must run on the host, but have no process that the agent could restart.
 	UnmanagedInstances []catalog.InstanceID `json:"unmanaged_instances,omitempty"`
@@ -88,7 +89,7 @@ func (a *agent) listRoutes() []route {
 		{"GET " + publicPath, wire.RoleRead, 0, encodeResult(a.getPublicDocument)},
 		{"GET " + cachePath, wire.RoleAdmin, 0, encodeResult(a.getCachedDocument)},
 		{"PUT " + cachePath, wire.RoleAdmin, catalog.MaxEncodedBytes, decodeArgument(a.requireNodeKey(func(_ context.Context, document *catalog.Document) error { return a.applyDocument(document) }))},
-		{"PUT " + fencePath, wire.RoleAdmin, catalog.MaxEncodedBytes, decodeArgument(a.requireNodeKey(a.fenceCatalog))},
+		{"POST " + recoverPath, wire.RoleAdmin, 2 * catalog.MaxEncodedBytes, a.serveRecovery},
 		{"GET " + catalogPath, wire.RoleAdmin, 0, encodeResult(a.loadCatalog)},
 		{"PUT " + catalogPath, wire.RoleAdmin, catalog.MaxEncodedBytes + maxSmallRequestBytes, a.serveChange},
 		{"POST " + preparePath, wire.RoleAdmin, catalog.MaxEncodedBytes, decodeArgument(a.requireNodeKey(a.prepareCatalog))},
@@ -215,6 +216,8 @@ func (a *agent) authenticateCaller(request *http.Request) *tokens.Identity {
 func (a *agent) getStatus() Status {
 	status := Status{ClusterID: a.files.ClusterID, HostID: a.hostID, Address: a.address, Report: a.report.Load(), Builds: a.builds.getBuilds(), Problems: a.problems.listMessages()}
 	status.Directory, status.Backup = datadir.FindRealPath(string(a.directory)), a.backup.getStatus()
+	// A recovery clears replacedEpoch after it has changed current, so the status has one of them.
+	status.ReplacedEpoch = a.replacedEpoch.Load()
 	current := a.current.Load()
 	if current == nil {
 		return status

@@ -62,7 +62,10 @@ func (a *agent) serveChange(ctx context.Context, body []byte) ([]byte, error) {
 		return nil, err
 	}
 	return decodeArgument(func(ctx context.Context, next *catalog.Document) error {
-		return a.runFencedChange(func(current *view) error { return a.changeCatalog(ctx, current, request.TransactionID, next) })
+		if err := a.runFencedChange(ctx, func(current *view) error { return a.changeCatalog(ctx, current, request.TransactionID, next) }); err != nil {
+			return err
+		}
+		return a.peers.confirmChange(ctx, next)
 	})(ctx, request.Document)
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -15,6 +16,8 @@ import (
 	"github.com/puckett-rail/puckett/internal/ops/controller"
 	"github.com/puckett-rail/puckett/kv"
 )
+
+var errUnknownPath = errors.New("unknown path")
 
 // Client calls the agents of one cluster. It sets no timeout: give each context a deadline.
 type Client struct {
@@ -58,6 +61,8 @@ func (c *Client) sendRequest(ctx context.Context, address, method, path string, 
 		return nil, fmt.Errorf("%w: agent %s: %s", admin.ErrDenied, address, bytes.TrimSpace(content))
 	case response.StatusCode == http.StatusUnprocessableEntity:
 		return nil, fmt.Errorf("%w: agent %s: %s", kv.ErrInvalid, address, bytes.TrimSpace(content))
+	case response.StatusCode == http.StatusNotFound:
+		return nil, fmt.Errorf("agent %s: %w: %s", address, errUnknownPath, path)
 	case response.StatusCode != http.StatusOK:
 		return nil, fmt.Errorf("agent %s: %s", address, bytes.TrimSpace(content))
 	}

@@ -212,7 +212,16 @@ func (c *Cluster) CompareAndSwap(ctx context.Context, next *catalog.Document) er
 
 // Update is catalog.Update.
 func (c *Cluster) Update(ctx context.Context, change func(*catalog.Document) error) (*catalog.Document, error) {
-	return catalog.Update(ctx, c, change)
+	var loadedVersion catalog.Version
+	document, err := catalog.Update(ctx, c, func(document *catalog.Document) error {
+		loadedVersion = document.Version
+		return change(document)
+	})
+	if err == nil && document.Version == loadedVersion {
+		// The document may have the change from an attempt that was not confirmed.
+		err = c.client.confirmChange(ctx, document)
+	}
+	return document, err
 }
 
 // newMonitor returns a monitor of group as document places it. The caller closes its connections.

@@ -12,8 +12,8 @@ func (c *Cluster) SetSourcePort(port int) { c.source.BasePort = port + 2 }
 
 // The steps of an adoption or a recovery.
 var (
-	ClaimEpoch    = (*Cluster).claimEpoch
-	FenceCatalogs = (*Cluster).fenceCatalogs
+	ClaimEpoch      = (*Cluster).claimEpoch
+	RequestRecovery = (*Cluster).requestRecovery
 )
 
 // SendCandidate makes the request with which claimEpoch offers document to host.

@@ -134,6 +134,9 @@ func (a *agent) admitHost(ctx context.Context, body []byte) ([]byte, error) {
 	document, err := catalog.Update(ctx, a, func(document *catalog.Document) error {
 		return document.RedeemInvitation(request.Secret, request.HostID, time.Now())
 	})
+	if err == nil {
+		err = a.peers.confirmChange(ctx, document)
+	}
 	if err != nil {
 		return nil, err
 	}

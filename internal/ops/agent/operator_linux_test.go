@@ -175,14 +175,6 @@ func TestRefusedClaimOfAnEpochIsNoConflict(t *testing.T) {
 		}
 	}
 	c.requireCommand("set", "replace_after=6m")
-
-	c.waitUntil(func() error {
-		agent.FenceCatalogs(managed, t.Context(), document.Hosts, slices.Repeat([]*catalog.Document{document}, len(document.Hosts)), document)
-		if output, _ := c.runCommand("status"); strings.Count(output, "cannot change the catalog") < len(document.Hosts) {
-			return fmt.Errorf("after fenceCatalogs the status is %q, expected the conflict on each host", output)
-		}
-		return nil
-	})
 }
 
 func TestRecoveryResolvesTwoCatalogsOfOneEpoch(t *testing.T) {

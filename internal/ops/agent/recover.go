@@ -2,8 +2,10 @@ package agent
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 
 	"github.com/puckett-rail/puckett/internal/base/retry"
@@ -45,31 +47,53 @@ func (c *Cluster) RecoverCatalog(ctx context.Context) (*catalog.Document, error)
 			upHosts = append(upHosts, host)
 		}
 	}
-	replaced := findLatest([]*catalog.Document{latest, c.known})
-	// If a zone lacks a host, the operator needs an unfenced catalog to let one join.
+	replaced := mergeDocuments(append(cached, c.known))
+	// If a zone lacks a host, the operator needs the old catalog to let one join.
 	if err := replaced.Clone().AssignCatalog(clusterfile.NewID(), matchHosts(upHosts)); err != nil {
 		return nil, err
 	}
-	c.fenceCatalogs(ctx, hosts, cached, replaced)
-	if latest = findLatest(cached); latest.Version.Epoch > replaced.Version.Epoch {
-		// A concurrent recovery has replaced the catalog, and its own is not fenced.
-		return latest, c.publishCatalog(ctx, latest)
+	document, err := c.requestRecovery(ctx, replaced, upHosts)
+	if err != nil {
+		return nil, err
 	}
-	document := mergeDocuments(slices.Concat(cached, []*catalog.Document{c.known}))
+	return document, c.publishCatalog(ctx, document)
+}
+
+// requestRecovery has the agent that decides each claim among upHosts replace the catalog of replaced. It returns that agent's new document.
+func (c *Cluster) requestRecovery(ctx context.Context, replaced *catalog.Document, upHosts []catalog.Host) (*catalog.Document, error) {
+	content, err := replaced.Encode()
+	if err == nil {
+		content, err = json.Marshal(recoveryRequest{Document: content, UpHosts: upHosts})
+	}
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*syncTimeout)
+	defer cancel()
+	first := findFirstHost(upHosts)
+	_, sendErr := c.client.sendRequest(ctx, first.GetAgentAddress(), http.MethodPost, recoverPath, content)
+	if !errors.Is(sendErr, errUnknownPath) {
+		return c.getAcceptedDocument(ctx, &first, replaced.Version.Epoch+1, sendErr)
+	}
+	// An agent of an earlier build has no fence.
+	document, err := c.buildRecoveredDocument(ctx, c.readDocuments(ctx, replaced))
+	if err != nil {
+		return nil, err
+	}
+	return c.claimEpoch(ctx, document, upHosts)
+}
+
+// buildRecoveredDocument returns the first document of the epoch after that of documents. It has no new catalog yet.
+func (c *Cluster) buildRecoveredDocument(ctx context.Context, documents []*catalog.Document) (*catalog.Document, error) {
+	document := mergeDocuments(documents)
 	nodes, err := c.newMonitor(document, catalog.DataGroup)
 	if err != nil {
 		return nil, err
 	}
 	defer nodes.CloseConnections()
 	nodes.RefreshPlacement(ctx)
-	if err := advanceGenerations(document, nodes.GetConfig().GetLocations()); err != nil {
-		return nil, err
-	}
 	document.Version = catalog.Version{Epoch: document.Version.Epoch + 1, Revision: document.Version.Revision + 1}
-	if document, err = c.claimEpoch(ctx, document, upHosts); err != nil {
-		return nil, err
-	}
-	return document, c.publishCatalog(ctx, document)
+	return document, advanceGenerations(document, nodes.GetConfig().GetLocations())
 }
 
 // mergeDocuments returns a copy of the latest of documents, with the revocations of all, and the tokens of another catalog of its epoch.

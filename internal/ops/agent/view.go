@@ -184,7 +184,7 @@ func (a *agent) Load(ctx context.Context) (*catalog.Document, error) {
 
 // CompareAndSwap implements catalog.Store.
 func (a *agent) CompareAndSwap(ctx context.Context, next *catalog.Document) error {
-	return a.runFencedChange(func(current *view) error { return current.store.CompareAndSwap(ctx, next) })
+	return a.runFencedChange(ctx, func(current *view) error { return current.store.CompareAndSwap(ctx, next) })
 }
 
 // refreshDocument reads the catalog, and compares versions with one other agent, which may know of a recovered catalog. It
@@ -206,7 +206,7 @@ func (a *agent) refreshDocument(ctx context.Context, isBooting bool) {
 			switch status, err := a.peers.GetStatus(ctx, &peer); {
 			case err != nil:
 			case status.Version.Epoch == current.Version.Epoch && status.CatalogID != 0 && status.CatalogID != current.Catalog.ClusterID:
-				a.recordConflict(status.Version.Epoch, errCatalogConflict)
+				a.recordConflict(status.Version.Epoch)
 			case status.Version.IsAfter(a.current.Load().Version):
 				if document, err := a.peers.GetCachedDocument(ctx, &peer); err == nil {
 					a.problems.recordResult(applyTask, a.applyDocument(document))

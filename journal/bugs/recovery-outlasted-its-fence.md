@@ -1,0 +1,16 @@
+# `recover-catalog` missed a returning agent, and outlasted its fence
+
+**Found by** the independent test of the catalog's recovery.
+
+**Symptom.** `token add`, `token revoke` and `set` succeeded, and the new catalog lacked them. Either an agent returned during the recovery, or the command was paused for more than 2 minutes.
+
+**Cause.** The command put a fence with a timeout into the memory of the agents that had answered, and installed its document without checking that the fence still applied.
+
+**Fix.** The agent that installs the new catalog also reads the old one, and its status has the fence for exactly that long. A change is confirmed only after it has asked all agents for such a fence, or for a later epoch.
+[The options](../catalog.md#the-fence-of-a-recovery) are with the catalog's design. A killed command or agent leaves no fence.
+
+**Cost.** Each change by a command queries all agents twice, and takes 2.1 s longer while one is silent. One by the controller takes up to 0.1 s longer. A silent host adds up to 8 s to a recovery. A change that overlaps the start of a recovery can fail and still take effect, as its error says.
+
+**What remains.** A change can be lost if its agent gets no answer from the recovering one for 2 s, although that one runs, or is paused between its last check and the write of its document. An agent of the previous release neither sets nor checks the fence.
+
+**Tests.** `TestDelayedRecoveryKeepsLaterChanges`, `TestRecoveryFencesARestartedAgentAndSurvivesAPause` and `TestOperatorRecoversFromADeadHostBesideARebootedOne`. They replace the check that each agent's status shows the fence.
