@@ -9,8 +9,8 @@
 **Fix.** The agent that installs the new catalog also reads the old one, and its status has the fence for exactly that long. A change is confirmed only after it has asked all agents for such a fence, or for a later epoch.
 [The options](../catalog.md#the-fence-of-a-recovery) are with the catalog's design. A killed command or agent leaves no fence.
 
-**Cost.** Each change by a command queries all agents twice, and takes 2.1 s longer while one is silent. One by the controller takes up to 0.1 s longer. A silent host adds up to 8 s to a recovery. A change that overlaps the start of a recovery can fail and still take effect, as its error says.
+**Cost.** Each change by a command queries all agents twice, and waits for a silent one. On three loopback hosts of a busy machine, `set` took 0.34 to 0.48 s before and 0.36 to 0.47 s after; beside a paused agent, 0.28 to 0.36 s before and 2.3 to 2.5 s after. One by the controller takes up to 0.1 s longer. A silent host adds up to 8 s to a recovery. A change that overlaps the start of a recovery can fail and still take effect, as its error says.
 
-**What remains.** A change can be lost if its agent gets no answer from the recovering one for 2 s, although that one runs, or is paused between its last check and the write of its document. An agent of the previous release neither sets nor checks the fence.
+**What remains.** A change can be lost if its agent gets no answer from the recovering one for 2 s, although that one runs, or is paused between its last check and the write of its document. An agent of the previous release neither sets nor checks the fence, and its command sets none.
 
 **Tests.** `TestDelayedRecoveryKeepsLaterChanges`, `TestRecoveryFencesARestartedAgentAndSurvivesAPause` and `TestOperatorRecoversFromADeadHostBesideARebootedOne`. They replace the check that each agent's status shows the fence.

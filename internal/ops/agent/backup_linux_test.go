@@ -126,6 +126,20 @@ func TestAgentsPauseABackupWhoseFeedExpiresDuringEachCopy(t *testing.T) {
 	c.waitForBackupWriter()
 }
 
+func (c *testCluster) queryBackupHosts() (pausedCount int, writerAddress string) {
+	var status struct{ Managed agent.Overview }
+	output, _ := c.runCommand("status", "--json") // It fails while a host has a problem.
+	_ = json.Unmarshal([]byte(output), &status)   // The callers repeat the query.
+	for _, host := range status.Managed.Hosts {
+		if host.Status != nil && strings.Contains(strings.Join(host.Status.Problems, " "), "raise backup_max_bytes") {
+			pausedCount++
+		} else if host.Status != nil && host.Status.Backup != nil {
+			writerAddress = host.Address
+		}
+	}
+	return pausedCount, writerAddress
+}
+
 func TestPausedAgentsReplaceAWriterThatDiesDuringItsCopy(t *testing.T) {
 	c, server := startUnmanagedCluster(t, 1, 3), s3test.StartMock(t)
 	for _, m := range c.machines {
@@ -133,23 +147,10 @@ func TestPausedAgentsReplaceAWriterThatDiesDuringItsCopy(t *testing.T) {
 	}
 	c.adoptCluster()
 	store := clienttest.Open(t, c.directory)
-	queryHosts := func() (pausedCount int, writerAddress string) {
-		var status struct{ Managed agent.Overview }
-		output, _ := c.runCommand("status", "--json") // It fails while a host has a problem.
-		_ = json.Unmarshal([]byte(output), &status)   // The callers repeat the query.
-		for _, host := range status.Managed.Hosts {
-			if host.Status != nil && strings.Contains(strings.Join(host.Status.Problems, " "), "raise backup_max_bytes") {
-				pausedCount++
-			} else if host.Status != nil && host.Status.Backup != nil {
-				writerAddress = host.Address
-			}
-		}
-		return pausedCount, writerAddress
-	}
 	var isCopyBlocked, isWriterDead atomic.Bool
 	server.SetInterceptor(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
 		if request.Method == http.MethodPut && strings.HasSuffix(request.URL.Path, "/manifest.json") && !isWriterDead.Load() {
-			if pausedCount, _ := queryHosts(); pausedCount == 2 {
+			if pausedCount, _ := c.queryBackupHosts(); pausedCount == 2 {
 				isCopyBlocked.Store(true)
 				s3test.WriteError(writer, http.StatusServiceUnavailable, "SlowDown")
 				return
@@ -168,7 +169,7 @@ func TestPausedAgentsReplaceAWriterThatDiesDuringItsCopy(t *testing.T) {
 	}
 	var writerAddress string
 	c.waitUntil(func() error {
-		if _, writerAddress = queryHosts(); !isCopyBlocked.Load() || writerAddress == "" {
+		if _, writerAddress = c.queryBackupHosts(); !isCopyBlocked.Load() || writerAddress == "" {
 			return errors.New("no agent writes beside two paused ones")
 		}
 		return nil

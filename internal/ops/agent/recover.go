@@ -47,7 +47,7 @@ func (c *Cluster) RecoverCatalog(ctx context.Context) (*catalog.Document, error)
 			upHosts = append(upHosts, host)
 		}
 	}
-	replaced := mergeDocuments(append(cached, c.known))
+	replaced := mergeDocuments(slices.Concat(cached, []*catalog.Document{c.known}))
 	// If a zone lacks a host, the operator needs the old catalog to let one join.
 	if err := replaced.Clone().AssignCatalog(clusterfile.NewID(), matchHosts(upHosts)); err != nil {
 		return nil, err
