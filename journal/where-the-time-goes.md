@@ -3,6 +3,33 @@
 `scripts/explain-run ./puckett crush --rate-scale 12.5`: 144 nodes, 38M rows, 500,000 purchases a second for 60 s, default settings, real syncs and a 1 ms injected round trip.
 The machine had 32 Zen 3 vCPUs, 128 GiB and one virtual disk, and ran nothing else but the generator. [Scale-out](scale-out.md) has twelve servers.
 
+## At 400,000 a second
+
+db36c5db against the same with [one relay for each group](bugs/follower-report-divided-relay-group.md) and a renewed compiler profile, in alternation on one machine, with `--rate-scale 10`.
+Every verdict was `pass`, every purchase committed, and no leader changed. **The two changes have no measurable effect here.**
+
+| | Before | After |
+|---|---|---|
+| p99 ms of three runs; the [limit](#the-limits) is 15 | 70, 76, 115 | 83, 87, 81 |
+| p50 ms | 33, 28, 40 | 31, 43, 29 |
+| Stolen cores | 0.73, 0.04, 0.07 | 0.05, 0.01, 0.02 |
+| us a purchase on the nodes; the limit is 23 | 50.2, 50.7, 50.9 | 52.3, 49.5, 51.2 |
+| The worst p99 of a second before second 20 | 56, 46, 52 | 52, 45, 53 |
+| One run at 500,000: p50 / p99 ms; us; stolen cores | 33 / 94; 42.5; 0.01 | 32 / 83; 43.4; 0.02 |
+| **The run with the median p99** | | |
+| Generator and client, typical / slowest 1% in ms | 2.3 / 3.2 | 2.6 / 4.0 |
+| Votes | 15.2 / 43.8 | 17.0 / 46.4 |
+| Decision | 10.4 / 36.8 | 11.2 / 39.9 |
+| Mean of all votes: median / 90% / last shard | 17.4 / 17.4 / 17.4 | 19.3 / 19.4 / 19.4 |
+| Mean replication | 5.3 / 5.3 / 5.3 | 5.4 / 5.4 / 5.5 |
+| A sync, across 144 nodes | 2.5 / 2.8 / 3.0 | 2.5 / 2.7 / 3.1 |
+| The median leader runs; waits in a run queue | 0.27; 0.11 | 0.28; 0.13 |
+| Cores: transactions; tables; generator | 11.5; 1.3; 1.9 | 12.3; 1.5; 1.8 |
+| Sending; disk writes; context switches; idle | 5.0; 1.4; 1.6; 8.2 | 5.0; 1.4; 1.5; 7.5 |
+| Why the last were last | At least 81% in seconds 51 to 58, at 1.3 to 2.3 ms a write instead of 0.2 | At least 84% in seconds 50 to 56, at 1.0 to 2.4 ms |
+
+All eight runs had a slow phase of the disk. [No remedy](disk-bounds.md) avoids those on every machine.
+
 ## The released code
 
 One run of ce8e7e1. The verdict was `pass`, all 30M purchases committed, no leader changed, and the host stole 0.04 cores. The hot path is that of [the first table](#the-first-table), so their difference is the host's.
@@ -37,7 +64,7 @@ One run of ce8e7e1. The verdict was `pass`, all 30M purchases committed, no lead
 
 | Target | Obstacle | Measurement |
 |---|---|---|
-| A p99 of 50 ms for a minute or more | The disk stops for 5 to 15 ms at a time, once its host has taken about 40 s of writes. The logs alone cause that, so only fewer log bytes or another disk can help. | The last row above, and [a trace and four attempts](throttled-disk.md) |
+| A p99 of 50 ms for a minute or more | The disk stops for 5 to 15 ms at a time, once its host has taken about 40 s of writes. The tables alone [cause that too](disk-bounds.md), so only another disk can help. | The last row above, and [a trace and four attempts](throttled-disk.md) |
 | A margin below 50 ms before that | Nodes wait in run queues while cores are idle, and a shorter epoch only lengthens that wait. | A leader is runnable for half as long as it runs, beside 6.6 idle cores. [Other paces](throttled-disk.md#the-pace) gained at most a tenth. |
 | 30 us a purchase | The cost has no peak. | No function had more than 5% of the busy samples, and the [floor](purchase-cost.md#roofline) is 23 us. |
 | 25 ms at 40,000 a second | Two epochs of 6.8 ms, which the disk's rate of syncs sets | Votes and decision take 18 of the typical 20 ms, at 15,000 syncs a second. |
