@@ -64,7 +64,7 @@ One run of ce8e7e1. The verdict was `pass`, all 30M purchases committed, no lead
 
 | Target | Obstacle | Measurement |
 |---|---|---|
-| A p99 of 50 ms for a minute or more | The disk stops for 5 to 15 ms at a time, once its host has taken about 40 s of writes. The tables alone [cause that too](disk-bounds.md), so only another disk can help. | The last row above, and [a trace and four attempts](throttled-disk.md) |
+| A p99 of 50 ms for a minute or more | The disk stops for 5 to 15 ms at a time, once its host has taken about 40 s of writes. The tables alone [cause that too](disk-bounds.md) at 500,000 a second, so fewer log bytes are not enough. | The last row above, and [a trace and four attempts](throttled-disk.md) |
 | A margin below 50 ms before that | Nodes wait in run queues while cores are idle, and a shorter epoch only lengthens that wait. | A leader is runnable for half as long as it runs, beside 6.6 idle cores. [Other paces](throttled-disk.md#the-pace) gained at most a tenth. |
 | 30 us a purchase | The cost has no peak. | No function had more than 5% of the busy samples, and the [floor](purchase-cost.md#roofline) is 23 us. |
 | 25 ms at 40,000 a second | Two epochs of 6.8 ms, which the disk's rate of syncs sets | Votes and decision take 18 of the typical 20 ms, at 15,000 syncs a second. |
