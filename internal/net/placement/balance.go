@@ -17,8 +17,8 @@ type Target struct {
 	Seed *wire.Address
 	// MaxNodeCount, unless it is 0, is the count from which it receives no node.
 	MaxNodeCount int
-	// IsSourceOnly is true if it may give nodes, but receives none.
-	IsSourceOnly bool
+	// CanReceive reports whether node may move to it.
+	CanReceive func(node wire.Address) bool
 }
 
 // nodeRole indexes the lists of an assignment.
@@ -51,8 +51,10 @@ func (a *assignment) countLeaders() int { return len(a.lists[roleLeader]) }
 
 func (a *assignment) countNodes() int { return a.countLeaders() + len(a.lists[roleFollower]) }
 
-func (a *assignment) isFull() bool {
-	return a.IsSourceOnly || a.MaxNodeCount > 0 && a.countNodes() >= a.MaxNodeCount
+func (a *assignment) isFull() bool { return a.MaxNodeCount > 0 && a.countNodes() >= a.MaxNodeCount }
+
+func (a *assignment) canMove(node wire.Address, to *assignment) bool {
+	return !a.isSeed(node) && !to.isFull() && to.CanReceive(node)
 }
 
 func (a *assignment) isSeed(node wire.Address) bool { return a.Seed != nil && *a.Seed == node }
@@ -69,28 +71,34 @@ func (s *Spread) BalanceZone(targets []Target, displaced []wire.Address) {
 	s.balanceRole(assignments, unassigned, roleFollower, (*assignment).countNodes)
 }
 
-// balanceRole moves nodes with role until unassigned has none, and the results of getCount are at most one apart.
+// balanceRole moves nodes with role until no target accepts one of unassigned, and the results of getCount are at most one apart.
 func (s *Spread) balanceRole(assignments []*assignment, unassigned *assignment, role nodeRole, getCount func(*assignment) int) {
 	compareCounts := func(a, b *assignment) int {
 		return cmp.Or(cmp.Compare(getCount(a), getCount(b)), cmp.Compare(a.countNodes(), b.countNodes()))
 	}
-	for {
-		receivers := slices.DeleteFunc(slices.Clone(assignments), (*assignment).isFull)
+	selectReceiver := func(from *assignment, movedRole nodeRole) *assignment {
+		receivers := slices.DeleteFunc(slices.Clone(assignments), func(to *assignment) bool {
+			return !slices.ContainsFunc(from.lists[movedRole], func(node wire.Address) bool { return from.canMove(node, to) })
+		})
 		if len(receivers) == 0 {
-			return
+			return nil
 		}
-		from, to, movedRole := unassigned, slices.MinFunc(receivers, compareCounts), role
-		if len(unassigned.lists[role]) == 0 {
-			if from = slices.MaxFunc(assignments, compareCounts); getCount(from)-getCount(to) <= 1 {
-				return
-			}
+		return slices.MinFunc(receivers, compareCounts)
+	}
+	for len(assignments) > 0 {
+		from, to, movedRole := unassigned, selectReceiver(unassigned, role), role
+		if to == nil {
+			from = slices.MaxFunc(assignments, compareCounts)
 			if list := from.lists[role]; len(list) == 0 || len(list) == 1 && from.isSeed(list[0]) {
 				// The host has no follower to give, so it also has more leaders than the receiver.
 				movedRole = roleLeader
 			}
+			if to = selectReceiver(from, movedRole); to == nil || getCount(from)-getCount(to) <= 1 {
+				return
+			}
 		}
 		index := FindMinIndex(from.lists[movedRole], func(node wire.Address) int {
-			if from.isSeed(node) {
+			if !from.canMove(node, to) {
 				return math.MaxInt
 			}
 			return s.CountFollowers(node, to.HostIndex) - s.CountFollowers(node, s.hostIndexes[node])

@@ -18,8 +18,8 @@ const maxBalancingDelay = 10 * time.Second
 func PlanMoves(document *catalog.Document) {
 	spread := newSpread(document, document.CountGroups())
 	for zone := range keyspace.ReplicaCount {
-		acceptHost := func(*catalog.Host) bool { return true }
-		planZone(document, spread, zone, acceptHost, acceptHost, func(catalog.ReplicaID) bool { return true })
+		planZone(document, spread, zone, func(*catalog.Host) bool { return true },
+			func(*catalog.Host, catalog.ReplicaID) bool { return true }, func(catalog.ReplicaID) bool { return true })
 	}
 }
 
@@ -41,8 +41,10 @@ func newSpread(document *catalog.Document, groupCount int) *placement.Spread {
 }
 
 // planZone plans the moves among the active hosts of zone that isEligible accepts, and to them of those nodes of draining hosts that canMove accepts.
-// A host receives nodes only if hasSpace accepts it.
-func planZone(document *catalog.Document, spread *placement.Spread, zone int, isEligible, hasSpace func(*catalog.Host) bool, canMove func(catalog.ReplicaID) bool) {
+// A host receives only the nodes for which canReceive is true.
+func planZone(document *catalog.Document, spread *placement.Spread, zone int, isEligible func(*catalog.Host) bool,
+	canReceive func(*catalog.Host, catalog.ReplicaID) bool, canMove func(catalog.ReplicaID) bool,
+) {
 	var targets []placement.Target
 	var displaced []wire.Address
 	for index := range document.Hosts {
@@ -53,7 +55,8 @@ func planZone(document *catalog.Document, spread *placement.Spread, zone int, is
 		case host.State == catalog.HostDraining:
 			displaced = append(displaced, slices.DeleteFunc(nodes, func(node wire.Address) bool { return !canMove(getDataID(node)) })...)
 		case host.State == catalog.HostActive && isEligible(host):
-			target := placement.Target{HostIndex: index, Nodes: nodes, MaxNodeCount: host.MaxNodeCount, IsSourceOnly: !hasSpace(host)}
+			target := placement.Target{HostIndex: index, Nodes: nodes, MaxNodeCount: host.MaxNodeCount}
+			target.CanReceive = func(node wire.Address) bool { return canReceive(host, getDataID(node)) }
 			if len(nodes) > 0 {
 				target.Seed = new(slices.MinFunc(nodes, func(a, b wire.Address) int {
 					return document.Data.Replicas[a].Instance.HTTPPort - document.Data.Replicas[b].Instance.HTTPPort
@@ -92,11 +95,8 @@ func (p *planner) planManagedMoves(isRestarting bool) {
 		entry := p.GetReplica(id)
 		return entry.Operation.Phase == "" && p.FindHost(entry.Instance.HostID).State == catalog.HostDraining && canMove(id)
 	}
-	// A host that lacks the space for any one replica is no destination, or the next plan would repeat an abandoned move.
-	var largestBytes uint64
 	for _, id := range p.ListReplicas() {
 		zone := id.Address.GetReplica()
-		largestBytes = max(largestBytes, p.estimateBytes(id))
 		isZoneBusy[zone] = isZoneBusy[zone] || id.Group == catalog.DataGroup && p.GetReplica(id).Operation.Phase != ""
 		if !isDraining(id) {
 			continue
@@ -114,7 +114,7 @@ func (p *planner) planManagedMoves(isRestarting bool) {
 	spread := newSpread(p.Document, p.CountGroups())
 	for zone := range keyspace.ReplicaCount {
 		if !isZoneBusy[zone] && (isZoneDraining[zone] || !isRestarting) {
-			planZone(p.Document, spread, zone, p.isStable, func(host *catalog.Host) bool { return p.canStore(host, largestBytes) }, canMove)
+			planZone(p.Document, spread, zone, p.isStable, p.canReceive, canMove)
 		}
 	}
 }

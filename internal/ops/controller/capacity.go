@@ -53,8 +53,11 @@ func (p *planner) isBelowMaxNodeCount(host *catalog.Host) bool {
 	return host.MaxNodeCount == 0 || p.loads[host.ID].nodeCount < host.MaxNodeCount
 }
 
-// canReceive reports whether host could run a new instance of id.
+// canReceive reports whether host could run a new instance of id after the replacements in its replacementCount. Its other copies may
+// stall, so their space stays reserved. Replacements, drains and the balancer all use it, so that they agree.
 func (p *planner) canReceive(host *catalog.Host, id catalog.ReplicaID) bool {
 	isInZone := host.Zone == catalog.NoZone || host.Zone == id.Address.GetReplica()
-	return isInZone && host.ID != p.GetReplica(id).Instance.HostID && p.canCopyTo(host, id) && (id.Group == catalog.CatalogGroup || p.isBelowMaxNodeCount(host))
+	load := p.loads[host.ID]
+	hasSpace := p.canStore(host, uint64(load.copyCount-load.replacementCount+1)*p.estimateBytes(id))
+	return isInZone && host.ID != p.GetReplica(id).Instance.HostID && hasSpace && (id.Group == catalog.CatalogGroup || p.isBelowMaxNodeCount(host))
 }

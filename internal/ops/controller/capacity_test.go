@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/ops/catalog"
 )
@@ -57,6 +58,71 @@ func TestReplacementsThatLackASecondPeerDelayNoOther(t *testing.T) {
 	for _, address := range listHostNodes(document, dead) {
 		if peer := getDataID(address + 1); document.GetReplica(peer).Instance.HostID != second {
 			t.Errorf("node %v is still on the dead host, although both of its peers run; the report is %v", address, m.report)
+		}
+	}
+}
+
+func TestReplacementsKeepTheirSlotsDuringAShortSilenceOfAPeer(t *testing.T) {
+	m := newModel(t, 48, 6)
+	m.setHostDown(getHostID(0), true)
+	m.runUntilPhase(catalog.PhaseRetiring)
+	m.setHostDown(getHostID(1), true)
+	for range 3 {
+		m.runStep()
+		if document := m.loadDocument(); countPhase(document, catalog.PhaseRetiring)+countPhase(document, catalog.PhaseCopying) > 4 {
+			t.Fatalf("more than 4 replacements are in progress; the report is %v", m.report)
+		}
+	}
+}
+
+func TestTakeoverWaitsForTheSpaceOfItsOwnCopies(t *testing.T) {
+	for _, concurrentCount := range []int{1, 4} {
+		for _, spareCount := range []int{1, 2} {
+			m, dead := newModel(t, 8, 3), getHostID(2)
+			spare := m.addHost(catalog.NoZone)
+			m.hosts[spare].freeBytes = uint64(concurrentCount) * reservedBytesPerNode
+			if spareCount == 2 {
+				m.addHost(catalog.NoZone)
+			}
+			m.setHostDown(dead, true)
+			m.runUntil("the end of the takeover", func(d *catalog.Document) bool {
+				if copyCount := countPhase(d, catalog.PhaseRetiring) + countPhase(d, catalog.PhaseCopying); copyCount > concurrentCount || len(m.report.Alerts) > 0 {
+					t.Fatalf("%d spares: %d copies and the alerts %v, expected at most %d and none", spareCount, copyCount, m.report.Alerts, concurrentCount)
+				}
+				return countNodes(d, dead) == 0
+			})
+			if nodeCount := countNodes(m.loadDocument(), spare); nodeCount != 8 {
+				t.Errorf("the first of %d spares has %d nodes, expected 8", spareCount, nodeCount)
+			}
+		}
+	}
+}
+
+func TestStalledMoveThatReservesTheSpaceOfAHostDelaysNoReplacement(t *testing.T) {
+	m, dead := newModel(t, 8, 3), getHostID(0)
+	m.stalledHost = m.addHost(0)
+	m.hosts[m.stalledHost].freeBytes = reservedBytesPerNode
+	m.addHost(catalog.NoZone)
+	m.runUntilPhase(catalog.PhaseMoving)
+	p := &planner{Document: m.loadDocument(), Observations: &m.controller, now: m.now}
+	p.countLoads()
+	if host := p.selectFreeHost(getDataID(listHostNodes(p.Document, dead)[0])); host == nil || host.Zone != catalog.NoZone {
+		t.Errorf("the destination is %+v, expected the spare", host)
+	}
+}
+
+func TestDrainMovesEachReplicaThatFits(t *testing.T) {
+	for largeShard := range keyspace.ShardID(8) {
+		m, drained, destination := newModel(t, 8, 6), getHostID(3), getHostID(0)
+		m.extraBytes, m.hosts[destination].freeBytes = map[keyspace.ShardID]uint64{largeShard: 1 << 30}, 1<<30
+		expectedCount := 0
+		if m.loadDocument().Data.Replicas[int(largeShard)*keyspace.ReplicaCount].Instance.HostID == drained {
+			expectedCount = 1
+		}
+		m.updateDocument(func(d *catalog.Document) error { return d.DrainHosts([]string{string(drained)}) })
+		m.runUntilIdle()
+		if nodeCount := countNodes(m.loadDocument(), drained); nodeCount != expectedCount || len(m.report.Alerts) != expectedCount {
+			t.Errorf("large shard %d: %d nodes remain, and the alerts are %v, expected %d of each", largeShard, nodeCount, m.report.Alerts, expectedCount)
 		}
 	}
 }

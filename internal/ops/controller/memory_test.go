@@ -2,6 +2,7 @@ package controller
 
 import (
 	"testing"
+	"time"
 
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/node"
@@ -36,6 +37,31 @@ func TestGrowthWaitsForTheUpgradeOfANodeThatWouldReopen(t *testing.T) {
 	}
 	process.isRunning = false
 	m.expectShardCount(24)
+}
+
+func TestGrowthWaitsUntilBudgetsAreLoweredInPlace(t *testing.T) {
+	m := newModel(t, 12, 3)
+	m.dropsMemoryCalls = true
+	m.setGoal(clusterfile.ShardingGoal{ShardCount: 24})
+	m.runFor(maxBalancingDelay)
+	if m.expectReport("has lowered its memory budget"); m.loadDocument().Sharding.NewGroups == nil {
+		t.Fatal("the new groups were admitted, although no node has lowered its memory budget")
+	}
+	m.dropsMemoryCalls = false
+	m.expectShardCount(24)
+}
+
+func TestMovesWaitUntilBudgetsAreLoweredInPlace(t *testing.T) {
+	m := newModel(t, 12, 6)
+	m.dropsMemoryCalls = true
+	m.updateDocument(func(d *catalog.Document) error { return d.DrainHosts([]string{string(getHostID(3))}) })
+	m.runFor(time.Minute)
+	m.expectReport("has lowered its memory budget")
+	if moveCount := countPhase(m.loadDocument(), catalog.PhasePlanned); moveCount != 6 {
+		t.Fatalf("%d moves have not started, expected all 6", moveCount)
+	}
+	m.dropsMemoryCalls = false
+	m.expectConvergence()
 }
 
 func TestControllerAndNodesCountTheSameNodesOfAMachine(t *testing.T) {

@@ -36,6 +36,10 @@ type model struct {
 	// stalledHost receives no bytes of a move, and replicaBytes is the size of every replica.
 	stalledHost  catalog.HostID
 	replicaBytes uint64
+	// extraBytes is added to the size of the replicas of a data shard.
+	extraBytes map[keyspace.ShardID]uint64
+	// dropsMemoryCalls makes every CallShareMemory fail.
+	dropsMemoryCalls bool
 	// exclusions has the number of the current exclusion of each excluded replica.
 	exclusions     map[catalog.ReplicaID]uint64
 	exclusionCount uint64
@@ -298,6 +302,9 @@ func (m *model) describeProcess(id catalog.InstanceID) *admin.Status {
 	status := &admin.Status{Move: process.move, IsMoveStarted: process.isMoveStarted, HasOpenedFiles: true, SharingNodeCount: process.sharingNodeCount}
 	status.HasRejoined, status.MinGenerations = process.directory.missingStepCount == 0 && m.latest[id.ReplicaID] == id, process.directory.minGenerations
 	status.LowersMemoryInPlace, status.Storage.DiskBytes = !process.hasEarlierBuild, m.replicaBytes
+	if id.Group == catalog.DataGroup {
+		status.Storage.DiskBytes += m.extraBytes[id.Address.GetShard()]
+	}
 	status.IsReady = m.isCurrent(id) && m.exclusions[id.ReplicaID] == 0
 	for _, peer := range id.ListPeers() {
 		if m.exclusions[peer] != 0 {
@@ -391,7 +398,9 @@ func (m *model) deliverCall(round *pendingRound, call Call) {
 		if process.hasEarlierBuild {
 			m.t.Fatalf("%+v has an earlier build, which would stop its replica for the call", call.Target)
 		}
-		process.sharingNodeCount = call.NodeCount
+		if !m.dropsMemoryCalls {
+			process.sharingNodeCount = call.NodeCount
+		}
 	case CallRestartNode:
 		process.isRunning = false
 	}

@@ -106,7 +106,7 @@ func (p *planner) selectFreeHost(id catalog.ReplicaID) *catalog.Host {
 	host := p.selectHost(id)
 	if host == nil {
 		p.reportMissingCapacity(id)
-	} else if id.Group == catalog.DataGroup && p.loads[host.ID].replacementCount >= replacementsPerCopy*p.Settings.CopiesPerHost {
+	} else if id.Group == catalog.DataGroup && p.loads[host.ID].replacementCount >= replacementsPerCopy*p.Settings.CopiesPerHost || !p.canCopyTo(host, id) {
 		p.reportWait(id, "its replacement waits for the other replacements on "+host.Address)
 		return nil
 	}
