@@ -190,6 +190,8 @@ func (r *run) executePhases() error {
 	r.AwaitReadiness()
 	if r.config.Cluster.Seed >= firstLossSeed {
 		r.RunAcceptedLoss(keyspace.ShardID(r.random.IntN(r.shards.GetShardCount())), func() {})
+		// The other shards keep the gap of delta counts even if a shrink removes this one.
+		r.history.Metadata.HasAcceptedLoss = true
 		r.AwaitReadiness()
 		r.RunFor(settlingTime)
 	}
