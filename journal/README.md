@@ -46,6 +46,7 @@ The [manual](../docs/architecture.md) describes the present.
 | [takeover](takeover.md) | The time to rebuild a dead host's replicas |
 | [write-limit](write-limit.md) | A write limit from the speed of checkpoints and compactions, instead of stalls |
 | [migration-pacing](migration-pacing.md) | How migrations yield to saturated hosts, and why those of hot slots do not |
+| [disk-bounds](disk-bounds.md) | What fewer requests, a shorter log and values written once could gain at best |
 | [read-pauses](read-pauses.md) | Why reads kept a cluster collapsed after a surge |
 | [snapshot-reads](snapshot-reads.md) | The first exact reads without locks, now called barrier reads |
 | [cuts](cuts.md) | Backups that are a prefix of the strict serial order |

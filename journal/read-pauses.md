@@ -17,7 +17,7 @@ were refused for 9 to 17 s after the surge. Counters in a throwaway build showed
 - **A read of busy shards takes no locks.** The client counts the arm requests that take 10 ms longer than the fastest. While most do, failed barriers are repeated. After 2 s without any success it is an outage, and reads take locks as before.
 - **A group's reads have similar timeouts,** and a failure does not count if another barrier has succeeded since.
 - **A decision that a read defers stays in the concurrency limit.** Only a barrier on all keys can defer it for long.
-- **No group begins behind an overdue one.** A fetch that has stopped additions for 600 ms closes its leader to groups until 400 ms after its end. It moves too, if 256 additions wait for it. The count protects a reader behind a client with a slow clock.
+- **No group waits behind a backlog.** A first fetch moves to a later group if it stops 256 additions, and others that are 200 ms older wait for its rows or have passed it. The count protects a reader behind a client with a slow clock.
 
 ## What each gained
 
@@ -29,17 +29,28 @@ were refused for 9 to 17 s after the surge. Counters in a throwaway build showed
 | Exact reads | No locks, similar timeouts | 109,541; 6,898 |
 | | That, and deferrals in the limit | 3,642; 270 |
 | Read-then-write purchases | Before | 110,952; 6,362 |
-| | No group behind an overdue one, and the first option below | 36,971; 2,267 |
+| | The first two options below | 36,971; 2,267 |
 | Both, while the cores were shared | Before, two runs | 274,291 and 298,571; 22,293 and 26,293. No recovery in the 9 s after the surge. |
-| | All four and that option, two runs | 218,570 and 191,948; 15,204 and 12,655. Normal once the refused callers' retries had ended. |
+| | The first three changes and those options, two runs | 218,570 and 191,948; 15,204 and 12,655. Normal once the refused callers' retries had ended. |
 
-In simulated time, with 15 ms of delay for the surge, 58,000 purchases were refused without the last change, and none with it.
+The last change was measured in simulated time, with 17, 15 and 20 ms of delay for the surge. Cells are the refused surge purchases.
+
+| Stopped additions; lag | 20 readers a second | 50 | 20, at the longest delay |
+|---|--:|--:|--:|
+| No rule | 18,949 | 2,718 | 21,934 |
+| 256; 400 ms | 0 | 0 | 6,758 |
+| 64; 400 ms | 62 | 0 | 3,539 |
+| 256; 200 ms (chosen) | 0 | 0 | 0 |
+| 64; 200 ms | 0 | 0 | 0 |
+
+The readers pay: 19, 39 and 19 of them timed out, instead of 11, 23 and 12.
 
 ## Options that failed
 
 | Option | Result |
 |---|---|
-| A purchase does not age in a queue, so that no backlog passes a waiting reader | Alone it helped in the simulator: the purchases' p99 fell from 1,250 to 750 ms. Real nodes still collapsed. Beside the last change, it refused more purchases in two of five simulated loads, fewer in one, and none in two. Removed. |
+| A purchase does not age in a queue, so that no backlog passes a waiting reader | Alone it helped in the simulator: the purchases' p99 fell from 1,250 to 750 ms. Real nodes still collapsed. Beside the next option, it refused more purchases in two of five simulated loads, fewer in one, and none in two. Removed. |
+| A fetch that has stopped additions for 600 ms moves, and closes its leader to groups for 400 ms | It ended the collapse. But the independent test found that one overloaded row starved the leader's other rows, and that a lone reader starved once commits took 600 ms. |
 | Take locks once the barriers have failed for 32 times the mean queueing of an arm request | The mean dips with every quick burst, and a few reads with locks are enough. |
 | A leader refuses read locks while it queues transactions | The first pause empties that queue, so the next group was admitted. |
 | A longer interval between groups | Not built. With a standing queue of readers, purchases would wait for the whole interval. |

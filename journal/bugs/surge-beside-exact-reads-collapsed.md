@@ -6,8 +6,8 @@
 
 **Cause.** Reads whose barriers were slow took locks on the route counters, read groups queued behind each other, and deferred decisions counted as lock waiters. [The analysis](../read-pauses.md) has each loop.
 
-**Fix.** A read of busy shards repeats its barrier, no read group begins behind an overdue one, and the concurrency limit counts deferred decisions.
+**Fix.** A read of busy shards repeats its barrier, no read group waits behind a backlog of additions, and the concurrency limit counts deferred decisions.
 
 **Cost.** While a shard is down and the others are busy, exact reads of hot rows wait up to 2 s before they take locks, instead of 500 ms. Under overload, a `Transact` on a hot row can time out where it used to stop that row's sales.
 
-**Tests.** `TestSurgeBesideReadsOfHotRowsRefusesNoPurchase`, `TestExactReadOfBusyShardsTakesLocksOnlyInAnOutage`, `TestShortTimeoutOfAnExactReadDelaysNoOther` and `TestConcurrencyLimitCountsTheDecisionsThatAReadDefers`.
+**Tests.** `TestSurgeBesideReadsOfHotRowsRefusesNoPurchase`, `TestLoneRewriteCommitsBesideSlowAdditions`, `TestExactReadOfBusyShardsTakesLocksOnlyInAnOutage`, `TestShortTimeoutOfAnExactReadDelaysNoOther` and `TestConcurrencyLimitCountsTheDecisionsThatAReadDefers`.

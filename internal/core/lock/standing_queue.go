@@ -1,6 +1,10 @@
 package lock
 
-import "math"
+import (
+	"math"
+	"slices"
+	"time"
+)
 
 // Exclusive fetches take turns on a key, and every younger delta waits for all of them. If they arrive faster
 // than they finish, the table's user removes them from the queue. See journal/scarce-units.md.
@@ -34,4 +38,19 @@ func (r *Request) CountStoppedDeltas() (count int) {
 		}
 	}
 	return count
+}
+
+// FollowsDeltaBacklog reports whether a delta that is older than the waiting request by minLag waits for one of its keys, or has
+// passed it. The holders that were there before it do not count, however slow they are.
+func (r *Request) FollowsDeltaBacklog(minLag time.Duration) bool {
+	isLagging := func(c *claim) bool { return c.request.Owner.Priority <= r.Owner.Priority-minLag.Microseconds() }
+	hasPassed := func(c *claim) bool { return c.mode == ModeDelta && c.request.id > r.id && isLagging(c) }
+	for index := range r.claims {
+		if c := &r.claims[index]; c.mode != ModeNone {
+			if deltas := c.entry.queue.waiters[ModeDelta]; len(deltas) > 0 && isLagging(deltas[0]) || slices.ContainsFunc(c.entry.holders, hasPassed) {
+				return true
+			}
+		}
+	}
+	return false
 }

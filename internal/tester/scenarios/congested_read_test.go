@@ -74,3 +74,20 @@ func TestConcurrencyLimitCountsTheDecisionsThatAReadDefers(t *testing.T) {
 		}
 	})
 }
+
+// The fetch stops many additions for longer than a group's interval, but waits only for those that were granted before it.
+func TestLoneRewriteCommitsBesideSlowAdditions(t *testing.T) {
+	const decisionDelay, maxLatency = 900 * time.Millisecond, 2 * time.Second
+	runOnce(t, newConfig(2), func(f *fixture) {
+		stock, wallet, rewriter := f.createStock(0, 1_000_000), f.createWallet(0), f.AddClient(0)
+		buyerWallet := f.createWallet(1)
+		f.client.Timeout, rewriter.Timeout = 10*time.Second, 10*time.Second
+		f.DelayMessages(decisionDelay, matchDecisions, matchToShard(0))
+		l := f.startOpenLoop(time.Millisecond, func() *call { return newPurchase(f.NewTransactionID(1), buyerWallet, stock).startCommit(f.client) })
+		f.RunFor(2 * decisionDelay)
+		startTime := f.GetTime()
+		f.requireStatus(newPurchase(f.NewTransactionID(0), wallet, stock).startInteractive(rewriter, 0, false), kv.StatusCommitted)
+		f.requireTrue(f.GetTime()-startTime <= maxLatency, "the rewrite took %v, expected at most %v", f.GetTime()-startTime, maxLatency)
+		l.stopCalls()
+	})
+}

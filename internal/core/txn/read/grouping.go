@@ -26,11 +26,9 @@ const (
 	loneReadInterval = time.Millisecond
 	// pauseWeight is the inverse weight of a new sample in the moving average.
 	pauseWeight = 8
-	// A fetch is overdue once it has stopped deltas for overduePause. Further groups would queue behind it, and the
-	// deltas between them would never catch up. See journal/read-pauses.md.
-	overduePause = maxGroupInterval * 3 / 2
-	// maxStoppedDeltaCount waiting deltas make an overdue fetch move to a later group, even if it is the oldest.
-	maxStoppedDeltaCount = 256
+	// A fetch that stops maxStoppedDeltaCount deltas moves to a later group if deltas that are maxDeltaLag older still go first.
+	// Those that it stops would become the next such backlog, and never catch up. See journal/read-pauses.md.
+	maxStoppedDeltaCount, maxDeltaLag = 256, maxGroupInterval / 2
 )
 
 // readGrouper chooses the interval of a leader.
@@ -38,8 +36,6 @@ type readGrouper struct {
 	// pause is the moving average of the time for which such a read stops deltas.
 	pause            time.Duration
 	lastActivityTime time.Duration
-	// recoveryEnd is one maxGroupInterval after the last time at which a fetch was overdue. Until then no group begins.
-	recoveryEnd time.Duration
 }
 
 // recordActivity notes a read that stops deltas, or a blocked vote, which shows the pauses of other
@@ -74,21 +70,14 @@ func (f *fetch) deferFetch(interval time.Duration) {
 // yieldToDeltas defers a waiting fetch that delays deltas, once it has waited for a whole interval. It does
 // so at once if the transactions before it have failed to commit.
 func (f *fetch) yieldToDeltas() {
-	if !f.locks.IsWaiting() {
+	if !f.mayRegroup || !f.locks.IsWaiting() {
 		return
 	}
-	r := f.reader
-	if f.pauseStart != 0 && r.Now-f.pauseStart >= overduePause && !mutation.IsActive("read-groups-queue-behind-each-other") {
-		r.grouper.recoveryEnd = r.Now + maxGroupInterval
-		if f.mayRegroup && f.locks.CountStoppedDeltas() >= maxStoppedDeltaCount {
-			f.deferFetch(maxGroupInterval)
-			return
-		}
-	}
-	if !f.mayRegroup {
+	if f.locks.CountStoppedDeltas() >= maxStoppedDeltaCount && f.locks.FollowsDeltaBacklog(maxDeltaLag) && !mutation.IsActive("read-groups-queue-behind-each-other") {
+		f.deferFetch(maxGroupInterval)
 		return
 	}
-	interval := f.computeGroupInterval()
+	r, interval := f.reader, f.computeGroupInterval()
 	if isDelaying, followsFailures := f.locks.DelaysDeltas(); followsFailures || isDelaying && r.Now-f.arrivalTime >= interval {
 		f.deferFetch(interval)
 	}

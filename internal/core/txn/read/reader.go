@@ -179,10 +179,6 @@ func (r *Reader) handleFetch(request *env.Request, body *wire.FetchRequest) {
 			// Even a lone read stops no delta if it can use a barrier.
 			interval = max(interval, loneReadInterval)
 		}
-		if r.Now < r.grouper.recoveryEnd && f.mayRegroup {
-			f.deferFetch(maxGroupInterval)
-			return
-		}
 		if interval > 0 && body.MayDefer {
 			f.deferFetch(interval)
 			return
