@@ -43,8 +43,8 @@ If a refusal costs r commits and k times the capacity is offered, the goodput is
 `httpserver.requestFilter` decodes each header block, and removes the streams that get an `EarlyResponse`. Connect's own handler encodes that response, once for each content type and delay. What `net/http` then does not know needs care:
 
 - **Its HPACK table** misses the removed blocks. From the first one, the filter encodes each block again. A connection without an early refusal is passed byte for byte.
-- **The client's window** shrinks by the responses. The next `WINDOW_UPDATE` is reduced by as much, and until then a write of `net/http` that would exceed the window waits. Keeping credit in advance fails for clients that update at half of their window.
-- **A removed stream is idle** for `net/http`, so its later frames are dropped too.
+- **The client's window** shrinks by the responses. The next `WINDOW_UPDATE` is reduced by as much, and until then a `DATA` frame of `net/http` that would exceed the window is [split](bugs/early-refusal-deadlocked-a-large-response.md), and its remainder waits. Keeping credit in advance fails for clients that update at half of their window.
+- **A removed stream is idle** for `net/http`, so its later frames are dropped too, and the filter returns both its window and the connection's.
 
 A `flow.Backlog` over the waiting calls decides, so a burst is still queued. Cheap refusals would still spin, so beyond four for each call served they wait for up to 2 s.
 

@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -225,10 +226,67 @@ func TestEarlyResponsesAndHandlersStayWithinTheClientsWindow(t *testing.T) {
 		c.openStream(5, earlyPath, true)
 		c.expectPassedFrames("")
 		c.requireSuccess(<-writeResult)
-		c.expectOutputAfter(time.Second, "DATA:3")
+		c.expectOutputAfter(time.Second, "DATA:3 DATA:3")
 		c.requireSuccess(c.WriteWindowUpdate(0, maxEarlyBodyBytes))
 		c.expectPassedFrames("WINDOW_UPDATE:0+1024")
 		c.expectOutputAfter(earlyWriteInterval, "HEADERS:5 DATA:5 HEADERS:5")
+	})
+}
+
+// The client updates its window only once that is 0. A write may end anywhere in a frame.
+func TestDataFrameAboveTheClientsWindowIsSplit(t *testing.T) {
+	for _, writeBytes := range []int{1, 4, frameHeaderBytes, 20, 4096, 2 * initialWindowBytes} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newScriptedClient(t, 0)
+			c.openStream(1, earlyPath, true)
+			c.expectPassedFrames("")
+			c.expectOutputAfter(earlyWriteInterval, "HEADERS:1 DATA:1 HEADERS:1")
+			var frames bytes.Buffer
+			framer, expected := http2.NewFramer(&frames, nil), make([]byte, initialWindowBytes)
+			_, err := rand.NewChaCha8([32]byte{}).Read(expected)
+			c.requireSuccess(err, framer.WriteData(3, false, expected[:5]), framer.WriteData(3, true, expected[5:]), framer.WritePing(true, [8]byte{}))
+			go func() {
+				for part := range slices.Chunk(frames.Bytes(), writeBytes) {
+					_, _ = c.connection.Write(part) // The output is compared below.
+				}
+			}()
+			defer c.connection.markClosed()
+			var actual []byte
+			for windowBytes := initialWindowBytes - maxEarlyBodyBytes; len(actual) < len(expected); {
+				synctest.Wait()
+				frame, err := c.ReadFrame()
+				c.requireSuccess(err)
+				data := frame.(*http2.DataFrame)
+				actual = append(actual, data.Data()...)
+				if windowBytes -= len(data.Data()); windowBytes < 0 || data.StreamID != 3 || data.StreamEnded() != (len(actual) == len(expected)) {
+					t.Fatalf("with writeBytes %d, %v leaves a window of %d after %d bytes", writeBytes, data.FrameHeader, windowBytes, len(actual))
+				}
+				if windowBytes == 0 {
+					windowBytes = 300
+					c.requireSuccess(c.WriteWindowUpdate(0, uint32(windowBytes)))
+					_ = formatFrames(c.connection) // The read applies the update.
+				}
+			}
+			if c.expectOutputAfter(0, "PING:0"); !bytes.Equal(actual, expected) {
+				t.Errorf("with writeBytes %d, the payload differs from net/http's", writeBytes)
+			}
+		})
+	}
+}
+
+func TestEarlyStreamReturnsItsWindowUntilItsRequestEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newScriptedClient(t, 0)
+		c.openStream(1, earlyPath, false)
+		for range 2 {
+			c.requireSuccess(c.WriteData(1, false, make([]byte, StreamReceiveBytes)))
+			c.expectPassedFrames("")
+			c.expectOutputAfter(earlyWriteInterval, "WINDOW_UPDATE:0+524288 WINDOW_UPDATE:1+524288")
+		}
+		c.requireSuccess(c.WriteData(1, true, []byte("end")))
+		c.expectPassedFrames("")
+		c.expectOutputAfter(earlyWriteInterval, "WINDOW_UPDATE:0+3 HEADERS:1 DATA:1 HEADERS:1")
+		c.expectOutputAfter(earlyUploadTimeout+resetDelay, "")
 	})
 }
 

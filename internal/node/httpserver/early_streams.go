@@ -3,8 +3,6 @@ package httpserver
 import (
 	"bytes"
 	"cmp"
-	"fmt"
-	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -27,6 +25,8 @@ const (
 // earlyStream is a stream whose EarlyResponse has not been written.
 type earlyStream struct {
 	id uint32
+	// discardedBytes have yet to return to the stream's window.
+	discardedBytes uint32
 	// isComplete is true once the request has ended.
 	isComplete bool
 	dueTime    time.Time
@@ -116,6 +116,8 @@ func (e *earlyStreams) recordFrame(header http2.FrameHeader) {
 	case header.Type == http2.FrameHeaders, header.Type == http2.FrameData && header.Flags.Has(http2.FlagDataEndStream):
 		e.streams[index].isComplete = true
 		e.scheduleWrite(e.streams[index].dueTime)
+	case header.Type == http2.FrameData:
+		e.streams[index].discardedBytes += header.Length
 	}
 }
 
@@ -171,6 +173,12 @@ func (e *earlyStreams) takeDueFrames(usedBytes int64) (frames []byte, incomplete
 		_ = framer.WriteWindowUpdate(0, e.discardedBytes) // It fails only for a client that has ignored its window.
 		e.discardedBytes = 0
 	}
+	for index := range e.streams {
+		if stream := &e.streams[index]; stream.discardedBytes > 0 && !stream.isComplete {
+			_ = framer.WriteWindowUpdate(stream.id, stream.discardedBytes) // It fails in the same case.
+			stream.discardedBytes = 0
+		}
+	}
 	e.streams = slices.DeleteFunc(e.streams, func(stream earlyStream) bool {
 		bodyBytes := int64(len(stream.response.body))
 		if sendTime := stream.getSendTime(); sendTime.After(now) {
@@ -215,33 +223,5 @@ func (c *goAwayConn) writeDueResponses() {
 		var reset bytes.Buffer
 		_ = http2.NewFramer(&reset, nil).WriteRSTStream(streamID, http2.ErrCodeNo) // A bytes.Buffer cannot fail.
 		c.delayReset([resetFrameBytes]byte(reset.Bytes()))
-	}
-}
-
-// waitForWindow returns the length of the prefix of net/http's output data that fits in the client's window, once that is
-// not 0. net/http can exceed the window, because it learns of early responses only from the next WINDOW_UPDATE. It requires c.mutex.
-func (c *goAwayConn) waitForWindow(data []byte) (length int, _ error) {
-	if !c.earlyStreams.hasSentData.Load() {
-		return len(data), nil
-	}
-	for {
-		scanner, limitBytes := c.scanner, c.earlyStreams.sendLimitBytes.Load()
-		for length < len(data) {
-			stepBytes := scanner.scanPrefix(data[length:])
-			if scanner.dataBytes > limitBytes {
-				break
-			}
-			length += stepBytes
-		}
-		if length > 0 {
-			return length, nil
-		}
-		select {
-		case <-c.earlyStreams.windowUpdated:
-		case <-c.open.Done():
-			return 0, net.ErrClosed
-		case <-time.After(WriteTimeout):
-			return 0, fmt.Errorf("the client has not updated its window within %v", WriteTimeout)
-		}
 	}
 }

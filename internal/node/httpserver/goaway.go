@@ -70,6 +70,8 @@ type goAwayConn struct {
 	hasOutput, isHTTP2, isGoAwayRequested bool
 	scanner                               frameScanner
 	delayedResets                         []delayedReset
+	// unframedBytes is the end of scanner's current DATA frame for which the client has no frame header yet.
+	unframedBytes int
 }
 
 // newGoAwayConn accepts nil for respond.

@@ -47,11 +47,7 @@ func (c *goAwayConn) writeFrames(data []byte) (writtenBytes int, _ error) {
 			writtenBytes += resetFrameBytes
 			continue
 		}
-		length, err := c.waitForWindow(part)
-		if err != nil {
-			return writtenBytes, err
-		}
-		byteCount, err := c.Conn.Write(part[:length])
+		byteCount, err := c.writeWithinWindow(part)
 		// After a timeout with progress, net/http writes the remainder again.
 		for offset := 0; offset < byteCount; {
 			offset += c.scanner.scanPrefix(part[offset:byteCount])
