@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -91,6 +92,26 @@ type Connection struct {
 	// plaintext is nil for HTTP/1 with TLS. tlsState is set only for HTTP/2 with TLS.
 	plaintext *goAwayConn
 	tlsState  *tls.ConnectionState
+
+	// activityMutex guards the two reasons for activeGracePeriod.
+	activityMutex                sync.Mutex
+	hasRequests, hasEarlyStreams bool
+}
+
+// setActivity assigns isActive to reason, which is c.hasRequests or c.hasEarlyStreams, and updates the grace period.
+func (c *Connection) setActivity(reason *bool, isActive bool) {
+	c.activityMutex.Lock()
+	defer c.activityMutex.Unlock()
+	gracePeriod := idleGracePeriod
+	if *reason = isActive; c.hasRequests || c.hasEarlyStreams {
+		gracePeriod = activeGracePeriod
+	}
+	c.slot.SetGracePeriod(gracePeriod)
+}
+
+func (c *Connection) setHasEarlyStreams(hasStreams bool) {
+	c.slot.RecordActivity() // The last responses have yet to reach the socket.
+	c.setActivity(&c.hasEarlyStreams, hasStreams)
 }
 
 // Abort closes the socket without waiting for the client to read anything.
@@ -109,11 +130,8 @@ func unwrapConnection(connection net.Conn) *Connection {
 }
 
 func updateGracePeriod(connection net.Conn, state http.ConnState) {
-	gracePeriod := idleGracePeriod
-	if state == http.StateActive {
-		gracePeriod = activeGracePeriod
-	}
-	unwrapConnection(connection).slot.SetGracePeriod(gracePeriod)
+	accepted := unwrapConnection(connection)
+	accepted.setActivity(&accepted.hasRequests, state == http.StateActive)
 }
 
 type connectionKey struct{}
@@ -121,7 +139,9 @@ type connectionKey struct{}
 // AttachConnection makes the Connection available to the handlers.
 func AttachConnection(ctx context.Context, connection net.Conn) context.Context {
 	accepted := unwrapConnection(connection)
-	accepted.plaintext, _ = connection.(*goAwayConn)
+	if accepted.plaintext, _ = connection.(*goAwayConn); accepted.plaintext != nil {
+		accepted.plaintext.earlyStreams.onActivityChange = accepted.setHasEarlyStreams
+	}
 	return context.WithValue(ctx, connectionKey{}, accepted)
 }
 

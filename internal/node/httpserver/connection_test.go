@@ -1,13 +1,19 @@
 package httpserver
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"golang.org/x/net/http2"
+
+	"github.com/puckett-rail/puckett/internal/net/connlimit"
 )
 
 func TestConnectionWithRequestInProgressIsNotEvicted(t *testing.T) {
@@ -81,5 +87,40 @@ func TestConnectionAboveTheLimitIsClosedWhileAllAreBusy(t *testing.T) {
 		if _, err := connection.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
 			t.Fatalf("the new connection has the error %v, expected EOF", err)
 		}
+	}
+}
+
+func TestConnectionWithOnlyEarlyStreamsIsNotEvicted(t *testing.T) {
+	for _, isCanceled := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			const delay = 2 * maxSlotWait
+			c, limiter := newScriptedClient(t, delay), connlimit.New(1)
+			acquireSlot := func() (*connlimit.Slot, error) {
+				ctx, cancel := context.WithTimeout(t.Context(), maxSlotWait)
+				defer cancel()
+				return limiter.AcquireSlot(ctx, io.NopCloser(nil), idleGracePeriod)
+			}
+			slot, err := acquireSlot()
+			c.requireSuccess(err)
+			connection := &Connection{slot: slot}
+			c.connection.Conn = connection
+			AttachConnection(t.Context(), c.connection)
+			c.connection.Conn = c
+			c.openStream(1, earlyPath, true)
+			c.expectPassedFrames("")
+			updateGracePeriod(connection, http.StateIdle)
+			if _, err := acquireSlot(); err == nil {
+				t.Fatal("the connection was evicted before its early response")
+			}
+			if isCanceled {
+				c.requireSuccess(c.WriteRSTStream(1, http2.ErrCodeCancel))
+				c.expectPassedFrames("")
+			} else {
+				c.expectOutputAfter(delay, "HEADERS:1 DATA:1 HEADERS:1")
+			}
+			if _, err := acquireSlot(); err != nil {
+				t.Errorf("with isCanceled %t, the idle connection was not evicted: %v", isCanceled, err)
+			}
+		})
 	}
 }

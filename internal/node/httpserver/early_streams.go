@@ -52,6 +52,8 @@ type earlyStreams struct {
 	windowUpdated chan struct{}
 	// hasSentData is true if net/http's window may exceed the client's.
 	hasSentData atomic.Bool
+	// onActivityChange is called when streams gets its first element or loses its last. It may be nil.
+	onActivityChange func(hasStreams bool)
 
 	mutex sync.Mutex
 	// streams is sorted by ID.
@@ -84,6 +86,17 @@ func (e *earlyStreams) hasStream(streamID uint32) bool {
 	return found
 }
 
+// setStreams requires e.mutex.
+func (e *earlyStreams) setStreams(streams []earlyStream) {
+	hasStreams := len(streams) > 0
+	if hasStreams != (len(e.streams) > 0) && e.onActivityChange != nil {
+		e.onActivityChange(hasStreams)
+	}
+	if e.streams = streams; !hasStreams {
+		e.streams = nil
+	}
+}
+
 // scheduleWrite requires e.mutex.
 func (e *earlyStreams) scheduleWrite(sendTime time.Time) {
 	if e.timerTime.IsZero() || e.timerTime.Sub(sendTime) > earlyWriteInterval {
@@ -96,7 +109,7 @@ func (e *earlyStreams) addStream(streamID uint32, response *EarlyResponse, delay
 	stream := earlyStream{id: streamID, isComplete: isComplete, dueTime: time.Now().Add(delay), response: response}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.streams = append(e.streams, stream)
+	e.setStreams(append(e.streams, stream))
 	e.scheduleWrite(stream.getSendTime())
 }
 
@@ -112,7 +125,7 @@ func (e *earlyStreams) recordFrame(header http2.FrameHeader) {
 	switch index, found := e.findStream(header.StreamID); {
 	case !found:
 	case header.Type == http2.FrameRSTStream:
-		e.streams = slices.Delete(e.streams, index, index+1)
+		e.setStreams(slices.Delete(e.streams, index, index+1))
 	case header.Type == http2.FrameHeaders, header.Type == http2.FrameData && header.Flags.Has(http2.FlagDataEndStream):
 		e.streams[index].isComplete = true
 		e.scheduleWrite(e.streams[index].dueTime)
@@ -179,7 +192,7 @@ func (e *earlyStreams) takeDueFrames(usedBytes int64) (frames []byte, incomplete
 			stream.discardedBytes = 0
 		}
 	}
-	e.streams = slices.DeleteFunc(e.streams, func(stream earlyStream) bool {
+	e.setStreams(slices.DeleteFunc(e.streams, func(stream earlyStream) bool {
 		bodyBytes := int64(len(stream.response.body))
 		if sendTime := stream.getSendTime(); sendTime.After(now) {
 			e.scheduleWrite(sendTime)
@@ -195,10 +208,7 @@ func (e *earlyStreams) takeDueFrames(usedBytes int64) (frames []byte, incomplete
 			incompleteIDs = append(incompleteIDs, stream.id)
 		}
 		return true
-	})
-	if len(e.streams) == 0 {
-		e.streams = nil
-	}
+	}))
 	return output.Bytes(), incompleteIDs
 }
 
