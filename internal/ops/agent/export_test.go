@@ -7,6 +7,9 @@ import (
 	"github.com/puckett-rail/puckett/internal/ops/catalog"
 )
 
+// PrecheckTimeout limits the query for a recovery before a change is stored.
+const PrecheckTimeout = precheckTimeout
+
 // SetSourcePort sends the next change to port, on the host that has answered the last Load.
 func (c *Cluster) SetSourcePort(port int) { c.source.BasePort = port + 2 }
 

@@ -1,13 +1,20 @@
 package agent_test
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
+	"github.com/puckett-rail/puckett/internal/net/pki"
 	"github.com/puckett-rail/puckett/internal/ops/agent"
 	"github.com/puckett-rail/puckett/internal/ops/catalog"
 )
@@ -72,4 +79,59 @@ func TestRecoveryFencesARestartedAgentAndSurvivesAPause(t *testing.T) {
 	signalProcesses(t, syscall.SIGCONT, append(pids, silentPIDs...))
 	requireNoError(t, <-result)
 	c.requireRecoveredSetting(7)
+}
+
+// startMockRecovery replaces the agent of m with a server that reports a recovery after responseDelay.
+func (c *testCluster) startMockRecovery(m *machine, responseDelay time.Duration) (restoreAgent func()) {
+	document := c.loadDocument()
+	host, err := document.GetHostByAddress(m.address)
+	requireNoError(c.t, err)
+	status, err := agent.NewClient(&pki.Credentials{}).GetStatus(c.t.Context(), host)
+	requireNoError(c.t, err)
+	status.ReplacedEpoch = document.Version.Epoch
+	m.killAgent()
+	listener, err := net.Listen("tcp", host.GetAgentAddress())
+	requireNoError(c.t, err)
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /agent/status", func(writer http.ResponseWriter, _ *http.Request) {
+		time.Sleep(responseDelay)
+		_ = json.NewEncoder(writer).Encode(status) // Fails only if the caller has disconnected.
+	})
+	server := &http.Server{Handler: mux, ReadHeaderTimeout: testTimeout}
+	go func() { _ = server.Serve(listener) }() // It returns http.ErrServerClosed.
+	c.t.Cleanup(func() { _ = server.Close() })
+	return func() {
+		requireNoError(c.t, server.Close())
+		m.startAgent()
+	}
+}
+
+func TestStoredChangeIsNotConfirmedDuringARecovery(t *testing.T) {
+	c := startManagedCluster(t, 1, 3)
+	// Only the query after the change is stored waits for this response.
+	c.startMockRecovery(c.machines[2], 2*agent.PrecheckTimeout)
+	c.expectFailure("is replacing the catalog", "set", "copies_per_host=6")
+}
+
+func TestJoiningAgentWaitsForARecovery(t *testing.T) {
+	c := startManagedCluster(t, 1, 3)
+	joining := newMachine(t, formatAddress(3))
+	words := strings.Fields(c.requireCommand("invite", "--spare", "--address", joining.address))
+	restoreAgent := c.startMockRecovery(c.machines[2], 0)
+	joining.startAgent("--join", words[len(words)-1])
+	c.waitUntil(func() error {
+		content, err := os.ReadFile(filepath.Join(joining.directory, "..", "agent.log"))
+		if err == nil && !strings.Contains(string(content), "is replacing the catalog") {
+			err = fmt.Errorf("the log of the joining agent is %q, expected the recovery in it", content)
+		}
+		return err
+	})
+	restoreAgent()
+	c.waitUntil(func() error {
+		host, err := c.loadDocument().GetHostByAddress(joining.address)
+		if err != nil {
+			return err
+		}
+		return checkAgentAnswers(t, c.directory, host.ID)
+	})
 }

@@ -137,7 +137,10 @@ func (a *agent) admitHost(ctx context.Context, body []byte) ([]byte, error) {
 	if err == nil {
 		err = a.peers.confirmChange(ctx, document)
 	}
-	if err != nil {
+	if errors.Is(err, errCatalogFenced) {
+		// That error has the status 403, after which a joining agent exits. This one has 503, so it retries.
+		return nil, errors.New("'cluster recover-catalog' is replacing the catalog")
+	} else if err != nil {
 		return nil, err
 	}
 	response := joinResponse{HostID: document.FindInvitation(request.Secret).GetHostID()}
