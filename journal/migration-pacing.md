@@ -23,6 +23,9 @@ A new shard has no transactions, so it never paused. Its leader now also pauses 
 
 The other slow seconds of the first two runs had transfers of leadership for late votes. With spare CPU time, a shrink from 3 to 2 shards of a million rows took 5.5, 6.3 and 5.5 s before, and 5.9, 6.7 and 5.1 s after, in alternation.
 
+With `erasure_time` there is no such pause, because it made copies and purges [miss their deadlines](bugs/saturation-pause-missed-erasure-deadlines.md). Ending it after a part of the allowed time was not chosen:
+the length of the work is unknown, so a copy that needs the rest of that time would still repeat forever, and the start of a purge is not logged.
+
 ## Off an overloaded shard
 
 Ten shards on 12 cores, with 70,000 seat purchases/s, nine in ten of them on ten trains. The three nodes of the trains' shard share one core, which sustains about 55,000.

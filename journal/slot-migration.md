@@ -58,7 +58,7 @@ With orders of 4,000 bytes, [a migration never ended](bugs/migration-never-ended
 
 | Option for the outbox | Verdict |
 |---|---|
-| A fixed rate, 6 MiB/s | The earlier rule. Any fixed rate has a load that exceeds it. |
+| A fixed rate, 6 MiB/s | The earlier rule. Any fixed rate has a load that exceeds it. It remains the minimum until format 7, for [earlier sources](bugs/target-never-caught-up-with-an-old-source.md). |
 | Always 1 MiB for a pull | Not built: it would delay the target's transactions also after a slow trickle of writes. |
 | Four times the writes between two pulls | Chosen. Only the source knows them, and earlier targets accept a larger answer. |
 | Freeze in spite of a backlog | The pause would have no bound. |

@@ -62,6 +62,8 @@ var migrationMutations = []definition{
 	{name: "outbox-pulls-stay-with-a-follower", promise: 6, test: "HandoverThrottlesWrites"},
 	{name: "throttle-outlives-its-target", promise: 6, test: "HandoverStopsThrottling"},
 	{name: "migration-ignores-saturated-hosts", promise: 6, test: "HandoverIsPaced"},
+	{name: "saturation-pause-ignores-erasure-time", promise: 1, test: "HandoverMeetsErasureDeadlines"},
+	{name: "pulls-from-an-old-source-stay-small", promise: 6, test: "HandoverCatchesUpWithAnOldSource"},
 	{name: "hot-slots-are-paced", promise: 6, test: "HandoverIsPaced"},
 	{name: "drain-ignores-its-progress", promise: 6, test: "HandoverDrainsSlowHolders"},
 	{name: "busy-leader-moves-between-full-hosts", promise: 6, detectors: []*detector{modelDetector}},

@@ -5,8 +5,10 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/base/mutation"
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
+	"github.com/puckett-rail/puckett/internal/core/txn/env"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
@@ -18,6 +20,8 @@ const (
 	followerRetryInterval = time.Second
 	// pollInterval follows an answer without progress.
 	pollInterval = 20 * time.Millisecond
+	// outboxBytesPerSecond is the rate at which a target reads the outbox before format.FeatureSourceSizedAnswers, as far as env.MaxPageBytes allows.
+	outboxBytesPerSecond = 6 << 20
 )
 
 // importState is what a target's leader does not log.
@@ -26,6 +30,8 @@ type importState struct {
 	failureCount          int
 	isPulling             bool
 	nextFollowerRetryTime time.Duration
+	// pullTime is that of the last pull. pullInterval preceded the last pull that did not overlap a log round.
+	pullTime, pullInterval time.Duration
 }
 
 // handleOffer begins the import of migration, or tells its source that it has ended. The source repeats an offer that has no answer.
@@ -72,12 +78,24 @@ func (m *Migrator) sendPull() {
 	if !cursor.HasAllRows {
 		replica++
 	}
-	pull := protocol.SlotPull{ID: migration.ID, SourceEpoch: migration.SourceEpoch, Cursor: cursor, ByteLimit: m.getStepBytes()}
+	if m.stepBatch == 0 {
+		m.pullInterval = m.Now - m.pullTime
+	}
+	pull := protocol.SlotPull{ID: migration.ID, SourceEpoch: migration.SourceEpoch, Cursor: cursor, ByteLimit: m.getPullBytes()}
 	m.SendMessage(wire.GetNodeAddress(migration.Source, replica%keyspace.ReplicaCount), pull.AppendMessage(m.Scratch[:0]))
-	m.isPulling, m.nextStepTime = true, m.Now+pullTimeout+m.Peers.GetVoteDelay()
+	m.isPulling, m.pullTime, m.nextStepTime = true, m.Now, m.Now+pullTimeout+m.Peers.GetVoteDelay()
 	if !m.Shards.HasShard(migration.Source) {
 		m.endImport()
 	}
+}
+
+// getPullBytes grows with the interval between pulls of the outbox while the source may run a release that never exceeds SlotPull.ByteLimit.
+func (m *Migrator) getPullBytes() int {
+	isSizedBySource := m.Log.GetFormatVersion().Supports(format.FeatureSourceSizedAnswers) || mutation.IsActive("pulls-from-an-old-source-stay-small")
+	if isSizedBySource || !m.current.Cursor.HasAllRows || m.Options.StagedChunkBytes != 0 {
+		return m.getStepBytes()
+	}
+	return max(m.getStepBytes(), int(min(m.pullInterval.Seconds()*outboxBytesPerSecond, env.MaxPageBytes)))
 }
 
 // handleData ignores an answer that does not continue at the current cursor.

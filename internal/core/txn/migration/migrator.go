@@ -207,7 +207,8 @@ func separatesHotSlots(shards keyspace.Map, migration *protocol.Migration) bool 
 
 // getStepPause follows a page of a copy or purge. While no transaction is queued, the pause is a fraction of that after a client's
 // large write, because a migration has a wait of its own for each page, and its outbox grows until it ends.
-// A saturated host lengthens the pause also without transactions, because its other nodes need the time.
+// A saturated host lengthens the pause also without transactions, because its other nodes need the time. That does not apply with
+// Options.ErasureTime, whose deadlines a copy or purge of unknown length could miss because of any such pause.
 // A page that is partly empty pauses only in proportion.
 func (m *Migrator) getStepPause() time.Duration {
 	const unloadedPauseDivisor, maxShortagePause = 5, 100 * time.Millisecond
@@ -215,7 +216,8 @@ func (m *Migrator) getStepPause() time.Duration {
 	if m.Admission.GetQueuedCount() == 0 {
 		pause /= unloadedPauseDivisor
 	}
-	if !mutation.IsActive("migration-ignores-saturated-hosts") {
+	hasDeadline := m.Options.ErasureTime > 0 && !mutation.IsActive("saturation-pause-ignores-erasure-time")
+	if !hasDeadline && !mutation.IsActive("migration-ignores-saturated-hosts") {
 		pause = max(pause, maxShortagePause*time.Duration(m.CPUShortagePercent)/100)
 	}
 	return pause * time.Duration(min(m.pacedBytes, m.getStepBytes())) / time.Duration(m.getStepBytes())
