@@ -22,7 +22,7 @@ const startAllowance = time.Minute
 
 // A host receives replacementsPerCopy replacements at once for each of copies_per_host, whatever its moves. A replacement
 // transfers for only half of its time, and yields to a shortage of CPU time. See journal/takeover.md.
-const replacementsPerCopy = 2
+const replacementsPerCopy = 3
 
 // silentPeerTimeout is the silence of a peer after which a replacement no longer counts toward the limit of its host.
 const silentPeerTimeout = 10 * time.Second
