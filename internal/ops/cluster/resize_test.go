@@ -547,6 +547,11 @@ func TestNodeLowersItsMemoryBudgetForMoreNodes(t *testing.T) {
 		return err
 	}))
 	stopPolling()
+	// The budget can fall before the writer's next commit.
+	waitUntil(newContext(t), t, func() bool {
+		status, err := i.processes.GetStatus(t.Context(), 0)
+		return err == nil && status.Txn.Counters.Committed > after.Txn.Counters.Committed+1
+	})
 	logText, err := os.ReadFile(i.processes.GetLogPath(0))
 	if startCount := strings.Count(string(logText), "node started"); err != nil || startCount != 1 || after.SharingNodeCount != 1000 || !after.LowersMemoryInPlace {
 		t.Errorf("the replica has started %d times (%v) and has the status %+v, expected one start and the share of one of 1000 nodes", startCount, err, after)
