@@ -29,9 +29,10 @@ A start costs about 1.5 core-seconds, so 24 replicas need less than one of 8 cor
 | **Also four at once, and no start slot** | 25,000, 40,000 | 12 | 17.7, 20.5 | 153, 119 | 0.1%, 1.7% |
 
 One run each, at a load average of 61 to 86 on the shared machine. None refused a purchase, and all passed the checker. The load of the earlier build's runs ended 15 and 7 s before their last replica.
-The gains of the concurrency and of the start slot were not measured separately. For 24 replicas the last row extrapolates to 35 to 41 s; separate servers are not measured.
+The gains of the concurrency and of the start slot were not measured separately. For 24 replicas the last row extrapolated to 35 to 41 s.
+[Six separate servers](six-servers.md) needed 64 and 67 s, because a transfer of 42 MB took 6 s there. With six at once, which is the default, they needed 40 s.
 
-- A higher default of `copies_per_host` would not reach existing catalogs, which store 2, and would also double the moves. Replacements have twice that limit instead.
+- A higher default of `copies_per_host` would not reach existing catalogs, which store 2, and would also double the moves. Replacements have three times that limit instead.
 - Each keeps its catch-up rate, because it transfers for under half of its time, and halves the rate when CPU time is short. Dividing the rate by four would have slowed the only step that does work.
 - Polling five times a second during a copy would save about 0.4 s of 6, for five times the status requests. Retiring ahead of a free slot would save 1 s, but retires instances that may yet return. Neither was built.
 

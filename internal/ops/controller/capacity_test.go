@@ -38,12 +38,12 @@ func TestStalledMovesDelayNoReplacementAndRaiseAnAlert(t *testing.T) {
 	m.expectConvergence()
 }
 
-func TestHostReceivesTwiceAsManyReplacementsAsMoves(t *testing.T) {
+func TestHostReceivesThreeTimesAsManyReplacementsAsMoves(t *testing.T) {
 	m := newModel(t, 48, 6)
 	m.setHostDown(getHostID(5), true)
 	m.runUntilPhase(catalog.PhaseRetiring)
-	if actual := countPhase(m.loadDocument(), catalog.PhaseRetiring); actual != 4 {
-		t.Errorf("%d replacements have begun, expected 4", actual)
+	if actual := countPhase(m.loadDocument(), catalog.PhaseRetiring); actual != 6 {
+		t.Errorf("%d replacements have begun, expected 6", actual)
 	}
 }
 
@@ -69,8 +69,8 @@ func TestReplacementsKeepTheirSlotsDuringAShortSilenceOfAPeer(t *testing.T) {
 	m.setHostDown(getHostID(1), true)
 	for range 3 {
 		m.runStep()
-		if document := m.loadDocument(); countPhase(document, catalog.PhaseRetiring)+countPhase(document, catalog.PhaseCopying) > 4 {
-			t.Fatalf("more than 4 replacements are in progress; the report is %v", m.report)
+		if document := m.loadDocument(); countPhase(document, catalog.PhaseRetiring)+countPhase(document, catalog.PhaseCopying) > 6 {
+			t.Fatalf("more than 6 replacements are in progress; the report is %v", m.report)
 		}
 	}
 }
