@@ -14,7 +14,7 @@
 **What remains.** A change can be lost if its agent gets no answer from the recovering one for 2 s, although that one runs, or is paused between its last check and the write of its document. An agent of the previous release neither sets nor checks the fence, and its command sets none.
 
 Changes are also lost if the recovering agent dies after it has stored the new epoch, but before another agent has it. The command fails, the old catalog can serve again and confirm changes, and the restarted agent then spreads a document that lacks them.
-Earlier releases do the same. The agent cannot simply discard that document, because it does not know whether an unreachable agent has received it and serves the new catalog.
+The previous release does the same, and `TestInterruptedRecoveryKeepsLaterChanges` shows it as an expected failure. The agent cannot simply discard that document, because it does not know whether an unreachable agent has received it and serves the new catalog.
 A fix needs a durable fence on the other agents before the epoch is stored, or a stored base revision that each agent compares before it accepts the epoch, with a rule for agents that decide differently.
 
 **Tests.** `TestDelayedRecoveryKeepsLaterChanges`, `TestStoredChangeIsNotConfirmedDuringARecovery`, `TestRecoveryFencesARestartedAgentAndSurvivesAPause` and `TestOperatorRecoversFromADeadHostBesideARebootedOne`. They replace the check that each agent's status shows the fence.
