@@ -17,7 +17,7 @@ were refused for 9 to 17 s after the surge. Counters in a throwaway build showed
 - **A read of busy shards takes no locks.** The client counts the arm requests that take 10 ms longer than the fastest. While most do, failed barriers are repeated. After 2 s without any success it is an outage, and reads take locks as before.
 - **A group's reads have similar timeouts,** and a failure does not count if another barrier has succeeded since.
 - **A decision that a read defers stays in the concurrency limit.** Only a barrier on all keys can defer it for long.
-- **No group waits behind a backlog.** A first fetch moves to a later group if it stops 256 additions, and others that are 200 ms older wait for its rows or have passed it. The count protects a reader behind a client with a slow clock.
+- **No group waits behind a backlog.** A first fetch moves to a later group if it stops 256 additions, and others that are 200 ms older wait for its rows or have passed it. That group is at a multiple of 1.6 s, and its fetches move again only while their leader queues transactions.
 
 ## What each gained
 
@@ -40,10 +40,12 @@ The last change was measured in simulated time, with 17, 15 and 20 ms of delay f
 | No rule | 18,949 | 2,718 | 21,934 |
 | 256; 400 ms | 0 | 0 | 6,758 |
 | 64; 400 ms | 62 | 0 | 3,539 |
-| 256; 200 ms (chosen) | 0 | 0 | 0 |
 | 64; 200 ms | 0 | 0 | 0 |
+| 256; 200 ms | 0 | 0 | 0 |
+| That, and no fetch moves twice | 6,656 | 0 | 8,106 |
+| That, unless its leader queues transactions (chosen) | 0 | 0 | 2,578 |
 
-The readers pay: 19, 39 and 19 of them timed out, instead of 11, 23 and 12.
+Without a bound on the moves, the independent test starved a lone reader beside a coordinator that was 250 ms away. Under overload the readers still pay: 24, 68 and 25 of them timed out, instead of 11, 23 and 12.
 
 ## Options that failed
 

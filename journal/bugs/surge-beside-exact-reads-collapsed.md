@@ -10,4 +10,4 @@
 
 **Cost.** While a shard is down and the others are busy, exact reads of hot rows wait up to 2 s before they take locks, instead of 500 ms. Under overload, a `Transact` on a hot row can time out where it used to stop that row's sales.
 
-**Tests.** `TestSurgeBesideReadsOfHotRowsRefusesNoPurchase`, `TestLoneRewriteCommitsBesideSlowAdditions`, `TestExactReadOfBusyShardsTakesLocksOnlyInAnOutage`, `TestShortTimeoutOfAnExactReadDelaysNoOther` and `TestConcurrencyLimitCountsTheDecisionsThatAReadDefers`.
+**Tests.** `TestSurgeBesideReadsOfHotRowsRefusesNoPurchase`, `TestLoneRewriteCommitsBesideSlowAdditions`, `TestLoneRewriteCommitsBesideDistantAdditions`, `TestExactReadOfBusyShardsTakesLocksOnlyInAnOutage`, `TestShortTimeoutOfAnExactReadDelaysNoOther` and `TestConcurrencyLimitCountsTheDecisionsThatAReadDefers`.

@@ -77,7 +77,7 @@ func newLeader(engine *Engine) *leader {
 	l.barrierRunner = barrier.NewRunner(e, peers, l.barriers)
 	l.barrierReader = barrier.NewReader(e, peers, l.locks, l.log, l.commits)
 	l.reader = read.NewReader(e, read.Dependencies{
-		Peers: peers, Locks: l.locks, Log: l.log, Loader: l.loader, IDs: ids, BulkPacer: bulkPacer,
+		Admission: l.admission, Peers: peers, Locks: l.locks, Log: l.log, Loader: l.loader, IDs: ids, BulkPacer: bulkPacer,
 		Manager: l.commits, BarrierReader: l.barrierReader, HoldLookups: l.holdLookups,
 	})
 	l.scanner = read.NewScanner(e, rows, l.log, l.commits)

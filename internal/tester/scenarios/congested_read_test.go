@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/tester/simcluster"
 	"github.com/puckett-rail/puckett/internal/tester/simulator"
 	"github.com/puckett-rail/puckett/kv"
@@ -89,5 +90,26 @@ func TestLoneRewriteCommitsBesideSlowAdditions(t *testing.T) {
 		f.requireStatus(newPurchase(f.NewTransactionID(0), wallet, stock).startInteractive(rewriter, 0, false), kv.StatusCommitted)
 		f.requireTrue(f.GetTime()-startTime <= maxLatency, "the rewrite took %v, expected at most %v", f.GetTime()-startTime, maxLatency)
 		l.stopCalls()
+	})
+}
+
+// The additions of the distant coordinator are always older than the fetch when they pass it.
+func TestLoneRewriteCommitsBesideDistantAdditions(t *testing.T) {
+	const distance, maxLatency = 300 * time.Millisecond, 3 * time.Second
+	runOnce(t, newConfig(2), func(f *fixture) {
+		stock, rewriter := f.createStock(0, 1_000_000), f.AddClient(0)
+		wallets := []string{f.createWallet(0), f.createWallet(1), f.createWallet(0)}
+		f.client.Timeout, rewriter.Timeout = 10*time.Second, 5*time.Second
+		f.DelayMessages(distance, matchFromShard(1), matchToShard(0))
+		startPurchases := func(shard keyspace.ShardID, interval time.Duration) *load {
+			return f.startOpenLoop(interval, func() *call { return newPurchase(f.NewTransactionID(shard), wallets[shard], stock).startCommit(f.client) })
+		}
+		local, distant := startPurchases(0, time.Millisecond), startPurchases(1, 20*time.Millisecond)
+		f.RunFor(time.Second)
+		startTime := f.GetTime()
+		f.requireStatus(newPurchase(f.NewTransactionID(0), wallets[2], stock).startInteractive(rewriter, 0, false), kv.StatusCommitted)
+		f.requireTrue(f.GetTime()-startTime <= maxLatency, "the rewrite took %v, expected at most %v", f.GetTime()-startTime, maxLatency)
+		local.stopCalls()
+		distant.stopCalls()
 	})
 }

@@ -29,6 +29,8 @@ const (
 	// A fetch that stops maxStoppedDeltaCount deltas moves to a later group if deltas that are maxDeltaLag older still go first.
 	// Those that it stops would become the next such backlog, and never catch up. See journal/read-pauses.md.
 	maxStoppedDeltaCount, maxDeltaLag = 256, maxGroupInterval / 2
+	// That group is at a multiple of backlogGroupInterval. It moves again only from a leader that queues transactions, so distance cannot starve it.
+	backlogGroupInterval = 4 * maxGroupInterval
 )
 
 // readGrouper chooses the interval of a leader.
@@ -73,14 +75,20 @@ func (f *fetch) yieldToDeltas() {
 	if !f.mayRegroup || !f.locks.IsWaiting() {
 		return
 	}
-	if f.locks.CountStoppedDeltas() >= maxStoppedDeltaCount && f.locks.FollowsDeltaBacklog(maxDeltaLag) && !mutation.IsActive("read-groups-queue-behind-each-other") {
-		f.deferFetch(maxGroupInterval)
+	mayMove := !f.isInBacklogGroup() || f.reader.admission.GetQueuedCount() > 0
+	if mayMove && f.locks.CountStoppedDeltas() >= maxStoppedDeltaCount && f.locks.FollowsDeltaBacklog(maxDeltaLag) && !mutation.IsActive("read-groups-queue-behind-each-other") {
+		f.deferFetch(backlogGroupInterval)
 		return
 	}
 	r, interval := f.reader, f.computeGroupInterval()
 	if isDelaying, followsFailures := f.locks.DelaysDeltas(); followsFailures || isDelaying && r.Now-f.arrivalTime >= interval {
 		f.deferFetch(interval)
 	}
+}
+
+// isInBacklogGroup relies on the priority of a grouped fetch, which is just above its boundary.
+func (f *fetch) isInBacklogGroup() bool {
+	return f.locks.Owner.Priority%backlogGroupInterval.Microseconds() < flow.MinGroupInterval.Microseconds() && !mutation.IsActive("backlog-moves-a-fetch-forever")
 }
 
 // returnToClient ends a waiting fetch, which a live client repeats. One that delays deltas moves to a later group:

@@ -11,6 +11,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/flow"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
+	"github.com/puckett-rail/puckett/internal/core/txn/admission"
 	"github.com/puckett-rail/puckett/internal/core/txn/barrier"
 	"github.com/puckett-rail/puckett/internal/core/txn/batchlog"
 	"github.com/puckett-rail/puckett/internal/core/txn/commit"
@@ -50,6 +51,7 @@ type Reader struct {
 	log           *batchlog.Log
 	loader        *batchlog.RowLoader
 	ids           *retention.IDExpiry
+	admission     *admission.Controller
 	manager       *commit.Manager
 	barrierReader *barrier.Reader
 	holdLookups   *hold.LookupTable
@@ -76,6 +78,7 @@ type Dependencies struct {
 	Loader        *batchlog.RowLoader
 	IDs           *retention.IDExpiry
 	BulkPacer     *flow.BulkPacer
+	Admission     *admission.Controller
 	Manager       *commit.Manager
 	BarrierReader *barrier.Reader
 	HoldLookups   *hold.LookupTable
@@ -84,7 +87,8 @@ type Dependencies struct {
 // NewReader returns a reader without requests.
 func NewReader(e *env.Environment, d Dependencies) *Reader {
 	return &Reader{
-		Environment: e, peers: d.Peers, locks: d.Locks, log: d.Log, loader: d.Loader, ids: d.IDs, manager: d.Manager, barrierReader: d.BarrierReader, holdLookups: d.HoldLookups,
+		Environment: e, peers: d.Peers, locks: d.Locks, log: d.Log, loader: d.Loader, ids: d.IDs, admission: d.Admission,
+		manager: d.Manager, barrierReader: d.BarrierReader, holdLookups: d.HoldLookups,
 		ownerFetches: map[lock.Owner][]*fetch{},
 		largeReads:   newReadPacer(e, d.Log, d.BulkPacer),
 		leases: leaseTracker{
