@@ -102,7 +102,9 @@ func TestLoneRewriteCommitsBesideDistantAdditions(t *testing.T) {
 		f.client.Timeout, rewriter.Timeout = 10*time.Second, 5*time.Second
 		f.DelayMessages(distance, matchFromShard(1), matchToShard(0))
 		startPurchases := func(shard keyspace.ShardID, interval time.Duration) *load {
-			return f.startOpenLoop(interval, func() *call { return newPurchase(f.NewTransactionID(shard), wallets[shard], stock).startCommit(f.client) })
+			return f.startOpenLoop(interval, func() *call {
+				return newPurchase(f.NewTransactionID(shard), wallets[shard], stock).startCommit(f.client)
+			})
 		}
 		local, distant := startPurchases(0, time.Millisecond), startPurchases(1, 20*time.Millisecond)
 		f.RunFor(time.Second)
