@@ -24,6 +24,8 @@ type counterRows struct {
 	counter, coach, activeHold []byte
 }
 
+func (r counterRows) GetWriteLimit() rowstore.WriteLimit { return rowstore.WriteLimit{} }
+
 func (r counterRows) GetCached(key string) ([]byte, rowstore.Presence) {
 	if strings.HasPrefix(key, keyspace.ActiveHoldPrefix) {
 		return r.activeHold, rowstore.Present
