@@ -45,7 +45,7 @@ The time to the full rate runs from the start of the agents to the first second 
 
 | Build, set | Stolen | Verdict | Refused: bystanders; all | Bystanders' p99 from 2 s after the surge, ms |
 |---|--:|---|---|---|
-| Earlier, A | 2.9 | `pass` | 35,496; 402,707 | 1,036 to 2,073 for 3 s |
+| Earlier, A | 2.9 | `pass` | 35,496; 402,708 | 1,036 to 2,073 for 3 s |
 | First version, A | 1.7 | `pass` | 0; 0 | 28 to 77 |
 | First version at 1.2 of the rates, A | 1.9 | `inconclusive`: the generator lagged by 3.2 s | 9,138; 466,000 | Up to 2,228 for 4 s |
 | Final version, B | 2.5 | `inconclusive`: the generator lagged by 5.1 s | 680; 346,000 | 245 to 2,474 |
@@ -56,4 +56,4 @@ A mix of long journeys, refunds and 8,000 exact reads a second refused nothing o
 ## What stands in the way
 
 - **A p99 of 250 ms during a growth** needs servers without steal time. It held on set A, whose one slow server had lost its leaders. On set B several were slow in turn, so leaders had nowhere to go.
-- **No `overloaded` after a power loss.** About one in 400 of that outage's refusals remains. *Inferred:* a new leader has no earlier rate to compare its first queue with.
+- **No `overloaded` after a power loss.** At most one in 300 of that outage's refusals remains. *Inferred:* a new leader has no earlier rate to compare its first queue with.
