@@ -35,7 +35,7 @@ var healthMutations = []definition{
 	{name: "slow-shard-moves-other-leaders", promise: 6, test: "LeaderThatCannotReachShardBrieflyStays", detectors: []*detector{healthDetector}},
 	{name: "leader-waits-out-severe-delay", promise: 6, test: "PeakSurvivesADelayInOneZone", detectors: []*detector{peakDetector}},
 	{name: "outage-erases-the-throughput", promise: 6, test: "PeakIsNotRefusedAsOverloaded", detectors: []*detector{peakDetector}},
-	{name: "slow-server-counts-as-overload", promise: 6, test: "PeakOutlastsAShortDelayOfAllLinks", detectors: []*detector{peakDetector}},
+	{name: "slow-server-counts-as-overload", promise: 6, test: "PeakIsNotRefusedAsOverloaded", detectors: []*detector{peakDetector}},
 	{name: "refusals-precede-failover", promise: 6, test: "PeakSurvivesTheSilentLossOfAZone", detectors: []*detector{peakDetector}},
 	{name: "slow-zone-compares-with-itself", promise: 6, test: "SlowMachineWithMostLeadersLosesThem", detectors: []*detector{machineDetector}},
 	{name: "leader-ignores-other-leaders", promise: 6, test: "SlowMachinesOfAllLeadersMoveNone", detectors: []*detector{machineDetector}},
