@@ -2,7 +2,7 @@
 
 `docs/performance.md` and `docs/scale-out.md` have the figures of one commit. These were not measured again there, and so only indicate what to expect.
 
-Those of the first three sections are of bfeb19c or a close predecessor. The last four sections name their commits. The others are of 242fc60, whose orders had padding that compresses, and most ran on shared machines.
+Those of the first three sections are of bfeb19c or a close predecessor. The last seven sections name their commits. The others are of 242fc60, whose orders had padding that compresses, and most ran on shared machines.
 `git show 242fc60:docs/performance.md` has each run and command.
 
 ## The API
@@ -192,3 +192,61 @@ the other purchases committed in every second after the return. Their p99 was 0.
 | `crush --shards 4 --tune memory_bytes=268435456 --rate-scale 2.02 --duration 600s` | The data outgrows the memory. The median second's p99 is 16 ms in the first minute and 19 in the last, and up to 23 between, when two cores were stolen. |
 | `overload-sweep --rate-scale 4`, only its surges of 15 s | Of 780,000 and 4,000,000 offered a second, 665,000 and 613,000 commit, counting those answered after the surge. The rest is refused, except 0.001% that is `unknown`. |
 | `crush --shards 334 --rate-scale 1.5 --duration 10s` | 1,002 nodes commit 60,000 a second, at a p50 of 96 and a p99 of 139 ms. Seven leaders changed. |
+
+## The crush at ce8e7e1
+
+The previous release is ac32cf6, whose runs alternated with these.
+
+| Offered/s | Stolen cores | p50 ms | p99 ms | Refused | Nodes' CPU us a purchase |
+|--:|---|---|---|---|---|
+| 400,000 | 1.0, 0.04 | 32, 28 | 93, 76 | 0 | 49, 52 |
+| 400,000, previous release | 0.71 | 82 | 1,059 | 0.08% | 52 |
+| 500,000 | 0.23, 0.16, 0.04 | 36, 42, 32 | 99, 307, 96 | 0 | 42, 43, 43 |
+| 500,000, previous release | 0.12, 0.04, 0.13 | 141, 214, 132 | 5,000 (the timeout), 5,000, 1,453 | 1.3, 1.3, 0.6% | 45, 44, 44 |
+
+At 250,000 a second, by `scripts/measure-backup`. With an encrypted backup to S3: p99 49 ms and a lag of 1.3 s; with 3 cores stolen, 647 and 1,252 ms, and up to 2.1 s. Without one: 56 and 57 ms with 0.5 stolen, 230 with 5.
+
+## Shapes against ac32cf6
+
+Each cell is the p50/p99 in ms of one run (for `audit`, the median of three) with `--short` and the default settings, with at most 1.3 cores stolen.
+
+| Shape | Calls | Release ac32cf6 | The next release |
+|---|---|--:|--:|
+| `trunk-routes` | Purchases | 32/46 | 28/42 |
+| `uneven-shards` | Purchases | 29/43 | 23/38 |
+| `agencies` | Purchases | 31/44 | 26/40 |
+| `long-journeys` | Purchases | 98/255 | 35/64 |
+| `sell-out` | Purchases | 33/56 | 30/55 |
+| `flash-sales` | A burst of 40,000 | 140/200 | 122/194 |
+| `release-day` | A burst of 250,000 | 401/703 | 289/477 |
+| `checkout-crush` | 160,000 holds a second | 28/41 | 25/41 |
+| `browse` | Purchases; exact reads | 26/36; 49/72 | 22/37; 36/66 |
+| `distant-zones` | The same | 44/64; 103/199 | 41/60; 81/113 |
+| `audit` | Purchases | 29/40 | 27/44 |
+| `full-release` | Checkouts | 30/56 | 24/44 |
+| `back-office` | Exact reads of hot rows | 73/148 | 63/123 |
+| `mixed-modes` | Purchases; `Transact` | 29/80; 39/263 | 24/61; 34/172 |
+| `bots-one-row` | Buyers | 31/43 | 25/34 |
+| `bots-that-read` | Buyers | 44/191 | 37/147 |
+| `abort-storm` | 1,000 rewrites of one row | 731/1,398 | 701/1,367 |
+| `storm-failover` | The same, with a failover | 1,067/1,782 | 930/1,651 |
+| `zone-failure` | Purchases | 25/389 | 21/142 |
+| `cold-rows` | Purchases of uncached rows | 8/17 | 7/15 |
+| `failing-bots` | Buyers | 40/68 | 33/41 |
+| `mass-expiry` | Purchases | 27/57 | 22/56 |
+
+## A surge with a third of the cores stolen
+
+`surge-beside-exact-reads`, in the order of the runs. In none was the bystanders' p99 below 1 s in seconds 9 to 16.
+
+| Commit | Stolen cores | Generator's lag, s | Verdict | Bystanders refused | Unknown outcomes of all streams |
+|---|--:|--:|---|--:|--:|
+| c78ba2f4 | 11.6 | 2.6 | `inconclusive` | 414,906 | 24,023 |
+| 6ff7ae9c | 11.1 | 4.9 | `inconclusive` | 41,236 | 45,578 |
+| c78ba2f4 | 11.1 | 2.2 | `inconclusive` | 382,154 | 10,892 |
+| 6ff7ae9c | 9.3 | 6.7 | **`fail`** | 24,032 | 255,888 |
+| c78ba2f4 | 5.1 | 1.0 | `pass` | 191,447 | 5,325 |
+| 6ff7ae9c | 13.1 | 13.5 | **`fail`** | 61,298 | 226,914 |
+
+The two reports were not kept, so **the violated property is unknown**. Two attempts to reproduce it at abd7b282 were `inconclusive` without a violation:
+everything on 12 cores, and 16 s with the generator on 2 cores and 12.4 stolen. Both had fewer than 46,000 unknown outcomes.
