@@ -61,3 +61,10 @@ Without a bound on the moves, the independent test starved a lone reader beside 
 
 - **One hot leader was saturated.** The busiest used 0.4 cores. All messages were slow, because waiting purchases had saturated the machine.
 - **The locks of exact reads were the only cause.** Without them the collapse ended 4 s after the surge, and all exact reads timed out for 10 s.
+
+## At full size
+
+[Performance](../docs/performance.md) has the runs on 144 nodes, and [six servers](six-servers.md#a-surge-beside-exact-reads) those on separate machines.
+
+**Unexplained.** While their host stole 9 and 13 of 32 cores, two runs of the first version had the verdict `fail`. Their generators lagged by 6.7 and 13.5 s, and the violations were not recorded. The earlier build lagged less there, and had no `fail`.
+With the generator on one core and a lag of 12 s, the earlier build failed promise 3's 10 s for an unknown outcome, and the new one was `inconclusive`. So a late resolution is the likely cause, but a wrong answer is not excluded.
