@@ -1,10 +1,12 @@
 package scenarios
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 	"github.com/puckett-rail/puckett/internal/tester/simcluster"
 	"github.com/puckett-rail/puckett/internal/tester/simulator"
 	"github.com/puckett-rail/puckett/kv"
@@ -93,25 +95,43 @@ func TestLoneRewriteCommitsBesideSlowAdditions(t *testing.T) {
 	})
 }
 
-// The additions of the distant coordinator are always older than the fetch when they pass it.
+// rewriteBesideDistantAdditions returns the outcome and latency of a rewrite. The additions of the distant coordinator are
+// always older than its fetch when they pass it.
+func (f *fixture) rewriteBesideDistantAdditions(timeout time.Duration) (kv.Outcome, time.Duration) {
+	const distance, backlogGroupInterval = 300 * time.Millisecond, 1600 * time.Millisecond
+	stock, rewriter := f.createStock(0, 1_000_000), f.AddClient(0)
+	wallets := []string{f.createWallet(0), f.createWallet(1), f.createWallet(0)}
+	f.client.Timeout, rewriter.Timeout = 10*time.Second, timeout
+	f.DelayMessages(distance, matchFromShard(1), matchToShard(0))
+	startPurchases := func(shard keyspace.ShardID, interval time.Duration) *load {
+		return f.startOpenLoop(interval, func() *call {
+			return newPurchase(f.NewTransactionID(shard), wallets[shard], stock).startCommit(f.client)
+		})
+	}
+	local, distant := startPurchases(0, time.Millisecond), startPurchases(1, 20*time.Millisecond)
+	// The rewrite begins just after a group that no backlog moves.
+	f.RunFor(2*backlogGroupInterval - f.GetTime()%backlogGroupInterval + 50*time.Millisecond)
+	startTime, rewrite := f.GetTime(), newPurchase(f.NewTransactionID(0), wallets[2], stock).startInteractive(rewriter, 0, false)
+	f.AwaitCalls(rewrite)
+	local.stopCalls()
+	distant.stopCalls()
+	return rewrite.Outcome, f.GetTime() - startTime
+}
+
 func TestLoneRewriteCommitsBesideDistantAdditions(t *testing.T) {
-	const distance, maxLatency = 300 * time.Millisecond, 3 * time.Second
+	const maxLatency = 3 * time.Second
 	runOnce(t, newConfig(2), func(f *fixture) {
-		stock, rewriter := f.createStock(0, 1_000_000), f.AddClient(0)
-		wallets := []string{f.createWallet(0), f.createWallet(1), f.createWallet(0)}
-		f.client.Timeout, rewriter.Timeout = 10*time.Second, 5*time.Second
-		f.DelayMessages(distance, matchFromShard(1), matchToShard(0))
-		startPurchases := func(shard keyspace.ShardID, interval time.Duration) *load {
-			return f.startOpenLoop(interval, func() *call {
-				return newPurchase(f.NewTransactionID(shard), wallets[shard], stock).startCommit(f.client)
-			})
+		outcome, latency := f.rewriteBesideDistantAdditions(5 * time.Second)
+		f.requireTrue(outcome.Status == kv.StatusCommitted && latency <= maxLatency, "the rewrite is %v after %v, expected a commit within %v", outcome.Status, latency, maxLatency)
+	})
+}
+
+func TestKnownIssueRewriteWithAShortTimeoutBesideDistantAdditions(t *testing.T) {
+	runOnce(t, newConfig(2), func(f *fixture) {
+		var violation error
+		if outcome, latency := f.rewriteBesideDistantAdditions(1800 * time.Millisecond); outcome.Status != kv.StatusCommitted {
+			violation = fmt.Errorf("the rewrite is %v after %v, expected a commit", outcome.Status, latency)
 		}
-		local, distant := startPurchases(0, time.Millisecond), startPurchases(1, 20*time.Millisecond)
-		f.RunFor(time.Second)
-		startTime := f.GetTime()
-		f.requireStatus(newPurchase(f.NewTransactionID(0), wallets[2], stock).startInteractive(rewriter, 0, false), kv.StatusCommitted)
-		f.requireTrue(f.GetTime()-startTime <= maxLatency, "the rewrite took %v, expected at most %v", f.GetTime()-startTime, maxLatency)
-		local.stopCalls()
-		distant.stopCalls()
+		knownbug.ExpectFailure(f.t, "A reader of a hot row can time out beside a distant coordinator", violation)
 	})
 }
