@@ -40,6 +40,7 @@ type (
 		SeatCount      int64 `json:"seats,string"`
 		Amount         int64 `json:"amount,string"`
 		RefundedAmount int64 `json:"refunded,string"`
+		IsCancelled    bool  `json:"cancelled"`
 		assignment
 	}
 	saleResponse struct {
@@ -61,12 +62,13 @@ func newHandler(tickets rail.Service, holdTimeout time.Duration) http.Handler {
 	c := checkout{tickets: tickets, holdTimeout: holdTimeout}
 	mux := http.NewServeMux()
 	// The caller chooses the order ID, from which the transaction ID is derived. A repeated PUT therefore
-	// returns the first result, and never charges twice.
+	// never charges twice, and returns the first result unless the order has been refunded.
 	mux.HandleFunc("PUT /orders/{id}", validateIDs(c.purchaseOrder))
 	mux.HandleFunc("GET /orders/{id}", validateIDs(c.getOrder))
 	mux.HandleFunc("DELETE /orders/{id}", validateIDs(c.refundOrder))
 	// A cart holds seats while the rider pays. Each payment attempt has its own order ID.
 	mux.HandleFunc("PUT /carts/{cart}", validateIDs(c.holdSeats))
+	mux.HandleFunc("GET /carts/{cart}", validateIDs(c.getHold))
 	mux.HandleFunc("PUT /carts/{cart}/extension", validateIDs(c.extendHold))
 	mux.HandleFunc("DELETE /carts/{cart}", validateIDs(c.releaseSeats))
 	mux.HandleFunc("PUT /carts/{cart}/orders/{id}", validateIDs(c.confirmSeats))
@@ -120,8 +122,23 @@ func readOrder(w http.ResponseWriter, r *http.Request) (order rail.Order, isVali
 func (c checkout) purchaseOrder(w http.ResponseWriter, r *http.Request) {
 	if order, isValid := readOrder(w, r); isValid {
 		outcome, err := c.tickets.Purchase(r.Context(), getOrderID(r), order)
-		writeSale(w, outcome, err, "purchased")
+		c.writePurchase(w, r, outcome, err)
 	}
+}
+
+// writePurchase does not answer a repeated request with "purchased" if the order has been refunded since the first.
+func (c checkout) writePurchase(w http.ResponseWriter, r *http.Request, outcome kv.Outcome, err error) {
+	if err == nil && outcome.Status == kv.StatusCommitted && outcome.IsDuplicate {
+		var order rail.OrderState
+		if order, err = c.tickets.GetOrder(r.Context(), getOrderID(r)); order.IsCancelled {
+			writeStatus(w, http.StatusGone, "order_refunded")
+			return
+		} else if errors.Is(err, rail.ErrOrderNotFound) {
+			// The wallet was charged, even if the order's row has been deleted since.
+			err = nil
+		}
+	}
+	writeSale(w, outcome, err, "purchased")
 }
 
 func (c checkout) holdSeats(w http.ResponseWriter, r *http.Request) {
@@ -140,9 +157,17 @@ func (c checkout) extendHold(w http.ResponseWriter, r *http.Request) {
 // writeHold answers a repeated request with the present state of the hold, which may have ended since the first.
 func (c checkout) writeHold(w http.ResponseWriter, r *http.Request, outcome kv.Outcome, err error) {
 	if outcome.Status == kv.StatusCommitted && outcome.IsDuplicate {
-		outcome, err = c.tickets.Client.GetOutcome(r.Context(), getHoldID(r))
+		c.getHold(w, r)
+	} else {
+		writeSale(w, outcome, err, "held")
 	}
+}
+
+func (c checkout) getHold(w http.ResponseWriter, r *http.Request) {
+	outcome, err := c.tickets.Client.GetOutcome(r.Context(), getHoldID(r))
 	switch hold := outcome.Hold; {
+	case err == nil && hold == nil && outcome.Status != kv.StatusUnknown:
+		writeError(w, rail.ErrHoldNotFound)
 	case hold == nil || hold.State == kv.HoldActive:
 		writeSale(w, outcome, err, "held")
 	case hold.State.IsFinal():
@@ -154,7 +179,7 @@ func (c checkout) writeHold(w http.ResponseWriter, r *http.Request, outcome kv.O
 
 func (c checkout) confirmSeats(w http.ResponseWriter, r *http.Request) {
 	outcome, err := c.tickets.Confirm(r.Context(), getOrderID(r), getHoldID(r))
-	writeSale(w, outcome, err, "purchased")
+	c.writePurchase(w, r, outcome, err)
 }
 
 func (c checkout) releaseSeats(w http.ResponseWriter, r *http.Request) {
@@ -214,7 +239,7 @@ func (c checkout) getOrder(w http.ResponseWriter, r *http.Request) {
 		writeError(w, err)
 		return
 	}
-	response := orderResponse{SeatCount: order.GetSeatCount(), Amount: order.Amount, RefundedAmount: order.RefundedAmount}
+	response := orderResponse{SeatCount: order.GetSeatCount(), Amount: order.Amount, RefundedAmount: order.RefundedAmount, IsCancelled: order.IsCancelled}
 	if len(order.SeatLegs) > 0 {
 		response.assignment = newAssignment(order.SeatLegs[0].CoachKeys[0], order.SeatLegs[0].Seats)
 	}

@@ -9,8 +9,8 @@
 //	curl localhost:8080/seats/12/0
 //	curl -X DELETE localhost:8080/orders/1
 //
-// The first PUT holds the seats, and the second pays. PUT /carts/a/extension restarts the timeout once, DELETE /carts/a
-// releases the seats, and PUT /orders/2 with the same body buys without a hold.
+// The first PUT holds the seats, and the second pays. PUT /carts/a/extension restarts the timeout once, GET /carts/a
+// tells whether the hold is active, DELETE /carts/a releases the seats, and PUT /orders/2 with the same body buys without a hold.
 //
 // With "from":0,"to":4 in place of "row", the store chooses adjacent seats between those stops, and the answer names them.
 // http://localhost:8080/ shows a live seat map of train 12, on which a rider can hold and buy such seats.

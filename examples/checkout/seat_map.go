@@ -2,12 +2,13 @@ package main
 
 import (
 	"embed"
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"strconv"
 	"strings"
 	"time"
+
+	"golang.org/x/net/websocket"
 
 	"github.com/puckett-rail/puckett/client"
 	"github.com/puckett-rail/puckett/rail"
@@ -55,14 +56,15 @@ func newAssignment(coachKey string, units []int) assignment {
 	return result
 }
 
-// mapEvent is one server-sent event. Coaches has the bytes of each changed coach in base64, or null for a deleted one.
+// mapEvent is one WebSocket message. Coaches has the bytes of each changed coach in base64, or null for a deleted one.
 type mapEvent struct {
 	IsReset bool              `json:"reset"`
 	IsStale bool              `json:"stale"`
 	Coaches map[string][]byte `json:"coaches"`
 }
 
-// streamSeatMap costs the cluster one watch for each train, however many browsers show it.
+// streamSeatMap costs the cluster one watch for each train, however many browsers show it. It uses a WebSocket, because
+// server-sent events would take one of the six HTTP/1.1 connections that all tabs of a browser share.
 func (c checkout) streamSeatMap(w http.ResponseWriter, r *http.Request) {
 	train, err := strconv.Atoi(r.PathValue("train"))
 	if err != nil {
@@ -70,30 +72,23 @@ func (c checkout) streamSeatMap(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	prefix := formatCoachPrefix(train)
-	// A browser reconnects after a stream that ends, but not after an error status.
-	w.Header().Set("Content-Type", "text/event-stream")
-	for update, err := range c.tickets.Client.Watch(r.Context(), prefix) {
-		if err != nil || writeMapEvent(w, prefix, update) != nil {
-			return
+	websocket.Handler(func(connection *websocket.Conn) {
+		// The watch has a heartbeat each second, so a write detects a closed connection.
+		for update, err := range c.tickets.Client.Watch(r.Context(), prefix) {
+			if err != nil || writeMapEvent(connection, prefix, update) != nil {
+				return
+			}
 		}
-	}
+	}).ServeHTTP(w, r)
 }
 
-func writeMapEvent(w http.ResponseWriter, prefix string, update *client.WatchUpdate) error {
+func writeMapEvent(connection *websocket.Conn, prefix string, update *client.WatchUpdate) error {
 	event := mapEvent{IsReset: update.IsReset, IsStale: update.Staleness >= staleMapAge, Coaches: map[string][]byte{}}
 	for _, entry := range update.Entries {
 		event.Coaches[strings.TrimPrefix(entry.Key, prefix)] = entry.Row.Value
 	}
-	data, err := json.Marshal(event)
-	if err != nil {
+	if err := connection.SetWriteDeadline(time.Now().Add(mapWriteTimeout)); err != nil {
 		return err
 	}
-	controller := http.NewResponseController(w)
-	if err := controller.SetWriteDeadline(time.Now().Add(mapWriteTimeout)); err != nil {
-		return err
-	}
-	if _, err := fmt.Fprintf(w, "data: %s\n\n", data); err != nil {
-		return err
-	}
-	return controller.Flush()
+	return websocket.JSON.Send(connection, event)
 }

@@ -24,7 +24,7 @@ const (
 	pollInterval = 20 * time.Millisecond
 )
 
-// Page is the only tab of a browser that ends with the test. Its methods fail the test on any error.
+// Page is a tab of a browser that ends with the test. Its methods fail the test on any error.
 type Page struct {
 	t   *testing.T
 	ctx context.Context
@@ -40,6 +40,16 @@ func NewPage(t *testing.T, width int64) Page {
 	page := Page{t, ctx}
 	page.RunActions(chromedp.EmulateViewport(width, windowHeight))
 	return page
+}
+
+// OpenTab opens url in another tab of the same browser.
+func (p Page) OpenTab(url string) Page {
+	p.t.Helper()
+	ctx, cancel := chromedp.NewContext(p.ctx)
+	p.t.Cleanup(cancel)
+	tab := Page{p.t, ctx}
+	tab.OpenURL(url)
+	return tab
 }
 
 // RunActions runs the actions in order.
