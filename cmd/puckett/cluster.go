@@ -43,7 +43,7 @@ func newClusterCommand() *cobra.Command {
 		newClusterFinalizeCommand(),
 		addShrinkRecovery(newClusterAddHostsCommand(), cluster.ClientCredentials),
 		addShrinkRecovery(newClusterRemoveHostsCommand(), cluster.ClientCredentials),
-		addShrinkRecovery(addManagedAction(newClusterCancelMovesCommand(), cancelDrains), cluster.ClientCredentials),
+		addShrinkRecovery(addManagedAction(newClusterCancelMovesCommand(), cancelManagedMoves), cluster.ClientCredentials),
 		addShrinkRecovery(newClusterReshardCommand(), cluster.ClientCredentials),
 		addShrinkRecovery(newClusterMigrateCommand(), cluster.ClientCredentials),
 		addShrinkRecovery(newClusterReplaceHostCommand(), cluster.ClientCredentials),

@@ -34,7 +34,16 @@ func drainHosts(command *cobra.Command, managed *agent.Cluster, addresses []stri
 	if err := refuseMoveFlags(command); err != nil {
 		return err
 	}
-	drained, err := managed.Update(command.Context(), func(document *catalog.Document) error { return document.DrainHosts(addresses) })
+	initial, err := managed.GetOverview(command.Context())
+	if err != nil {
+		return err
+	}
+	drained, err := managed.Update(command.Context(), func(document *catalog.Document) error {
+		document.AssignSpares(addresses, func(spare *catalog.Host) bool {
+			return slices.ContainsFunc(initial.Hosts, func(host agent.HostOverview) bool { return host.ID == spare.ID && host.Status != nil })
+		})
+		return document.DrainHosts(addresses)
+	})
 	if err != nil {
 		return err
 	}
@@ -50,21 +59,39 @@ func drainHosts(command *cobra.Command, managed *agent.Cluster, addresses []stri
 	})
 }
 
-func cancelDrains(command *cobra.Command, managed *agent.Cluster, _ []string) error {
+// cancellationTimeout is how long cancelManagedMoves waits for the sources of the running moves.
+const cancellationTimeout = time.Minute
+
+// cancelManagedMoves returns once each move has been dropped or, if its source was sealed, completed.
+func cancelManagedMoves(command *cobra.Command, managed *agent.Cluster, _ []string) error {
 	var hostCount int
-	_, err := managed.Update(command.Context(), func(document *catalog.Document) error {
-		hostCount = 0
-		for index := range document.Hosts {
-			if host := &document.Hosts[index]; host.State == catalog.HostDraining {
-				host.State, hostCount = catalog.HostActive, hostCount+1
-			}
-		}
+	var destinations []catalog.InstanceID
+	requested, err := managed.Update(command.Context(), func(document *catalog.Document) error {
+		hostCount, destinations = document.CancelMoves()
 		return nil
 	})
-	if err == nil {
-		fmt.Fprintf(command.OutOrStdout(), "Cancelled the removal of %d hosts. The agents balance the hosts again, unless you set is_paused=true.\n", hostCount)
+	if err != nil {
+		return err
 	}
-	return err
+	fmt.Fprintf(command.OutOrStdout(), "Cancelled the removal of %d hosts.\n", hostCount)
+	return waitWithProgress(command, managed, cancellationTimeout, func(overview *agent.Overview) error {
+		document, completedCount := overview.Document, 0
+		if requested.Version.IsAfter(document.Version) {
+			document = requested
+		}
+		for _, destination := range destinations {
+			switch {
+			case !document.HasReplica(destination.ReplicaID):
+			case document.GetInstanceID(destination.ReplicaID) == destination:
+				completedCount++
+			case document.GetReplica(destination.ReplicaID).Operation.Destination.Generation == destination.Generation:
+				return fmt.Errorf("the move of node %v has not ended", destination.ReplicaID)
+			}
+		}
+		fmt.Fprintf(command.OutOrStdout(), "Cancelled %d moves; %d were past their commit point. The agents balance the hosts again, unless you set is_paused=true.\n",
+			len(destinations)-completedCount, completedCount)
+		return nil
+	})
 }
 
 func restartAllHosts(command *cobra.Command, managed *agent.Cluster, batchTimeout time.Duration) error {

@@ -95,7 +95,7 @@ type Mover interface {
 	// ReserveMove makes the instance the source of a move. It fails if another move has reserved it.
 	ReserveMove(ctx context.Context, reservation Reservation) error
 	// StartMove makes a destination copy the files, seal the source and take over. A destination that
-	// restarts before MoveFinishing waits for another call.
+	// restarts before MoveFinishing waits for another call. A later call changes the rate of the running copy.
 	StartMove(ctx context.Context, options CopyOptions) error
 	// CancelMove ends the reservation of a source, or deletes the files of a destination and ends its
 	// process. It fails if the source is sealed, or may be.

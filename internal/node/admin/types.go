@@ -46,6 +46,10 @@ type Status struct {
 	// end of the copy until the replica is first ready, unless that takes unusually long.
 	IsMoveStarted bool `json:"is_move_started,omitempty"`
 	IsTakingOver  bool `json:"is_taking_over,omitempty"`
+	// CopyOptions are those of the last Mover.StartMove, and IsMoveOutOfSpace is true after an attempt of the copy has failed for
+	// lack of space. The builds up to d58e5dfc omit both, and keep the rate of a running copy.
+	CopyOptions      *CopyOptions `json:"copy_options,omitempty"`
+	IsMoveOutOfSpace bool         `json:"is_move_out_of_space,omitempty"`
 	// SharingNodeCount is the number of nodes that divide the memory of the host, or 0 if memory_bytes is set.
 	SharingNodeCount int `json:"sharing_node_count"`
 	// LowersMemoryInPlace is false in the builds up to d58e5dfc, whose Mover.ShareMemory stops the replica.

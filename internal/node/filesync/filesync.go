@@ -106,8 +106,8 @@ type Copier struct {
 	Subdirectories []string
 	// ReadChunk calls the function ReadChunk at the source.
 	ReadChunk func(ctx context.Context, path string, offset int64) ([]byte, error)
-	// BytesPerSecond limits the rate, unless it is 0.
-	BytesPerSecond int64
+	// GetBytesPerSecond, unless it is nil, returns the current limit of the rate, or 0 for none.
+	GetBytesPerSecond func() int64
 	// OnChunk is called with the size of each chunk that was written.
 	OnChunk func(byteCount int)
 	// Describer describes the files of Directory.
@@ -152,7 +152,7 @@ func (c *Copier) countAddedBytes(files []File) (byteCount int64) {
 
 func (c *Copier) copyChangedFiles(ctx context.Context, files []File) (err error) {
 	// The limiter starts empty, so that a copy of less than ChunkBytes has the same rate.
-	c.limiter = rate.NewLimiter(rate.Limit(c.BytesPerSecond), ChunkBytes)
+	c.limiter = rate.NewLimiter(rate.Limit(c.getRateLimit()), ChunkBytes)
 	c.limiter.AllowN(time.Now(), ChunkBytes)
 	if err := c.removeOtherFiles(files); err != nil {
 		return err
@@ -255,11 +255,27 @@ func (c *Copier) copyFile(ctx context.Context, file File) error {
 
 // paceChunk syncs each chunk, because the sync of a whole table would delay the logs on the same disk.
 func (c *Copier) paceChunk(ctx context.Context, output io.Writer, byteCount int) error {
-	if c.BytesPerSecond == 0 {
+	if c.getRateLimit() == 0 {
 		return nil
 	}
 	if err := output.(*os.File).Sync(); err != nil {
 		return err
 	}
-	return c.limiter.WaitN(ctx, byteCount)
+	// Each wait lasts at most a second, so that a new limit applies to a chunk that a low one has delayed.
+	for bytesPerSecond := c.getRateLimit(); byteCount > 0 && bytesPerSecond > 0; bytesPerSecond = c.getRateLimit() {
+		stepBytes := int(min(int64(byteCount), bytesPerSecond))
+		c.limiter.SetLimit(rate.Limit(bytesPerSecond))
+		if err := c.limiter.WaitN(ctx, stepBytes); err != nil {
+			return err
+		}
+		byteCount -= stepBytes
+	}
+	return nil
+}
+
+func (c *Copier) getRateLimit() int64 {
+	if c.GetBytesPerSecond == nil {
+		return 0
+	}
+	return c.GetBytesPerSecond()
 }

@@ -26,9 +26,8 @@ const (
 	// maxCopyRoundCount times. The round after the seal is then short.
 	finalRoundBytes   = 20 << 20
 	maxCopyRoundCount = 5
-	// Before the seal, a copy leaves reservedBytesPerNode free for a checkpoint and a compaction of each node
-	// on its disk, or else half of the disk, in which all tables can be rewritten at once.
-	reservedBytesPerNode = 256 << 20
+	// ReservedBytesPerNode is the space for a checkpoint and a compaction of one node.
+	ReservedBytesPerNode = 256 << 20
 	// sourceCallTimeout limits one call of the source.
 	sourceCallTimeout = 10 * time.Second
 	// idleCheckInterval is how often a destination that has not been started checks that its move is current.
@@ -48,6 +47,8 @@ type moveDestination struct {
 	// options is nil until StartMove. wakeups has an element after that call.
 	options atomic.Pointer[admin.CopyOptions]
 	wakeups chan struct{}
+	// isOutOfSpace is true from an attempt that has failed for lack of space to the next copied chunk.
+	isOutOfSpace atomic.Bool
 	// cancellations has the reply channel of each call of cancelMove, and stopAttempt interrupts the copy for it.
 	cancellations chan chan<- error
 	stopAttempt   atomic.Pointer[context.CancelFunc]
@@ -89,6 +90,9 @@ func (d *moveDestination) describeProgress(status *admin.Status) {
 	}
 	status.Process.ReplicaUptime -= time.Duration(d.replicaStartUptime.Load())
 	status.IsMoveStarted, status.IsTakingOver = status.Move.Phase.IsDestination() && d.options.Load() != nil, int64(d.Node.GetUptime()) < d.takeoverDeadline.Load()
+	if status.IsMoveStarted {
+		status.CopyOptions, status.IsMoveOutOfSpace = d.options.Load(), d.isOutOfSpace.Load()
+	}
 }
 
 // receiveReplica returns nil once the data directory is this instance's.
@@ -168,7 +172,7 @@ func (d *moveDestination) attemptMove(ctx context.Context) error {
 	if err := d.activateSourceFormat(ctx); err != nil {
 		return err
 	}
-	byteCount, err := d.copyFiles(ctx, files, 0, nil)
+	byteCount, err := d.copyFiles(ctx, files, nil, nil)
 	if err != nil {
 		return err
 	}
@@ -191,11 +195,9 @@ func (d *moveDestination) activateSourceFormat(ctx context.Context) error {
 
 // copyRunningSource returns nil once the copy is recent and the shard can do without the source for a moment.
 func (d *moveDestination) copyRunningSource(ctx context.Context) error {
-	options := d.options.Load()
-	if options == nil && d.getMove().Phase == admin.MoveCopying {
+	if d.options.Load() == nil && d.getMove().Phase == admin.MoveCopying {
 		return errMoveNotStarted
 	}
-	options = cmp.Or(options, &admin.CopyOptions{})
 	if err := d.checkPeers(ctx, checkPeerIsReady); err != nil {
 		return err
 	}
@@ -207,7 +209,8 @@ func (d *moveDestination) copyRunningSource(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if byteCount, err := d.copyFiles(ctx, files, options.BytesPerSecond, d.getSpareBytes); datadir.IsOutOfSpace(err) {
+		if byteCount, err := d.copyFiles(ctx, files, d.getBytesPerSecond, d.getSpareBytes); datadir.IsOutOfSpace(err) {
+			d.isOutOfSpace.Store(true)
 			return fmt.Errorf("%w; free or add space, or run 'cluster cancel-moves'", err)
 		} else if err != nil && !errors.Is(err, filesync.ErrFileChanged) {
 			return err
@@ -224,15 +227,29 @@ func (d *moveDestination) getSpareBytes() int64 {
 	if err != nil || usage.TotalBytes == 0 {
 		return math.MaxInt64
 	}
-	reservedBytes := reservedBytesPerNode * countNodesOnDisk(slices.Concat(d.Cluster.Nodes, d.Cluster.Incoming), d.getInstance().Host, d.Directory.GetPath())
-	return int64(usage.AvailBytes) - int64(min(usage.TotalBytes/2, reservedBytes))
+	nodeCount := countNodesOnDisk(slices.Concat(d.Cluster.Nodes, d.Cluster.Incoming), d.getInstance().Host, d.Directory.GetPath())
+	return int64(usage.AvailBytes) - int64(ComputeReservedBytes(usage.TotalBytes, nodeCount))
 }
 
-func (d *moveDestination) copyFiles(ctx context.Context, files []filesync.File, bytesPerSecond int64, getSpareBytes func() int64) (byteCount int, err error) {
+// ComputeReservedBytes returns the space that a copy leaves free, before the seal, on a disk of totalBytes with nodeCount nodes.
+// That is at most half of the disk, in which all tables can be rewritten at once.
+func ComputeReservedBytes(totalBytes, nodeCount uint64) uint64 {
+	return min(totalBytes/2, ReservedBytesPerNode*nodeCount)
+}
+
+func (d *moveDestination) getBytesPerSecond() int64 {
+	return cmp.Or(d.options.Load(), &admin.CopyOptions{}).BytesPerSecond
+}
+
+func (d *moveDestination) copyFiles(ctx context.Context, files []filesync.File, getBytesPerSecond, getSpareBytes func() int64) (byteCount int, err error) {
 	source := d.observer.GetInstanceClient(d.getMove().Source)
 	copier := filesync.Copier{
-		Directory: d.Directory.GetPath(), Subdirectories: datadir.ReplicaDirectoryNames, BytesPerSecond: bytesPerSecond, Describer: &d.describer,
-		GetSpareBytes: getSpareBytes, OnChunk: func(chunkBytes int) { byteCount += chunkBytes },
+		Directory: d.Directory.GetPath(), Subdirectories: datadir.ReplicaDirectoryNames, GetBytesPerSecond: getBytesPerSecond, Describer: &d.describer,
+		GetSpareBytes: getSpareBytes,
+		OnChunk: func(chunkBytes int) {
+			byteCount += chunkBytes
+			d.isOutOfSpace.Store(false)
+		},
 		ReadChunk: func(ctx context.Context, path string, offset int64) ([]byte, error) {
 			ctx, cancel := context.WithTimeout(ctx, sourceCallTimeout)
 			defer cancel()

@@ -228,7 +228,7 @@ func (a *agent) getStatus() Status {
 		status.DeletedInstances = *deleted
 	}
 	var err error
-	if status.FreeBytes, err = measureFreeBytes(current.configs[catalog.DataGroup]); err != nil {
+	if status.FreeBytes, status.TotalBytes, err = measureDiskSpace(current.configs[catalog.DataGroup]); err != nil {
 		status.Problems = append(status.Problems, err.Error())
 	}
 	return status

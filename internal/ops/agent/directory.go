@@ -146,15 +146,15 @@ func writeIfChanged(path string, content []byte) error {
 	return fileutil.WriteFile(path, content, mode)
 }
 
-// measureFreeBytes returns controller.HostStatus.FreeBytes. It fails while the data disk is not mounted.
-func measureFreeBytes(config *clusterfile.Config) (uint64, error) {
+// measureDiskSpace returns FreeBytes and TotalBytes of controller.HostStatus. It fails while the data disk is not mounted.
+func measureDiskSpace(config *clusterfile.Config) (freeBytes, totalBytes uint64, _ error) {
 	if err := node.CheckDataDiskIsMounted(config); err != nil {
-		return 0, fmt.Errorf("cannot receive a replica: %w", err)
+		return 0, 0, fmt.Errorf("cannot receive a replica: %w", err)
 	}
 	// The data directory of a new host does not exist yet.
 	for path := config.ResolvePath(config.GetDataPath()); ; path = filepath.Dir(path) {
 		if usage, err := vfs.Default.GetDiskUsage(path); err == nil || path == filepath.Dir(path) {
-			return usage.AvailBytes, nil
+			return usage.AvailBytes, usage.TotalBytes, nil
 		}
 	}
 }

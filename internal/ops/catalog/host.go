@@ -151,6 +151,45 @@ func (d *Document) DrainHosts(addresses []string) error {
 	return nil
 }
 
+// AssignSpares gives each zone that has no host besides those at addresses a spare that isEligible accepts, if there is one.
+func (d *Document) AssignSpares(addresses []string, isEligible func(*Host) bool) {
+	isRemaining := func(host Host) bool {
+		return (host.State == HostActive || host.State == HostMaintenance) && !slices.Contains(addresses, host.Address)
+	}
+	for zone := range keyspace.ReplicaCount {
+		hasHost := slices.ContainsFunc(d.Hosts, func(host Host) bool { return host.Zone == zone && isRemaining(host) })
+		index := slices.IndexFunc(d.Hosts, func(host Host) bool {
+			return host.Zone == NoZone && host.State == HostActive && isRemaining(host) && isEligible(&host)
+		})
+		if !hasHost && index >= 0 && d.CheckHasZones() == nil {
+			d.Hosts[index].Zone = zone
+		}
+	}
+}
+
+// CancelMoves makes the draining hosts active, drops the planned moves, and has the controller cancel the running ones.
+// It returns the number of those hosts, and the destinations of all moves.
+func (d *Document) CancelMoves() (hostCount int, destinations []InstanceID) {
+	for index := range d.Hosts {
+		if host := &d.Hosts[index]; host.State == HostDraining {
+			host.State, hostCount = HostActive, hostCount+1
+		}
+	}
+	for _, id := range d.ListReplicas() {
+		entry := d.GetReplica(id)
+		if !entry.Operation.Phase.IsMove() {
+			continue
+		}
+		destinations = append(destinations, InstanceID{id, entry.Operation.Destination.Generation})
+		if entry.Operation.Phase == PhasePlanned {
+			entry.DropMove()
+		} else {
+			entry.Operation.Phase = PhaseCancelling
+		}
+	}
+	return hostCount, destinations
+}
+
 // AllocateInstance assigns the next generation of the replica with id to a new directory on host, which takes the
 // replica's zone if it is a spare. The caller stores the result in the document before the next call.
 func (d *Document) AllocateInstance(id ReplicaID, host *Host) Instance {

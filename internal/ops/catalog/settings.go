@@ -18,7 +18,7 @@ type Settings struct {
 	CopiesPerHost int `json:"copies_per_host"`
 	// BytesPerSecond limits the copy of each move, unless it is 0.
 	BytesPerSecond int64 `json:"bytes_per_second"`
-	// IsPaused keeps the controller from starting anything. What it has started continues.
+	// IsPaused keeps the controller from starting anything, and cancels the moves whose source is not sealed.
 	IsPaused bool           `json:"is_paused,omitempty"`
 	Backup   BackupSettings `json:"backup,omitzero"`
 }

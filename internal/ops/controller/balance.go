@@ -1,6 +1,8 @@
 package controller
 
 import (
+	"fmt"
+	"iter"
 	"slices"
 	"time"
 
@@ -18,8 +20,10 @@ const maxBalancingDelay = 10 * time.Second
 func PlanMoves(document *catalog.Document) {
 	spread := newSpread(document, document.CountGroups())
 	for zone := range keyspace.ReplicaCount {
-		planZone(document, spread, zone, func(*catalog.Host) bool { return true },
-			func(*catalog.Host, catalog.ReplicaID) bool { return true }, func(catalog.ReplicaID) bool { return true })
+		for id, host := range balanceZone(document, spread, zone, func(*catalog.Host) bool { return true },
+			func(*catalog.Host, catalog.ReplicaID) bool { return true }, func(catalog.ReplicaID) bool { return true }) {
+			document.GetReplica(id).Operation = allocateMove(document, id, host)
+		}
 	}
 }
 
@@ -40,11 +44,11 @@ func newSpread(document *catalog.Document, groupCount int) *placement.Spread {
 	return spread
 }
 
-// planZone plans the moves among the active hosts of zone that isEligible accepts, and to them of those nodes of draining hosts that canMove accepts.
+// balanceZone returns the replica and the destination of the moves among the active hosts of zone that isEligible accepts, and to them of those nodes of draining hosts that canMove accepts.
 // A host receives only the nodes for which canReceive is true.
-func planZone(document *catalog.Document, spread *placement.Spread, zone int, isEligible func(*catalog.Host) bool,
+func balanceZone(document *catalog.Document, spread *placement.Spread, zone int, isEligible func(*catalog.Host) bool,
 	canReceive func(*catalog.Host, catalog.ReplicaID) bool, canMove func(catalog.ReplicaID) bool,
-) {
+) iter.Seq2[catalog.ReplicaID, *catalog.Host] {
 	var targets []placement.Target
 	var displaced []wire.Address
 	for index := range document.Hosts {
@@ -66,12 +70,18 @@ func planZone(document *catalog.Document, spread *placement.Spread, zone int, is
 		}
 	}
 	spread.BalanceZone(targets, displaced)
-	for address := zone; address < len(document.Data.Replicas); address += keyspace.ReplicaCount {
-		id := getDataID(wire.Address(address))
-		if entry, host := document.GetReplica(id), &document.Hosts[spread.GetHostIndex(id.Address)]; host.ID != entry.Instance.HostID {
-			entry.Operation = catalog.Operation{Phase: catalog.PhasePlanned, Destination: document.AllocateInstance(id, host)}
+	return func(yield func(catalog.ReplicaID, *catalog.Host) bool) {
+		for address := zone; address < len(document.Data.Replicas); address += keyspace.ReplicaCount {
+			id := getDataID(wire.Address(address))
+			if host := &document.Hosts[spread.GetHostIndex(id.Address)]; host.ID != document.GetReplica(id).Instance.HostID && !yield(id, host) {
+				return
+			}
 		}
 	}
+}
+
+func allocateMove(document *catalog.Document, id catalog.ReplicaID, host *catalog.Host) catalog.Operation {
+	return catalog.Operation{Phase: catalog.PhasePlanned, Destination: document.AllocateInstance(id, host)}
 }
 
 func getDataID(address wire.Address) catalog.ReplicaID {
@@ -101,20 +111,55 @@ func (p *planner) planManagedMoves(isRestarting bool) {
 		if !isDraining(id) {
 			continue
 		}
-		switch host := p.selectHost(id); {
+		switch host := p.selectHost(id, p.canMoveTo); {
 		case host == nil:
 			p.reportMissingCapacity(id)
 		case id.Group == catalog.CatalogGroup:
-			p.setOperation(id, catalog.Operation{Phase: catalog.PhasePlanned, Destination: p.AllocateInstance(id, host)})
+			p.setOperation(id, allocateMove(p.Document, id, host))
 		default:
 			// A spare takes the place of the draining host.
 			isZoneDraining[zone], host.Zone = true, zone
+			p.reportUnstableDestination(id, host)
 		}
 	}
 	spread := newSpread(p.Document, p.CountGroups())
 	for zone := range keyspace.ReplicaCount {
-		if !isZoneBusy[zone] && (isZoneDraining[zone] || !isRestarting) {
-			planZone(p.Document, spread, zone, p.isStable, p.canReceive, canMove)
+		if isZoneBusy[zone] || isRestarting && !isZoneDraining[zone] {
+			continue
+		}
+		isEligible := func(host *catalog.Host) bool {
+			return p.isStable(host) && (isZoneDraining[zone] || !p.hasFormerSeed(host))
+		}
+		for id, host := range balanceZone(p.Document, spread, zone, isEligible, p.canMoveTo, canMove) {
+			// Each move raises the space that the others to that host must leave.
+			if p.hasSpaceForMove(host, id) {
+				p.setOperation(id, allocateMove(p.Document, id, host))
+			}
+		}
+	}
+}
+
+// hasFormerSeed reports whether host has no data node, and a former instance has its base port, which clients expect a node to get.
+func (p *planner) hasFormerSeed(host *catalog.Host) bool {
+	return p.loads[host.ID].nodeCount == 0 && slices.ContainsFunc(p.Data.Replicas, func(entry catalog.Replica) bool {
+		return slices.ContainsFunc(entry.FormerInstances, func(former catalog.Instance) bool {
+			return former.HostID == host.ID && former.HTTPPort == host.BasePort
+		})
+	})
+}
+
+// reportUnstableDestination reports the wait of id, which is on a draining host, if neither host nor another destination is stable.
+func (p *planner) reportUnstableDestination(id catalog.ReplicaID, host *catalog.Host) {
+	if slices.ContainsFunc(p.Hosts, func(other catalog.Host) bool {
+		return other.Zone == host.Zone && p.canMoveTo(&other, id) && p.isStable(&other)
+	}) {
+		return
+	}
+	p.reportWait(id, fmt.Sprintf("waiting until the agent and all nodes of %s answer", host.Address))
+	for _, node := range listHostNodes(p.Document, host.ID) {
+		if hasLasted(p.silenceTimes, p.GetInstanceID(getDataID(node)), exclusionAllowance, p.now) {
+			p.raiseAlert("moves to %s make no progress, because its node %v does not answer; repair that host, or add one", host.Address, node)
+			return
 		}
 	}
 }

@@ -3,11 +3,11 @@ package controller
 import (
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/node/move"
 	"github.com/puckett-rail/puckett/internal/ops/catalog"
 )
 
-// reservedBytesPerNode is the space that a host must keep for a checkpoint and a compaction of each node.
-const reservedBytesPerNode = 256 << 20
+const reservedBytesPerNode = move.ReservedBytesPerNode
 
 // outdatedAgentTimeout is how long an agent may stay at one earlier version of the document. It fetches that twice a second.
 const outdatedAgentTimeout = 10 * time.Second
@@ -60,4 +60,23 @@ func (p *planner) canReceive(host *catalog.Host, id catalog.ReplicaID) bool {
 	load := p.loads[host.ID]
 	hasSpace := p.canStore(host, uint64(load.copyCount-load.replacementCount+1)*p.estimateBytes(id))
 	return isInZone && host.ID != p.GetReplica(id).Instance.HostID && hasSpace && (id.Group == catalog.CatalogGroup || p.isBelowMaxNodeCount(host))
+}
+
+// hasSpaceForMove reports whether a copy of id leaves the space that the destination of a move reserves for the nodes of host.
+// A replacement does not need that, because redundancy comes first.
+func (p *planner) hasSpaceForMove(host *catalog.Host, id catalog.ReplicaID) bool {
+	status := p.Agents[host.ID]
+	if status == nil {
+		return false
+	}
+	nodeCount := uint64(p.loads[host.ID].nodeCount + 1)
+	if id.Group == catalog.CatalogGroup {
+		nodeCount = 1 // Its cluster file lists no data node.
+	}
+	return status.FreeBytes >= p.estimateBytes(id)-reservedBytesPerNode+move.ComputeReservedBytes(status.TotalBytes, nodeCount)
+}
+
+// canMoveTo is canReceive for a move.
+func (p *planner) canMoveTo(host *catalog.Host, id catalog.ReplicaID) bool {
+	return p.canReceive(host, id) && p.hasSpaceForMove(host, id)
 }

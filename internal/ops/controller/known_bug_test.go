@@ -2,7 +2,6 @@ package controller
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 
@@ -10,35 +9,6 @@ import (
 	"github.com/puckett-rail/puckett/internal/ops/catalog"
 	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 )
-
-func TestKnownIssuePlannedMovesLeaveAHostInMaintenance(t *testing.T) {
-	m, source := newModel(t, 6, 6), getHostID(0)
-	m.updateDocument(func(d *catalog.Document) error {
-		d.Settings.CopiesPerHost = 1
-		return d.DrainHosts([]string{string(source)})
-	})
-	m.runUntilPhase(catalog.PhaseMoving)
-	var planned []catalog.ReplicaID
-	m.updateDocument(func(d *catalog.Document) error {
-		d.FindHost(source).State = catalog.HostMaintenance
-		planned = slices.DeleteFunc(d.ListReplicas(), func(id catalog.ReplicaID) bool {
-			entry := d.GetReplica(id)
-			return id.Group != catalog.DataGroup || entry.Instance.HostID != source || entry.Operation.Phase != catalog.PhasePlanned
-		})
-		return nil
-	})
-	if len(planned) == 0 {
-		t.Fatal("no move is in the planned phase")
-	}
-	m.runUntilIdle()
-	var violation error
-	for _, id := range planned {
-		if host := m.loadDocument().GetReplica(id).Instance.HostID; host != source {
-			violation = fmt.Errorf("replica %v is on %s, expected %s, which is in maintenance", id, host, source)
-		}
-	}
-	knownbug.ExpectFailure(t, "Agents finish cancelled moves", violation)
-}
 
 func TestKnownIssueShrinkClosesTheLowestPortOfAHost(t *testing.T) {
 	m := newModel(t, 4, 3)

@@ -36,6 +36,8 @@ type model struct {
 	// stalledHost receives no bytes of a move, and replicaBytes is the size of every replica.
 	stalledHost  catalog.HostID
 	replicaBytes uint64
+	// isStalledHostFull makes the destinations on stalledHost report a lack of space.
+	isStalledHostFull bool
 	// extraBytes is added to the size of the replicas of a data shard.
 	extraBytes map[keyspace.ShardID]uint64
 	// dropsMemoryCalls makes every CallShareMemory fail.
@@ -57,6 +59,7 @@ type modelHost struct {
 	// ignoresCatalog keeps the agent at its cached document.
 	ignoresCatalog bool
 	freeBytes      uint64
+	totalBytes     uint64
 	cached         *catalog.Document
 }
 
@@ -71,6 +74,7 @@ type modelProcess struct {
 	hasEarlierBuild bool
 	move            admin.Move
 	isMoveStarted   bool
+	copyOptions     admin.CopyOptions
 }
 
 type modelDirectory struct {
@@ -311,6 +315,9 @@ func (m *model) describeProcess(id catalog.InstanceID) *admin.Status {
 			status.ExcludedPeer, status.IsExclusionConfirmed = peer.Address.String(), true
 		}
 	}
+	if process.isMoveStarted {
+		status.CopyOptions, status.IsMoveOutOfSpace = new(process.copyOptions), process.host == m.stalledHost && m.isStalledHostFull
+	}
 	m.describeShard(id, status)
 	return status
 }
@@ -319,7 +326,7 @@ func (m *model) pollCluster(document *catalog.Document) Snapshot {
 	snapshot := Snapshot{Nodes: map[catalog.InstanceID]*admin.Status{}, Agents: map[catalog.HostID]*HostStatus{}, KnownGenerations: map[catalog.ReplicaID]replica.Generation{}}
 	for id, host := range m.hosts {
 		if !host.isDown {
-			snapshot.Agents[id] = &HostStatus{FreeBytes: host.freeBytes, DocumentVersion: host.cached.Version, DeletedInstances: listRemovedInstances(host.cached, id)}
+			snapshot.Agents[id] = &HostStatus{FreeBytes: host.freeBytes, TotalBytes: host.totalBytes, DocumentVersion: host.cached.Version, DeletedInstances: listRemovedInstances(host.cached, id)}
 		}
 	}
 	for _, id := range document.ListReplicas() {
@@ -389,7 +396,7 @@ func (m *model) deliverCall(round *pendingRound, call Call) {
 			process.move = admin.Move{Phase: admin.MoveReserved, Destination: round.document.GetLocation(round.document.GetReplica(id).Operation.Destination)}
 		}
 	case CallStartMove:
-		process.isMoveStarted = true
+		process.isMoveStarted, process.copyOptions.BytesPerSecond = true, round.document.Settings.BytesPerSecond
 	case CallCancelMove:
 		if process.move.Phase == admin.MoveReserved {
 			process.move = admin.Move{}

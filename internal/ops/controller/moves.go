@@ -13,7 +13,7 @@ import (
 func (p *planner) advanceMove(id catalog.ReplicaID) {
 	entry, destination := p.GetReplica(id), p.Nodes[getDestinationID(p.Document, id)]
 	operation := entry.Operation
-	switch isAbandoned := p.isDestinationLost(id) && !p.isSealed(id); {
+	switch isAbandoned := (p.isMoveForbidden(id) || p.isDestinationLost(id)) && !p.isSealed(id); {
 	case destination != nil && !destination.Move.Phase.IsDestination():
 		p.countOperation(id, -1)
 		entry.ReplaceInstance(operation.Destination)
@@ -40,16 +40,23 @@ func (p *planner) setPhase(id catalog.ReplicaID, phase catalog.Phase) {
 	p.setOperation(id, catalog.Operation{Phase: phase, Destination: p.GetReplica(id).Operation.Destination})
 }
 
-// isDestinationLost reports whether the move of id should be given up. Only an agent that answers can report a lack of space.
+// isMoveForbidden reports whether is_paused or the state of either host rules out the move of id.
+func (p *planner) isMoveForbidden(id catalog.ReplicaID) bool {
+	entry := p.GetReplica(id)
+	return p.IsManaged() && (p.Settings.IsPaused || p.FindHost(entry.Instance.HostID).State == catalog.HostMaintenance ||
+		p.FindHost(entry.Operation.Destination.HostID).State != catalog.HostActive)
+}
+
+// isDestinationLost reports whether the destination of the move of id lacks space, or has been silent for replace_after.
 func (p *planner) isDestinationLost(id catalog.ReplicaID) bool {
-	operation := p.GetReplica(id).Operation
+	operation, destinationID := p.GetReplica(id).Operation, getDestinationID(p.Document, id)
 	host, byteCount := p.FindHost(operation.Destination.HostID), uint64(reservedBytesPerNode)
 	if operation.Phase == catalog.PhasePlanned {
 		byteCount = p.estimateBytes(id)
 	}
-	status := p.Agents[host.ID]
-	return p.IsManaged() && (host.State == catalog.HostDraining || status != nil && status.FreeBytes < byteCount ||
-		hasLasted(p.silenceTimes, getDestinationID(p.Document, id), p.Settings.ReplaceAfter, p.now))
+	agent, destination := p.Agents[host.ID], p.Nodes[destinationID]
+	return p.IsManaged() && (agent != nil && agent.FreeBytes < byteCount || destination != nil && destination.IsMoveOutOfSpace ||
+		hasLasted(p.silenceTimes, destinationID, p.Settings.ReplaceAfter, p.now))
 }
 
 // A move is stalled after minMoveTimeout, plus moveTimeFactor times what its copy should take.
@@ -86,7 +93,7 @@ func (p *planner) continueMove(id catalog.ReplicaID) string {
 		p.addCall(Call{Kind: CallReserveMove, Target: p.GetInstanceID(id)})
 	case source.Move.Destination != p.GetLocation(p.GetReplica(id).Operation.Destination):
 		return "the source is reserved for another move, to " + source.Move.Destination.Host
-	case !destination.IsMoveStarted:
+	case !destination.IsMoveStarted || destination.CopyOptions != nil && destination.CopyOptions.BytesPerSecond != p.Settings.BytesPerSecond:
 		p.addCall(Call{Kind: CallStartMove, Target: getDestinationID(p.Document, id)})
 	}
 	return destination.Reason

@@ -13,6 +13,8 @@ import (
 type HostStatus struct {
 	// FreeBytes is the free space of the file system on which a new data node would start, or 0 if that is not mounted.
 	FreeBytes uint64 `json:"free_bytes"`
+	// TotalBytes is the size of that file system. The builds up to d58e5dfc omit it.
+	TotalBytes uint64 `json:"total_bytes,omitempty"`
 	// OutdatedInstances have a process that started before catalog.Document.RestartRevision.
 	OutdatedInstances []catalog.InstanceID `json:"outdated_instances,omitempty"`
 	// DeletedInstances are the former ones that have neither a process nor files.

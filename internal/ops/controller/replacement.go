@@ -103,7 +103,7 @@ func (p *planner) startReplacement(id catalog.ReplicaID) {
 
 // selectFreeHost is selectHost for a copy that starts now. With nil, it reports what id waits for.
 func (p *planner) selectFreeHost(id catalog.ReplicaID) *catalog.Host {
-	host := p.selectHost(id)
+	host := p.selectHost(id, p.canReceive)
 	if host == nil {
 		p.reportMissingCapacity(id)
 	} else if id.Group == catalog.DataGroup && p.loads[host.ID].replacementCount >= replacementsPerCopy*p.Settings.CopiesPerHost || !p.canCopyTo(host, id) {
@@ -127,12 +127,12 @@ func (p *planner) reportMissingCapacity(id catalog.ReplicaID) {
 
 // selectHost returns the host for a new instance of id, or nil. It takes a spare once no host of the zone has
 // fewer nodes than the current host had, so one spare receives all the nodes of one host.
-func (p *planner) selectHost(id catalog.ReplicaID) *catalog.Host {
+func (p *planner) selectHost(id catalog.ReplicaID, canReceive func(*catalog.Host, catalog.ReplicaID) bool) *catalog.Host {
 	var members []*catalog.Host
 	var spare *catalog.Host
 	for index := range p.Hosts {
 		switch host := &p.Hosts[index]; {
-		case !p.canReceive(host, id):
+		case !canReceive(host, id):
 		case host.Zone == catalog.NoZone:
 			spare = cmp.Or(spare, host)
 		default:
