@@ -18,3 +18,6 @@ The reproduction's disk of 72 MB had already ceased to receive moves, so a copy 
 +        cluster.mount_disk(SMALL_HOST, "2g")
 +        cluster.run_command("set", "bytes_per_second=" + ("25165824" if IS_CONTROL else "1"))
 ```
+
+With a larger batch, some of the first replacements kept both peers, and the test of a second dead host passed without the fix.
+`TestReplacementsThatLackASecondPeerDelayNoOther` now stops a peer of each replacement of the batch, and fails without `hasSilentPeer`. The earlier test is `TestSecondDeadHostDelaysOnlyTheReplacementsOfItsShards`.

@@ -47,7 +47,24 @@ func TestHostReceivesThreeTimesAsManyReplacementsAsMoves(t *testing.T) {
 	}
 }
 
+// Every replacement of the first batch loses a peer, so the test does not depend on the size of that batch.
 func TestReplacementsThatLackASecondPeerDelayNoOther(t *testing.T) {
+	m, dead := newModel(t, 48, 6), getHostID(0)
+	m.setHostDown(dead, true)
+	m.runUntilPhase(catalog.PhaseRetiring)
+	document := m.loadDocument()
+	for _, address := range listHostNodes(document, dead) {
+		if document.GetReplica(getDataID(address)).Operation.Phase == catalog.PhaseRetiring {
+			m.failedInstances = append(m.failedInstances, document.GetInstanceID(getDataID(address+1)))
+		}
+	}
+	m.runFor(5 * time.Minute)
+	if nodeCount := countNodes(m.loadDocument(), dead); nodeCount != len(m.failedInstances) {
+		t.Errorf("the dead host has %d nodes, expected only the %d that lack a peer", nodeCount, len(m.failedInstances))
+	}
+}
+
+func TestSecondDeadHostDelaysOnlyTheReplacementsOfItsShards(t *testing.T) {
 	m, dead, second := newModel(t, 48, 6), getHostID(0), getHostID(1)
 	m.updateDocument(func(d *catalog.Document) error { return d.SetValue("copies_per_host", "1") })
 	m.setHostDown(dead, true)

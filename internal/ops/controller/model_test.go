@@ -48,6 +48,8 @@ type model struct {
 	contactTimes   map[catalog.ReplicaID]time.Duration
 	// isIsolated has the replicas that answer the controller, but not their peers.
 	isIsolated map[catalog.ReplicaID]bool
+	// failedInstances exit at each start.
+	failedInstances []catalog.InstanceID
 	// shards has the applied state of each data group.
 	shards     []*modelShard
 	controller Observations
@@ -199,7 +201,7 @@ func (m *model) runAgent(hostID catalog.HostID, document *catalog.Document) {
 			process.startRevision, process.sharingNodeCount, process.isMoveStarted = document.Version.Revision, nodeCount, false
 			process.hasEarlierBuild = false
 		}
-		process.isRunning = isListed[id] && id.Generation >= m.latest[id.ReplicaID].Generation
+		process.isRunning = isListed[id] && id.Generation >= m.latest[id.ReplicaID].Generation && !slices.Contains(m.failedInstances, id)
 	}
 }
 
