@@ -48,8 +48,8 @@ func newClusterUpgradeCommand() *cobra.Command {
 			return err
 		}
 		target := requested.Release.TargetBuild
-		if requested.Release.PreviousBuild == "" {
-			fmt.Fprintln(command.ErrOrStderr(), "Warning: no previous build is known, so --rollback will need the earlier release to be installed again.")
+		if err := warnOfMissingBuild(command, managed, requested.Release.PreviousBuild); err != nil {
+			return err
 		}
 		err = waitForRestart(command, managed, requested, timeout, func(status *agent.Status) error {
 			if status.Builds.FindBuild(target) == nil {
@@ -64,6 +64,24 @@ func newClusterUpgradeCommand() *cobra.Command {
 		}
 		return err
 	})
+}
+
+// warnOfMissingBuild prints what a rollback to previous would lack.
+func warnOfMissingBuild(command *cobra.Command, managed *agent.Cluster, previous catalog.BuildDigest) error {
+	if previous == "" {
+		fmt.Fprintln(command.ErrOrStderr(), "Warning: no previous build is known, so --rollback will need the earlier release to be installed again.")
+		return nil
+	}
+	overview, err := managed.GetOverview(command.Context())
+	if err != nil {
+		return err
+	}
+	for _, host := range overview.Hosts {
+		if host.Status != nil && host.Status.Builds.FindBuild(previous) == nil {
+			fmt.Fprintf(command.ErrOrStderr(), "Warning: host %s lacks the previous build %s, so --rollback will need it to be installed there.\n", host.Address, previous)
+		}
+	}
+	return nil
 }
 
 func requestBuild(command *cobra.Command, managed *agent.Cluster, digest catalog.BuildDigest, rollsBack bool) (*catalog.Document, error) {

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -33,6 +34,8 @@ const (
 	// incomingName starts the name of a copy in progress, which a crash can leave.
 	incomingName   = "incoming"
 	executableMode = 0o750
+	// maxEarlierBuildCount limits the builds that a host keeps for a rollback before the catalog names the previous one.
+	maxEarlierBuildCount = 2
 )
 
 // Build describes a puckett binary.
@@ -106,11 +109,14 @@ func (s *buildStore) getBuilds() HostBuilds {
 	return HostBuilds{}
 }
 
-// updateBuilds stores the installed binary, and deletes those that neither the agent, its nodes nor release needs.
+// updateBuilds stores the installed binary, and deletes those that neither the agent, its nodes, release nor a rollback needs.
 func (s *buildStore) updateBuilds(ctx context.Context, release catalog.Release) error {
 	err := s.storeInstalledBinary()
 	needed := append([]catalog.BuildDigest{s.builds.Running, s.builds.Installed, release.TargetBuild, release.PreviousBuild}, s.builds.Nodes...)
 	entries, _ := os.ReadDir(s.directory) // storeInstalledBinary reports an absent directory.
+	if release.TargetBuild == "" {
+		needed = append(needed, listEarlierBuilds(entries, s.builds.Installed)...)
+	}
 	var stored []Build
 	for _, entry := range entries {
 		digest := catalog.BuildDigest(entry.Name())
@@ -130,6 +136,19 @@ func (s *buildStore) updateBuilds(ctx context.Context, release catalog.Release) 
 	s.builds.Stored = stored
 	s.published.Store(new(s.builds))
 	return err
+}
+
+// listEarlierBuilds returns the most recently stored builds among entries, other than installed.
+func listEarlierBuilds(entries []os.DirEntry, installed catalog.BuildDigest) []catalog.BuildDigest {
+	storeTimes := map[catalog.BuildDigest]time.Time{}
+	for _, entry := range entries {
+		digest := catalog.BuildDigest(entry.Name())
+		if info, err := entry.Info(); err == nil && digest != installed && digest.Validate() == nil {
+			storeTimes[digest] = info.ModTime()
+		}
+	}
+	digests := slices.SortedFunc(maps.Keys(storeTimes), func(a, b catalog.BuildDigest) int { return storeTimes[b].Compare(storeTimes[a]) })
+	return digests[:min(len(digests), maxEarlierBuildCount)]
 }
 
 // nodeFile is the executable of a running node.

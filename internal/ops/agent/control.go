@@ -10,6 +10,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/base/retry"
 	"github.com/puckett-rail/puckett/internal/core/replica"
+	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/ops/catalog"
 	"github.com/puckett-rail/puckett/internal/ops/controller"
 )
@@ -19,15 +20,22 @@ const (
 	busyRoundInterval = 200 * time.Millisecond
 	// documentSendInterval limits the entries in the audit log of an agent that cannot store the document.
 	documentSendInterval = 5 * time.Second
+	// leaderAgentTimeout is the silence of the agent beside the catalog's leader after which another runs the controller. It
+	// exceeds the time in which an agent executes another build.
+	leaderAgentTimeout = 5 * time.Second
 )
 
-// runController runs a controller while the catalog's leader is on this host. It needs no lease: two at once only repeat work.
+// runController runs a controller while the catalog's leader is on this host, or lacks its agent. It needs no lease: two at once only repeat work.
 func (a *agent) runController(ctx context.Context) {
 	var running *controller.Controller
+	leaderContactTime := time.Now()
 	for interval := idleRoundInterval; retry.Sleep(ctx, interval) == nil; {
 		interval = idleRoundInterval
-		isLeader, isKnown := a.checkCatalogLeadership(ctx)
-		if isLeader {
+		role := a.queryControllerRole(ctx)
+		if role != roleFirstSubstitute && role != roleSecondSubstitute {
+			leaderContactTime = time.Now()
+		}
+		if delay, isCandidate := controllerDelays[role]; isCandidate && time.Since(leaderContactTime) >= delay {
 			if running == nil {
 				running = controller.New(a, &a.credentials.Credentials, a.peers)
 			}
@@ -40,7 +48,7 @@ func (a *agent) runController(ctx context.Context) {
 		a.problems.recordResult(controlTask, nil)
 		a.problems.recordResult(sendTask, nil)
 		// A node that is merely slow to answer must not restart the timers.
-		if isKnown && running != nil {
+		if role != roleUnknown && running != nil {
 			running.Close()
 			running = nil
 		}
@@ -49,19 +57,66 @@ func (a *agent) runController(ctx context.Context) {
 
 const controlTask = "run the controller"
 
-func (a *agent) checkCatalogLeadership(ctx context.Context) (isLeader, isKnown bool) {
+// controllerRole says whether an agent runs the controller.
+type controllerRole int
+
+const (
+	roleNone controllerRole = iota
+	// roleUnknown means that the host's node of the catalog does not answer.
+	roleUnknown
+	roleLeader
+	// The substitutes are beside the followers of a leader whose agent does not answer. The second yields to a controller of the first.
+	roleFirstSubstitute
+	roleSecondSubstitute
+)
+
+// controllerDelays has how long an agent must have a role before it runs the controller.
+var controllerDelays = map[controllerRole]time.Duration{roleLeader: 0, roleFirstSubstitute: leaderAgentTimeout, roleSecondSubstitute: 2 * leaderAgentTimeout}
+
+func (a *agent) queryControllerRole(ctx context.Context) (role controllerRole) {
 	current := a.current.Load()
 	if current == nil {
-		return false, true
+		return roleNone
 	}
-	isKnown = true
 	for _, id := range (catalog.ReplicaID{Group: catalog.CatalogGroup}).ListShardReplicas() {
-		if current.GetReplica(id).Instance.HostID == a.hostID {
-			status, err := current.getNodeStatus(ctx, id)
-			isLeader, isKnown = isLeader || err == nil && status.Role == replica.RoleLeader, isKnown && err == nil
+		if current.GetReplica(id).Instance.HostID != a.hostID {
+			continue
+		}
+		switch status, err := current.getNodeStatus(ctx, id); {
+		case err != nil:
+			role = roleUnknown
+		case status.Role == replica.RoleLeader:
+			return roleLeader
+		case status.Leader != wire.NoLeader && role == roleNone:
+			role = a.queryFollowerRole(ctx, current, status.Leader)
 		}
 	}
-	return isLeader, isKnown
+	return role
+}
+
+// queryFollowerRole returns the role of an agent whose node of the catalog follows the replica with leaderIndex.
+func (a *agent) queryFollowerRole(ctx context.Context, current *view, leaderIndex int) controllerRole {
+	queryAgent := func(id catalog.ReplicaID) *Status {
+		ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+		defer cancel()
+		status, err := a.peers.GetStatus(ctx, current.FindHost(current.GetReplica(id).Instance.HostID))
+		if err != nil {
+			return nil
+		}
+		return status
+	}
+	leader := catalog.ReplicaID{Group: catalog.CatalogGroup, Address: wire.GetNodeAddress(0, leaderIndex)}
+	if current.GetReplica(leader).Instance.HostID == a.hostID || queryAgent(leader) != nil {
+		return roleNone
+	}
+	first := leader.ListPeers()[0]
+	if current.GetReplica(first).Instance.HostID == a.hostID {
+		return roleFirstSubstitute
+	}
+	if status := queryAgent(first); status != nil && status.Report != nil {
+		return roleNone
+	}
+	return roleSecondSubstitute
 }
 
 func (a *agent) runRound(ctx context.Context, running *controller.Controller) (isBusy bool) {

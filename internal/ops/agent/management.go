@@ -61,7 +61,7 @@ func (o *Overview) Summarize() *admin.Management {
 		summary.Hosts = append(summary.Hosts, row)
 	}
 	if o.Report == nil {
-		summary.Warnings = append(summary.Warnings, "no controller is running, so nothing is replaced or moved; it needs the catalog's leader and the agent of that host")
+		summary.Warnings = append(summary.Warnings, "no controller is running, so nothing is replaced or moved; it needs the catalog's leader, and the agent beside one of its nodes")
 	} else {
 		summary.Warnings = append(summary.Warnings, o.Report.Alerts...)
 		if progress := o.Report.Resharding; progress != nil {

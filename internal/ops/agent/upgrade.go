@@ -31,16 +31,19 @@ func (c *Cluster) Upgrade(ctx context.Context, digest catalog.BuildDigest) (*cat
 }
 
 // findCommonBuild returns the target build or, without one, the only build besides next that nodes run, or else that
-// agents run. The result is empty if there are several or none.
+// agents run, or else that they have stored. The result is empty if there are several or none.
 func findCommonBuild(release *catalog.Release, statuses []*Status, next catalog.BuildDigest) catalog.BuildDigest {
 	if release.TargetBuild != "" {
 		return release.TargetBuild
 	}
-	var nodeBuilds, agentBuilds []catalog.BuildDigest
+	var nodeBuilds, agentBuilds, storedBuilds []catalog.BuildDigest
 	for _, status := range statuses {
 		nodeBuilds, agentBuilds = append(nodeBuilds, status.Builds.Nodes...), append(agentBuilds, status.Builds.Running)
+		for _, build := range status.Builds.Stored {
+			storedBuilds = append(storedBuilds, build.Digest)
+		}
 	}
-	for _, builds := range [][]catalog.BuildDigest{nodeBuilds, agentBuilds} {
+	for _, builds := range [][]catalog.BuildDigest{nodeBuilds, agentBuilds, storedBuilds} {
 		if builds = slices.Compact(slices.DeleteFunc(builds, func(build catalog.BuildDigest) bool { return build == next })); len(builds) == 1 {
 			return builds[0]
 		}

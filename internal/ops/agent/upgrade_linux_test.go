@@ -215,3 +215,46 @@ func TestRestartNamesANodeThatNoAgentCanStop(t *testing.T) {
 		return err
 	})
 }
+
+func TestRollbackAfterAllHostsHaveRebootedWithTheNextBuild(t *testing.T) {
+	c := startUnmanagedCluster(t, 1, 3)
+	oldPath, nextPath := clustertest.GetExecutable(t), copyAsNextBuild(t)
+	for _, m := range c.machines {
+		m.installBinary(oldPath)
+	}
+	c.adoptCluster()
+	oldDigest := c.waitUntilInstalled(oldPath, c.machines...)
+	for _, m := range c.machines {
+		m.losePower()
+		m.installBinary(nextPath)
+		m.startAgent()
+		c.waitForLayout(1, 1, 1)
+	}
+	c.requireCommand("upgrade", "--build", c.waitUntilInstalled(nextPath, c.machines...))
+	if output := c.requireCommand("upgrade", "--rollback"); !strings.Contains(output, "run build "+oldDigest) {
+		t.Errorf("the output of a rollback is %q, expected the build %s", output, oldDigest)
+	}
+}
+
+// A build whose agent exits has this effect on the first host of an upgrade.
+func TestControllerRunsWhileTheCatalogsLeaderLacksItsAgent(t *testing.T) {
+	c := startManagedCluster(t, 1, 3)
+	managed, err := agent.OpenCluster(c.directory)
+	requireNoError(t, err)
+	waitForOneController := func() (m *machine) {
+		c.waitUntil(func() error {
+			overview, err := managed.GetOverview(t.Context())
+			requireNoError(t, err)
+			hosts := slices.DeleteFunc(overview.Hosts, func(host agent.HostOverview) bool { return host.Status == nil || host.Status.Report == nil })
+			if len(hosts) != 1 {
+				return fmt.Errorf("%d agents run a controller, expected 1", len(hosts))
+			}
+			m = c.machines[slices.IndexFunc(c.machines, func(m *machine) bool { return m.address == hosts[0].Address })]
+			return nil
+		})
+		return m
+	}
+	waitForOneController().killAgent()
+	waitForOneController().killAgent()
+	waitForOneController()
+}
