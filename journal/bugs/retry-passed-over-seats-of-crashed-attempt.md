@@ -13,6 +13,6 @@ Sending the transaction ID with each claim would have been exact, but needs a ne
 
 **Cost.** One comparison for each prepare. After a change of leader, that shard's claims on a participant with such a reservation take one or two more log rounds.
 
-**Limit.** A retry that another shard coordinates, as on a hot train, still passes over the dead attempt's seats like those of any other buyer.
+**Limit.** A retry that another shard coordinates, as on a hot train, has [its own fix](redirected-retry-passed-over-its-own-seats.md).
 
 **Test.** `TestClaimRuleRetryAfterACrashGetsTheBestSeats`, and the mutation `claim-passes-over-a-crashed-attempt`.

@@ -4,12 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/session"
-	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/tester/knownbug"
-	"github.com/puckett-rail/puckett/internal/tester/simcluster"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -52,31 +49,17 @@ func TestKnownIssueRetryOfACommittedIDIsRefusedInAnOutage(t *testing.T) {
 	})
 }
 
-func TestKnownIssueRedirectedRetryPassesOverItsOwnSeats(t *testing.T) {
-	runScenario(t, newDefaultConfig(2), func(f *fixture) {
-		coaches := f.createCoaches(1, 1, 8)
-		votes, queries := f.DeferMessages(simcluster.MatchName("vote"), matchFromShard(1)), f.DeferMessages(matchQueries)
-		f.client.Timeout = waitTimeout
-		purchase := f.startCommit(0, claimAdjacentSeats(coaches, 2))
-		f.waitForMessage(votes)
-		votes.Remove()
-		// The retry is redirected to the coach's shard, as on a hot train.
-		f.AddTrigger(func(m *simcluster.Message) bool {
-			var request wire.Request
-			f.requireTrue(request.Decode(m.Payload) == nil, "the commit request is malformed")
-			response := wire.Response{Method: wire.MethodCommit, ID: request.ID, Code: wire.CodeRedirect, Leader: wire.NoLeader, Shard: 1}
-			f.DeliverMessage(&simcluster.Message{From: m.To, To: m.From, Payload: response.Append(nil)})
-			return false
-		}, simcluster.MatchName("commit-request"))
-		prepares := f.ObserveMessages(simcluster.MatchName("prepare"), matchToShard(0))
+func TestKnownIssueRetryPassesOverItsOwnSeatsInDoubt(t *testing.T) {
+	runScenario(t, newDefaultConfig(3), func(f *fixture) {
+		purchase, _, _ := f.startUndecidedClaim()
+		f.redirectCommits(2)
+		partition := f.DeferMessages(matchFromShard(0), matchToShard(1))
 		f.crashLeader(0)
-		f.waitForMessage(prepares)
-		f.RunFor(20 * time.Millisecond)
-		queries.Release()
 		var violation error
 		if units := f.requireStatus(purchase, kv.StatusCommitted).Selections[0].Units; units[0] != 0 {
 			violation = fmt.Errorf("the only buyer has the units %v, expected [0 1]", units)
 		}
+		partition.Release()
 		knownbug.ExpectFailure(f.t, "A lone buyer can get the second-best seat", violation)
 	})
 }

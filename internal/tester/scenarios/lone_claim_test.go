@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
+	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/tester/simcluster"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -96,6 +98,77 @@ func TestClaimRuleRetryAfterACrashGetsTheBestSeats(t *testing.T) {
 				queries.Release()
 				f.requireSelection(purchase, 0, coaches[0], 0, 1)
 			})
+		})
+	}
+}
+
+// startUndecidedClaim leaves an attempt of shard 0 with the best two seats of a new coach on shard 1. It also debits a wallet on shard 2.
+func (f *fixture) startUndecidedClaim() (purchase *call, transactionID string, operations []kv.Operation) {
+	transactionID = f.NewTransactionID(0)
+	operations = []kv.Operation{claimAdjacentSeats(f.createCoaches(1, 1, 8), 2), kv.Add(f.createCounter("money/", 2, initialBalance), -price)}
+	votes := f.DeferMessages(simcluster.MatchName("vote"), matchFromShard(1))
+	f.client.Timeout = waitTimeout
+	purchase = f.client.Commit(transactionID, operations...)
+	f.waitForMessage(votes)
+	votes.Remove()
+	return purchase, transactionID, operations
+}
+
+// redirectCommits answers each commit request for shard 0 with a redirect to coordinator, as a hot train on that shard would.
+func (f *fixture) redirectCommits(coordinator keyspace.ShardID) {
+	f.AddTrigger(func(m *simcluster.Message) bool {
+		var request wire.Request
+		f.requireTrue(request.Decode(m.Payload) == nil, "the commit request is malformed")
+		response := wire.Response{Method: wire.MethodCommit, ID: request.ID, Code: wire.CodeRedirect, Leader: wire.NoLeader, Shard: coordinator}
+		f.DeliverMessage(&simcluster.Message{From: m.To, To: m.From, Payload: response.Append(nil)})
+		return false
+	}, simcluster.MatchName("commit-request"), matchToShard(0))
+}
+
+// The retry begins before or after the election, at the coach's shard or at a third one.
+func TestClaimRuleRedirectedRetryAfterACrashGetsTheBestSeats(t *testing.T) {
+	for _, coordinator := range []keyspace.ShardID{1, 2} {
+		for _, precedesElection := range []bool{false, true} {
+			t.Run(fmt.Sprintf("coordinator=%d,precedesElection=%v", coordinator, precedesElection), func(t *testing.T) {
+				runScenario(t, newDefaultConfig(3), func(f *fixture) {
+					purchase, transactionID, operations := f.startUndecidedClaim()
+					queries, prepares := f.DeferMessages(matchQueries, matchFromShard(1)), f.ObserveMessages(simcluster.MatchName("prepare"), matchFromShard(coordinator))
+					f.redirectCommits(coordinator)
+					if precedesElection {
+						prepares = f.DeferMessages(simcluster.MatchName("prepare"), matchToShard(0))
+						// The first client has given up, and another repeats its request.
+						f.DropMessages(simcluster.MatchFrom(f.client.Address))
+						client := f.AddClient(0)
+						client.Timeout = waitTimeout
+						purchase = client.Commit(transactionID, operations...)
+						f.waitForMessage(prepares)
+					}
+					f.crashLeader(0)
+					f.waitForMessage(queries)
+					prepares.Release()
+					f.RunFor(100 * time.Millisecond)
+					queries.Release()
+					f.requireSelection(purchase, 0, operations[0].Key, 0, 1)
+				})
+			})
+		}
+	}
+}
+
+// Rule: the claim of a deposed leader delays other buyers only while its successor answers.
+func TestClaimRuleSilentSuccessorDelaysNoBuyer(t *testing.T) {
+	for _, coordinator := range []keyspace.ShardID{1, 2} {
+		runScenario(t, newDefaultConfig(3), func(f *fixture) {
+			_, _, operations := f.startUndecidedClaim()
+			partition := f.DeferMessages(matchFromShard(1), matchToShard(0))
+			f.DropMessages(simcluster.MatchName("commit-request"), matchToShard(0))
+			f.crashLeader(0)
+			f.RunFor(10 * time.Millisecond)
+			buyer := f.startCommit(coordinator, operations[0])
+			f.RunFor(time.Second)
+			f.requireTrue(buyer.IsDone, "a buyer that does not need shard 0 is still waiting after 1 s")
+			partition.Release()
+			f.requireSelection(buyer, 0, operations[0].Key, 2, 3)
 		})
 	}
 }

@@ -11,6 +11,8 @@ type attemptPlan struct {
 	id protocol.AttemptID
 	// number is 1 for the first attempt. The successor of a completed lookup has the number of that lookup.
 	number int32
+	// termChangeCount is peer.Table.CountTermChanges at the start.
+	termChangeCount uint32
 	// purpose and onFailure apply to the locks on all shards.
 	purpose   lock.Purpose
 	onFailure lock.FailurePolicy
@@ -25,7 +27,7 @@ type attemptPlan struct {
 // planAttempt fills the lock request for the coordinator's own keys, and returns the plan of the attempt with that number.
 func (t *transaction) planAttempt(number int32) attemptPlan {
 	c, locks := t.coordinator, &t.locks
-	plan := attemptPlan{id: c.takeAttemptID(), number: number, hasTimeouts: t.expansion != nil && t.expansion.HasTimeouts()}
+	plan := attemptPlan{id: c.takeAttemptID(), number: number, termChangeCount: c.peers.CountTermChanges(), hasTimeouts: t.expansion != nil && t.expansion.HasTimeouts()}
 	locks.Reset()
 	locks.Handler, locks.Owner, locks.Tiebreak = t, t.owner, [2]uint64{plan.id.Origin, plan.id.Sequence}
 	t.selectOwnKeys(&locks.Keys)

@@ -47,6 +47,8 @@ func (t *transaction) decideAttempt() {
 		t.answerWithoutDecision(env.NewInvalidResponse(err))
 	case t.purpose == lock.PurposeDryRun && t.failure.Reason == kv.FailureNone && !mutation.IsActive("trial-commits"):
 		t.repeatAfterDryRun()
+	case t.precedesNewLeader():
+		t.postponeAttempt(0)
 	default:
 		if t.phase != phaseDeciding {
 			t.setPhase(phaseDeciding)

@@ -47,22 +47,27 @@ func (s *services) checkReturnGroup(locks *lock.Request, timeout time.Duration) 
 	return interval
 }
 
-// joinReturnGroup replaces the attempt with one in phasePostponed.
+// joinReturnGroup postpones the transaction until the next multiple of interval.
 func (t *transaction) joinReturnGroup(interval time.Duration) {
 	c := t.coordinator
 	if isFull := len(c.postponed) >= maxPostponedCount || c.postponedBytes >= maxPostponedBytes; isFull && !t.isInternal() && !mutation.IsActive("returns-fill-admission") {
 		t.refuseRequest(kv.RefusalOverloaded)
 		return
 	}
-	t.abortAttempt(endRetry)
 	wallClock := time.Duration(c.GetWallClock().UnixNano())
 	boundary := wallClock.Truncate(interval) + interval
 	t.owner.Priority = boundary.Microseconds()
-	if !t.buildAttempt(t.number+1, phasePostponed) {
+	c.Counters.GroupedReturns++
+	t.postponeAttempt(boundary - wallClock)
+}
+
+// postponeAttempt replaces the attempt with one that is in phasePostponed for delay.
+func (t *transaction) postponeAttempt(delay time.Duration) {
+	c := t.coordinator
+	if t.abortAttempt(endRetry); !t.buildAttempt(t.number+1, phasePostponed) {
 		return
 	}
-	c.Counters.GroupedReturns++
-	postponed := postponedAttempt{id: t.id, startTime: c.Now + boundary - wallClock, byteCount: int(t.cost.requestBytes)}
+	postponed := postponedAttempt{id: t.id, startTime: c.Now + delay, byteCount: int(t.cost.requestBytes)}
 	index, _ := slices.BinarySearchFunc(c.postponed, postponed.startTime+1, func(other postponedAttempt, startTime time.Duration) int {
 		return cmp.Compare(other.startTime, startTime)
 	})

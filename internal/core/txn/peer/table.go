@@ -60,6 +60,8 @@ type Table struct {
 	// nextPingAllTime limits the rate of PingAllLeaders.
 	nextPingAllTime time.Duration
 	notices         leaderNotices
+	// termChangeCount is the result of CountTermChanges.
+	termChangeCount uint32
 }
 
 // NewTable returns a table that assumes each shard's preferred leader.
@@ -105,6 +107,8 @@ func (t *Table) HandleDisconnect(address wire.Address) {
 type peer struct {
 	leader wire.Address
 	term   uint64
+	// changeNumber is Table.termChangeCount after the last known change of the shard's leader.
+	changeNumber uint32
 	// lossTime is the last moment at which messages sent to the shard may have been lost.
 	lossTime time.Duration
 	// roundTrip is that of the last answered ping. It extends the silence that a distant shard is allowed.
@@ -279,10 +283,22 @@ func (t *Table) RecordLeader(leader wire.Address, term uint64) {
 	if term < p.term || term == p.term && leader == p.leader {
 		return
 	}
-	if p.term != 0 || leader != p.leader {
+	if t.termChangeCount++; p.term != 0 || leader != p.leader {
 		t.recordLoss(p)
+		p.changeNumber = t.termChangeCount
 	}
 	p.leader, p.term = leader, term
+}
+
+// GetTerm returns the last known term of shard, or 0.
+func (t *Table) GetTerm(shard keyspace.ShardID) uint64 { return t.peers[shard].term }
+
+// CountTermChanges returns a number that rises whenever GetTerm changes for any shard.
+func (t *Table) CountTermChanges() uint32 { return t.termChangeCount }
+
+// HasChangedLeader reports whether shard has had a new leader since CountTermChanges returned termChangeCount.
+func (t *Table) HasChangedLeader(shard keyspace.ShardID, termChangeCount uint32) bool {
+	return t.peers[shard].changeNumber > termChangeCount
 }
 
 // RecordReply records an answer from a serving leader.
