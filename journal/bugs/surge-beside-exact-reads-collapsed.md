@@ -10,7 +10,7 @@
 
 **Cost.** While a shard is down and the others are busy, exact reads of hot rows wait up to 2 s before they take locks, instead of 500 ms. Under overload, a `Transact` on a hot row can time out where it used to stop that row's sales.
 
-**Tests.** `TestSurgeBesideReadsOfHotRowsRefusesNoPurchase`, `TestLoneRewriteCommitsBesideSlowAdditions`, `TestLoneRewriteCommitsBesideDistantAdditions`, `TestExactReadOfBusyShardsTakesLocksOnlyInAnOutage`, `TestShortTimeoutOfAnExactReadDelaysNoOther` and `TestConcurrencyLimitCountsTheDecisionsThatAReadDefers`.
+**Tests.** `TestSurgeBesideReadsOfHotRowsRefusesNoPurchase`, `TestLoneRewriteCommitsBesideSlowAdditions`, `TestRewritesCommitBesideDistantAdditions`, `TestExactReadOfBusyShardsTakesLocksOnlyInAnOutage`, `TestShortTimeoutOfAnExactReadDelaysNoOther` and `TestConcurrencyLimitCountsTheDecisionsThatAReadDefers`.
 
 **What remains.** The independent test of this fix starved a lone reader beside a coordinator that is 250 ms away, in two ways. The move to a group 1.6 s later ignores a shorter timeout. And with thousands of local additions a second,
 those that the reader stops fill the leader's queue, which then counts as overload. A fix needs a measure of the time that the older additions spent in queues, instead of their age.

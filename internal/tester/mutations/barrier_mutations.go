@@ -36,6 +36,6 @@ var barrierMutations = []definition{
 	{name: "short-read-shortens-its-group", promise: 6, test: "ShortTimeoutOfAnExactRead"},
 	{name: "deferred-decision-leaves-the-limit", promise: 6, test: "ConcurrencyLimitCountsTheDecisions"},
 	{name: "read-groups-queue-behind-each-other", promise: 6, test: "SurgeBesideReadsOfHotRows"},
-	{name: "backlog-moves-a-fetch-forever", promise: 6, test: "LoneRewriteCommitsBesideDistant"},
+	{name: "distant-additions-move-a-fetch", promise: 6, test: "RewritesCommitBesideDistant"},
 	{name: "write-ties-with-barrier", promise: 1, detectors: []*detector{scenarioDetector, simulatorDetector}},
 }

@@ -95,10 +95,10 @@ func TestLoneRewriteCommitsBesideSlowAdditions(t *testing.T) {
 	})
 }
 
-// rewriteBesideDistantAdditions returns the outcome and latency of a rewrite. The additions of the distant coordinator are
-// always older than its fetch when they pass it.
-func (f *fixture) rewriteBesideDistantAdditions(timeout time.Duration) (kv.Outcome, time.Duration) {
-	const distance, backlogGroupInterval = 300 * time.Millisecond, 1600 * time.Millisecond
+// rewriteBesideDistantAdditions starts a rewrite every rewriteInterval, and returns an error unless all commit. The additions
+// of the distant coordinator are always older than a fetch when they pass it.
+func (f *fixture) rewriteBesideDistantAdditions(additionInterval, rewriteInterval time.Duration) error {
+	const distance, timeout, rewriteCount = 250 * time.Millisecond, 1800 * time.Millisecond, 5
 	stock, rewriter := f.createStock(0, 1_000_000), f.AddClient(0)
 	wallets := []string{f.createWallet(0), f.createWallet(1), f.createWallet(0)}
 	f.client.Timeout, rewriter.Timeout = 10*time.Second, timeout
@@ -108,30 +108,47 @@ func (f *fixture) rewriteBesideDistantAdditions(timeout time.Duration) (kv.Outco
 			return newPurchase(f.NewTransactionID(shard), wallets[shard], stock).startCommit(f.client)
 		})
 	}
-	local, distant := startPurchases(0, time.Millisecond), startPurchases(1, 20*time.Millisecond)
-	// The rewrite begins just after a group that no backlog moves.
-	f.RunFor(2*backlogGroupInterval - f.GetTime()%backlogGroupInterval + 50*time.Millisecond)
-	startTime, rewrite := f.GetTime(), newPurchase(f.NewTransactionID(0), wallets[2], stock).startInteractive(rewriter, 0, false)
-	f.AwaitCalls(rewrite)
+	local, distant := startPurchases(0, additionInterval), startPurchases(1, 20*time.Millisecond)
+	var rewrites []*call
+	for range rewriteCount {
+		f.RunFor(rewriteInterval)
+		rewrites = append(rewrites, newPurchase(f.NewTransactionID(0), wallets[2], stock).startInteractive(rewriter, 0, false))
+	}
+	f.AwaitCalls(rewrites...)
 	local.stopCalls()
 	distant.stopCalls()
-	return rewrite.Outcome, f.GetTime() - startTime
-}
-
-func TestLoneRewriteCommitsBesideDistantAdditions(t *testing.T) {
-	const maxLatency = 3 * time.Second
-	runOnce(t, newConfig(2), func(f *fixture) {
-		outcome, latency := f.rewriteBesideDistantAdditions(5 * time.Second)
-		f.requireTrue(outcome.Status == kv.StatusCommitted && latency <= maxLatency, "the rewrite is %v after %v, expected a commit within %v", outcome.Status, latency, maxLatency)
-	})
-}
-
-func TestKnownIssueRewriteWithAShortTimeoutBesideDistantAdditions(t *testing.T) {
-	runOnce(t, newConfig(2), func(f *fixture) {
-		var violation error
-		if outcome, latency := f.rewriteBesideDistantAdditions(1800 * time.Millisecond); outcome.Status != kv.StatusCommitted {
-			violation = fmt.Errorf("the rewrite is %v after %v, expected a commit", outcome.Status, latency)
+	for index, rewrite := range rewrites {
+		if rewrite.Outcome.Status != kv.StatusCommitted {
+			return fmt.Errorf("rewrite %d is %v, expected a commit", index, rewrite.Outcome.Status)
 		}
-		knownbug.ExpectFailure(f.t, "A reader of a hot row can time out beside a distant coordinator", violation)
+	}
+	return nil
+}
+
+// At 6,000 additions a second, the pause of one rewrite makes the leader queue transactions.
+func TestRewritesCommitBesideDistantAdditions(t *testing.T) {
+	for name, intervals := range map[string]struct{ addition, rewrite time.Duration }{
+		"lone, 1,000 additions a second":        {time.Millisecond, 1100 * time.Millisecond},
+		"lone, 6,000 additions a second":        {time.Second / 6000, 1100 * time.Millisecond},
+		"overlapping, 1,000 additions a second": {time.Millisecond, 450 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOnce(t, newDistantAdditionsConfig(), func(f *fixture) {
+				err := f.rewriteBesideDistantAdditions(intervals.addition, intervals.rewrite)
+				f.requireTrue(err == nil, "%v", err)
+			})
+		})
+	}
+}
+
+func TestKnownIssueOverlappingRewritesBesideDistantAdditions(t *testing.T) {
+	runOnce(t, newDistantAdditionsConfig(), func(f *fixture) {
+		knownbug.ExpectFailure(f.t, "Overlapping readers of a hot row can time out beside a distant coordinator", f.rewriteBesideDistantAdditions(time.Second/6000, 450*time.Millisecond))
 	})
+}
+
+func newDistantAdditionsConfig() config {
+	c := newConfig(2)
+	c.Cluster.InvariantInterval = time.Second
+	return c
 }

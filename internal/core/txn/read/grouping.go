@@ -26,10 +26,10 @@ const (
 	loneReadInterval = time.Millisecond
 	// pauseWeight is the inverse weight of a new sample in the moving average.
 	pauseWeight = 8
-	// A fetch that stops maxStoppedDeltaCount deltas moves to a later group if deltas that are maxDeltaLag older still go first.
+	// Under overload, a fetch that stops maxStoppedDeltaCount deltas moves to a later group if deltas that are maxDeltaLag older still go first.
 	// Those that it stops would become the next such backlog, and never catch up. See journal/read-pauses.md.
 	maxStoppedDeltaCount, maxDeltaLag = 256, maxGroupInterval / 2
-	// That group is at a multiple of backlogGroupInterval. It moves again only from a leader that queues transactions, so distance cannot starve it.
+	// That group is at a multiple of backlogGroupInterval.
 	backlogGroupInterval = 4 * maxGroupInterval
 )
 
@@ -75,8 +75,7 @@ func (f *fetch) yieldToDeltas() {
 	if !f.mayRegroup || !f.locks.IsWaiting() {
 		return
 	}
-	mayMove := !f.isInBacklogGroup() || f.reader.admission.GetQueuedCount() > 0
-	if mayMove && f.locks.CountStoppedDeltas() >= maxStoppedDeltaCount && f.locks.FollowsDeltaBacklog(maxDeltaLag) && !mutation.IsActive("read-groups-queue-behind-each-other") {
+	if f.meetsOverload() && f.locks.CountStoppedDeltas() >= maxStoppedDeltaCount && f.locks.FollowsDeltaBacklog(maxDeltaLag) && !mutation.IsActive("read-groups-queue-behind-each-other") {
 		f.deferFetch(backlogGroupInterval)
 		return
 	}
@@ -86,9 +85,10 @@ func (f *fetch) yieldToDeltas() {
 	}
 }
 
-// isInBacklogGroup relies on the priority of a grouped fetch, which is just above its boundary.
-func (f *fetch) isInBacklogGroup() bool {
-	return f.locks.Owner.Priority%backlogGroupInterval.Microseconds() < flow.MinGroupInterval.Microseconds() && !mutation.IsActive("backlog-moves-a-fetch-forever")
+// meetsOverload reports whether the leader queues transactions for another reason than this fetch alone. Old deltas
+// do not show that, because those of a distant coordinator or client are always old.
+func (f *fetch) meetsOverload() bool {
+	return f.arrivedInOverload || f.followsPause && f.reader.admission.GetQueuedCount() > 0 || mutation.IsActive("distant-additions-move-a-fetch")
 }
 
 // returnToClient ends a waiting fetch, which a live client repeats. One that delays deltas moves to a later group:

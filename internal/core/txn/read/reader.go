@@ -129,6 +129,8 @@ type fetch struct {
 	// mayRegroup is true if the client can repeat the fetch with a later read group.
 	mayRegroup  bool
 	arrivalTime time.Duration
+	// When the fetch arrived, the leader queued transactions (arrivedInOverload), or deltas waited for its keys (followsPause).
+	arrivedInOverload, followsPause bool
 	// pauseStart is when the fetch began to stop deltas on a hot key, or 0.
 	pauseStart time.Duration
 	// isAwaited is true if the fetch was granted while another waited for the same exclusive lock.
@@ -192,6 +194,7 @@ func (r *Reader) handleFetch(request *env.Request, body *wire.FetchRequest) {
 	if verdict := r.locks.AcquireLocks(&f.locks, r.Now); verdict != lock.Waiting {
 		f.HandleVerdict(verdict)
 	} else if f.locks.IsWaiting() {
+		f.arrivedInOverload, f.followsPause = r.admission.GetQueuedCount() > 0, f.locks.CountStoppedDeltas() > 0
 		f.reserveWaitingBytes()
 	}
 }
