@@ -17,7 +17,7 @@ were refused for 9 to 17 s after the surge. Counters in a throwaway build showed
 - **A read of busy shards takes no locks.** The client counts the arm requests that take 10 ms longer than the fastest. While most do, failed barriers are repeated. After 2 s without any success it is an outage, and reads take locks as before.
 - **A group's reads have similar timeouts,** and a failure does not count if another barrier has succeeded since.
 - **A decision that a read defers stays in the concurrency limit.** Only a barrier on all keys can defer it for long.
-- **No group waits behind a backlog.** A first fetch moves to a later group if it stops 256 additions, and others that are 200 ms older wait for its rows or have passed it. That group is at a multiple of 1.6 s, and its fetches move again only while their leader queues transactions.
+- **No group waits behind a backlog.** A first fetch moves to a later group if it stops 256 additions, and others that are 200 ms older wait for its rows or have passed it. That group is at a multiple of 1.6 s. The fetch moves only if its leader queues transactions, and [not because of this fetch alone](bugs/distant-additions-moved-a-lone-reader.md).
 
 ## What each gained
 
@@ -43,7 +43,7 @@ The last change was measured in simulated time, with 17, 15 and 20 ms of delay f
 | 64; 200 ms | 0 | 0 | 0 |
 | 256; 200 ms | 0 | 0 | 0 |
 | That, and no fetch moves twice | 6,656 | 0 | 8,106 |
-| That, unless its leader queues transactions (chosen) | 0 | 0 | 2,578 |
+| That, unless its leader queues transactions | 0 | 0 | 2,578 |
 
 Without a bound on the moves, the independent test starved a lone reader beside a coordinator that was 250 ms away. Under overload the readers still pay: 24, 68 and 25 of them timed out, instead of 11, 23 and 12.
 
@@ -66,5 +66,4 @@ Without a bound on the moves, the independent test starved a lone reader beside 
 
 [Performance](../docs/performance.md) has the runs on 144 nodes, and [six servers](six-servers.md#a-surge-beside-exact-reads) those on separate machines.
 
-**Unexplained.** While their host stole 9 and 13 of 32 cores, two runs of the first version had the verdict `fail`. Their generators lagged by 6.7 and 13.5 s, and the violations were not recorded. The earlier build lagged less there, and had no `fail`.
-With the generator on one core and a lag of 12 s, the earlier build failed promise 3's 10 s for an unknown outcome, and the new one was `inconclusive`. So a late resolution is the likely cause, but a wrong answer is not excluded.
+While their host stole 9 and 13 of 32 cores, two runs of the first version had the verdict `fail`. [The generator's own lag](bugs/generator-lag-failed-resolution.md) reproduces that.

@@ -160,8 +160,12 @@ func (c *check) checkCompleteness() {
 	if !c.metadata.HasFinalState {
 		c.addInconclusiveReason("the final state was not recorded")
 	}
-	if c.sumTotals().committedCount == 0 {
+	sum := c.sumTotals()
+	if sum.committedCount == 0 {
 		c.addInconclusiveReason("no transaction committed")
+	}
+	if lateCount := sum.skippedCounts[PropertyResolution]; lateCount > 0 {
+		c.addInconclusiveReason("%d transaction IDs stayed unresolved for more than %v, which the generator's lag of %v may have caused", lateCount, MaxResolveAfterHeal, c.metadata.MaxGeneratorLag)
 	}
 	for _, fault := range c.metadata.Faults {
 		if fault.Error != "" {

@@ -15,7 +15,7 @@ const maxViolationsPerProperty = 3
 // totals are the sums and maxima that a worker accumulates.
 type totals struct {
 	checkedCounts, violationCounts [propertyCount]int64
-	// skippedCounts has the comparisons that an earlier violation on the same key prevented.
+	// skippedCounts has the comparisons that an earlier violation on the same key, or the lag of the generator, prevented.
 	skippedCounts [propertyCount]int64
 
 	operationCount, finalRowCount                  int64

@@ -48,8 +48,11 @@ func (t *transactionCalls) checkResolutionTime() {
 	}
 	t.checkedCounts[PropertyResolution]++
 	t.maxResolveAfterHeal = max(t.maxResolveAfterHeal, longest)
-	if longest > MaxResolveAfterHeal {
+	switch {
+	case longest > MaxResolveAfterHeal+t.metadata.MaxGeneratorLag:
 		t.reportCalls(PropertyResolution, fmt.Sprintf("stayed unresolved for %v while its shards were reachable, the limit is %v", longest, MaxResolveAfterHeal))
+	case longest > MaxResolveAfterHeal:
+		t.skippedCounts[PropertyResolution]++
 	}
 }
 

@@ -48,6 +48,18 @@ func TestResolutionDuringExternalFaultsIsNotExercised(t *testing.T) {
 	}
 }
 
+func TestLateResolutionWithinTheGeneratorLagIsInconclusive(t *testing.T) {
+	for lag, expected := range map[time.Duration]Verdict{0: VerdictFail, time.Second: VerdictFail, 3 * time.Second: VerdictInconclusive} {
+		b := newBuilder()
+		b.Metadata.MaxGeneratorLag = lag
+		b.addCommit(10, 20, "t", unknownOutcome, transfer...)
+		b.addQuery(30, 12000, true, kv.Outcome{Status: kv.StatusAborted, Timestamp: 5})
+		if result := Check(history.Merge(b.finishHistory()), Options{}); result.Verdict != expected || result.Properties[PropertyResolution].Verdict != expected {
+			t.Errorf("with a lag of %v the result is %v, expected %s", lag, result.Err(), expected)
+		}
+	}
+}
+
 func TestShardWithoutAuditsIsInconclusive(t *testing.T) {
 	b := newBuilder()
 	b.Metadata.ShardCount = 2

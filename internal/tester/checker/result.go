@@ -30,7 +30,7 @@ type PropertyResult struct {
 	// CheckedCount is the number of comparisons made.
 	CheckedCount   int64 `json:"checked_count"`
 	ViolationCount int64 `json:"violation_count"`
-	// SkippedCount is the number of comparisons that an earlier violation on the same key prevented.
+	// SkippedCount is the number of comparisons that an earlier violation on the same key, or the lag of the generator, prevented.
 	SkippedCount int64 `json:"skipped_count,omitempty"`
 }
 

@@ -138,6 +138,8 @@ type Metadata struct {
 	ConfirmedOutages []Outage `json:"confirmed_outages,omitempty"`
 	// HasAcceptedLoss is true if a shard has accepted a loss, after which a write may raise the high 32 bits of a delta count.
 	HasAcceptedLoss bool `json:"has_accepted_loss,omitempty"`
+	// MaxGeneratorLag is the longest time by which a generator fell behind its schedule. A call's interval can include that much of the generator's own delay.
+	MaxGeneratorLag time.Duration `json:"max_generator_lag_ns,omitempty"`
 	// GeneratorCount is the number of merged histories. Times compare only within one generator.
 	GeneratorCount      int                  `json:"generator_count"`
 	InitialRanges       []InitialRange       `json:"initial_ranges"`
@@ -236,6 +238,7 @@ func (m *Metadata) mergePart(part *Metadata) {
 	m.WatchViolations = slices.Concat(m.WatchViolations, part.WatchViolations)
 	m.PastOrderViolations = slices.Concat(m.PastOrderViolations, part.PastOrderViolations)
 	m.Audits = slices.Concat(m.Audits, part.Audits)
+	m.MaxGeneratorLag = max(m.MaxGeneratorLag, part.MaxGeneratorLag)
 	m.Measurements = slices.Concat(m.Measurements, part.Measurements)
 	for _, backup := range part.Backups {
 		backup.Generator += m.GeneratorCount

@@ -84,7 +84,7 @@ func formatEvidence(property checker.PropertyResult) string {
 		return fmt.Sprintf("%s violated of %s", formatCount(property.ViolationCount), formatCount(property.CheckedCount))
 	}
 	if property.SkippedCount > 0 {
-		return fmt.Sprintf("%s checked, %s skipped after a violation on their key", formatCount(property.CheckedCount), formatCount(property.SkippedCount))
+		return fmt.Sprintf("%s checked, %s skipped after a violation on their key or a lag of the generator", formatCount(property.CheckedCount), formatCount(property.SkippedCount))
 	}
 	return formatCount(property.CheckedCount) + " checked"
 }
