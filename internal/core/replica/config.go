@@ -133,7 +133,7 @@ type Options struct {
 	// HeartbeatInterval defaults to 100 ms. An idle leader triples it.
 	HeartbeatInterval time.Duration `yaml:"heartbeat_interval"`
 	// ElectionTimeout, plus the usual commit latency, is how long a follower waits for a silent
-	// leader. It defaults to 500 ms.
+	// leader. It defaults to 500 ms, and is at least twice HeartbeatInterval.
 	ElectionTimeout time.Duration `yaml:"election_timeout"`
 	// ExclusionTimeout is how long a replica must be silent before the other two exclude it. It
 	// is at least ElectionTimeout, and defaults to 8 s, so that the exclusion is confirmed within 10 s.
@@ -182,7 +182,7 @@ type Options struct {
 
 func (o Options) applyDefaults() Options {
 	o.HeartbeatInterval = cmp.Or(o.HeartbeatInterval, 100*time.Millisecond)
-	o.ElectionTimeout = cmp.Or(o.ElectionTimeout, 500*time.Millisecond)
+	o.ElectionTimeout = max(cmp.Or(o.ElectionTimeout, 500*time.Millisecond), 2*o.HeartbeatInterval)
 	o.ExclusionTimeout = max(cmp.Or(o.ExclusionTimeout, 8*time.Second), o.ElectionTimeout)
 	o.MaxProposalsInFlight = cmp.Or(o.MaxProposalsInFlight, 1)
 	o.LazyAppendInterval = cmp.Or(o.LazyAppendInterval, 30*time.Millisecond)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/tester/simcluster"
 )
@@ -142,6 +143,23 @@ func TestIdleGroupSendsFewMessages(t *testing.T) {
 	}
 	if actual := g.nodes[0].GetStatus().SyncCount; actual != syncCount {
 		t.Errorf("sync count is %d, expected %d", actual, syncCount)
+	}
+}
+
+func TestElectionTimeoutBelowTheHeartbeatIntervalKeepsTheLeader(t *testing.T) {
+	for _, options := range []replica.Options{{HeartbeatInterval: 10 * time.Second}, {HeartbeatInterval: time.Second}, {ElectionTimeout: time.Millisecond}} {
+		g := newGroup(t, simcluster.Config{Options: options})
+		g.RunFor(2 * time.Minute)
+		term := g.waitForAnyLeader().GetStatus().Term
+		for range 1200 {
+			g.RunFor(100 * time.Millisecond)
+			for _, node := range g.nodes {
+				if status := node.GetStatus(); status.Term != term || status.Leader == wire.NoLeader {
+					t.Fatalf("heartbeat_interval=%v, election_timeout=%v: a node has leader %d in term %d, expected one in term %d",
+						options.HeartbeatInterval, options.ElectionTimeout, status.Leader, status.Term, term)
+				}
+			}
+		}
 	}
 }
 
