@@ -20,7 +20,7 @@ func newClusterForceRejoinCommand() *cobra.Command {
 		Short: "Make a node that waits for a dead peer continue without it",
 		Long: "After a reboot a node needs both of its peers to prove that its disk is current, unless one was excluded before.\n" +
 			"A node that has excluded one peer needs the other to readmit it. This command ends either wait.\n" +
-			"Committed transactions that only the absent peer has are lost, and every feed expires. If that peer returns with\n" +
+			"Committed transactions that only the absent peer has are lost, and this shard's part of every feed expires. If that peer returns with\n" +
 			"such transactions, it moves its files to corrupt/ and copies the shard again.",
 		Args: requireArguments,
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -45,7 +45,7 @@ func newClusterForceRejoinCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			fmt.Fprintf(command.OutOrStdout(), "Node %v now trusts its disk. Every feed expires.\n", node)
+			fmt.Fprintf(command.OutOrStdout(), "Node %v now trusts its disk. Its shard's part of every feed expires.\n", node)
 			if result.RecordError != nil {
 				fmt.Fprintf(command.ErrOrStderr(), "Cannot record the shard's new history in %s: %v\n"+
 					"Add 'histories: {%d: %d}' to the source of that file, such as its ConfigMap, and keep the entries of other shards.\n"+

@@ -209,7 +209,7 @@ const (
 	RefusalReason_unavailable RefusalReason = 4
 	// A shard has not answered for longer than an election takes.
 	RefusalReason_unreachable RefusalReason = 5
-	// A row is locked by a transaction whose decision depends on an unreachable shard.
+	// A transaction whose decision depends on an unreachable shard has the lock or the units that this one needs.
 	RefusalReason_in_doubt RefusalReason = 6
 	// A shard cannot commit until space is freed on its replicas' disks.
 	RefusalReason_disk_full RefusalReason = 7
@@ -271,7 +271,8 @@ type FeedState int32
 const (
 	FeedState_feed_state_unspecified FeedState = 0
 	FeedState_feed_active            FeedState = 1
-	// The feed has exceeded max_bytes. It records nothing more, and can only be deleted.
+	// The feed lacks transactions of at least one shard, as after exceeding max_bytes. Only the partitions
+	// without such a shard still deliver. Delete it, and create it again.
 	FeedState_feed_expired FeedState = 2
 	// The feed is on only some shards. Repeat its creation or deletion.
 	FeedState_feed_incomplete FeedState = 3
@@ -387,8 +388,8 @@ type CommitRequest struct {
 	Operations    []*Operation `protobuf:"bytes,2,rep,name=operations,proto3" json:"operations,omitempty"`
 	// The token of the last Fetch. The transaction then commits only if the fetched rows are unchanged.
 	Token []byte `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
-	// A timestamp that this cluster returned. The result's is at least as high. One more than 1,024
-	// above the clocks of all shards is invalid.
+	// A timestamp that this cluster returned. That of a new outcome is at least as high. One more than
+	// 1,024 above the clocks of all shards is invalid.
 	MinTimestamp uint64 `protobuf:"varint,4,opt,name=min_timestamp,json=minTimestamp,proto3" json:"min_timestamp,omitempty"`
 	// Makes the transaction a hold. It is the same as a last operation hold.
 	Hold *Hold `protobuf:"bytes,5,opt,name=hold,proto3" json:"hold,omitempty"`
@@ -908,7 +909,7 @@ func (x *HoldExtension) GetTimeout() *durationpb.Duration {
 // HoldDetails describes a hold that is neither confirmed nor released.
 type HoldDetails struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The end of the timeout, on the clock of the node that committed or extended the hold.
+	// The end of the timeout, by the median wall clock of the shard that committed or extended the hold.
 	Deadline *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	// Set for expired.
 	ExpiryTime *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=expiry_time,json=expiryTime,proto3" json:"expiry_time,omitempty"`
