@@ -38,18 +38,34 @@ Each catalog has a directory named by its own ID, so a recovery can prepare the 
 
 ## The fence of a recovery
 
-A recovery must not drop a change that the old catalog has confirmed. One agent performs it: it sets `replaced_epoch` in its status, reads the old catalog and the caches, installs the new document, and clears the field.
-A change is stored first, and then asks all agents for that field or a later epoch. So the recovery reads the change, or the change is not confirmed. The other options were rejected by reasoning, except for the first.
+A recovery must not drop a change that the old catalog has confirmed. It cannot ask that catalog, whose loss is its reason, so the agents' caches act as the acceptors of Paxos, with the epoch as the ballot.
+
+- The *voters* are the hosts with a replica of the catalog, and those with a data replica that are not draining. A quorum is a majority in which the zones have equal weights. The first voter breaks a tie.
+- A change is confirmed once a quorum has synced its document, without a promise of a later epoch. It is stored only after its predecessor is confirmed. This includes the controller's changes.
+- A recovery takes an epoch above every promise that it sees. A quorum syncs that promise to `promise.json`, and answers with its documents. The new catalog starts from the latest.
+
+| Fault | Why no confirmed change is lost |
+|---|---|
+| A change overlaps a recovery, in any partition or pause | One agent is in both quorums. It stored the change before its promise and returned it, or it did not confirm it. |
+| The recovery dies before a quorum has promised | It has no document. The remaining agents may still be a quorum for changes. |
+| It dies later, with or without a stored document | The old catalog confirms nothing more. That document may spread at any time, and has every confirmed change. |
+| It is repeated, and the first document then returns | The repetition has a higher epoch, and the first catalog can confirm nothing after the repetition's promises. |
+| Two recoveries reach different agents | At most one has a quorum for an epoch, because an agent promises each epoch once. |
+| The command is killed or paused | An agent performs the recovery, and completes it. |
+
+A change of the voters is confirmed by a quorum of both lists. One gap remains: if a partition interrupts that confirmation, the next change needs only the new list, and a recovery that lacks the document only the old one.
+Those quorums can be disjoint. Closing it needs the old list in the document, which the previous release would refuse.
 
 | Option | Why not |
 |---|---|
 | A fence in each agent's memory, with a timeout | It [lost changes](bugs/recovery-outlasted-its-fence.md) through a returning agent, and after a pause of the command. |
-| A fence in the old catalog's row | A lost catalog cannot commit it, and may return later. After a killed recovery it blocks changes, or needs a timeout again. |
-| Install only if the revision is unchanged | Frequent changes starve the recovery, and a change just after the check is still lost. |
-| Wait for every agent before a confirmation | One dead host would block all changes, including its own replacement. |
+| A flag in the recovering agent's status, which each change queries for 2 s | It [lost changes](bugs/interrupted-recovery-lost-later-changes.md) when that agent died or was cut off. |
+| A fence in the old catalog's row | A lost catalog cannot commit it, and may return later. |
+| The catalog's three hosts as voters | The usual recovery follows the loss of two of them, and would always need the operator's word. |
+| All hosts as voters | Dead hosts stay listed after their replacement, so successive failures would end the quorum. |
+| Equal weights for hosts | The loss of the largest zone could stop its repair. |
 
-No option is complete. A recovery needs only one host in each zone, and a change only two replicas of the catalog, so a partition can give each its own side.
-To the change, that recovery is indistinguishable from a dead host. It therefore waits 2 s for a silent agent, and an agent that was paused for 1 s repeats its read.
+Only the first two were built; the others were rejected by reasoning. Without a quorum, [the operator names the lost hosts](bugs/no-command-recovered-two-lost-hosts-with-agents.md).
 
 ## What the tests found
 

@@ -197,18 +197,28 @@ func setHostValue(document *catalog.Document, address, name, value string) error
 }
 
 func newClusterRecoverCatalogCommand() *cobra.Command {
-	return &cobra.Command{
+	var lostAddresses []string
+	command := &cobra.Command{
 		Use:   "recover-catalog DIR",
 		Short: "Replace a lost catalog by a new one, from the agents' copies; no data changes",
 		Args:  requireArguments,
 		RunE: runManagedAction(func(command *cobra.Command, managed *agent.Cluster, _ []string) error {
-			document, err := managed.RecoverCatalog(command.Context())
-			if err == nil {
-				fmt.Fprintf(command.OutOrStdout(), "The catalog serves again, with %d hosts. Repeat any 'token revoke' or 'set' that failed or was not confirmed.\n", len(document.ListAddresses()))
+			document, err := managed.RecoverCatalog(command.Context(), lostAddresses)
+			if err != nil {
+				return err
 			}
-			return err
+			fmt.Fprintf(command.OutOrStdout(), "The catalog serves again, with %d hosts. Repeat any 'token revoke' or 'set' that failed or was not confirmed.\n", len(document.ListAddresses()))
+			if len(lostAddresses) > 0 {
+				fmt.Fprintln(command.OutOrStdout(), "The lost hosts may have had the only copies of the latest changes, so check the tokens and settings.")
+			}
+			if document.HasInterimCatalog() {
+				fmt.Fprintln(command.OutOrStdout(), "The catalog is on one host. Let a machine join each empty zone with 'cluster invite', and repeat this command without --lost-hosts.")
+			}
+			return nil
 		}),
 	}
+	command.Flags().StringSliceVar(&lostAddresses, "lost-hosts", nil, "addresses of machines that are permanently off; changes of the catalog that only they have are lost")
+	return command
 }
 
 // waitWithProgress is agent.Cluster.WaitUntil that also prints what it waits for, at intervals.

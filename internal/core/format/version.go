@@ -70,6 +70,8 @@ const (
 	FeatureBackupDetails = Feature(Version7)
 	// FeatureMigrationTime keeps the age of a migration through a change of leader.
 	FeatureMigrationTime = Feature(Version7)
+	// FeatureForcedRecovery lets the catalog's document record a recovery without lost hosts, and put its three replicas on one host of several.
+	FeatureForcedRecovery = Feature(Version7)
 	// FeatureSourceSizedAnswers lets the target of a migration rely on its source to enlarge the answers from its outbox.
 	FeatureSourceSizedAnswers = Feature(Version7)
 )

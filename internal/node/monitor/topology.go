@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/core/txn"
@@ -39,6 +40,11 @@ func newTopology(config *clusterfile.Config, statuses []*admin.Status) *Topology
 		}
 	}
 	return topology
+}
+
+// SupportsFeature reports whether a node has activated a format with feature.
+func (t *Topology) SupportsFeature(feature format.Feature) bool {
+	return slices.ContainsFunc(t.statuses, func(status *admin.Status) bool { return status != nil && status.ActiveFormat.Supports(feature) })
 }
 
 // QueryTopology polls the nodes of the current configuration.

@@ -69,13 +69,16 @@ func Adopt(ctx context.Context, path string) (*catalog.Document, error) {
 // claimEpoch prepares a new catalog on hosts, and sends document to the one with the lowest ID, before any other agent gets
 // it. An agent accepts one catalog for each epoch, so concurrent commands all continue with the document that this returns.
 func (c *Cluster) claimEpoch(ctx context.Context, document *catalog.Document, hosts []catalog.Host) (*catalog.Document, error) {
-	prepareErr := c.prepareCatalog(ctx, document, matchHosts(hosts))
+	prepareErr := document.AssignCatalog(clusterfile.NewID(), matchHosts(hosts))
+	if prepareErr == nil {
+		prepareErr = c.prepareCatalog(ctx, document)
+	}
 	if len(hosts) == 0 {
 		return nil, prepareErr
 	}
 	ctx, cancel := context.WithTimeout(ctx, syncTimeout)
 	defer cancel()
-	first := findFirstHost(hosts)
+	first := slices.MinFunc(hosts, compareHostIDs)
 	if prepareErr != nil {
 		// An agent refuses the preparation once a concurrent command has claimed the epoch.
 		if accepted, err := c.client.GetCachedDocument(ctx, &first); err == nil && accepted.Version.Epoch >= document.Version.Epoch {
@@ -87,9 +90,7 @@ func (c *Cluster) claimEpoch(ctx context.Context, document *catalog.Document, ho
 	return c.getAcceptedDocument(ctx, &first, document.Version.Epoch, sendErr)
 }
 
-func findFirstHost(hosts []catalog.Host) catalog.Host {
-	return slices.MinFunc(hosts, func(a, b catalog.Host) int { return cmp.Compare(a.ID, b.ID) })
-}
+func compareHostIDs(a, b catalog.Host) int { return cmp.Compare(a.ID, b.ID) }
 
 // getAcceptedDocument returns the document of first if it has reached epoch, even after sendErr.
 func (c *Cluster) getAcceptedDocument(ctx context.Context, first *catalog.Host, epoch uint64, sendErr error) (*catalog.Document, error) {
@@ -179,11 +180,8 @@ func recordRunningNodes(ctx context.Context, document *catalog.Document, nodes *
 	return nil
 }
 
-// prepareCatalog gives document a new catalog on hosts that isEligible accepts, and initializes its directories.
-func (c *Cluster) prepareCatalog(ctx context.Context, document *catalog.Document, isEligible func(*catalog.Host) bool) error {
-	if err := document.AssignCatalog(clusterfile.NewID(), isEligible); err != nil {
-		return err
-	}
+// prepareCatalog initializes the directories of the new catalog of document.
+func (c *Cluster) prepareCatalog(ctx context.Context, document *catalog.Document) error {
 	if err := document.Validate(); err != nil {
 		return err
 	}

@@ -87,9 +87,10 @@ type agent struct {
 	nextPeer   int
 	outageTime time.Time
 
-	// recoveryMutex serializes the recoveries, each of which sets replacedEpoch while it runs.
+	// recoveryMutex serializes the recoveries that this agent performs.
 	recoveryMutex sync.Mutex
-	replacedEpoch atomic.Uint64
+	// promisedEpoch is that of promiseFileName. applyMutex serializes its changes.
+	promisedEpoch atomic.Uint64
 
 	conflict         atomic.Pointer[catalogConflict]
 	deletedInstances atomic.Pointer[[]catalog.InstanceID]
@@ -146,6 +147,11 @@ func (a *agent) openHost(ctx context.Context) (_ net.Listener, err error) {
 	if a.hostID, err = a.directory.loadHostID(); err != nil {
 		return nil, err
 	}
+	promisedEpoch, err := a.directory.loadPromisedEpoch()
+	if err != nil {
+		return nil, err
+	}
+	a.promisedEpoch.Store(promisedEpoch)
 	document, err := a.directory.loadDocument()
 	switch {
 	case errors.Is(err, fs.ErrNotExist) && a.Invitation != "":

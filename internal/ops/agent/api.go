@@ -34,6 +34,7 @@ const (
 	catalogPath = "/agent/catalog"
 	preparePath = "/agent/prepare-catalog"
 	recoverPath = "/agent/recover-catalog"
+	promisePath = "/agent/promise"
 	restartPath = "/agent/restart"
 	joinPath    = "/agent/join"
 )
@@ -60,7 +61,7 @@ type Status struct {
 	Version catalog.Version `json:"version"`
 	// CatalogID is the cluster ID of that document's catalog. An earlier build omits it.
 	CatalogID clusterfile.ID `json:"catalog_id,omitzero"`
-	// ReplacedEpoch is the epoch of the catalog that the agent is replacing, or 0.
+	// ReplacedEpoch precedes the epoch that the agent has promised to a recovery. It is 0 once the agent has the document of that epoch.
 	ReplacedEpoch uint64 `json:"replaced_epoch,omitempty"`
 	controller.HostStatus
 	// UnmanagedInstances must run on the host, but have no process that the agent could restart.
@@ -90,6 +91,7 @@ func (a *agent) listRoutes() []route {
 		{"GET " + cachePath, wire.RoleAdmin, 0, encodeResult(a.getCachedDocument)},
 		{"PUT " + cachePath, wire.RoleAdmin, catalog.MaxEncodedBytes, decodeArgument(a.requireNodeKey(func(_ context.Context, document *catalog.Document) error { return a.applyDocument(document) }))},
 		{"POST " + recoverPath, wire.RoleAdmin, 2 * catalog.MaxEncodedBytes, a.serveRecovery},
+		{"POST " + promisePath, wire.RoleAdmin, maxSmallRequestBytes, a.servePromise},
 		{"GET " + catalogPath, wire.RoleAdmin, 0, encodeResult(a.loadCatalog)},
 		{"PUT " + catalogPath, wire.RoleAdmin, catalog.MaxEncodedBytes + maxSmallRequestBytes, a.serveChange},
 		{"POST " + preparePath, wire.RoleAdmin, catalog.MaxEncodedBytes, decodeArgument(a.requireNodeKey(a.prepareCatalog))},
@@ -189,7 +191,7 @@ func (r *route) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	switch response, err := r.handle(request.Context(), body); {
 	case errors.Is(err, catalog.ErrConflict):
 		http.Error(writer, err.Error(), http.StatusConflict)
-	case errors.Is(err, catalog.ErrInvalidInvitation), errors.Is(err, errNeedsNodeKey), errors.Is(err, errTokenRevoked), errors.Is(err, errCatalogConflict), errors.Is(err, errCatalogFenced):
+	case errors.Is(err, catalog.ErrInvalidInvitation), errors.Is(err, errNeedsNodeKey), errors.Is(err, errTokenRevoked), isRefusal(err):
 		http.Error(writer, err.Error(), http.StatusForbidden)
 	case errors.Is(err, kv.ErrInvalid):
 		http.Error(writer, err.Error(), http.StatusUnprocessableEntity)
@@ -216,11 +218,13 @@ func (a *agent) authenticateCaller(request *http.Request) *tokens.Identity {
 func (a *agent) getStatus() Status {
 	status := Status{ClusterID: a.files.ClusterID, HostID: a.hostID, Address: a.address, Report: a.report.Load(), Builds: a.builds.getBuilds(), Problems: a.problems.listMessages()}
 	status.Directory, status.Backup = datadir.FindRealPath(string(a.directory)), a.backup.getStatus()
-	// A recovery clears replacedEpoch after it has changed current, so the status has one of them.
-	status.ReplacedEpoch = a.replacedEpoch.Load()
 	current := a.current.Load()
 	if current == nil {
 		return status
+	}
+	// This follows the read of current, so a promise that the status lacks returns that document or a later one.
+	if promisedEpoch := a.promisedEpoch.Load(); promisedEpoch > current.Version.Epoch {
+		status.ReplacedEpoch = promisedEpoch - 1
 	}
 	status.Version, status.CatalogID, status.OutdatedInstances = current.Version, current.Catalog.ClusterID, a.listOutdatedInstances(current)
 	status.UnmanagedInstances = current.listUnmanagedInstances()

@@ -62,10 +62,7 @@ func (a *agent) serveChange(ctx context.Context, body []byte) ([]byte, error) {
 		return nil, err
 	}
 	return decodeArgument(func(ctx context.Context, next *catalog.Document) error {
-		if err := a.runFencedChange(ctx, func(current *view) error { return a.changeCatalog(ctx, current, request.TransactionID, next) }); err != nil {
-			return err
-		}
-		return a.peers.confirmChange(ctx, next)
+		return a.runFencedChange(ctx, func(current *view) error { return a.changeCatalog(ctx, current, request.TransactionID, next) })
 	})(ctx, request.Document)
 }
 

@@ -219,7 +219,15 @@ func (c *Cluster) Update(ctx context.Context, change func(*catalog.Document) err
 	})
 	if err == nil && document.Version == loadedVersion {
 		// The document may have the change from an attempt that was not confirmed.
-		err = c.client.confirmChange(ctx, document)
+		ctx, cancel := context.WithTimeout(ctx, loadTimeout)
+		defer cancel()
+		err = retry.RunUntilSuccess(ctx, waitPollInterval, func() error {
+			err := c.client.confirmDocument(ctx, document, document)
+			if isRefusal(err) {
+				return retry.MarkPermanent(err)
+			}
+			return err
+		})
 	}
 	return document, err
 }

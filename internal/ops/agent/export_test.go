@@ -7,9 +7,6 @@ import (
 	"github.com/puckett-rail/puckett/internal/ops/catalog"
 )
 
-// PrecheckTimeout limits the query for a recovery before a change is stored.
-const PrecheckTimeout = precheckTimeout
-
 // SetSourcePort sends the next change to port, on the host that has answered the last Load.
 func (c *Cluster) SetSourcePort(port int) { c.source.BasePort = port + 2 }
 
@@ -17,6 +14,7 @@ func (c *Cluster) SetSourcePort(port int) { c.source.BasePort = port + 2 }
 var (
 	ClaimEpoch      = (*Cluster).claimEpoch
 	RequestRecovery = (*Cluster).requestRecovery
+	RequestPromise  = (*Client).requestPromise
 )
 
 // SendCandidate makes the request with which claimEpoch offers document to host.

@@ -5,57 +5,202 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
+	"net/http"
+	"os"
 	"slices"
-	"sync"
-	"sync/atomic"
+	"strings"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/base/fileutil"
+	"github.com/puckett-rail/puckett/internal/base/mutation"
+	"github.com/puckett-rail/puckett/internal/base/retry"
 	"github.com/puckett-rail/puckett/internal/ops/catalog"
 )
 
-// One agent performs a recovery. It sets Status.ReplacedEpoch, then reads the old catalog, and clears that field only
-// once it has installed the new catalog or failed. A change is first stored, and then confirmed only if no agent has that
-// field or a later epoch. So the recovery reads the change, or the change sees the recovery. See journal/catalog.md.
+// A change is confirmed once a quorum of the voters has synced its document without having promised a later epoch. A recovery
+// first gets a durable promise of its epoch from a quorum, and then reads those agents' documents. The quorums intersect, so the
+// recovery reads the change or the change is not confirmed, whichever process is killed, paused or cut off. An agent promises
+// each epoch once, so two recoveries cannot share one. See journal/catalog.md.
 
 const (
-	// confirmationTimeout is how long a stored change waits for a silent agent.
-	confirmationTimeout = 2 * time.Second
-	// maxRecoveryPause is the longest pause of its agent after which a recovery need not read again. After confirmationTimeout a change may have missed it.
-	maxRecoveryPause = confirmationTimeout / 2
-	// precheckTimeout limits the check before a change, which only avoids storing one that cannot be confirmed.
-	precheckTimeout = 100 * time.Millisecond
+	// confirmationTimeout is how long one attempt of a change waits for a quorum.
+	confirmationTimeout      = 3 * time.Second
+	confirmationPollInterval = 100 * time.Millisecond
+	// maxListedHostCount limits the hosts that an error names.
+	maxListedHostCount = 12
+	promiseFileName    = "promise.json"
 )
 
-var (
-	errCatalogFenced  = errors.New("'cluster recover-catalog' is replacing the catalog; repeat the change after that command")
-	errRecoveryPaused = errors.New("the agent was paused during the recovery")
-)
+var errCatalogFenced = errors.New("'cluster recover-catalog' is replacing the catalog; repeat the change after that command, and repeat that command if it has failed")
 
-// checkNoRecovery fails if an agent of hosts answers within timeout that it is replacing the catalog of epoch, or has replaced it.
-func (c *Client) checkNoRecovery(ctx context.Context, hosts []catalog.Host, epoch uint64, timeout time.Duration) error {
-	var isFenced atomic.Bool
-	_ = forEachHostWithTimeout(ctx, hosts, timeout, func(ctx context.Context, index int) error { // It reports no error.
-		if hosts[index].State == catalog.HostRemoved {
-			return nil
+// isRefusal reports whether err prevents each change until a recovery has completed.
+func isRefusal(err error) bool {
+	return errors.Is(err, errCatalogFenced) || errors.Is(err, errCatalogConflict) || errors.Is(err, errLostHostsReturned)
+}
+
+// promise is the content of promiseFileName, and the request of promisePath.
+type promise struct {
+	Epoch uint64 `json:"epoch"`
+}
+
+// loadPromisedEpoch returns 0 if the agent has made no promise.
+func (d directory) loadPromisedEpoch() (uint64, error) {
+	var stored promise
+	content, err := os.ReadFile(d.getPath(promiseFileName))
+	if err == nil {
+		err = json.Unmarshal(content, &stored)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return 0, fmt.Errorf("load %s: %w; copy that file from another host", d.getPath(promiseFileName), err)
+	}
+	return stored.Epoch, nil
+}
+
+// servePromise promises to confirm no document before the requested epoch, and returns the cached document.
+func (a *agent) servePromise(ctx context.Context, body []byte) ([]byte, error) {
+	if !a.hasFullAccess(ctx) {
+		return nil, fmt.Errorf("create a catalog: %w", errNeedsNodeKey)
+	}
+	var request promise
+	if err := json.Unmarshal(body, &request); err != nil {
+		return nil, err
+	}
+	a.applyMutex.Lock()
+	defer a.applyMutex.Unlock()
+	current := a.current.Load()
+	if current == nil {
+		return nil, errNotAdopted
+	}
+	if latestEpoch := max(a.promisedEpoch.Load(), current.Version.Epoch); request.Epoch <= latestEpoch {
+		return nil, fmt.Errorf("the requested epoch is %d, expected one above %d; another recovery is running", request.Epoch, latestEpoch)
+	}
+	content, err := json.Marshal(request)
+	if err == nil {
+		err = fileutil.WriteFile(a.directory.getPath(promiseFileName), content, fileMode)
+	}
+	if err != nil {
+		return nil, err
+	}
+	a.promisedEpoch.Store(request.Epoch)
+	return current.Encode()
+}
+
+// requestPromise returns the document that host had when it promised epoch.
+func (c *Client) requestPromise(ctx context.Context, host *catalog.Host, epoch uint64) (*catalog.Document, error) {
+	body, err := json.Marshal(promise{Epoch: epoch})
+	if err != nil {
+		return nil, err
+	}
+	content, err := c.sendRequest(ctx, host.GetAgentAddress(), http.MethodPost, promisePath, body)
+	if errors.Is(err, errUnknownPath) {
+		// An agent of the previous release cannot promise, and confirms a change before any cache has it.
+		if document, err := c.queryDocument(ctx, host, catalogPath); err == nil {
+			return document, nil
 		}
-		if status, err := c.GetStatus(ctx, &hosts[index]); err == nil && (status.ReplacedEpoch >= epoch || status.Version.Epoch > epoch) {
-			isFenced.Store(true)
-		}
-		return nil
-	})
-	if isFenced.Load() {
+		return c.GetCachedDocument(ctx, host)
+	} else if err != nil {
+		return nil, err
+	}
+	return catalog.Decode(content)
+}
+
+// checkNoPromise fails while the agent waits for the catalog of an epoch after epoch.
+func (a *agent) checkNoPromise(epoch uint64) error {
+	if a.promisedEpoch.Load() > epoch {
 		return errCatalogFenced
 	}
-	return ctx.Err()
+	return nil
 }
 
-// confirmChange fails unless a recovery would read document, which the catalog has stored.
-func (c *Client) confirmChange(ctx context.Context, document *catalog.Document) error {
-	return c.checkNoRecovery(ctx, document.Hosts, document.Version.Epoch, confirmationTimeout)
+// replicateDocument returns nil once host has synced document or a successor, without a promise of a later epoch.
+func (c *Client) replicateDocument(ctx context.Context, host *catalog.Host, document *catalog.Document) error {
+	checkStatus := func() (isOutdated bool, _ error) {
+		switch status, err := c.GetStatus(ctx, host); {
+		case err != nil:
+			return false, err
+		case status.Version.Epoch > document.Version.Epoch,
+			status.ReplacedEpoch >= document.Version.Epoch && !mutation.IsActive("confirmation-ignores-promise"):
+			return false, retry.MarkPermanent(errCatalogFenced)
+		case status.Version.Epoch == document.Version.Epoch && status.CatalogID != 0 && status.CatalogID != document.Catalog.ClusterID:
+			return false, retry.MarkPermanent(errCatalogConflict)
+		case document.Version.IsAfter(status.Version):
+			return true, fmt.Errorf("the agent has version %v, expected %v", status.Version, document.Version)
+		}
+		return false, nil
+	}
+	return retry.RunUntilSuccess(ctx, confirmationPollInterval, func() error {
+		isOutdated, err := checkStatus()
+		// A caller without the node key cannot send the document, and waits until the agent has read the catalog.
+		if isOutdated && c.sendDocument(ctx, host, http.MethodPut, cachePath, document) == nil {
+			_, err = checkStatus()
+		}
+		return err
+	})
 }
 
-// runFencedChange returns nil only for a change that was stored before the agent knew of a conflict. Unless the change
-// is the controller's, for which a recovery skips generations, the caller continues with confirmChange.
+// confirmDocument returns nil once every recovery would read document, which the catalog has stored. That needs a quorum of
+// its voters, and one of those of previous, from which a recovery may start.
+func (c *Client) confirmDocument(ctx context.Context, previous, document *catalog.Document) error {
+	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+	defer cancel()
+	type answer struct {
+		hostID catalog.HostID
+		err    error
+	}
+	previousVoters, voters := previous.ListVoters(), document.ListVoters()
+	hasQuorums := func(isMember func(*catalog.Host) bool) bool {
+		return catalog.HasQuorum(previousVoters, isMember) && catalog.HasQuorum(voters, isMember)
+	}
+	hosts := mergeHosts(voters, previousVoters)
+	answers := make(chan answer, len(hosts))
+	for _, host := range hosts {
+		go func() { answers <- answer{host.ID, c.replicateDocument(ctx, &host, document)} }()
+	}
+	isConfirmed, isRefused := map[catalog.HostID]bool{}, map[catalog.HostID]bool{}
+	hasConfirmed := func(host *catalog.Host) bool { return isConfirmed[host.ID] }
+	var refusal error
+	for range hosts {
+		result := <-answers
+		if isConfirmed[result.hostID] = result.err == nil; hasQuorums(hasConfirmed) {
+			return nil
+		}
+		if isRefusal(result.err) {
+			if refusal, isRefused[result.hostID] = result.err, true; !hasQuorums(func(host *catalog.Host) bool { return !isRefused[host.ID] }) {
+				break
+			}
+		}
+	}
+	if refusal != nil {
+		return refusal
+	}
+	return newQuorumError(hosts, hasConfirmed)
+}
+
+// newQuorumError names those of voters that isMember does not accept.
+func newQuorumError(voters []catalog.Host, isMember func(*catalog.Host) bool) error {
+	var addresses []string
+	for _, host := range voters {
+		if !isMember(&host) {
+			addresses = append(addresses, host.Address)
+		}
+	}
+	missingCount := len(addresses)
+	if missingCount > maxListedHostCount {
+		addresses = append(addresses[:maxListedHostCount], "...")
+	}
+	return fmt.Errorf("the agents of %d of the %d hosts with replicas do not answer or cannot write (%s), so the others have no majority; "+
+		"start them or, if those machines are permanently off, name them in 'cluster recover-catalog --lost-hosts'", missingCount, len(voters), strings.Join(addresses, ","))
+}
+
+// mergeHosts returns hosts, and those of others with another ID.
+func mergeHosts(hosts, others []catalog.Host) []catalog.Host {
+	isListed := matchHosts(hosts)
+	return slices.Concat(hosts, slices.DeleteFunc(slices.Clone(others), func(host catalog.Host) bool { return isListed(&host) }))
+}
+
+// runFencedChange returns nil only if the result of change is confirmed. It first confirms the stored document, so
+// a catalog without a quorum stores at most one change that a recovery does not read.
 func (a *agent) runFencedChange(ctx context.Context, change func(current *view) error) error {
 	current := a.current.Load()
 	if current == nil {
@@ -64,113 +209,22 @@ func (a *agent) runFencedChange(ctx context.Context, change func(current *view) 
 	if err := a.checkNoConflict(current.Version.Epoch); err != nil {
 		return err
 	}
-	if err := a.peers.checkNoRecovery(ctx, current.Hosts, current.Version.Epoch, precheckTimeout); err != nil {
+	previous, err := current.store.Load(ctx)
+	if err != nil {
+		return err
+	}
+	if err := a.peers.confirmDocument(ctx, previous, previous); err != nil {
 		return err
 	}
 	if err := change(current); err != nil {
 		return err
 	}
+	stored, err := current.store.Load(ctx)
+	if err != nil {
+		return err
+	}
+	if err := a.peers.confirmDocument(ctx, previous, stored); err != nil {
+		return err
+	}
 	return a.checkNoConflict(current.Version.Epoch)
-}
-
-// recoveryRequest has the latest document that the command knows, and the hosts that may receive the new catalog.
-type recoveryRequest struct {
-	Document json.RawMessage `json:"document"`
-	UpHosts  []catalog.Host  `json:"up_hosts"`
-}
-
-// serveRecovery replaces the catalog of the request's document, unless the agent has left that epoch.
-func (a *agent) serveRecovery(ctx context.Context, body []byte) ([]byte, error) {
-	if !a.hasFullAccess(ctx) {
-		return nil, fmt.Errorf("create a catalog: %w", errNeedsNodeKey)
-	}
-	var request recoveryRequest
-	if err := json.Unmarshal(body, &request); err != nil {
-		return nil, err
-	}
-	replaced, err := catalog.Decode(request.Document)
-	if err != nil {
-		return nil, err
-	}
-	a.recoveryMutex.Lock()
-	defer a.recoveryMutex.Unlock()
-	switch current := a.current.Load(); {
-	case current == nil:
-		return nil, errNotAdopted
-	case replaced.Data.ClusterID != current.Data.ClusterID:
-		return nil, fmt.Errorf("the document is of cluster %v, expected %v", replaced.Data.ClusterID, current.Data.ClusterID)
-	case current.Version.Epoch > replaced.Version.Epoch:
-		return nil, nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, syncTimeout)
-	defer cancel()
-	a.replacedEpoch.Store(replaced.Version.Epoch)
-	defer a.replacedEpoch.Store(0)
-	for {
-		if err := a.replaceCatalog(ctx, replaced, request.UpHosts); !errors.Is(err, errRecoveryPaused) {
-			return nil, err
-		}
-	}
-}
-
-// replaceCatalog is one attempt of a recovery.
-func (a *agent) replaceCatalog(ctx context.Context, replaced *catalog.Document, upHosts []catalog.Host) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var detector pauseDetector
-	detector.recordTick(time.Now())
-	go repeatUntilDone(ctx, processInterval, func() { detector.recordTick(time.Now()) })
-	c := &Cluster{directory: a.directory, client: a.peers}
-	documents := append(c.readDocuments(ctx, replaced), a.current.Load().Document)
-	if latest := findLatest(documents); latest.Version.Epoch > replaced.Version.Epoch {
-		// A concurrent recovery has replaced the catalog, and its own is not fenced.
-		return a.applyDocument(latest)
-	}
-	document, err := c.buildRecoveredDocument(ctx, documents)
-	if err != nil {
-		return err
-	}
-	if err := c.prepareCatalog(ctx, document, matchHosts(upHosts)); err != nil {
-		return err
-	}
-	if detector.recordTick(time.Now()) > maxRecoveryPause {
-		return errRecoveryPaused
-	}
-	return a.applyDocument(document)
-}
-
-// readDocuments returns replaced, and the document of each catalog and each agent's cache that answers.
-func (c *Cluster) readDocuments(ctx context.Context, replaced *catalog.Document) []*catalog.Document {
-	readPath := func(path string, timeout time.Duration) []*catalog.Document {
-		documents := make([]*catalog.Document, len(replaced.Hosts))
-		// A lost catalog or a dead host has an error.
-		_ = forEachHostWithTimeout(ctx, replaced.Hosts, timeout, func(ctx context.Context, index int) error {
-			document, err := c.client.queryDocument(ctx, &replaced.Hosts[index], path)
-			if err == nil && document.IsManaged() && document.Data.ClusterID == replaced.Data.ClusterID {
-				documents[index] = document
-			}
-			return err
-		})
-		return documents
-	}
-	// The caches are read last, because they may advance while a read of the catalog fails.
-	return slices.Concat([]*catalog.Document{replaced}, readPath(catalogPath, storeTimeout), readPath(cachePath, queryTimeout))
-}
-
-// pauseDetector measures the intervals between the calls of recordTick.
-type pauseDetector struct {
-	mutex       sync.Mutex
-	tickTime    time.Time
-	maxInterval time.Duration
-}
-
-// recordTick returns the longest interval so far. It also uses the wall clock, because the monotonic one stops while the machine is suspended.
-func (d *pauseDetector) recordTick(now time.Time) time.Duration {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if !d.tickTime.IsZero() {
-		d.maxInterval = max(d.maxInterval, now.Sub(d.tickTime), now.Round(0).Sub(d.tickTime.Round(0)))
-	}
-	d.tickTime = now
-	return d.maxInterval
 }

@@ -10,10 +10,10 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
+	"sync/atomic"
 	"testing"
-	"time"
 
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/net/pki"
 	"github.com/puckett-rail/puckett/internal/ops/agent"
 	"github.com/puckett-rail/puckett/internal/ops/catalog"
@@ -25,18 +25,38 @@ func (c *testCluster) openManagedCluster() *agent.Cluster {
 	return managed
 }
 
-// requireRecoveredSetting waits for the catalog of epoch 2, and compares its copies_per_host.
-func (c *testCluster) requireRecoveredSetting(expected int) {
+// requireRecoveredSetting waits until the catalog and the agents of machines have epoch, and compares copies_per_host.
+func (c *testCluster) requireRecoveredSetting(epoch uint64, expected int, machines ...*machine) {
 	c.t.Helper()
 	var document *catalog.Document
 	c.waitUntil(func() (err error) {
-		if document, err = c.openManagedCluster().Load(c.t.Context()); err == nil && document.Version.Epoch != 2 {
-			err = fmt.Errorf("the epoch is %d, expected 2", document.Version.Epoch)
+		if document, err = c.openManagedCluster().Load(c.t.Context()); err == nil && document.Version.Epoch != epoch {
+			err = fmt.Errorf("the epoch is %d, expected %d", document.Version.Epoch, epoch)
+		}
+		for _, m := range machines {
+			if actual := m.loadCachedDocument().Version.Epoch; actual != epoch {
+				err = fmt.Errorf("host %s has epoch %d, expected %d", m.address, actual, epoch)
+			}
 		}
 		return err
 	})
 	if actual := document.Settings.CopiesPerHost; actual != expected {
 		c.t.Errorf("copies_per_host is %d, expected %d", actual, expected)
+	}
+}
+
+// requestFirstPromise requests epoch 2, as the first recovery of a cluster does.
+func (c *testCluster) requestFirstPromise(m *machine) (*catalog.Document, error) {
+	host, err := m.loadCachedDocument().GetHostByAddress(m.address)
+	requireNoError(c.t, err)
+	return agent.RequestPromise(agent.NewClient(&pki.Credentials{}), c.t.Context(), host, 2)
+}
+
+func (c *testCluster) waitForAgents(machines ...*machine) {
+	for _, m := range machines {
+		host, err := m.loadCachedDocument().GetHostByAddress(m.address)
+		requireNoError(c.t, err)
+		c.waitUntil(func() error { return checkAgentAnswers(c.t, c.directory, host.ID) })
 	}
 }
 
@@ -46,57 +66,94 @@ func TestDelayedRecoveryKeepsLaterChanges(t *testing.T) {
 	c.requireCommand("set", "copies_per_host=7")
 	// The second request is for an epoch that has ended.
 	for range 2 {
-		_, err := agent.RequestRecovery(c.openManagedCluster(), t.Context(), outdated, outdated.Hosts)
+		_, err := agent.RequestRecovery(c.openManagedCluster(), t.Context(), outdated, outdated.Hosts, nil)
 		requireNoError(t, err)
-		c.requireRecoveredSetting(7)
+		c.requireRecoveredSetting(2, 7)
 	}
 }
 
-func TestRecoveryFencesARestartedAgentAndSurvivesAPause(t *testing.T) {
+func TestInterruptedRecoveryKeepsLaterChanges(t *testing.T) {
 	c := startManagedCluster(t, 1, 3)
-	machines := slices.SortedFunc(slices.Values(c.machines), func(a, b *machine) int { return strings.Compare(a.readHostFile(), b.readHostFile()) })
-	replaced, managed, result := c.loadDocument(), c.openManagedCluster(), make(chan error, 1)
-	// The recovery cannot prepare the new catalog until this agent continues.
-	silentPIDs := []int{machines[2].agent.Process.Pid}
-	signalProcesses(t, syscall.SIGSTOP, silentPIDs)
-	machines[1].killAgent()
-	go func() {
-		_, err := agent.RequestRecovery(managed, t.Context(), replaced, replaced.Hosts)
-		result <- err
-	}()
-	machines[1].startAgent()
-	c.waitUntil(func() error {
-		if len(listCatalogDirectories(machines[0].directory)) < 2 {
-			return errors.New("the recovery has not read the old catalog yet")
-		}
-		return nil
-	})
+	c.joinMachine("--spare")
+	recovering, restarted := c.machines[0], c.machines[1]
+	// These steps leave the files of an agent that is killed just after it has stored the new epoch.
+	recovered, err := c.requestFirstPromise(recovering)
+	requireNoError(t, err)
+	_, err = c.requestFirstPromise(restarted)
+	requireNoError(t, err)
+	recovering.killAgent()
+	recovered.Version = catalog.Version{Epoch: 2, Revision: recovered.Version.Revision + 1}
+	requireNoError(t, recovered.AssignCatalog(clusterfile.NewID(), func(*catalog.Host) bool { return true }))
+	content, err := recovered.Encode()
+	requireNoError(t, errors.Join(err, os.WriteFile(filepath.Join(recovering.directory, clusterfile.CatalogFileName), content, 0o600)))
+
+	restarted.killAgent()
+	restarted.startAgent()
+	c.waitForAgents(restarted)
+	_, err = c.requestFirstPromise(restarted)
+	expectError(t, err, "expected one above 2")
 	c.expectFailure("is replacing the catalog", "set", "copies_per_host=6")
-	// A change does not wait for a silent agent, so the recovery must read again after this pause.
-	pids := []int{machines[0].agent.Process.Pid}
-	signalProcesses(t, syscall.SIGSTOP, pids)
+	c.requireCommand("recover-catalog")
 	c.requireCommand("set", "copies_per_host=7")
-	signalProcesses(t, syscall.SIGCONT, append(pids, silentPIDs...))
-	requireNoError(t, <-result)
-	c.requireRecoveredSetting(7)
+	recovering.startAgent()
+	c.requireRecoveredSetting(3, 7, c.machines...)
 }
 
-// startMockRecovery replaces the agent of m with a server that reports a recovery after responseDelay.
-func (c *testCluster) startMockRecovery(m *machine, responseDelay time.Duration) (restoreAgent func()) {
+func TestPromiseOfAMinorityBlocksNoChange(t *testing.T) {
+	c := startManagedCluster(t, 1, 3)
+	outdated := c.loadDocument()
+	_, err := c.requestFirstPromise(c.machines[0])
+	requireNoError(t, err)
+	c.requireCommand("set", "copies_per_host=7")
+	_, err = agent.RequestRecovery(c.openManagedCluster(), t.Context(), outdated, outdated.Hosts, nil)
+	requireNoError(t, err)
+	c.requireRecoveredSetting(3, 7, c.machines...)
+}
+
+// Both halves have a host in each zone.
+func TestOnlyOneHalfOfTheHostsCanRecover(t *testing.T) {
+	c := startManagedCluster(t, 2, 6)
+	outdated := c.loadDocument()
+	_, err := agent.RequestRecovery(c.openManagedCluster(), t.Context(), outdated, outdated.Hosts[3:], nil)
+	expectError(t, err, "the others have no majority")
+	c.requireCommand("set", "copies_per_host=7")
+	// Only the first half is certain to have this change.
+	for _, m := range c.machines[3:] {
+		m.killAgent()
+	}
+	c.requireCommand("set", "copies_per_host=8")
+	_, err = agent.RequestRecovery(c.openManagedCluster(), t.Context(), outdated, outdated.Hosts[:3], nil)
+	requireNoError(t, err)
+	c.requireRecoveredSetting(2, 8)
+}
+
+func TestRecoveryContinuesWithTheNextAgent(t *testing.T) {
+	c := startManagedCluster(t, 1, 3)
 	document := c.loadDocument()
-	host, err := document.GetHostByAddress(m.address)
+	// No agent has this ID, which is the lowest.
+	unreachable := catalog.Host{ID: "0", Address: formatAddress(3), BasePort: document.Hosts[0].BasePort}
+	_, err := agent.RequestRecovery(c.openManagedCluster(), t.Context(), document, append(slices.Clone(document.Hosts), unreachable), nil)
+	requireNoError(t, err)
+	c.requireRecoveredSetting(2, document.Settings.CopiesPerHost, c.machines...)
+}
+
+// startMockAgent replaces the agent of m with a server that reports its status, after the changes of editStatus.
+func (c *testCluster) startMockAgent(m *machine, editStatus func(status *agent.Status, hasReceivedDocument bool)) (restoreAgent func()) {
+	host, err := c.loadDocument().GetHostByAddress(m.address)
 	requireNoError(c.t, err)
 	status, err := agent.NewClient(&pki.Credentials{}).GetStatus(c.t.Context(), host)
 	requireNoError(c.t, err)
-	status.ReplacedEpoch = document.Version.Epoch
 	m.killAgent()
 	listener, err := net.Listen("tcp", host.GetAgentAddress())
 	requireNoError(c.t, err)
+	var hasReceivedDocument atomic.Bool
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /agent/status", func(writer http.ResponseWriter, _ *http.Request) {
-		time.Sleep(responseDelay)
-		_ = json.NewEncoder(writer).Encode(status) // Fails only if the caller has disconnected.
+		edited := *status
+		editStatus(&edited, hasReceivedDocument.Load())
+		_ = json.NewEncoder(writer).Encode(edited) // Fails only if the caller has disconnected.
 	})
+	mux.HandleFunc("PUT /agent/cache", func(http.ResponseWriter, *http.Request) { hasReceivedDocument.Store(true) })
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: testTimeout}
 	go func() { _ = server.Serve(listener) }() // It returns http.ErrServerClosed.
 	c.t.Cleanup(func() { _ = server.Close() })
@@ -108,30 +165,48 @@ func (c *testCluster) startMockRecovery(m *machine, responseDelay time.Duration)
 
 func TestStoredChangeIsNotConfirmedDuringARecovery(t *testing.T) {
 	c := startManagedCluster(t, 1, 3)
-	// Only the query after the change is stored waits for this response.
-	c.startMockRecovery(c.machines[2], 2*agent.PrecheckTimeout)
-	c.expectFailure("is replacing the catalog", "set", "copies_per_host=6")
+	version := c.loadDocument().Version
+	for _, m := range c.machines[1:] {
+		// The promise follows the check before the change, and precedes the receipt of its document.
+		c.startMockAgent(m, func(status *agent.Status, hasReceivedDocument bool) {
+			if status.Version = version; hasReceivedDocument {
+				status.ReplacedEpoch, status.Version.Revision = version.Epoch, version.Revision+1
+			}
+		})
+	}
+	// The second command finds its value in the catalog.
+	for range 2 {
+		c.expectFailure("is replacing the catalog", "set", "copies_per_host=6")
+	}
+	if actual := c.loadDocument().Settings.CopiesPerHost; actual != 6 {
+		t.Errorf("copies_per_host is %d, expected the stored 6", actual)
+	}
 }
 
 func TestJoiningAgentWaitsForARecovery(t *testing.T) {
-	c := startManagedCluster(t, 1, 3)
-	joining := newMachine(t, formatAddress(3))
-	words := strings.Fields(c.requireCommand("invite", "--spare", "--address", joining.address))
-	restoreAgent := c.startMockRecovery(c.machines[2], 0)
-	joining.startAgent("--join", words[len(words)-1])
-	c.waitUntil(func() error {
-		content, err := os.ReadFile(filepath.Join(joining.directory, "..", "agent.log"))
-		if err == nil && !strings.Contains(string(content), "is replacing the catalog") {
-			err = fmt.Errorf("the log of the joining agent is %q, expected the recovery in it", content)
-		}
-		return err
-	})
-	restoreAgent()
-	c.waitUntil(func() error {
-		host, err := c.loadDocument().GetHostByAddress(joining.address)
-		if err != nil {
-			return err
-		}
-		return checkAgentAnswers(t, c.directory, host.ID)
-	})
+	for expectedText, editStatus := range map[string]func(*agent.Status, bool){
+		"is replacing the catalog": func(status *agent.Status, _ bool) { status.ReplacedEpoch = status.Version.Epoch },
+		"two commands":             func(status *agent.Status, _ bool) { status.CatalogID++ },
+	} {
+		t.Run(expectedText, func(t *testing.T) {
+			c := startManagedCluster(t, 1, 3)
+			joining := newMachine(t, formatAddress(3))
+			words := strings.Fields(c.requireCommand("invite", "--spare", "--address", joining.address))
+			restoreFirst, restoreSecond := c.startMockAgent(c.machines[1], editStatus), c.startMockAgent(c.machines[2], editStatus)
+			joining.startAgent("--join", words[len(words)-1])
+			c.waitUntil(func() error {
+				content, err := os.ReadFile(filepath.Join(joining.directory, "..", "agent.log"))
+				if err == nil && !strings.Contains(string(content), expectedText) {
+					err = fmt.Errorf("the log of the joining agent is %q, expected %q in it", content, expectedText)
+				}
+				return err
+			})
+			restoreFirst()
+			restoreSecond()
+			// A restart ends the agent's record of a conflict.
+			c.machines[0].killAgent()
+			c.machines[0].startAgent()
+			c.waitForJoin(joining)
+		})
+	}
 }

@@ -320,6 +320,11 @@ func (c *testCluster) joinMachine(flags ...string) (invitation string) {
 	words := strings.Fields(c.requireCommand("invite", append(flags, "--address", m.address)...))
 	m.startAgent("--join", words[len(words)-1])
 	c.machines = append(c.machines, m)
+	c.waitForJoin(m)
+	return words[len(words)-1]
+}
+
+func (c *testCluster) waitForJoin(m *machine) {
 	c.waitUntil(func() error {
 		// The catalog lists the host before its agent has saved its files and opened its port.
 		host, err := c.loadDocument().GetHostByAddress(m.address)
@@ -328,7 +333,6 @@ func (c *testCluster) joinMachine(flags ...string) (invitation string) {
 		}
 		return err
 	})
-	return words[len(words)-1]
 }
 
 func checkAgentAnswers(t *testing.T, directory string, id catalog.HostID) error {

@@ -135,11 +135,12 @@ func (a *agent) admitHost(ctx context.Context, body []byte) ([]byte, error) {
 		return document.RedeemInvitation(request.Secret, request.HostID, time.Now())
 	})
 	if err == nil {
-		err = a.peers.confirmChange(ctx, document)
+		// The document may have the host from an attempt that was not confirmed.
+		err = a.peers.confirmDocument(ctx, document, document)
 	}
-	if errors.Is(err, errCatalogFenced) {
+	if isRefusal(err) {
 		// That error has the status 403, after which a joining agent exits. This one has 503, so it retries.
-		return nil, errors.New("'cluster recover-catalog' is replacing the catalog")
+		return nil, errors.New(err.Error())
 	} else if err != nil {
 		return nil, err
 	}

@@ -7,8 +7,11 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/base/retry"
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/net/placement"
 	"github.com/puckett-rail/puckett/internal/net/tokens"
@@ -16,89 +19,270 @@ import (
 	"github.com/puckett-rail/puckett/internal/ops/catalog"
 )
 
-// recoveryGenerationStep puts next_generation above any that the lost catalog assigned after the latest cached document.
-const recoveryGenerationStep = 1024
+const (
+	// recoveryGenerationStep puts next_generation above any that the lost catalog assigned after the latest cached document.
+	recoveryGenerationStep = 1024
+	// maxRecoveryAttemptCount limits the agents that a command asks to perform the recovery.
+	maxRecoveryAttemptCount = 3
+	// promiseTimeout includes a sync, or a failed read of the catalog by an agent of the previous release.
+	promiseTimeout = 3 * storeTimeout
+)
 
 // RecoverCatalog replaces a lost catalog by a new one, from the latest document that an agent has. It changes no row of the data.
-func (c *Cluster) RecoverCatalog(ctx context.Context) (*catalog.Document, error) {
-	_, err := c.GetOverview(ctx) // It updates c.known.
-	if err != nil {
+// It needs a quorum of the voters other than those at lostAddresses, which the operator declares permanently off.
+func (c *Cluster) RecoverCatalog(ctx context.Context, lostAddresses []string) (*catalog.Document, error) {
+	if _, err := c.GetOverview(ctx); err != nil { // It updates c.known.
 		return nil, err
 	}
 	refusal := c.checkCatalogIsLost(ctx)
-	hosts := c.known.Hosts
-	cached := make([]*catalog.Document, len(hosts))
-	err = forEachHost(ctx, hosts, func(ctx context.Context, index int) (err error) {
-		if _, err = c.client.GetStatus(ctx, &hosts[index]); err == nil {
-			cached[index], err = c.client.GetCachedDocument(ctx, &hosts[index])
-		}
-		return err
-	})
-	if findLatest(cached) == nil {
-		return nil, fmt.Errorf("no agent answers: %w", err)
-	}
-	latest := findLatest(cached)
-	if refusal != nil && !slices.ContainsFunc(cached, func(other *catalog.Document) bool { return isConflicting(latest, other) }) {
-		return nil, refusal
-	}
-	var upHosts []catalog.Host
-	for index, host := range hosts {
-		if cached[index] != nil && host.State != catalog.HostRemoved {
-			upHosts = append(upHosts, host)
-		}
-	}
-	replaced := mergeDocuments(slices.Concat(cached, []*catalog.Document{c.known}))
-	// If a zone lacks a host, the operator needs the old catalog to let one join.
-	if err := replaced.Clone().AssignCatalog(clusterfile.NewID(), matchHosts(upHosts)); err != nil {
+	agents, err := c.discoverAgents(ctx)
+	if err != nil {
 		return nil, err
 	}
-	document, err := c.requestRecovery(ctx, replaced, upHosts)
+	latest, upHosts := findLatest(listDocuments(c.known, agents)), listHosts(agents)
+	isBlocked := slices.ContainsFunc(agents, func(state agentState) bool {
+		return state.replacedEpoch >= latest.Version.Epoch || isConflicting(latest, state.document)
+	})
+	if refusal != nil && !isBlocked && (len(lostAddresses) == 0 || catalog.HasQuorum(latest.ListVoters(), matchHosts(upHosts))) {
+		return nil, refusal
+	}
+	if _, err := c.buildRecoveredDocument(ctx, latest, agents, lostAddresses, latest.Version.Epoch+1); err != nil {
+		return nil, err
+	}
+	document, err := c.requestRecovery(ctx, latest, upHosts, lostAddresses)
 	if err != nil {
 		return nil, err
 	}
 	return document, c.publishCatalog(ctx, document)
 }
 
-// requestRecovery has the agent that decides each claim among upHosts replace the catalog of replaced. It returns that agent's new document.
-func (c *Cluster) requestRecovery(ctx context.Context, replaced *catalog.Document, upHosts []catalog.Host) (*catalog.Document, error) {
-	content, err := replaced.Encode()
-	if err == nil {
-		content, err = json.Marshal(recoveryRequest{Document: content, UpHosts: upHosts})
-	}
-	if err != nil {
-		return nil, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, 2*syncTimeout)
-	defer cancel()
-	first := findFirstHost(upHosts)
-	_, sendErr := c.client.sendRequest(ctx, first.GetAgentAddress(), http.MethodPost, recoverPath, content)
-	if !errors.Is(sendErr, errUnknownPath) {
-		return c.getAcceptedDocument(ctx, &first, replaced.Version.Epoch+1, sendErr)
-	}
-	// An agent of an earlier build has no fence.
-	document, err := c.buildRecoveredDocument(ctx, c.readDocuments(ctx, replaced))
-	if err != nil {
-		return nil, err
-	}
-	return c.claimEpoch(ctx, document, upHosts)
+// agentState is the answer of the agent of host to a recovery.
+type agentState struct {
+	host          catalog.Host
+	document      *catalog.Document
+	replacedEpoch uint64
 }
 
-// buildRecoveredDocument returns the first document of the epoch after that of documents. It has no new catalog yet.
-func (c *Cluster) buildRecoveredDocument(ctx context.Context, documents []*catalog.Document) (*catalog.Document, error) {
-	document := mergeDocuments(documents)
+func listHosts(agents []agentState) (hosts []catalog.Host) {
+	for _, state := range agents {
+		hosts = append(hosts, state.host)
+	}
+	return hosts
+}
+
+// listDocuments returns known, and the document of each of agents.
+func listDocuments(known *catalog.Document, agents []agentState) []*catalog.Document {
+	documents := []*catalog.Document{known}
+	for _, state := range agents {
+		documents = append(documents, state.document)
+	}
+	return documents
+}
+
+// queryAgents returns the states of those of hosts for which query succeeds within timeout, and the errors of the others.
+func (c *Cluster) queryAgents(ctx context.Context, hosts []catalog.Host, timeout time.Duration, query func(context.Context, *agentState) error) ([]agentState, error) {
+	agents := make([]agentState, len(hosts))
+	err := forEachHostWithTimeout(ctx, hosts, timeout, func(ctx context.Context, index int) error {
+		state := agentState{host: hosts[index]}
+		if err := query(ctx, &state); err != nil {
+			return err
+		} else if !state.document.IsManaged() || state.document.Data.ClusterID != c.known.Data.ClusterID {
+			return fmt.Errorf("its document has no catalog or is of cluster %v, expected %v", state.document.Data.ClusterID, c.known.Data.ClusterID)
+		}
+		agents[index] = state
+		return nil
+	})
+	return slices.DeleteFunc(agents, func(state agentState) bool { return state.document == nil }), err
+}
+
+func (c *Cluster) readAgentState(ctx context.Context, state *agentState) error {
+	status, err := c.client.GetStatus(ctx, &state.host)
+	if err == nil {
+		state.replacedEpoch = status.ReplacedEpoch
+		state.document, err = c.client.GetCachedDocument(ctx, &state.host)
+	}
+	return err
+}
+
+// discoverAgents asks the hosts of the known document, and those that the documents of their agents add.
+func (c *Cluster) discoverAgents(ctx context.Context) (agents []agentState, _ error) {
+	hosts := c.known.Hosts
+	for queriedCount := 0; queriedCount < len(hosts); {
+		found, err := c.queryAgents(ctx, hosts[queriedCount:], queryTimeout, c.readAgentState)
+		if agents, queriedCount = append(agents, found...), len(hosts); len(agents) == 0 {
+			return nil, fmt.Errorf("no agent answers: %w", err)
+		}
+		for _, state := range found {
+			hosts = mergeHosts(hosts, state.document.Hosts)
+		}
+	}
+	return agents, nil
+}
+
+// recoveryRequest has the latest document that the command knows, and the hosts whose agents have answered it.
+type recoveryRequest struct {
+	Document      json.RawMessage `json:"document"`
+	UpHosts       []catalog.Host  `json:"up_hosts"`
+	LostAddresses []string        `json:"lost_addresses,omitempty"`
+}
+
+// requestRecovery has an agent replace the catalog of latest, so that a killed command leaves no promise unfulfilled. It tries
+// upHosts in the order of their IDs, in which concurrent commands reach the same agent. It returns that agent's new document.
+func (c *Cluster) requestRecovery(ctx context.Context, latest *catalog.Document, upHosts []catalog.Host, lostAddresses []string) (*catalog.Document, error) {
+	content, err := latest.Encode()
+	if err == nil {
+		content, err = json.Marshal(recoveryRequest{Document: content, UpHosts: upHosts, LostAddresses: lostAddresses})
+	}
+	if err != nil {
+		return nil, err
+	}
+	requestFromHost := func(host *catalog.Host) (*catalog.Document, error) {
+		ctx, cancel := context.WithTimeout(ctx, 2*syncTimeout)
+		defer cancel()
+		_, sendErr := c.client.sendRequest(ctx, host.GetAgentAddress(), http.MethodPost, recoverPath, content)
+		if errors.Is(sendErr, errUnknownPath) {
+			// The agent is of the previous release.
+			sendErr = c.replaceCatalog(ctx, latest, upHosts, lostAddresses, func(document *catalog.Document) error {
+				return c.client.sendDocument(ctx, host, http.MethodPut, cachePath, document)
+			})
+		}
+		return c.getAcceptedDocument(ctx, host, latest.Version.Epoch+1, sendErr)
+	}
+	for _, host := range slices.SortedFunc(slices.Values(upHosts), compareHostIDs)[:min(len(upHosts), maxRecoveryAttemptCount)] {
+		document, hostErr := requestFromHost(&host)
+		if hostErr == nil || errors.Is(hostErr, admin.ErrDenied) {
+			return document, hostErr
+		}
+		err = errors.Join(err, hostErr)
+	}
+	return nil, err
+}
+
+// serveRecovery replaces the catalog of the request's document, unless the agent has left that epoch.
+func (a *agent) serveRecovery(ctx context.Context, body []byte) ([]byte, error) {
+	if !a.hasFullAccess(ctx) {
+		return nil, fmt.Errorf("create a catalog: %w", errNeedsNodeKey)
+	}
+	var request recoveryRequest
+	if err := json.Unmarshal(body, &request); err != nil {
+		return nil, err
+	}
+	latest, err := catalog.Decode(request.Document)
+	if err != nil {
+		return nil, err
+	}
+	a.recoveryMutex.Lock()
+	defer a.recoveryMutex.Unlock()
+	switch current := a.current.Load(); {
+	case current == nil:
+		return nil, errNotAdopted
+	case latest.Data.ClusterID != current.Data.ClusterID:
+		return nil, fmt.Errorf("the document is of cluster %v, expected %v", latest.Data.ClusterID, current.Data.ClusterID)
+	case current.Version.Epoch > latest.Version.Epoch:
+		return nil, nil
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), syncTimeout)
+	defer cancel()
+	c := &Cluster{directory: a.directory, client: a.peers, known: latest}
+	err = c.replaceCatalog(ctx, latest, request.UpHosts, request.LostAddresses, a.applyDocument)
+	if isRefusal(err) {
+		// That error has the status 403, after which the command tries no other agent.
+		return nil, errors.New(err.Error())
+	}
+	return nil, err
+}
+
+// replaceCatalog is one attempt of a recovery. It passes the first document of the new catalog to install.
+func (c *Cluster) replaceCatalog(ctx context.Context, latest *catalog.Document, upHosts []catalog.Host, lostAddresses []string, install func(*catalog.Document) error) error {
+	agents, queryErr := c.queryAgents(ctx, upHosts, queryTimeout, c.readAgentState)
+	if later := findLatest(listDocuments(latest, agents)); later.Version.Epoch > latest.Version.Epoch {
+		// A concurrent recovery has replaced the catalog.
+		return install(later)
+	}
+	epoch := latest.Version.Epoch + 1
+	for _, state := range agents {
+		epoch = max(epoch, state.replacedEpoch+2)
+	}
+	// A promise blocks changes until a recovery completes, so one that cannot complete requests none.
+	if _, err := c.buildRecoveredDocument(ctx, latest, agents, lostAddresses, epoch); err != nil {
+		return errors.Join(err, queryErr)
+	}
+	agents, queryErr = c.queryAgents(ctx, listHosts(agents), promiseTimeout, func(ctx context.Context, state *agentState) (err error) {
+		state.document, err = c.client.requestPromise(ctx, &state.host, epoch)
+		return err
+	})
+	document, err := c.buildRecoveredDocument(ctx, latest, agents, lostAddresses, epoch)
+	if err != nil {
+		return errors.Join(err, queryErr)
+	}
+	if err := c.prepareCatalog(ctx, document); err != nil {
+		return err
+	}
+	return install(document)
+}
+
+// buildRecoveredDocument returns the first document of epoch, with a catalog on the hosts of agents. It fails unless they are a quorum.
+func (c *Cluster) buildRecoveredDocument(ctx context.Context, known *catalog.Document, agents []agentState, lostAddresses []string, epoch uint64) (*catalog.Document, error) {
+	document, isUp := mergeDocuments(listDocuments(known, agents)), matchHosts(listHosts(agents))
+	if document.Version.Epoch >= epoch {
+		return nil, fmt.Errorf("another recovery has created the catalog of epoch %d", document.Version.Epoch)
+	}
+	voters := slices.DeleteFunc(document.ListVoters(), func(host catalog.Host) bool { return slices.Contains(lostAddresses, host.Address) })
+	for _, address := range lostAddresses {
+		host, err := document.GetHostByAddress(address)
+		if err != nil {
+			return nil, err
+		} else if isUp(host) {
+			return nil, fmt.Errorf("the agent of %s answers, so that host is not lost", address)
+		}
+		host.State = catalog.HostDraining
+	}
+	if len(voters) > 0 && !catalog.HasQuorum(voters, isUp) && !mutation.IsActive("recovery-needs-no-quorum") {
+		return nil, newQuorumError(voters, isUp)
+	}
 	nodes, err := c.newMonitor(document, catalog.DataGroup)
 	if err != nil {
 		return nil, err
 	}
 	defer nodes.CloseConnections()
 	nodes.RefreshPlacement(ctx)
-	document.Version = catalog.Version{Epoch: document.Version.Epoch + 1, Revision: document.Version.Revision + 1}
-	return document, advanceGenerations(document, nodes.GetConfig().GetLocations())
+	isForced := len(lostAddresses) > 0 &&
+		(document.Release.ActiveFormat.Supports(format.FeatureForcedRecovery) || nodes.QueryTopology(ctx).SupportsFeature(format.FeatureForcedRecovery))
+	if isForced {
+		document.ForcedRecoveries = append(document.ForcedRecoveries, catalog.ForcedRecovery{Base: document.Version, Epoch: epoch})
+	}
+	document.Version = catalog.Version{Epoch: epoch, Revision: document.Version.Revision + 1}
+	if err := advanceGenerations(document, nodes.GetConfig().GetLocations()); err != nil {
+		return nil, err
+	}
+	interimIndex := slices.IndexFunc(document.Hosts, func(host catalog.Host) bool { return host.State != catalog.HostRemoved && isUp(&host) })
+	switch err = document.Clone().AssignCatalog(clusterfile.NewID(), isUp); {
+	case err == nil:
+		err = document.AssignCatalog(clusterfile.NewID(), isUp)
+	case isForced && interimIndex >= 0:
+		document.AssignInterimCatalog(clusterfile.NewID(), &document.Hosts[interimIndex])
+		err = nil
+	case len(lostAddresses) > 0:
+		err = fmt.Errorf("%w; a catalog on one host needs a running data node with format %d", err, format.FeatureForcedRecovery)
+	case document.HasInterimCatalog():
+		err = fmt.Errorf("%w; let a machine join with 'cluster invite'", err)
+	default:
+		err = fmt.Errorf("%w; start one or, if its machines are permanently off, name them in --lost-hosts", err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return document, document.Validate()
 }
 
-// mergeDocuments returns a copy of the latest of documents, with the revocations of all, and the tokens of another catalog of its epoch.
+// mergeDocuments returns a copy of the latest of documents, with the revocations of all, and the tokens of a conflicting catalog.
+// An interim catalog has moved no replica, so it yields to a document whose changes it omits.
 func mergeDocuments(documents []*catalog.Document) *catalog.Document {
-	merged := findLatest(documents).Clone()
+	merged := findLatest(slices.DeleteFunc(slices.Clone(documents), func(document *catalog.Document) bool {
+		return document != nil && slices.ContainsFunc(documents, func(other *catalog.Document) bool {
+			return other != nil && document.OmitsChangesOf(other) && document.HasInterimCatalog()
+		})
+	})).Clone()
 	for _, other := range documents {
 		if other == nil {
 			continue

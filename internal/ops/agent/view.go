@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/net/placement"
 	"github.com/puckett-rail/puckett/internal/net/tokens"
@@ -70,6 +72,13 @@ func (a *agent) applyDocument(document *catalog.Document) error {
 		return errCatalogConflict
 	case previous != nil && !document.Version.IsAfter(previous.Version):
 		return nil
+	case previous != nil && document.Version.Epoch > previous.Version.Epoch && document.Version.Epoch < a.promisedEpoch.Load():
+		// It would delete the directories that the later recovery has prepared.
+		return errCatalogFenced
+	case previous != nil && document.Version.Epoch != a.promisedEpoch.Load() && document.OmitsChangesOf(previous.Document) &&
+		!mutation.IsActive("agent-accepts-any-forced-recovery"):
+		a.recordConflict(previous.Version.Epoch, errLostHostsReturned)
+		return errLostHostsReturned
 	case next.host == nil && previous == nil:
 		return fmt.Errorf("the document lacks the host ID %s", a.hostID)
 	}
@@ -206,7 +215,7 @@ func (a *agent) refreshDocument(ctx context.Context, isBooting bool) {
 			switch status, err := a.peers.GetStatus(ctx, &peer); {
 			case err != nil:
 			case status.Version.Epoch == current.Version.Epoch && status.CatalogID != 0 && status.CatalogID != current.Catalog.ClusterID:
-				a.recordConflict(status.Version.Epoch)
+				a.recordConflict(status.Version.Epoch, errCatalogConflict)
 			case status.Version.IsAfter(a.current.Load().Version):
 				if document, err := a.peers.GetCachedDocument(ctx, &peer); err == nil {
 					a.problems.recordResult(applyTask, a.applyDocument(document))
@@ -234,7 +243,8 @@ func (a *agent) refreshDocument(ctx context.Context, isBooting bool) {
 		a.problems.recordResult(readTask, err)
 	}
 	requests.Wait()
-	a.problems.recordResult(changeTask, a.checkNoConflict(a.current.Load().Version.Epoch))
+	epoch := a.current.Load().Version.Epoch
+	a.problems.recordResult(changeTask, cmp.Or(a.checkNoConflict(epoch), a.checkNoPromise(epoch)))
 	if !a.hasInstalledCredentials.Load() {
 		a.applyMutex.Lock()
 		defer a.applyMutex.Unlock()

@@ -80,6 +80,9 @@ func (d *Document) buildContent(groupID GroupID, self *Host) *clusterfile.Conten
 	}
 	for _, host := range d.Hosts {
 		if entry := group.buildHostEntry(&host); len(entry.Nodes)+len(entry.Incoming) > 0 {
+			if groupID == CatalogGroup && d.HasInterimCatalog() {
+				entry.Zone = nil
+			}
 			content.Hosts = append(content.Hosts, entry)
 		}
 	}

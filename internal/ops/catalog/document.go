@@ -39,6 +39,8 @@ type Document struct {
 	Tokens          []tokens.Entry   `json:"tokens,omitempty"`
 	Certificates    pki.Certificates `json:"certificates,omitzero"`
 	Invitations     []Invitation     `json:"invitations,omitempty"`
+	// ForcedRecoveries is empty before format.FeatureForcedRecovery.
+	ForcedRecoveries []ForcedRecovery `json:"forced_recoveries,omitempty"`
 }
 
 // Version orders the documents of a cluster. Revision rises with each change, and Epoch with each recovery of a lost catalog.
@@ -224,6 +226,7 @@ func (d *Document) Clone() *Document {
 	clone.Sources, clone.Hosts = slices.Clone(d.Sources), slices.Clone(d.Hosts)
 	clone.Tokens, clone.Invitations = slices.Clone(d.Tokens), slices.Clone(d.Invitations)
 	clone.Settings.Tuning, clone.Sharding = maps.Clone(d.Settings.Tuning), d.Sharding.Clone()
+	clone.ForcedRecoveries = slices.Clone(d.ForcedRecoveries)
 	return &clone
 }
 

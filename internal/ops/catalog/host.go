@@ -245,8 +245,12 @@ func (d *Document) AssignCatalog(clusterID clusterfile.ID, isEligible func(*Host
 				d.Hosts[index].Zone = zone
 			}
 		}
-		port := getCatalogPort(&d.Hosts[index], zone)
-		d.Catalog.Replicas[zone] = Replica{Instance: Instance{HostID: d.Hosts[index].ID, HTTPPort: port, BinaryPort: port + 1}, NextGeneration: 1}
+		d.Catalog.Replicas[zone] = newCatalogReplica(&d.Hosts[index], zone)
 	}
 	return nil
+}
+
+func newCatalogReplica(host *Host, zone int) Replica {
+	port := getCatalogPort(host, zone)
+	return Replica{Instance: Instance{HostID: host.ID, HTTPPort: port, BinaryPort: port + 1}, NextGeneration: 1}
 }

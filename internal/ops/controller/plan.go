@@ -162,6 +162,10 @@ func (p *planner) finishDecision() Decision {
 
 // checkDocumentIsCurrent fails if the catalog may have lost a change. It could then assign a generation twice.
 func (p *planner) checkDocumentIsCurrent() error {
+	// A recovery may discard such a catalog, so it must not assign a generation.
+	if p.HasInterimCatalog() {
+		return catalog.ErrInterimCatalog
+	}
 	for _, id := range p.ListReplicas() {
 		if generation, next := max(p.KnownGenerations[id], p.getMinGeneration(id)), p.GetReplica(id).NextGeneration; generation >= next {
 			return fmt.Errorf("a node knows generation %d of replica %v, and the catalog has assigned only those below %d", generation, id, next)
