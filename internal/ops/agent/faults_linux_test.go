@@ -134,9 +134,12 @@ func TestOperatorRecoversFromADeadHostBesideARebootedOne(t *testing.T) {
 	verifyChanges()
 	c.requireCommand("replace-host", dead.address, c.machines[3].address, "--accept-data-loss")
 	c.waitForLayout(1, 1, 0, 1)
-	if paths := listCatalogDirectories(rebooted.directory); len(paths) != 1 {
-		t.Errorf("the catalogs are %v, expected only the new one", paths)
-	}
+	c.waitUntil(func() error {
+		if paths := listCatalogDirectories(rebooted.directory); len(paths) != 1 {
+			return fmt.Errorf("the catalogs are %v, expected only the new one", paths)
+		}
+		return nil
+	})
 	verifyKeys(true)
 }
 
