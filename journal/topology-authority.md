@@ -29,6 +29,6 @@
 
 - A growth is invisible to the logs until its nodes have started. `remove-hosts` with another copy can finish in that time, and the growth can then still admit nodes on the removed hosts. From then on, every command refuses the first copy.
 - A deletion that coincides with the admission of the same group by another copy can remove replicas of a shard that has no slots yet.
-- The file of a repeated growth passes while all three replicas of the admitted shard are down. It then starts an empty group, which gets no slots, and of which `status` warns. The admitted group keeps its files.
+- The file of a repeated growth passes while all three replicas of the admitted shard are down, and shard 0 has no leader that knows their generation. It then starts an empty group, which gets no slots, and of which `status` warns. The admitted group keeps its files.
 - Commands and nodes of the previous release do not take part in the decision by the highest member.
 - If two concurrent growths on loopback addresses share a group, its nodes run in the directory of the command that started them first, which may be the one that loses. Eight pairs of concurrent commands on three shards each left all rows and a working export.

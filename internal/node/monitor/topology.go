@@ -86,7 +86,7 @@ func (m *Monitor) CheckTopology(ctx context.Context) (*Topology, error) {
 		// Followed groups come without their goal, and with the slot map of any time.
 		return topology, topology.checkListsAllShards()
 	default:
-		if err := topology.CheckFileIsCurrent(); err != nil {
+		if err := cmp.Or(topology.CheckFileIsCurrent(), m.checkSupersedesNoStoppedMember(ctx, topology)); err != nil {
 			return topology, err
 		}
 		return topology, m.checkRemovalIsUnfinished(ctx, topology)
@@ -134,12 +134,13 @@ func (m *Monitor) CheckSupersedesNoMember(ctx context.Context) error {
 	if sharding == nil || sharding.NewGroups == nil || sharding.NewGroups.Generation <= 1 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, placementTimeout)
+	pollContext, cancel := context.WithTimeout(ctx, placementTimeout)
 	defer cancel()
 	// All growths from one epoch have the same first shard.
-	return m.queryNodes(ctx, config, slices.DeleteFunc(slices.Clone(config.Nodes), func(node clusterfile.Node) bool {
-		return node.Address.GetShard() != sharding.NewGroups.FirstShard
-	})).checkSupersedesNoMember()
+	topology := m.queryNodes(pollContext, config, slices.DeleteFunc(slices.Clone(config.Nodes), func(node clusterfile.Node) bool {
+		return node.Address.GetShard() != sharding.NewGroups.FirstShard && node.Address.GetShard() != 0
+	}))
+	return cmp.Or(topology.checkSupersedesNoMember(), m.checkSupersedesNoStoppedMember(ctx, topology))
 }
 
 // checkSupersedesNoMember relies on the epochs: a removed or never admitted group has none above that of the file.

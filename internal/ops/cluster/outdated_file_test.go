@@ -103,6 +103,57 @@ func TestFileOfARepeatedGrowthSupersedesNoServingShard(t *testing.T) {
 	i.expectOutput("6 nodes are serving", "up")
 }
 
+func TestFileOfARepeatedGrowthSupersedesNoStoppedShard(t *testing.T) {
+	i := newInstallation(t, 1, 3)
+	i.requireCommand("up")
+	verifyKeys := startWriter(t, i)
+	i.requireCommand("reshard", "--shards", "2")
+	verifyKeys()
+	grown, outdated := i.loadConfig(), i.copyInstallation()
+	registerCleanup(t, grown)
+	requireNoError(t, i.processes.WithConfig(grown).Stop(3, 4, 5))
+
+	content := i.config.CloneContent()
+	config, err := clusterfile.Build(filepath.Join(outdated.directory, clusterfile.FileName), content)
+	requireNoError(t, err)
+	saveWithGoal(t, config, 2, func(document *catalog.Document) {
+		hosts := []*catalog.Host{&document.Hosts[0], &document.Hosts[1], &document.Hosts[2]}
+		document.AddGroups(clusterfile.NewGroups{Term: 1}, hosts)
+		document.RemoveGroups(1)
+		document.AddGroups(clusterfile.NewGroups{Term: 1}, hosts)
+	})
+	registerCleanup(t, outdated.loadConfig())
+	outdated.expectFailure("adds a shard that another copy has already added", "reshard", "--shards", "2", "--timeout", "20s")
+	outdated.expectFailure("adds a shard that another copy has already added", "up", "--timeout", "20s")
+	i.expectOutput("6 nodes are serving", "up")
+}
+
+// A host keeps the file of a growth, with its new groups, until it receives another.
+func TestFileOfAnAdmittedRepeatedGrowthStartsItsStoppedShard(t *testing.T) {
+	i := newInstallation(t, 1, 3)
+	i.requireCommand("up")
+	saveWithGoal(t, i.config, 2, func(document *catalog.Document) {
+		document.AddGroups(clusterfile.NewGroups{Term: 1}, []*catalog.Host{&document.Hosts[0], &document.Hosts[1], &document.Hosts[2]})
+		document.RemoveGroups(1)
+		document.Sharding.RemovedNodes = nil
+	})
+	var growing *clusterfile.Config
+	supervisor := i.processes.WithConfig(i.loadConfig())
+	requireNoError(t, supervisor.Reshard(newContext(t), &clusterfile.ShardingGoal{ShardCount: 2}, cluster.ReshardOptions{
+		OnProgress: func(string) {}, FollowGroups: func(ctx context.Context, config *clusterfile.Config) error {
+			growing = config
+			registerCleanup(t, config)
+			return supervisor.FollowGroupsOnLoopback(ctx, config)
+		},
+	}))
+	if groups := growing.GetSharding().NewGroups; groups == nil || groups.Generation != 2 {
+		t.Fatalf("the new groups are %+v, expected generation 2", groups)
+	}
+	requireNoError(t, i.processes.WithConfig(growing).Stop(3, 4, 5))
+	requireNoError(t, growing.Save())
+	i.expectOutput("6 nodes are serving", "up")
+}
+
 // shrinkWithAnotherCopy leaves the removed nodes running, as on hosts that have not received the file.
 func (i *installation) shrinkWithAnotherCopy(shardCount int) *clusterfile.Sharding {
 	other := i.copyInstallation()
