@@ -15,6 +15,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/ops/agent"
+	"github.com/puckett-rail/puckett/internal/ops/catalog"
 	"github.com/puckett-rail/puckett/internal/ops/cluster"
 )
 
@@ -105,14 +106,31 @@ func reshardWithoutAgents(ctx context.Context, directory string, options cluster
 	if err != nil {
 		return nil, err
 	}
-	initialCount := supervisor.GetConfig().ShardCount
+	initial := supervisor.GetConfig()
+	initialCount := initial.ShardCount
 	err = supervisor.Reshard(ctx, goal, cluster.ReshardOptions{OnProgress: printer.printLine, FollowGroups: func(ctx context.Context, config *clusterfile.Config) error {
 		if config.ShardCount != initialCount || config.GetSharding().NewGroups != nil {
 			printCopyInstruction(printer.output, config, directory)
 		}
 		return supervisor.FollowGroupsOnLoopback(ctx, config)
 	}})
+	printClosedSeeds(printer.output, initial, supervisor.GetConfig().Reload())
 	return supervisor.GetConfig().GetSharding(), err
+}
+
+// printClosedSeeds names each host whose lowest HTTP port in previous belonged to a shard that current lacks.
+func printClosedSeeds(output io.Writer, previous, current *clusterfile.Config) {
+	for _, host := range previous.GetHosts() {
+		seed := previous.FindSeed(host)
+		if seed == nil || int(seed.Address.GetShard()) < current.ShardCount {
+			continue
+		}
+		advice := "that host has no node left"
+		if next := current.FindSeed(host); next != nil {
+			advice = "that host now answers at " + current.FormatURL(next.HTTPAddress)
+		}
+		fmt.Fprintf(output, "Update seeds and load balancers: %s is closed, and %s.\n", previous.FormatURL(seed.HTTPAddress), advice)
+	}
 }
 
 func printCopyInstruction(output io.Writer, config *clusterfile.Config, directory string) {
@@ -130,8 +148,9 @@ func reshardWithAgents(ctx context.Context, directory string, goal *clusterfile.
 	if err != nil {
 		return nil, err
 	}
+	latest := requested
 	err = managed.WaitUntil(ctx, func(overview *agent.Overview) error {
-		switch sharding = overview.Document.Sharding; {
+		switch latest, sharding = overview.Document, overview.Document.Sharding; {
 		case requested.Version.IsAfter(overview.Document.Version):
 		case sharding.GetGoal() == nil && (goal.IsCancelled || !sharding.WasCancelled):
 			return nil
@@ -144,7 +163,12 @@ func reshardWithAgents(ctx context.Context, directory string, goal *clusterfile.
 		}
 		return fmt.Errorf("'cluster %v' is unfinished; the agents continue without this command", goal)
 	})
-	return sharding, err
+	previous, previousErr := requested.BuildConfig(catalog.DataGroup, &requested.Hosts[0], "/")
+	current, currentErr := latest.BuildConfig(catalog.DataGroup, &latest.Hosts[0], "/")
+	if previousErr == nil && currentErr == nil {
+		printClosedSeeds(printer.output, previous, current)
+	}
+	return sharding, errors.Join(err, previousErr, currentErr)
 }
 
 var errGoalReplaced = errors.New("another command has cancelled this one, or has begun since it finished; see 'cluster status'")
