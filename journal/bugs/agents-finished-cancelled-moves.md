@@ -11,4 +11,4 @@ The controller does the same for `is_paused`, and for a source or destination in
 The balancer leaves an empty host alone while a dropped destination has its base port, because the next plan would otherwise leave that port closed.
 Cost: a pause discards the running copies. A destination of d58e5dfc keeps its rate until it is cancelled.
 
-**Tests.** `TestOperatorEndsPlannedAndRunningMoves`, which replaces a known-issue test, `TestNewRateReachesARunningMove`, `TestCancelledMovesToANewHostKeepItsBasePortInUse` and `TestCancellationAndNewRateReachRunningMoves`.
+**Tests.** `TestOperatorEndsPlannedAndRunningMoves`, which replaces a known-issue test, `TestNewRateReachesARunningMove`, `TestNewRateAppliesToADelayedChunk`, `TestCancelledMovesToANewHostKeepItsBasePortInUse`, `TestRandomFaultsAndCancellationsEndInAHealthyCluster` and `TestCancellationAndNewRateReachRunningMoves`.

@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/puckett-rail/puckett/internal/node/filesync"
 )
@@ -98,5 +100,23 @@ func TestPathsOutsideTheSubdirectoriesAreRefused(t *testing.T) {
 		if err == nil || !strings.Contains(err.Error(), "expected a path in one of [log]") {
 			t.Errorf("path %q: error is %v, expected a refusal", path, err)
 		}
+	}
+}
+
+func TestNewRateAppliesToADelayedChunk(t *testing.T) {
+	for _, nextRate := range []int64{0, filesync.ChunkBytes} {
+		synctest.Test(t, func(t *testing.T) {
+			f, changeTime := newFixture(t), time.Now().Add(time.Minute)
+			f.copier.GetBytesPerSecond = func() int64 {
+				if time.Now().Before(changeTime) {
+					return 1
+				}
+				return nextRate
+			}
+			f.expectCopy(filesync.ChunkBytes, f.writeFile("log/1.sst", make([]byte, filesync.ChunkBytes)))
+			if delay := time.Since(changeTime); delay < 0 || delay > 2*time.Second {
+				t.Errorf("the copy ended %v after the change to %d bytes a second, expected 0 to 2s", delay, nextRate)
+			}
+		})
 	}
 }

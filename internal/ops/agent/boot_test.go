@@ -11,7 +11,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/ops/cluster"
 )
 
-// Only a read that lasts the whole refreshTimeout fails an attempt, and a saturated machine gets several attempts.
+// Without the limit every read lasts refreshTimeout, so a saturated machine gets several attempts.
 func TestBootingAgentDoesNotWaitForACatalogThatItMustStart(t *testing.T) {
 	ports, err := cluster.ReservePorts(3 * clusterfile.PortsPerNode)
 	if err != nil {
@@ -25,23 +25,27 @@ func TestBootingAgentDoesNotWaitForACatalogThatItMustStart(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	current := &view{Document: catalog.NewDocument(config)}
-	if current.store.Client, err = client.Open(config.Path, client.Config{}); err != nil {
-		t.Fatal(err)
-	}
-	defer current.close(nil)
-	a := &agent{hostID: current.Hosts[0].ID, problems: problemSet{logger: slog.New(slog.DiscardHandler)}}
-	a.current.Store(current)
-	a.hasInstalledCredentials.Store(true)
-	var elapsed time.Duration
-	for range 20 {
+	// A client that has already failed to connect may fail sooner.
+	measureBootRead := func() time.Duration {
+		current := &view{Document: catalog.NewDocument(config)}
+		if current.store.Client, err = client.Open(config.Path, client.Config{}); err != nil {
+			t.Fatal(err)
+		}
+		defer current.close(nil)
+		a := &agent{hostID: current.Hosts[0].ID, problems: problemSet{logger: slog.New(slog.DiscardHandler)}}
+		a.current.Store(current)
+		a.hasInstalledCredentials.Store(true)
 		start := time.Now()
 		a.refreshDocument(t.Context(), true)
-		if elapsed = time.Since(start); elapsed < refreshTimeout {
-			break
+		return time.Since(start)
+	}
+	var durations []time.Duration
+	for range 20 {
+		elapsed := measureBootRead()
+		if elapsed >= bootCatalogTimeout && elapsed < refreshTimeout {
+			return
 		}
+		durations = append(durations, elapsed)
 	}
-	if elapsed < bootCatalogTimeout || elapsed >= refreshTimeout {
-		t.Errorf("the read at the boot took %v, expected at least %v and less than %v", elapsed, bootCatalogTimeout, refreshTimeout)
-	}
+	t.Errorf("the reads at the boot took %v, expected one of at least %v and less than %v", durations, bootCatalogTimeout, refreshTimeout)
 }

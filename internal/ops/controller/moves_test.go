@@ -72,6 +72,9 @@ func TestCancelledMovesToANewHostKeepItsBasePortInUse(t *testing.T) {
 	added := m.addHost(0)
 	m.runUntilPhase(catalog.PhasePlanned)
 	m.updateDocument(func(d *catalog.Document) error { d.CancelMoves(); return nil })
+	m.hosts[added].ignoresCatalog = true
+	m.runFor(3 * time.Second)
+	m.hosts[added].ignoresCatalog = false
 	m.expectConvergence()
 	document := m.loadDocument()
 	if basePort := document.FindHost(added).BasePort; !slices.ContainsFunc(document.Data.Replicas, func(entry catalog.Replica) bool {

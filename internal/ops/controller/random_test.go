@@ -105,11 +105,48 @@ func (r *randomRun) checkCopyLimit() {
 	}
 }
 
-func TestRandomFaultsEndInAHealthyCluster(t *testing.T) { runRandomFaults(t, false) }
+func TestRandomFaultsEndInAHealthyCluster(t *testing.T) {
+	runRandomFaults(t, false, func(*randomRun) {})
+}
 
-func TestRandomFaultsAndGoalsEndInAHealthyCluster(t *testing.T) { runRandomFaults(t, true) }
+func TestRandomFaultsAndGoalsEndInAHealthyCluster(t *testing.T) {
+	runRandomFaults(t, true, func(*randomRun) {})
+}
 
-func runRandomFaults(t *testing.T, isResharded bool) {
+func TestRandomFaultsAndCancellationsEndInAHealthyCluster(t *testing.T) {
+	runRandomFaults(t, false, (*randomRun).drawCancellation)
+}
+
+// drawCancellation sometimes runs 'cluster cancel-moves', or begins or ends the maintenance of a host.
+func (r *randomRun) drawCancellation() {
+	if r.random.IntN(15) > 0 {
+		return
+	}
+	r.updateDocument(func(d *catalog.Document) error {
+		switch host := &d.Hosts[r.random.IntN(len(d.Hosts))]; {
+		case host.State == catalog.HostMaintenance:
+			host.State = catalog.HostActive
+		case host.State == catalog.HostActive && r.random.IntN(3) == 0:
+			host.State = catalog.HostMaintenance
+		default:
+			d.CancelMoves()
+		}
+		return nil
+	})
+}
+
+// endSuspensions ends the pause, and the maintenance of each host.
+func endSuspensions(d *catalog.Document) error {
+	for index := range d.Hosts {
+		if d.Hosts[index].State == catalog.HostMaintenance {
+			d.Hosts[index].State = catalog.HostActive
+		}
+	}
+	return d.SetValue("is_paused", "false")
+}
+
+// runRandomFaults calls drawCommand in each step.
+func runRandomFaults(t *testing.T, isResharded bool, drawCommand func(*randomRun)) {
 	for seed := range uint64(*modelRunCount) {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			t.Parallel()
@@ -122,6 +159,7 @@ func runRandomFaults(t *testing.T, isResharded bool) {
 				if isResharded && r.random.IntN(10) == 0 {
 					r.drawGoal()
 				}
+				drawCommand(r)
 				r.advanceCluster(func() bool { return r.random.IntN(3) > 0 })
 				r.advanceController(0)
 				r.advanceController(1)
@@ -131,7 +169,7 @@ func runRandomFaults(t *testing.T, isResharded bool) {
 				r.setHostDown(id, false)
 			}
 			clear(r.isIsolated)
-			r.updateDocument(func(d *catalog.Document) error { return d.SetValue("is_paused", "false") })
+			r.updateDocument(endSuspensions)
 			if r.expectConvergence(); isResharded {
 				r.expectShardCount(len(r.shards))
 			}
