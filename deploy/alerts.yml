@@ -3,9 +3,18 @@
 groups:
   - name: puckett-pages
     rules:
+      # The series "up" outlasts a node. histogram_quantile converts its label to a number.
+      - record: puckett:shard_index
+        expr: >-
+          histogram_quantile(1,
+          label_replace(group by (shard) (up{job="puckett"}), "le", "$1", "shard", "(.+)")
+          or label_replace(group by (shard) (up{job="puckett"}), "le", "+Inf", "", ""))
+      # Targets exist before a growth admits their shard, and after a shrink removes it. Without a leader of shard 0, all count.
+      - record: puckett:member_shard_index
+        expr: puckett:shard_index unless puckett:shard_index >= scalar(max(puckett_shards{shard="0"} and puckett_serving == 1))
+
       - alert: PuckettShardsWithoutLeader
-        # The series "up" outlasts a node, so this also fires if all nodes are dead.
-        expr: count(count by (shard) (up{job="puckett"}) unless on (shard) puckett_serving == 1)
+        expr: count(puckett:member_shard_index unless on (shard) puckett_serving == 1)
         for: 15s
         labels: {severity: page}
         annotations:
@@ -48,6 +57,21 @@ groups:
         annotations:
           summary: "{{ $value | humanizePercentage }} of the transactions are refused or end unknown"
           action: Run 'puckett cluster status' to find the failing shards.
+
+      - alert: PuckettGatewaysFail
+        # A gateway that reaches no node cannot report its callers' failures for PuckettBuyersRefused. This fires if such a
+        # gateway still gets calls, or if no other is left. A gateway of the previous release lacks puckett_gateway_ready.
+        expr: >-
+          (count(up{job="puckett-gateway"}) unless on () (up{job="puckett-gateway"} == 1 unless puckett_gateway_ready == 0)
+          or count(puckett_gateway_ready == 0 and on (instance)
+          (rate(puckett_api_call_duration_seconds_count[30s]) > 0 or rate(puckett_api_batched_requests_total[30s]) > 0)))
+          and on () puckett_serving == 1
+        # This outlasts the window, so a gateway that its load balancer has removed does not page.
+        for: 45s
+        labels: {severity: page}
+        annotations:
+          summary: "Buyers depend on {{ $value }} gateways that are down or cannot reach the shards"
+          action: Start them, or read their /readyz with a token. Check their network and credentials.
 
       - alert: PuckettBuyersWait
         expr: histogram_quantile(0.99, sum by (le) (rate(puckett_client_transaction_duration_seconds_bucket[30s]))) > 0.25
@@ -122,13 +146,15 @@ groups:
           action: Start the agents. If the catalog is lost, run 'puckett cluster recover-catalog'.
 
       - alert: PuckettReplicasStayDown
-        # A running controller replaces them, or pages with PuckettCannotRestoreReplicas.
-        expr: count(count by (shard) (up{job="puckett"} == 0)) unless on () max(puckett_controller_running) == 1
+        # A running controller may be paused or blocked. So only a replacement, which removes a dead target, restarts the wait.
+        expr: >-
+          count(puckett:member_shard_index and on (shard) up{job="puckett"} == 0)
+          unless on () (up{job="puckett"} offset 1m == 0 unless up{job="puckett"})
         for: 15m
         labels: {severity: page}
         annotations:
           summary: "{{ $value }} shards lack a replica, and nothing replaces it"
-          action: Start the nodes, or run 'puckett cluster replace-host'. These shards do not tolerate a second fault.
+          action: Start the nodes, run 'puckett cluster replace-host', or end the agents' pause or maintenance. These shards do not tolerate a second fault.
 
       - alert: PuckettScrubCannotRepair
         expr: max by (shard) (puckett_scrub_damage + puckett_scrub_mismatch) > 0
@@ -174,12 +200,12 @@ groups:
           action: "'puckett cluster status' says what each waits for."
 
       - alert: PuckettGatewayDown
-        expr: up{job="puckett-gateway"} == 0
+        expr: up{job="puckett-gateway"} == 0 or puckett_gateway_ready == 0 and on () puckett_serving == 1
         for: 1m
         labels: {severity: ticket}
         annotations:
-          summary: "Gateway {{ $labels.instance }} is down"
-          action: Start it.
+          summary: "Gateway {{ $labels.instance }} is down or cannot reach the shards"
+          action: Start it, or read its /readyz with a token.
 
       - alert: PuckettNoBackup
         # The age is 0 for a feed whose creation is incomplete.

@@ -78,11 +78,11 @@ tests:
         exp_samples:
           - {labels: '{alertname="PuckettNoController"}', value: 1}
           - {labels: '{alertname="PuckettAgentFails", host="b"}', value: 1}
-  # Node 0.0 is down throughout, and the controller stops at 30m.
+  # Node 0.0 is down throughout, beside a paused controller.
   - interval: 1m
     input_series:
       - {series: 'up{job="puckett", shard="0", host="a"}', values: 0x200}
-      - {series: 'puckett_controller_running', values: 1x29 0x170}
+      - {series: 'puckett_controller_running', values: 1x200}
       - {series: 'puckett_serving{shard="0"}', values: 1x200}
       - {series: 'puckett_feed_max_bytes{backup="true"}', values: 1x200}
       - {series: 'puckett_scrub_damage{shard="0"}', values: 1x10 0x190}
@@ -91,8 +91,12 @@ tests:
       - {series: 'puckett_feed_backlog_age_seconds{backup="false"}', values: 0+10x200}
     promql_expr_test:
       - expr: &names count by (alertname) (ALERTS{alertstate="firing", alertname!="PuckettNodesDown"})
-        eval_time: 29m
+        eval_time: 14m
         exp_samples: []
+      - expr: *names
+        eval_time: 29m
+        exp_samples:
+          - {labels: '{alertname="PuckettReplicasStayDown"}', value: 1}
       - expr: *names
         eval_time: 110m
         exp_samples:
@@ -114,3 +118,67 @@ tests:
       - expr: *backups
         eval_time: 25m
         exp_samples: []
+  # Two replicas are down, and one is replaced at 10m.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="puckett", shard="0", instance="a:1"}', values: 0x9 stale}
+      - {series: 'up{job="puckett", shard="0", instance="b:1"}', values: _x10 1x30}
+      - {series: 'up{job="puckett", shard="1", instance="a:2"}', values: 0x40}
+      - {series: 'puckett_serving{shard="0"}', values: 1x40}
+      - {series: 'puckett_serving{shard="1"}', values: 1x40}
+    promql_expr_test:
+      - expr: &pages count by (alertname) (ALERTS{alertstate="firing", severity="page", alertname!="PuckettNotMonitored"})
+        eval_time: 24m
+        exp_samples: []
+      - expr: *pages
+        eval_time: 28m
+        exp_samples:
+          - {labels: '{alertname="PuckettReplicasStayDown"}', value: 1}
+  # Shards 2 and 10 are no members, and only shard 2 still serves. Shard 1 loses its leader at 30m, and shard 0 at 35m.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="puckett", shard="0"}', values: 1x40}
+      - {series: 'up{job="puckett", shard="1"}', values: 1x40}
+      - {series: 'up{job="puckett", shard="2"}', values: 1x40}
+      - {series: 'up{job="puckett", shard="10"}', values: 0x40}
+      - {series: 'puckett_shards{shard="0"}', values: 2x40}
+      - {series: 'puckett_shards{shard="2"}', values: 11x40}
+      - {series: 'puckett_serving{shard="0"}', values: 1x34 0x5}
+      - {series: 'puckett_serving{shard="1"}', values: 1x29 0x10}
+      - {series: 'puckett_serving{shard="2"}', values: 1x40}
+    promql_expr_test:
+      - expr: *pages
+        eval_time: 29m
+        exp_samples: []
+      - expr: *pages
+        eval_time: 33m
+        exp_samples: &leaderless
+          - {labels: '{alertname="PuckettShardsWithoutLeader"}', value: 1}
+      - expr: *pages
+        eval_time: 39m
+        exp_samples: *leaderless
+  # Gateway a is cut off from 1m on, and has calls until then and from 4m to 6m. Gateway b dies at 8m.
+  - interval: 10s
+    input_series:
+      - {series: 'puckett_serving{shard="0"}', values: 1x70}
+      - {series: 'up{job="puckett-gateway", instance="a"}', values: 1x70}
+      - {series: 'up{job="puckett-gateway", instance="b"}', values: 1x47 0x22}
+      - {series: 'puckett_gateway_ready{job="puckett-gateway", instance="a"}', values: 1x5 0x64}
+      - {series: 'puckett_api_batched_requests_total{instance="a"}', values: 0+1x5 5x16 6+1x12 18x34}
+    promql_expr_test:
+      - expr: &gateways count by (alertname) (ALERTS{alertstate="firing", alertname=~"PuckettGateway.*"})
+        eval_time: 3m
+        exp_samples: &gateway_ticket
+          - {labels: '{alertname="PuckettGatewayDown"}', value: 1}
+      - expr: *gateways
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="PuckettGatewayDown"}', value: 1}
+          - {labels: '{alertname="PuckettGatewaysFail"}', value: 1}
+      - expr: *gateways
+        eval_time: 7m
+        exp_samples: *gateway_ticket
+      - expr: *pages
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="PuckettGatewaysFail"}', value: 1}

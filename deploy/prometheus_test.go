@@ -62,7 +62,7 @@ func startMonitoredCluster(t *testing.T) *monitoredCluster {
 		"gateway1:7399", addresses[0], "gateway2:7399", addresses[1])
 	content, _, _ = strings.Cut(content, "  # Any agent")
 	m.prometheusURL = startPrometheus(t, prometheusPath, content)
-	m.waitForSeries(`count(rate(puckett_transactions_committed_total[30s])) == 6 and count(puckett_feed_max_bytes) == 2 and sum(up) == 8`)
+	m.waitForSeries(`count(rate(puckett_transactions_committed_total[30s])) == 6 and count(puckett_feed_max_bytes) == 2 and sum(up) == 8 and sum(puckett_gateway_ready) == 2`)
 	m.waitForAlerts()
 	return m
 }

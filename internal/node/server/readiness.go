@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/puckett-rail/puckett/client"
@@ -97,6 +98,16 @@ func (s *Server) checkClusterAnswers(ctx context.Context) error {
 		}
 	}
 	return fmt.Errorf("the gateway is not ready: no shard answers: %w", err)
+}
+
+// newGatewayReadinessGauge runs checkClusterAnswers for each scrape.
+func (s *Server) newGatewayReadinessGauge() prometheus.Collector {
+	return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + "gateway_ready", Help: "1 if the leader of any shard answers the gateway."}, func() float64 {
+		if s.checkClusterAnswers(context.Background()) != nil {
+			return 0
+		}
+		return 1
+	})
 }
 
 // listReadinessPrefixes returns a prefix with a hash tag in each of rangeCount equal ranges of slots. A scan of such a prefix

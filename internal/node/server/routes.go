@@ -46,7 +46,7 @@ func (s *Server) addNodeRoutes(node admin.Node) {
 
 func (s *Server) addGatewayRoutes() {
 	s.addRoute(admin.PathPrefix, wire.RoleAdmin, admin.NewProfileHandler())
-	s.addMonitoringRoutes(s.checkClusterAnswers)
+	s.addMonitoringRoutes(s.checkClusterAnswers, s.newGatewayReadinessGauge())
 }
 
 // addMonitoringRoutes adds the probes, the status of the credentials, and the metrics of all servers and of collectors.
