@@ -101,26 +101,17 @@ func getY(fraction float64) float64 { return roundCoordinate(plotTop + plotHeigh
 func (t *timeline) buildThroughputChart(r *Report, maxCount float64) chart {
 	step := getTickStep(maxCount, 5)
 	axisMax := max(math.Ceil(maxCount/step), 1) * step
-	c := chart{Title: "Requests per second: committed (solid) and offered (dashed)"}
+	c := chart{Title: "Requests in each second: committed (solid) and offered (dashed)"}
 	for count := 0.0; count <= axisMax; count += step {
 		c.ValueTicks = append(c.ValueTicks, tick{Position: getY(count / axisMax), Label: formatCount(int64(count))})
 	}
 	for index, name := range r.getStreamNames() {
-		seconds := omitPartialSecond(r.Streams[name].Timeline)
+		seconds := r.Streams[name].Timeline
 		c.Series = append(c.Series,
 			series{Name: name, Color: index % colorCount, IsDashed: true, Path: t.formatPath(seconds, func(s Second) float64 { return float64(s.Offered) / axisMax })},
 			series{Name: name, Color: index % colorCount, Path: t.formatPath(seconds, func(s Second) float64 { return float64(s.Committed) / axisMax })})
 	}
 	return c
-}
-
-// omitPartialSecond removes the second in which a stream ended, whose counts are no rates. A burst keeps it, because it can have most answers.
-func omitPartialSecond(seconds []Second) []Second {
-	hasArrivals := func(second Second) bool { return second.Offered > 0 }
-	if first := slices.IndexFunc(seconds, hasArrivals); first >= 0 && slices.ContainsFunc(seconds[first+1:], hasArrivals) {
-		return seconds[:len(seconds)-1]
-	}
-	return seconds
 }
 
 func (t *timeline) buildLatencyChart(r *Report, maxLatency float64) chart {

@@ -147,10 +147,21 @@ func TestStreamWithoutRequestsHasNoLatency(t *testing.T) {
 	}
 }
 
-func TestThroughputOmitsTheLastSecondExceptOfABurst(t *testing.T) {
-	steady, burst := []Second{{Offered: 9}, {Offered: 9}, {Committed: 1}}, []Second{{}, {Offered: 9}, {Committed: 9}}
-	if steadyCount, burstCount := len(omitPartialSecond(steady)), len(omitPartialSecond(burst)); steadyCount != 2 || burstCount != 3 {
-		t.Errorf("the chart has %d seconds of a steady stream and %d of a burst, expected 2 and 3", steadyCount, burstCount)
+func TestChartHasARecoveryAndOrderedFaultsInBrowser(t *testing.T) {
+	page := browsertest.NewPage(t, browsertest.DesktopWidth)
+	seconds := []Second{{Second: 0, Offered: 50, Committed: 5}, {Second: 1, Offered: 50, Committed: 5}, {Second: 2, Committed: 100}}
+	r, path := &Report{Streams: map[string]*Stream{"burst": {Timeline: seconds}}}, filepath.Join(t.TempDir(), "report.html")
+	// A run records a fault at its end.
+	faults := []history.Fault{{Kind: "pause", Start: time.Second, End: 2 * time.Second}, {Kind: "slow_disk", End: 3 * time.Second}}
+	r.SetCheckResult(&history.History{Metadata: history.Metadata{Faults: faults}}, &checker.Result{}, 0)
+	if err := r.SaveHTML(path); err != nil {
+		t.Fatal(err)
+	}
+	page.OpenURL("file://" + path)
+	page.WaitForText("body", `0.0 s\s+3.0 s\s+slow_disk\s+1.0 s\s+2.0 s\s+pause`)
+	const expectedPath = "M16.67 200h0L50 200L83.33 10"
+	if paths := page.EvaluateScript(`[...document.querySelectorAll("path")].map((path) => path.getAttribute("d"))`); !strings.Contains(paths, expectedPath) {
+		t.Errorf("the charts have the paths %s, expected %s among them", paths, expectedPath)
 	}
 }
 
