@@ -103,7 +103,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "The continuous backup with feed {{ $labels.feed }} has saved nothing for {{ $value | humanizeDuration }}"
-          action: Unless it is taking its first copy, restart 'puckett backup --follow'. If it is retired, delete its feed.
+          action: Unless it is taking its first copy, restart 'puckett backup --follow', or read the agents' error in 'puckett cluster status'. If it is retired, delete its feed.
 
       - alert: PuckettFeedExpired
         expr: max by (feed) (puckett_feed_expired) == 1

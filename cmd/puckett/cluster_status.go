@@ -81,8 +81,8 @@ func checkServing(overview *monitor.Overview) error {
 		return fmt.Errorf("%w: it lacks %d of %d shards", clusterfile.ErrOutdated, overview.UnlistedShardCount, shardCount+overview.UnlistedShardCount)
 	case overview.FullShardCount > 0:
 		return fmt.Errorf("%d of %d shards cannot serve, because disks are full", overview.FullShardCount, shardCount)
-	case overview.ServingShardCount < shardCount:
-		return fmt.Errorf("%d of %d shards have no serving leader", shardCount-overview.ServingShardCount, shardCount)
+	case overview.UnavailableShardCount > 0:
+		return fmt.Errorf("%d of %d shards have no serving leader", overview.UnavailableShardCount, shardCount)
 	default:
 		return nil
 	}
@@ -122,7 +122,11 @@ func printOverview(output io.Writer, overview *monitor.Overview) error {
 	}
 	for _, feed := range overview.Feeds {
 		acknowledgement := formatAge(feed.AcknowledgementAgeMillis, !feed.IsUnacknowledged, "nothing yet")
-		feedRows = append(feedRows, fmt.Sprintf("%s\t%s\t%s\t%s\t%d%%", feed.Name, feed.State, acknowledgement, formatAge(feed.BacklogAgeMillis, feed.BacklogAgeMillis > 0, "none"), feed.UsedPercent))
+		backlog := fmt.Sprintf("%s\t%d%%", formatAge(feed.BacklogAgeMillis, feed.BacklogAgeMillis > 0, "none"), feed.UsedPercent)
+		if feed.State == monitor.FeedExpired {
+			backlog = "discarded\t-"
+		}
+		feedRows = append(feedRows, fmt.Sprintf("%s\t%s\t%s\t%s", feed.Name, feed.State, acknowledgement, backlog))
 	}
 	for _, move := range overview.Moves {
 		moveRows = append(moveRows, fmt.Sprintf("%s\t%s\t%s\t%s", move.Node, move.Step, move.SourceHost, move.DestinationHost))

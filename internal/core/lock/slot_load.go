@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// One in meanSampleInterval accesses is sampled, because a key's slot costs a second hash. The intervals are random,
-	// since a fixed one could sample the same key of every purchase.
-	meanSampleInterval = 64
+	// After the first exactAccessCount accesses of a window, one in meanSampleInterval is sampled, because a key's slot costs
+	// a second hash. The intervals are random, since a fixed one could sample the same key of every purchase.
+	exactAccessCount, meanSampleInterval = 8192, 64
 	// A load is the mean over the current and the previous window.
 	slotLoadWindow = 5 * time.Second
 	// minSlotLoadPeriod keeps the first accesses after an idle period from giving an arbitrarily high rate.
@@ -20,7 +20,7 @@ const (
 )
 
 // SlotLoad estimates how often a leader looks up the keys of one slot, for locks, reservations and reads.
-// Its relative error is about sqrt(meanSampleInterval/n) for n accesses in the period.
+// Above exactAccessCount, its relative error is about sqrt(meanSampleInterval/n) for n accesses in the period.
 type SlotLoad struct {
 	Slot              keyspace.Slot `json:"slot"`
 	AccessesPerSecond float64       `json:"accesses_per_second"`
@@ -31,7 +31,9 @@ type slotLoadCounter struct {
 	// skipCount is the number of accesses before the next sample.
 	skipCount int
 	random    rand.PCG
-	// current and previous count samples. Each is nil if its window has none.
+	// exactCount is the number of accesses that the current window has counted without sampling.
+	exactCount int
+	// current and previous have the estimated accesses. Each is nil if its window has none.
 	current, previous                   map[keyspace.Slot]int
 	currentStartTime, previousStartTime time.Duration
 }
@@ -46,8 +48,16 @@ func (c *slotLoadCounter) recordSample(key string) {
 	if c.current == nil {
 		c.current = map[keyspace.Slot]int{}
 	}
-	c.current[keyspace.GetSlot(key)]++
-	c.skipCount = int(c.random.Uint64() % (2*meanSampleInterval - 1))
+	slot := keyspace.GetSlot(key)
+	if c.exactCount < exactAccessCount {
+		c.current[slot]++
+		c.exactCount++
+	} else {
+		c.current[slot] += meanSampleInterval
+	}
+	if c.exactCount == exactAccessCount {
+		c.skipCount = int(c.random.Uint64() % (2*meanSampleInterval - 1))
+	}
 }
 
 // AdvanceSlotLoad starts a window if one is due. It needs no timer, but must follow each group of accesses.
@@ -62,7 +72,7 @@ func (t *Table) AdvanceSlotLoad(now time.Duration) {
 		// The leader has been idle for at least a window.
 		c.previous, c.previousStartTime = nil, now
 	}
-	c.current, c.currentStartTime = nil, now
+	c.current, c.currentStartTime, c.exactCount, c.skipCount = nil, now, 0, 0
 }
 
 // ListSlotLoads returns the slots that have a sample, by descending load and then by ascending slot.
@@ -75,8 +85,8 @@ func (t *Table) ListSlotLoads(now time.Duration) (loads []SlotLoad) {
 	}
 	seconds := max(now-startTime, minSlotLoadPeriod).Seconds()
 	for slot := range keyspace.Slot(keyspace.SlotCount) {
-		if sampleCount := c.current[slot] + c.previous[slot]; sampleCount > 0 {
-			loads = append(loads, SlotLoad{Slot: slot, AccessesPerSecond: float64(sampleCount*meanSampleInterval) / seconds})
+		if accessCount := c.current[slot] + c.previous[slot]; accessCount > 0 {
+			loads = append(loads, SlotLoad{Slot: slot, AccessesPerSecond: float64(accessCount) / seconds})
 		}
 	}
 	slices.SortStableFunc(loads, func(a, b SlotLoad) int { return cmp.Compare(b.AccessesPerSecond, a.AccessesPerSecond) })

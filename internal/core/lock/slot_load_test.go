@@ -48,3 +48,12 @@ func TestSlotLoadHasOnlyRecentAccesses(t *testing.T) {
 	accessKeys(table, time.Hour, time.Hour+3*time.Second, "third")
 	expectSlotLoads(t, table.ListSlotLoads(time.Hour+3*time.Second), []string{"third"}, 10_000)
 }
+
+func TestLowSlotLoadsAreExact(t *testing.T) {
+	table := newFixture(0, 0).Table
+	for number := range 100 {
+		table.UnpinEntry(table.PinKey([]string{"first", "second", "first"}[number%3]))
+	}
+	table.UnpinEntry(table.PinKey("cold"))
+	expectSlotLoads(t, table.ListSlotLoads(time.Second), []string{"first", "second", "cold"}, 67, 33, 1)
+}

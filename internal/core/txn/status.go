@@ -69,7 +69,7 @@ func (e *Engine) GetStatus(now time.Duration) Status {
 	}
 	status.Status, status.UnreachableShards = l.locks.GetStatus(statusListLimit), e.GetUnreachableShards()
 	status.ActiveCount, status.QueuedCount = l.commits.CountTransactions(), l.admission.GetQueuedCount()
-	status.Feeds, status.FeedChunkCount = e.state.feeds.ListStatuses(now), e.state.feeds.CountChunks()
+	status.Feeds, status.FeedChunkCount = l.feeds.ListStatuses(now), e.state.feeds.CountChunks()
 	status.AdmissionLimit, status.LoadingRowCount = l.admission.GetLimit(), l.loader.GetLoadCount()
 	status.ActiveHoldCount, status.OverdueHoldCount = l.expirer.CountHolds()
 	status.InDoubt, status.InDoubtCount = l.commits.ListInDoubtAttempts(now, statusListLimit)

@@ -79,7 +79,7 @@ func (o *Overview) addFeeds(leader *admin.Status) {
 }
 
 // classifyFeeds adds a warning for each feed that is not active.
-func (o *Overview) classifyFeeds() {
+func (o *Overview) classifyFeeds(isManaged bool) {
 	for index := range o.Feeds {
 		feed := &o.Feeds[index]
 		var problem string
@@ -93,8 +93,10 @@ func (o *Overview) classifyFeeds() {
 			problem = "has expired, and misses all later transactions; delete the feed, and start again from a new copy"
 		case feed.IsBackup && age > maxBackupSilence:
 			advice := "unless it is taking its first copy, restart 'puckett backup --follow', or delete the feed"
-			if o.ServingShardCount < len(o.Shards) {
+			if o.UnavailableShardCount > 0 {
 				advice = "it can save none until every shard serves"
+			} else if isManaged {
+				advice = "unless it is taking its first copy, look for its writer's error, which 'puckett cluster status' shows for the agents' backup"
 			}
 			feed.State, problem = FeedStalled, fmt.Sprintf("has saved no restore point for %v; %s", age.Round(time.Second), advice)
 		case feed.UsedPercent >= behindPercent:
@@ -103,7 +105,7 @@ func (o *Overview) classifyFeeds() {
 			feed.State, problem = FeedBehind, fmt.Sprintf("has an unacknowledged transaction from %v ago; start or speed up its consumer", backlogAge.Round(time.Second))
 		case feed.startedShardCount < o.feedShardCount:
 			feed.State, problem = FeedIncomplete, "is on only some shards; repeat its creation or deletion, and delete it first if a shard has lost commits"
-		case o.ServingShardCount < len(o.Shards):
+		case o.UnavailableShardCount > 0:
 			feed.State = FeedUnknown
 			continue
 		default:

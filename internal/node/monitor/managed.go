@@ -25,11 +25,15 @@ func (m *Monitor) queryUnmanagedTopology(ctx context.Context) (*Topology, error)
 		return nil, nil
 	}
 	topology := m.QueryTopology(ctx)
-	if slices.ContainsFunc(topology.statuses, func(status *admin.Status) bool { return status != nil && status.IsManaged }) {
+	if topology.hasManagedNode() {
 		return nil, fmt.Errorf("agents run this cluster, but %s has no %s; run 'puckett cluster adopt' on that directory, and repeat the command", directory, clusterfile.CatalogFileName)
 	}
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
 	return topology, nil
+}
+
+func (t *Topology) hasManagedNode() bool {
+	return slices.ContainsFunc(t.statuses, func(status *admin.Status) bool { return status != nil && status.IsManaged })
 }

@@ -43,6 +43,8 @@ type Overview struct {
 	NodeCount         int       `json:"node_count"`
 	ReadyNodeCount    int       `json:"ready_node_count"`
 	ServingShardCount int       `json:"serving_shard_count"`
+	// UnavailableShardCount excludes the shards that are joining or leaving.
+	UnavailableShardCount int `json:"unavailable_shard_count"`
 	// RedundantShardCount shards have three replicas that are current, or that a move hands over.
 	RedundantShardCount int     `json:"redundant_shard_count"`
 	Traffic             Traffic `json:"traffic"`
@@ -138,9 +140,11 @@ func buildOverview(config *clusterfile.Config, previous, current []nodeSample) *
 	for index := range overview.Shards {
 		overview.Shards[index].Traffic.computeQuantiles()
 	}
+	topology := newSampledTopology(config, current)
+	overview.classifyMembership(topology)
 	overview.classifyShards()
-	overview.classifyFeeds()
-	overview.addMembership(config, current)
+	overview.classifyFeeds(topology.hasManagedNode())
+	overview.addMembership(topology)
 	overview.addCredentialWarnings(config, current)
 	overview.addDiskSpaceWarnings(config, current)
 	overview.addMoves(config, current)
@@ -205,11 +209,31 @@ func (o *Overview) addShard(config *clusterfile.Config, id keyspace.ShardID, cur
 	}
 	o.addLeader(shard, &leader.Txn)
 	o.addFeeds(leader)
+	if leader.Shard != nil {
+		o.addRole(shard, leader.Shard, config.GetSharding().GetGoal())
+	}
 	for _, load := range leader.SlotLoads {
-		o.HotSlots = append(o.HotSlots, HotSlot{id, load})
+		o.addSlotLoad(id, leader.Shard, load)
 	}
 	for _, attemptID := range leader.InDoubtIDs {
 		o.inDoubtIDs[attemptID] = true
+	}
+}
+
+// addSlotLoad lists a slot once, although its former shard reports it for some seconds after a migration. report may be nil.
+func (o *Overview) addSlotLoad(shard keyspace.ShardID, report *txn.ShardReport, load lock.SlotLoad) {
+	if report != nil {
+		shard = report.Map.GetSlotShard(load.Slot)
+	}
+	index := slices.IndexFunc(o.HotSlots, func(known HotSlot) bool { return known.Slot == load.Slot })
+	if index < 0 {
+		o.HotSlots = append(o.HotSlots, HotSlot{shard, load})
+		return
+	}
+	known := &o.HotSlots[index]
+	// Each rate is a mean over a period that includes the time at the other shard.
+	if known.AccessesPerSecond += load.AccessesPerSecond; report != nil && report.Slots.ContainsSlot(load.Slot) {
+		known.Shard = shard
 	}
 }
 

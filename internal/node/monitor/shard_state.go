@@ -5,6 +5,9 @@ import (
 	"slices"
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/txn"
+	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 )
 
 // ShardState classifies a shard.
@@ -13,6 +16,9 @@ type ShardState string
 // The shard states, from the best to the worst.
 const (
 	ShardHealthy ShardState = "healthy"
+	// ShardJoining has been added by a growth, and ShardLeaving is being removed by a shrink. Neither has slots, so no call needs it.
+	ShardJoining ShardState = "joining"
+	ShardLeaving ShardState = "leaving"
 	// ShardDegraded serves, but a replica is down or not ready, or its leader cannot reach a serving shard.
 	ShardDegraded ShardState = "degraded"
 	// ShardSlow has a 99th percentile of latency above slowMillis.
@@ -30,6 +36,48 @@ const (
 	failingPercent = 1
 )
 
+// classifyMembership marks the shards that no call needs, and counts the unavailable ones among the others.
+func (o *Overview) classifyMembership(topology *Topology) {
+	epoch, memberCount := topology.findLatestMembership()
+	sharding := topology.config.GetSharding()
+	isShrinking := epoch > topology.config.GetKeyspace().GetEpoch() || sharding.GetGoal() != nil && sharding.NewGroups == nil
+	for index := range o.Shards {
+		shard := &o.Shards[index]
+		if memberCount > 0 && index >= memberCount && shard.State != ShardLeaving {
+			if shard.State, shard.Reason = ShardJoining, ""; isShrinking {
+				shard.State = ShardLeaving
+			}
+		}
+		if shard.State == ShardUnavailable {
+			o.UnavailableShardCount++
+		}
+	}
+}
+
+// addRole adds what report, from the leader of shard, says about a resharding.
+func (o *Overview) addRole(shard *Shard, report *txn.ShardReport, goal *clusterfile.ShardingGoal) {
+	switch report.Role {
+	case protocol.RoleJoining:
+		shard.State = ShardJoining
+	case protocol.RoleRetired:
+		shard.State = ShardLeaving
+	default:
+	}
+	// Only the host of the command has the goal. A shard that has never exported slots is waiting for its first.
+	isToBeRemoved := report.Role == protocol.RoleRetired || report.LastID != 0
+	if goal != nil {
+		isToBeRemoved = goal.ShardCount > 0 && int(shard.ID) >= goal.ShardCount
+	}
+	if isToBeRemoved && report.RemovalObstacle != "" {
+		o.Warnings = append(o.Warnings, fmt.Sprintf("shard %d has no slots, but a shrink cannot remove it yet: %s", shard.ID, report.RemovalObstacle))
+	}
+}
+
+// isServingSlots is false for the states that the traffic and other shards do not change.
+func (s ShardState) isServingSlots() bool {
+	return s != ShardUnavailable && s != ShardJoining && s != ShardLeaving
+}
+
 // classifyShards sets the states that depend on other shards or on the traffic.
 func (o *Overview) classifyShards() {
 	reportCounts := map[keyspace.ShardID]int{}
@@ -39,13 +87,13 @@ func (o *Overview) classifyShards() {
 		}
 	}
 	isIsolated := func(id keyspace.ShardID) bool {
-		return int(id) >= len(o.Shards) || o.Shards[id].State == ShardUnavailable || 2*reportCounts[id] >= o.ServingShardCount
+		return int(id) >= len(o.Shards) || !o.Shards[id].State.isServingSlots() || 2*reportCounts[id] >= o.ServingShardCount
 	}
 	for index := range o.Shards {
 		shard := &o.Shards[index]
 		traffic, unreachable := &shard.Traffic, slices.DeleteFunc(slices.Clone(shard.UnreachableShards), isIsolated)
 		switch {
-		case shard.State == ShardUnavailable:
+		case !shard.State.isServingSlots():
 		case isIsolated(shard.ID):
 			shard.State, shard.Reason = ShardPartitioned, fmt.Sprintf("%d other shards cannot reach its leader", reportCounts[shard.ID])
 		case traffic.getFailedPercent() >= failingPercent:

@@ -340,13 +340,17 @@ func isRecreatedGroup(leader *admin.Status, samples []nodeSample) bool {
 	})
 }
 
-// addMembership counts the members that config lacks, and those that lack the latest epoch.
-func (o *Overview) addMembership(config *clusterfile.Config, samples []nodeSample) {
+func newSampledTopology(config *clusterfile.Config, samples []nodeSample) *Topology {
 	statuses := make([]*admin.Status, len(samples))
 	for index := range samples {
 		statuses[index] = &samples[index].status
 	}
-	topology := newTopology(config, statuses)
+	return newTopology(config, statuses)
+}
+
+// addMembership counts the members that the configuration lacks, and those that lack the latest epoch.
+func (o *Overview) addMembership(topology *Topology) {
+	config, statuses := topology.config, topology.statuses
 	if err := topology.checkListsAllShards(); err != nil {
 		_, shardCount := topology.findLatestMembership()
 		o.UnlistedShardCount, o.Warnings = shardCount-config.ShardCount, append(o.Warnings, err.Error())

@@ -71,7 +71,9 @@ func newLargeOverview(pollNumber int64) *monitor.Overview {
 	}
 	overview.HotSlots = []monitor.HotSlot{{Shard: 47, SlotLoad: lock.SlotLoad{Slot: 4095, AccessesPerSecond: 5678}}}
 	overview.InDoubt = []monitor.InDoubtAttempt{{Shards: []keyspace.ShardID{3, 5}, InDoubtAttempt: txn.InDoubtAttempt{Attempt: "47/1/9"}}}
-	overview.Feeds, overview.Warnings = []monitor.Feed{{Name: "mail", State: monitor.FeedExpired, AcknowledgementAgeMillis: 3 * 3_600_000, BacklogAgeMillis: 360_000}}, []string{"feed mail has expired"}
+	overview.Feeds, overview.Warnings = []monitor.Feed{
+		{Name: "audit", State: monitor.FeedBehind, AcknowledgementAgeMillis: 3 * 3_600_000, BacklogAgeMillis: 360_000}, {Name: "mail", State: monitor.FeedExpired, AcknowledgementAgeMillis: 5000},
+	}, []string{"feed mail has expired"}
 	overview.Moves, overview.PlannedMoveCount = slices.Repeat([]monitor.Move{{Node: "1.0", SourceHost: "host0.invalid", DestinationHost: "host3.invalid", Step: monitor.MoveCopying}}, 50), 72
 	overview.FileScrub = monitor.Scrub{CheckedCount: 90, TotalCount: 96, AgeMillis: 5 * 3_600_000, ProblemCount: 1}
 	return overview
@@ -98,7 +100,7 @@ func TestLargeClusterOnAPhoneInBrowser(t *testing.T) {
 	page.WaitUntil(`document.querySelector("#problems li + li a").href === "http://host0.invalid:7447/" && document.querySelectorAll("#shard-grid a[href]").length === 144`)
 	page.WaitForText("#hot-keys", `<b>seats</b><U\+200B>\s+1,234`)
 	page.WaitForText("#hot-slot-section:not([hidden]) tbody", `^4095\s+47\s+5,678$`)
-	page.WaitForText("#feeds", `^mail\s+expired\s+3 hours ago\s+6 minutes ago`)
+	page.WaitForText("#feeds", `^audit\s+behind\s+3 hours ago\s+6 minutes ago\s+0%\nmail\s+expired\s+5 seconds ago\s+discarded\s+–$`)
 	page.WaitForText("#scrubs", `^Tables and logs\s+90 of 96 nodes\s+5 hours ago\s+1\nEqual rows\s+0 of 0 shards\s+–`)
 	page.WaitForText("#move-progress", "^at most 22 of 72 done$")
 	page.WaitForText("#in-doubt", `^47/1/9\s+3, 5`)

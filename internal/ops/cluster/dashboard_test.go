@@ -1,18 +1,25 @@
 package cluster_test
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/disk/diskfault"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/node/admin"
+	"github.com/puckett-rail/puckett/internal/ops/cluster"
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
 	"github.com/puckett-rail/puckett/internal/tester/browsertest"
+	"github.com/puckett-rail/puckett/internal/tester/clienttest"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -87,4 +94,75 @@ func TestDashboardKeepsTheMoveOfADeadNodeInBrowser(t *testing.T) {
 	page.WaitForText("#move-progress", "^0 of 3 done$")
 	_, _ = i.runCommand("cancel-moves") // It fails for the dead source, after it has cancelled the other moves.
 	page.WaitForText("#moves", "^None on the nodes that answer$")
+}
+
+func TestDashboardFollowsAReshardingInBrowser(t *testing.T) {
+	t.Parallel()
+	page := browsertest.NewPage(t, browsertest.DesktopWidth)
+	i := newInstallation(t, 1, 1)
+	i.requireCommand("up")
+	store := openClient(t, i.config)
+	page.OpenURL(i.config.GetURL(0))
+	reshardCluster := func(shardCount int, beforeFollowing func(*clusterfile.Config), onProgress func(string)) {
+		requireNoError(t, i.processes.Reshard(t.Context(), &clusterfile.ShardingGoal{ShardCount: shardCount}, cluster.ReshardOptions{
+			OnProgress: onProgress,
+			FollowGroups: func(ctx context.Context, config *clusterfile.Config) error {
+				registerCleanup(t, config)
+				beforeFollowing(config)
+				return i.processes.FollowGroupsOnLoopback(ctx, config)
+			},
+		}))
+	}
+	var growth, shrink sync.Once
+	reshardCluster(2, func(config *clusterfile.Config) {
+		if config.ShardCount == 2 {
+			growth.Do(func() {
+				page.WaitForText("#health", "^1 shard joining$")
+				page.WaitForText("#feeds", "^None$")
+				i.waitUntil("the status succeeds", func() bool { _, err := i.runCommand("status"); return err == nil })
+			})
+		}
+	}, func(string) {})
+	page.WaitForText("#health", "^Healthy$")
+
+	requireNoError(t, store.CreateFeed(t.Context(), kv.Feed{Name: "mail"}))
+	for number := range 40 {
+		_, err := store.Commit(t.Context(), fmt.Sprint("order", number), kv.Put(fmt.Sprint("key", number), nil))
+		requireNoError(t, err)
+	}
+	reshardCluster(1, func(*clusterfile.Config) {}, func(progress string) {
+		if strings.Contains(progress, `the feeds ["mail"]`) {
+			shrink.Do(func() {
+				page.WaitForText("#problems", `shard 1 has no slots, but a shrink cannot remove it yet: the feeds \["mail"\] have not acknowledged`)
+				requireNoError(t, store.DeleteFeed(t.Context(), "mail"))
+			})
+		}
+	})
+	page.WaitForText("#health", "^Healthy$")
+}
+
+func TestDashboardShowsSlowSlotsAndAnOldBacklogInBrowser(t *testing.T) {
+	t.Parallel()
+	page := browsertest.NewPage(t, browsertest.DesktopWidth)
+	i := newInstallation(t, 1, 1)
+	i.requireCommand("up")
+	store := openClient(t, i.config)
+	requireNoError(t, store.CreateFeed(t.Context(), kv.Feed{Name: "mail"}))
+	clienttest.Commit(t, store, kv.Put("first", nil))
+	commitTime := time.Now()
+	page.OpenURL(i.config.GetURL(0))
+	page.WaitForText("#feeds", `nothing yet\s+([3-9]|\d\d+) seconds ago`)
+	i.requireCommand("down")
+	page.WaitForText("#health", "^No data")
+	i.requireCommand("up")
+	// An age since the restart would stay at least 3 s below this limit.
+	waitUntil(newContext(t), t, func() bool {
+		return page.EvaluateScript(fmt.Sprintf(`!document.querySelector("main.stale") && Number(feeds.innerText.match(/(\d+) seconds ago/)?.[1]) >= %f`, time.Since(commitTime).Seconds()-2)) == "true"
+	})
+
+	expected := fmt.Sprintf("%d,%d", keyspace.GetSlot("first"), keyspace.GetSlot("second"))
+	waitUntil(newContext(t), t, func() bool {
+		clienttest.Commit(t, store, kv.Put("{first}1", nil), kv.Put("{first}2", nil), kv.Put("{first}3", nil), kv.Put("second", nil))
+		return page.EvaluateScript(`[...document.querySelectorAll("#hot-slots td:first-child")].slice(0, 2).map((cell) => cell.innerText)`) == expected
+	})
 }

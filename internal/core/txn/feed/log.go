@@ -72,12 +72,19 @@ type Log struct {
 	isErasing bool
 	// readingCount is the number of pages in the store's queue.
 	readingCount int
-	scratch      []byte
+	// inheritedTimestamp is the highest of the entries from earlier terms. backlogDates maps the name of a feed that has not
+	// acknowledged those to the date of its oldest.
+	inheritedTimestamp uint64
+	backlogDates       map[string]*backlogDate
+	scratch            []byte
 }
 
 // NewLog returns the log of a leader that begins its term with store, and makes it the trailer of log.
 func NewLog(e *env.Environment, rows rowstore.Scanner, log *batchlog.Log, manager *commit.Manager, barriers *barrier.Table, state *batchlog.State, store *Store) *Log {
 	f := &Log{Environment: e, rows: rows, log: log, manager: manager, barriers: barriers, state: state, store: store, feeds: slices.Clone(store.feeds)}
+	if len(store.segments) > 0 {
+		f.inheritedTimestamp = store.segments[len(store.segments)-1].highestTimestamp
+	}
 	f.updateFlags()
 	log.SetTrailer(f)
 	return f
@@ -214,19 +221,23 @@ type Status struct {
 	AcknowledgeTime int64 `json:"acknowledge_time"`
 	// IsUnacknowledged is true until a consumer acknowledges a checkpoint after the start.
 	IsUnacknowledged bool `json:"is_unacknowledged"`
-	// BacklogAge is that of the oldest transaction in UnacknowledgedBytes, up to the uptime of the replica.
+	// BacklogAge is that of the oldest transaction in UnacknowledgedBytes.
 	BacklogAge time.Duration `json:"backlog_age"`
 }
 
 // ListStatuses describes every feed.
-func (s *Store) ListStatuses(now time.Duration) (statuses []Status) {
+func (f *Log) ListStatuses(now time.Duration) (statuses []Status) {
+	s := f.store
 	s.RecordTime(now)
+	previousDates := f.backlogDates
+	f.backlogDates = map[string]*backlogDate{}
 	for index := range s.feeds {
 		feed := &s.feeds[index]
 		statuses = append(statuses, Status{
 			Name: feed.Name, IsExpired: feed.IsExpired, UnacknowledgedBytes: s.countUnacknowledgedBytes(feed), MaxBytes: feed.MaxBytes,
 			IsBackup:  feed.HasOutcomes && !strings.HasPrefix(feed.Name, format.SingleBackupFeedPrefix),
-			IsStarted: feed.Start != 0, AcknowledgeTime: feed.AcknowledgeTime, BacklogAge: s.getBacklogAge(feed, now),
+			IsStarted: feed.Start != 0, AcknowledgeTime: feed.AcknowledgeTime,
+			BacklogAge:       max(s.getBacklogAge(feed, now), f.getInheritedBacklogAge(feed, previousDates[feed.Name], now)),
 			IsUnacknowledged: feed.Acknowledged.Timestamp <= feed.Start && feed.Acknowledged.TransactionID == "",
 		})
 	}

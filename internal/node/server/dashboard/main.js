@@ -11,6 +11,7 @@ const AGE_CHECK_INTERVAL_MS = 500;
 const ALTERNATIVE_NODE_LIMIT = 6;
 const LIST_LIMIT = 10;
 const PROBLEM_STATES = ["unavailable", "partitioned", "failing", "slow", "degraded"];
+const RESHARDING_STATES = ["joining", "leaving"];
 const REPLICA_SYMBOLS = { leader: "L", follower: "", moving: "→", not_ready: "…", down: "×" };
 
 let samples = [];
@@ -37,10 +38,14 @@ function setHealth(state, text) {
 }
 
 function renderHealth({ shards, moves, warnings = [] }) {
-  const problems = PROBLEM_STATES.map((state) => ({ state, count: shards.filter((shard) => shard.state === state).length }))
-    .filter(({ count }) => count > 0)
-    .map(({ state, count }) => ({ state, text: `${formatQuantity(count, "shard")} ${state}` }));
+  const describeStates = (states) =>
+    states
+      .map((state) => ({ state, count: shards.filter((shard) => shard.state === state).length }))
+      .filter(({ count }) => count > 0)
+      .map(({ state, count }) => ({ state, text: `${formatQuantity(count, "shard")} ${state}` }));
+  const problems = describeStates(PROBLEM_STATES);
   if (warnings.length > 0) problems.push({ state: "warning", text: formatQuantity(warnings.length, "warning") });
+  problems.push(...describeStates(RESHARDING_STATES));
   if (problems.length > 0) setHealth(problems[0].state, problems.map(({ text }) => text).join(", "));
   else setHealth("healthy", moves.length > 0 ? `Healthy, ${formatQuantity(moves.length, "replica")} to move` : "Healthy");
 }
@@ -49,7 +54,7 @@ function renderHealth({ shards, moves, warnings = [] }) {
 function formatInDoubtCount(overview) {
   if (overview.serving_shard_count === 0) return "–";
   const count = formatCount(overview.in_doubt_count);
-  return overview.serving_shard_count < overview.shards.length ? `≥ ${count}` : count;
+  return overview.unavailable_shard_count > 0 ? `≥ ${count}` : count;
 }
 
 function renderSummary(overview) {
@@ -152,9 +157,9 @@ function renderTable(id, emptyText, rows) {
 }
 
 /** Returns the text of an empty table whose rows come from the serving leaders. */
-function describeEmptyTable({ shards, serving_shard_count: servingCount }) {
+function describeEmptyTable({ serving_shard_count: servingCount, unavailable_shard_count: unavailableCount }) {
   if (servingCount === 0) return "Unknown: no shard serves";
-  return servingCount < shards.length ? "None on the serving shards" : "None";
+  return unavailableCount > 0 ? "None on the serving shards" : "None";
 }
 
 function renderMoves({ shards, moves, planned_move_count: plannedCount }) {
@@ -218,8 +223,9 @@ function renderOverview(overview) {
       feed.name,
       feed.state,
       feed.is_unacknowledged ? "nothing yet" : formatAge(feed.acknowledgement_age_ms),
-      feed.backlog_age_ms > 0 ? formatAge(feed.backlog_age_ms) : "none",
-      `${feed.used_percent}%`,
+      ...(feed.state === "expired"
+        ? ["discarded", "–"]
+        : [feed.backlog_age_ms > 0 ? formatAge(feed.backlog_age_ms) : "none", `${feed.used_percent}%`]),
     ]),
   );
   renderMoves(overview);
