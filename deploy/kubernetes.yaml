@@ -1,5 +1,5 @@
 # One agent in each pod, and two gateways, for Kubernetes 1.30 or later. docs/deployment.md has
-# the commands that create the ConfigMaps and Secrets.
+# the commands that create the Secrets.
 apiVersion: v1
 kind: Service
 metadata: {name: puckett}
@@ -9,104 +9,134 @@ spec:
   publishNotReadyAddresses: true
   selector: {app.kubernetes.io/name: puckett}
 ---
-apiVersion: apps/v1
-kind: StatefulSet
-metadata: {name: puckett}
-spec:
-  serviceName: puckett
-  # Any multiple of three. Pod i is a host in zone i mod 3.
-  replicas: 3
-  # OrderedReady would wait for the first pod, which is not ready without a second.
-  podManagementPolicy: Parallel
-  # With Parallel, a RollingUpdate deletes a pod while another is unready, and ignores the PodDisruptionBudget.
-  # rollout.sh evicts the pods instead. The null removes the default of an existing StatefulSet.
-  updateStrategy: {type: OnDelete, rollingUpdate: null}
-  selector:
-    matchLabels: {app.kubernetes.io/name: puckett}
-  template:
-    metadata:
-      labels: {app.kubernetes.io/name: puckett}
-    spec:
-      automountServiceAccountToken: false
-      terminationGracePeriodSeconds: 30
-      securityContext:
-        runAsNonRoot: true
-        fsGroup: 65532
-        fsGroupChangePolicy: OnRootMismatch
-        seccompProfile: {type: RuntimeDefault}
-      affinity:
-        podAntiAffinity:
-          requiredDuringSchedulingIgnoredDuringExecution:
-            - topologyKey: kubernetes.io/hostname
-              labelSelector:
-                matchLabels: {app.kubernetes.io/name: puckett}
-          preferredDuringSchedulingIgnoredDuringExecution:
-            - weight: 100
-              podAffinityTerm:
-                topologyKey: topology.kubernetes.io/zone
-                labelSelector:
-                  matchLabels: {app.kubernetes.io/name: puckett}
-      containers:
-        - name: agent
-          image: puckett
-          imagePullPolicy: IfNotPresent
-          args: [agent, /var/lib/puckett, --stop-nodes, --seed, /etc/seed, --join-file, /etc/invitations/$(POD_NAME)]
-          livenessProbe: {httpGet: {path: /healthz, port: 7398, scheme: HTTPS}, timeoutSeconds: 5, failureThreshold: 6}
-          readinessProbe: {httpGet: {path: /readyz, port: 7398, scheme: HTTPS}, timeoutSeconds: 3, periodSeconds: 2}
-          env:
-            - name: POD_NAME
-              valueFrom:
-                fieldRef: {fieldPath: metadata.name}
-            - name: NAMESPACE
-              valueFrom:
-                fieldRef: {fieldPath: metadata.namespace}
-            # The pod's name in the cluster. A new pod may start before DNS has its address.
-            - {name: PUCKETT_HOST, value: $(POD_NAME).puckett.$(NAMESPACE).svc}
-            - name: PUCKETT_INITIALIZE
-              valueFrom:
-                secretKeyRef: {name: puckett-seed, key: initialize, optional: true}
-          # The nodes of the pod divide its memory limit.
-          resources:
-            requests: {cpu: "2", memory: 8Gi}
-            limits: {memory: 8Gi}
-          securityContext:
-            allowPrivilegeEscalation: false
-            readOnlyRootFilesystem: true
-            capabilities: {drop: [ALL]}
-          volumeMounts:
-            - {name: state, mountPath: /var/lib/puckett}
-            - {name: seed, mountPath: /etc/seed, readOnly: true}
-            - {name: invitations, mountPath: /etc/invitations, readOnly: true}
-      volumes:
-        - name: seed
-          secret:
-            secretName: puckett-seed
-            optional: true
-            defaultMode: 0440
-            items:
-              - {key: cluster.yaml, path: cluster.yaml}
-              - {key: ca.pem, path: credentials/ca.pem}
-              - {key: node.pem, path: credentials/node.pem}
-              - {key: node-key.pem, path: credentials/node-key.pem}
-              - {key: tokens.json, path: credentials/tokens.json}
-              - {key: admin.token, path: credentials/admin.token}
-              - {key: write.token, path: credentials/write.token}
-              - {key: read.token, path: credentials/read.token}
-        - {name: invitations, secret: {secretName: puckett-invitations, optional: true, defaultMode: 0440}}
-  volumeClaimTemplates:
-    - metadata: {name: state}
-      spec:
-        accessModes: [ReadWriteOnce]
-        resources:
-          requests: {storage: 100Gi}
----
 apiVersion: policy/v1
 kind: PodDisruptionBudget
 metadata: {name: puckett}
 spec:
-  maxUnavailable: 1
+  # One less than the replicas of all StatefulSets. maxUnavailable would not count a StatefulSet whose only pod is absent.
+  minAvailable: 2
   selector:
     matchLabels: {app.kubernetes.io/name: puckett}
+---
+# Each shard has one replica in each StatefulSet, so each of those needs its own availability zone.
+apiVersion: v1
+kind: List
+items:
+  - apiVersion: apps/v1
+    kind: StatefulSet
+    metadata: {name: puckett-zone0}
+    spec:
+      replicas: 1
+      selector:
+        matchLabels: &zone0 {app.kubernetes.io/name: puckett, app.kubernetes.io/component: zone0}
+      template:
+        metadata: {labels: *zone0}
+        spec:
+          nodeSelector: {topology.kubernetes.io/zone: AVAILABILITY_ZONE_0}
+          <<: &pod
+            automountServiceAccountToken: false
+            terminationGracePeriodSeconds: 30
+            securityContext:
+              runAsNonRoot: true
+              fsGroup: 65532
+              fsGroupChangePolicy: OnRootMismatch
+              seccompProfile: {type: RuntimeDefault}
+            affinity:
+              podAntiAffinity:
+                requiredDuringSchedulingIgnoredDuringExecution:
+                  - topologyKey: kubernetes.io/hostname
+                    labelSelector:
+                      matchLabels: {app.kubernetes.io/name: puckett}
+            containers:
+              - name: agent
+                image: puckett
+                imagePullPolicy: IfNotPresent
+                args: [agent, /var/lib/puckett, --stop-nodes, --seed, /etc/seed, --join-file, /etc/invitations/$(POD_NAME)]
+                livenessProbe: {httpGet: {path: /healthz, port: 7398, scheme: HTTPS}, timeoutSeconds: 5, failureThreshold: 6}
+                readinessProbe: {httpGet: {path: /readyz, port: 7398, scheme: HTTPS}, timeoutSeconds: 3, periodSeconds: 2}
+                env:
+                  - name: POD_NAME
+                    valueFrom:
+                      fieldRef: {fieldPath: metadata.name}
+                  - name: NAMESPACE
+                    valueFrom:
+                      fieldRef: {fieldPath: metadata.namespace}
+                  # The pod's name in the cluster. A new pod may start before DNS has its address.
+                  - {name: PUCKETT_HOST, value: $(POD_NAME).puckett.$(NAMESPACE).svc}
+                  - name: PUCKETT_INITIALIZE
+                    valueFrom:
+                      secretKeyRef: {name: puckett-seed, key: initialize, optional: true}
+                # The AWS_* variables of a backup.
+                envFrom: [{secretRef: {name: puckett-backup-environment, optional: true}}]
+                # The nodes of the pod divide its memory limit.
+                resources:
+                  requests: {cpu: "2", memory: 8Gi}
+                  limits: {memory: 8Gi}
+                securityContext:
+                  allowPrivilegeEscalation: false
+                  readOnlyRootFilesystem: true
+                  capabilities: {drop: [ALL]}
+                volumeMounts:
+                  - {name: state, mountPath: /var/lib/puckett}
+                  - {name: seed, mountPath: /etc/seed, readOnly: true}
+                  - {name: invitations, mountPath: /etc/invitations, readOnly: true}
+                  - {name: backup-key, mountPath: /etc/puckett, readOnly: true}
+            volumes:
+              - name: seed
+                secret:
+                  secretName: puckett-seed
+                  optional: true
+                  defaultMode: 0440
+                  items:
+                    - {key: cluster.yaml, path: cluster.yaml}
+                    - {key: ca.pem, path: credentials/ca.pem}
+                    - {key: node.pem, path: credentials/node.pem}
+                    - {key: node-key.pem, path: credentials/node-key.pem}
+                    - {key: tokens.json, path: credentials/tokens.json}
+                    - {key: admin.token, path: credentials/admin.token}
+                    - {key: write.token, path: credentials/write.token}
+                    - {key: read.token, path: credentials/read.token}
+              - {name: invitations, secret: {secretName: puckett-invitations, optional: true, defaultMode: 0440}}
+              - {name: backup-key, secret: {secretName: puckett-backup-key, optional: true, defaultMode: 0440}}
+      <<: &set
+        serviceName: puckett
+        # OrderedReady would wait for an unready pod before it creates the next.
+        podManagementPolicy: Parallel
+        # A RollingUpdate would delete a pod of each zone at once, and ignores the PodDisruptionBudget. rollout.sh evicts them instead.
+        updateStrategy: {type: OnDelete}
+        # The storage class must have volumeBindingMode: WaitForFirstConsumer, or a volume can be in another zone.
+        volumeClaimTemplates:
+          - metadata: {name: state}
+            spec:
+              accessModes: [ReadWriteOnce]
+              resources:
+                requests: {storage: 100Gi}
+  - apiVersion: apps/v1
+    kind: StatefulSet
+    metadata: {name: puckett-zone1}
+    spec:
+      replicas: 1
+      selector:
+        matchLabels: &zone1 {app.kubernetes.io/name: puckett, app.kubernetes.io/component: zone1}
+      template:
+        metadata: {labels: *zone1}
+        spec:
+          nodeSelector: {topology.kubernetes.io/zone: AVAILABILITY_ZONE_1}
+          <<: *pod
+      <<: *set
+  - apiVersion: apps/v1
+    kind: StatefulSet
+    metadata: {name: puckett-zone2}
+    spec:
+      replicas: 1
+      selector:
+        matchLabels: &zone2 {app.kubernetes.io/name: puckett, app.kubernetes.io/component: zone2}
+      template:
+        metadata: {labels: *zone2}
+        spec:
+          nodeSelector: {topology.kubernetes.io/zone: AVAILABILITY_ZONE_2}
+          <<: *pod
+      <<: *set
 ---
 apiVersion: v1
 kind: Service
@@ -131,6 +161,18 @@ spec:
         runAsNonRoot: true
         fsGroup: 65532
         seccompProfile: {type: RuntimeDefault}
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels: {app.kubernetes.io/name: puckett-gateway}
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: {app.kubernetes.io/name: puckett-gateway}
       containers:
         - name: gateway
           image: puckett
@@ -158,3 +200,11 @@ spec:
         - {name: credentials, emptyDir: {}}
         # A gateway gets neither the node key nor the secret of any caller's token.
         - {name: gateway, secret: {secretName: puckett-gateway, defaultMode: 0440}}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: {name: puckett-gateway}
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {app.kubernetes.io/name: puckett-gateway}

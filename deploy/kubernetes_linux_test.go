@@ -12,8 +12,6 @@ import (
 	"syscall"
 	"testing"
 
-	"go.yaml.in/yaml/v4"
-
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/ops/agent"
 	"github.com/puckett-rail/puckett/internal/ops/catalog"
@@ -23,31 +21,8 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-// podTemplate is the part of a StatefulSet or Deployment that statefulSet uses.
-type podTemplate struct {
-	Containers []struct {
-		Args           []string
-		ReadinessProbe struct {
-			HTTPGet struct{ Path string } `yaml:"httpGet"`
-		} `yaml:"readinessProbe"`
-	}
-	Volumes []struct {
-		Secret struct{ Items []struct{ Path string } }
-	}
-}
-
 func readPodTemplate(t *testing.T, kind string) podTemplate {
-	for text := range strings.SplitSeq(readFile(t, "kubernetes.yaml"), "\n---\n") {
-		var object struct {
-			Kind string
-			Spec struct{ Template struct{ Spec podTemplate } }
-		}
-		if requireNoError(t, yaml.Unmarshal([]byte(text), &object)); object.Kind == kind {
-			return object.Spec.Template.Spec
-		}
-	}
-	t.Fatalf("the manifest has no %s", kind)
-	return podTemplate{}
+	return readManifestObjects(t, kind)[0].Spec.Template.Spec
 }
 
 // statefulSet runs the command of each pod as a process on a loopback address. root has the volumes and the operator's directory.
@@ -58,6 +33,8 @@ type statefulSet struct {
 	template podTemplate
 	pods     map[int]*exec.Cmd
 }
+
+func formatPodName(index int) string { return fmt.Sprintf("puckett-zone%d-%d", index%3, index/3) }
 
 func formatPodAddress(index int) string { return fmt.Sprint("127.0.0.", index+1) }
 
@@ -90,7 +67,7 @@ func (s *statefulSet) copyFiles(directory string, paths ...string) {
 }
 
 func (s *statefulSet) startPod(index int, environment ...string) {
-	replacer := strings.NewReplacer("/var/lib/puckett", s.getPath("state-%d", index), "/etc", s.root, "$(POD_NAME)", fmt.Sprint("puckett-", index))
+	replacer := strings.NewReplacer("/var/lib/puckett", s.getPath("state-%d", index), "/etc", s.root, "$(POD_NAME)", formatPodName(index))
 	pod := exec.Command(clustertest.GetExecutable(s.t), strings.Fields(replacer.Replace(strings.Join(s.template.Containers[0].Args, " ")))...)
 	pod.Args = append(pod.Args, "--attach-nodes")
 	pod.Env, pod.Stderr = append(append(os.Environ(), "PUCKETT_HOST="+formatPodAddress(index)), environment...), s.t.Output()
@@ -108,6 +85,13 @@ func (s *statefulSet) deletePod(index int) {
 
 func (s *statefulSet) waitForReadiness(port int, indexes ...int) {
 	s.t.Helper()
+	for _, index := range indexes {
+		s.waitForStatusOK(fmt.Sprintf("https://%s:%d%s", formatPodAddress(index), port, s.template.Containers[0].ReadinessProbe.HTTPGet.Path))
+	}
+}
+
+func (s *statefulSet) waitForStatusOK(url string) {
+	s.t.Helper()
 	config, err := clusterfile.Load(s.getPath("prod"))
 	requireNoError(s.t, err)
 	credentials, err := config.LoadClientCredentials()
@@ -115,20 +99,18 @@ func (s *statefulSet) waitForReadiness(port int, indexes ...int) {
 	// The kubelet does not verify a certificate either.
 	credentials.DialTLS.VerifyConnection, credentials.DialTLS.InsecureSkipVerify = nil, true
 	prober := &http.Client{Transport: &http.Transport{TLSClientConfig: credentials.DialTLS, DisableKeepAlives: true}}
-	for _, index := range indexes {
-		waitUntil(s.t, func() error {
-			response, err := prober.Get(fmt.Sprintf("https://%s:%d%s", formatPodAddress(index), port, s.template.Containers[0].ReadinessProbe.HTTPGet.Path))
-			if err == nil && response.Body.Close() == nil && response.StatusCode != http.StatusOK {
-				err = fmt.Errorf("the probe of pod %d has the status %s", index, response.Status)
-			}
-			return err
-		})
-	}
+	waitUntil(s.t, func() error {
+		response, err := prober.Get(url)
+		if err == nil && response.Body.Close() == nil && response.StatusCode != http.StatusOK {
+			err = fmt.Errorf("%s has the status %s", response.Request.URL.Redacted(), response.Status)
+		}
+		return err
+	})
 }
 
 func (s *statefulSet) invitePod(index int, flags ...string) {
 	words := strings.Fields(s.requireCommand("invite", append(flags, "--address", formatPodAddress(index))...))
-	requireNoError(s.t, errors.Join(os.MkdirAll(s.getPath("invitations"), 0o700), os.WriteFile(s.getPath("invitations/puckett-%d", index), []byte(words[len(words)-1]+"\n"), 0o600)))
+	requireNoError(s.t, errors.Join(os.MkdirAll(s.getPath("invitations"), 0o700), os.WriteFile(s.getPath("invitations/%s", formatPodName(index)), []byte(words[len(words)-1]+"\n"), 0o600)))
 }
 
 // The steps are those of docs/deployment.md.
@@ -172,6 +154,10 @@ func TestCommandsOfTheKubernetesManifest(t *testing.T) {
 		_, err := os.Stat(s.getPath("gateway-state/credentials/tokens.json"))
 		return err
 	})
+
+	// The gateway has no read.token, so Prometheus needs an added token.
+	token := strings.TrimSpace(s.requireCommand("token add", "prometheus", "--role", "read"))
+	s.waitForStatusOK(fmt.Sprintf("https://prometheus:%s@127.0.0.1:%d/metrics/targets", token, gatewayPort))
 
 	// A pod that has lost its volume waits for an invitation.
 	s.deletePod(2)

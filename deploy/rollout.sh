@@ -11,11 +11,24 @@ evict_pod() {
     kubectl create --raw "/api/v1/namespaces/$namespace/pods/$1/eviction" -f - > /dev/null
 }
 
-generation=$(get_field statefulset/puckett .metadata.generation)
-kubectl -n "$namespace" wait statefulset/puckett "--for=jsonpath={.status.observedGeneration}=$generation"
+# The manifest of the previous release has one StatefulSet, and a budget with maxUnavailable.
+sets=$(kubectl -n "$namespace" get statefulsets -o name | grep -E '/puckett(-zone[0-2])?$')
+pod_count=0
+revisions=
+for set in $sets; do
+  generation=$(get_field "$set" .metadata.generation)
+  kubectl -n "$namespace" wait "$set" "--for=jsonpath={.status.observedGeneration}=$generation"
+  pod_count=$((pod_count + $(get_field "$set" .spec.replicas)))
+  revisions="$revisions,controller-revision-hash!=$(get_field "$set" .status.updateRevision)"
+done
+min_available=$(get_field poddisruptionbudget/puckett .spec.minAvailable)
+if [ -n "$min_available" ] && [ "$min_available" != $((pod_count - 1)) ]; then
+  echo "minAvailable of the PodDisruptionBudget is $min_available, expected $((pod_count - 1)) for $pod_count pods." >&2
+  exit 1
+fi
+
 while :; do
-  revision=$(get_field statefulset/puckett .status.updateRevision)
-  pods=$(kubectl -n "$namespace" get pods -l "app.kubernetes.io/name=puckett,controller-revision-hash!=$revision" -o 'jsonpath={.items[*].metadata.name}')
+  pods=$(kubectl -n "$namespace" get pods -l "app.kubernetes.io/name=puckett$revisions" -o 'jsonpath={.items[*].metadata.name}')
   [ -n "$pods" ] || break
   # Each pod is tried, because only an unready one may be evictable.
   for pod in $pods; do
@@ -23,4 +36,6 @@ while :; do
   done
   sleep 5
 done
-kubectl -n "$namespace" wait statefulset/puckett "--for=jsonpath={.status.readyReplicas}=$(get_field statefulset/puckett .spec.replicas)" --timeout=1h
+for set in $sets; do
+  kubectl -n "$namespace" wait "$set" "--for=jsonpath={.status.readyReplicas}=$(get_field "$set" .spec.replicas)" --timeout=1h
+done
