@@ -14,7 +14,7 @@ func TestDashboardFollowsAReplacementInBrowser(t *testing.T) {
 	page.WaitForText("#hosts", `^127.0.0.1\s+active\s+0\s+2\s+up\s+[0-9a-f]+`)
 	c.machines[2].losePower()
 	page.WaitForText("#redundant-shards", "^0 / 2$")
-	page.WaitForText("#operations", `1.2\s+waiting\s+it is excluded, and will be replaced in 4m`)
+	page.WaitForText("#operations", `1.2\s+waiting\s+it is excluded, and no host can receive it; add a host`)
 	c.requireCommand("set", "replace_after=1s")
 	page.WaitForText("#problems", "Warning: replicas of zone 2 must leave their host")
 	c.joinMachine()

@@ -2,7 +2,6 @@ package controller
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
@@ -35,17 +34,4 @@ func TestKnownIssueShrinkClosesTheLowestPortOfAHost(t *testing.T) {
 		violation = fmt.Errorf("the lowest HTTP port of %s is %d, expected %d", added, port, seedPort)
 	}
 	knownbug.ExpectFailure(t, "A shrink can close seed ports", violation)
-}
-
-// The dashboard shows the controller's report.
-func TestKnownIssueReportPromisesAReplacementWithoutASpare(t *testing.T) {
-	m := newModel(t, 2, 3)
-	m.setHostDown(getHostID(0), true)
-	m.runFor(modelReplaceAfter / 2)
-	m.expectReport("it is excluded")
-	var violation error
-	if report := fmt.Sprint(m.report); !strings.Contains(report, "add a host") {
-		violation = fmt.Errorf("the report is %s, expected \"add a host\"", report)
-	}
-	knownbug.ExpectFailure(t, "The dashboard misleads", violation)
 }

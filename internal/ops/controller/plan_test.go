@@ -38,6 +38,18 @@ func (m *model) expectReport(expectedText string) {
 	}
 }
 
+func TestReportPromisesAReplacementOnlyWithASpare(t *testing.T) {
+	m := newModel(t, 2, 3)
+	m.setHostDown(getHostID(0), true)
+	m.runFor(modelReplaceAfter / 2)
+	if m.expectReport("add a host"); len(m.report.Alerts) > 0 {
+		t.Errorf("the alerts are %q, expected none before replace_after", m.report.Alerts)
+	}
+	m.addHost(catalog.NoZone)
+	m.runFor(modelReplaceAfter / 10)
+	m.expectReport("will be replaced in")
+}
+
 func TestDeadHostIsReplacedAfterTheDelayAndRefilledWhenItReturns(t *testing.T) {
 	m, dead := newModel(t, 48, 12), getHostID(0)
 	m.setHostDown(dead, true)

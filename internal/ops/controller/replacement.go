@@ -69,6 +69,10 @@ func (p *planner) explainDelay(id catalog.ReplicaID) string {
 	case p.Settings.IsPaused:
 		return "it is excluded, and the controller is paused"
 	case !hasLasted(p.exclusionTimes, instance, delay, p.now):
+		// The alert waits for the delay, so that a reboot does not page.
+		if p.selectHost(id, p.canReceive) == nil {
+			return "it is excluded, and no host can receive it; add a host, or start its node again"
+		}
 		return fmt.Sprintf("it is excluded, and will be replaced in %v", (getStartTime(p.exclusionTimes, instance, p.now) + delay - p.now).Round(time.Second))
 	}
 	return ""
