@@ -16,11 +16,20 @@ const storageKey = `booking/${train}`;
  * The rider's last booking, or null: its state, cartPath and request, then its coach and seatNumbers, then its orderId.
  * It is saved before each request, so that the page can repeat that request after a reload.
  */
-let booking = JSON.parse(sessionStorage.getItem(storageKey));
+let booking = JSON.parse(getStorage()?.getItem(storageKey) ?? "null");
 let isCheckingBooking = false;
 
 const getJourney = () => ({ from: getElement("from").selectedIndex, to: getElement("to").selectedIndex + 1 });
 const getMask = ({ from, to }) => (to > from ? (1 << to) - (1 << from) : 0);
+
+/** Returns undefined in a browser that blocks cookies. */
+function getStorage() {
+  try {
+    return sessionStorage;
+  } catch {
+    return undefined;
+  }
+}
 
 function createElement(tag, className, ...children) {
   const element = Object.assign(document.createElement(tag), { className });
@@ -111,7 +120,7 @@ const STATES = {
 
 function setBooking(nextBooking, message) {
   booking = nextBooking;
-  sessionStorage.setItem(storageKey, JSON.stringify(booking));
+  getStorage()?.setItem(storageKey, JSON.stringify(booking));
   const state = STATES[booking?.state];
   getElement("message").textContent = message ?? state.getMessage();
   // A disabled submit button also disables Enter.
