@@ -157,7 +157,8 @@ func TestDashboardShowsSlowSlotsAndAnOldBacklogInBrowser(t *testing.T) {
 	i.requireCommand("up")
 	// An age since the restart would stay at least 3 s below this limit.
 	waitUntil(newContext(t), t, func() bool {
-		return page.EvaluateScript(fmt.Sprintf(`!document.querySelector("main.stale") && Number(feeds.innerText.match(/(\d+) seconds ago/)?.[1]) >= %f`, time.Since(commitTime).Seconds()-2)) == "true"
+		return page.EvaluateScript(fmt.Sprintf(`!document.querySelector("main.stale") &&
+			(([, count, unit]) => count * (unit === "minutes" ? 60 : 1))(feeds.innerText.match(/(\d+) (\w+) ago/) ?? []) >= %f`, time.Since(commitTime).Seconds()-2)) == "true"
 	})
 
 	expected := fmt.Sprintf("%d,%d", keyspace.GetSlot("first"), keyspace.GetSlot("second"))
