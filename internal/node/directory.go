@@ -41,7 +41,12 @@ func newMachine(cluster *clusterfile.Config) *datadir.Machine {
 
 // InitializeDirectory creates the data directory of a replica of a new cluster, which has the latest format.
 func InitializeDirectory(cluster *clusterfile.Config, self wire.Address) error {
-	return newMachine(cluster).InitializeDirectory(self, format.CurrentVersion)
+	return InitializeDirectoryWithFormat(cluster, self, format.CurrentVersion)
+}
+
+// InitializeDirectoryWithFormat is InitializeDirectory with version as the active format.
+func InitializeDirectoryWithFormat(cluster *clusterfile.Config, self wire.Address, version format.Version) error {
+	return newMachine(cluster).InitializeDirectory(self, version)
 }
 
 // initializeUnusedDirectory is InitializeDirectory for a volume that cannot receive the directory of

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/disk/datadir"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
@@ -254,9 +255,18 @@ func (a *agent) prepareCatalog(_ context.Context, document *catalog.Document) er
 	if current := a.current.Load(); host == nil || !document.IsManaged() || current != nil && document.Version.Epoch <= current.Version.Epoch {
 		return fmt.Errorf("the document of epoch %d has no new catalog for host %s", document.Version.Epoch, a.address)
 	}
+	dataConfig, err := document.BuildConfig(catalog.DataGroup, host, string(a.directory))
+	if err != nil {
+		return err
+	}
+	// A later format than that of the data would exclude the nodes of the previous release. A replica follows that of its peers.
+	dataFormat, err := dataConfig.LoadActiveFormat()
+	if err != nil {
+		return err
+	}
 	config, err := document.BuildConfig(catalog.CatalogGroup, host, string(a.directory))
 	if err != nil {
 		return err
 	}
-	return cluster.InitializeHostDirectories(config, host.Address)
+	return cluster.InitializeHostDirectories(config, host.Address, max(format.PreviousVersion, dataFormat, document.Release.ActiveFormat))
 }

@@ -95,13 +95,27 @@ func TestUpgradeRollbackAndFinalization(t *testing.T) {
 	c.requireCommand("upgrade", "--build", newDigest)
 	c.expectFormats(newFormat, oldFormat)
 
+	// A catalog that the new build creates must not prevent the rollback.
+	document := c.loadDocument()
+	_, err := agent.RequestRecovery(c.openManagedCluster(), t.Context(), document, document.Hosts, nil)
+	requireNoError(t, err)
+	c.requireRecoveredSetting(2, document.Settings.CopiesPerHost, c.machines...)
+	c.waitUntil(func() error {
+		if paths := listCatalogDirectories(c.machines[0].directory); len(paths) != 1 {
+			return fmt.Errorf("the catalogs are %v, expected only the new one", paths)
+		}
+		return nil
+	})
+	c.waitForLayout(1, 1, 1)
+	c.expectFormats(newFormat, oldFormat)
+
 	for range 2 {
 		if output := c.requireCommand("upgrade", "--rollback"); !strings.Contains(output, "run build "+oldDigest) {
 			t.Errorf("the output of a rollback is %q, expected the build %s", output, oldDigest)
 		}
 		c.expectFormats(oldFormat, oldFormat)
 	}
-	_, err := runExecutable(t, newPath, "cluster", "finalize", c.directory)
+	_, err = runExecutable(t, newPath, "cluster", "finalize", c.directory)
 	expectError(t, err, "nothing was changed")
 
 	_, err = runExecutable(t, newPath, "cluster", "upgrade", c.directory)

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/puckett-rail/puckett/internal/base/fileutil"
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
@@ -81,8 +82,8 @@ func RemoveInstanceFiles(config *clusterfile.Config, address wire.Address, gener
 	return err
 }
 
-// InitializeHostDirectories creates the data directories of the nodes of host in config, the file of a new cluster.
-func InitializeHostDirectories(config *clusterfile.Config, host string) error {
+// InitializeHostDirectories creates the data directories of the nodes of host in config, the file of a new cluster with the format version.
+func InitializeHostDirectories(config *clusterfile.Config, host string, version format.Version) error {
 	nodes, err := config.GetHostNodes(host)
 	if err == nil {
 		err = fileutil.MakeDirectory(config.ResolvePath(config.GetDataPath()), DirectoryMode)
@@ -90,5 +91,5 @@ func InitializeHostDirectories(config *clusterfile.Config, host string) error {
 	if err != nil {
 		return err
 	}
-	return forEachNode(nodes, func(address wire.Address) error { return node.InitializeDirectory(config, address) })
+	return forEachNode(nodes, func(address wire.Address) error { return node.InitializeDirectoryWithFormat(config, address, version) })
 }
