@@ -68,6 +68,8 @@ const (
 
 	// FeatureBackupDetails lets a backup record that it is continuous, and which partitions of an expired feed are intact.
 	FeatureBackupDetails = Feature(Version7)
+	// FeatureWitnessedProgress lets a handshake show that a disk lacks a write which a peer has seen.
+	FeatureWitnessedProgress = Feature(Version7)
 	// FeatureMigrationTime keeps the age of a migration through a change of leader.
 	FeatureMigrationTime = Feature(Version7)
 	// FeatureForcedRecovery lets the catalog's document record a recovery without lost hosts, and put its three replicas on one host of several.

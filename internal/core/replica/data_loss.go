@@ -153,14 +153,15 @@ func (r *rejoiner) revokeNewInstanceClaims() {
 	}
 }
 
-// getVerifiedReport returns the report in the reply of peer, without what revokeNewInstanceClaims will remove once peer hears
-// from the third replica.
+// getVerifiedReport returns the report in the reply of peer, as revokeNewInstanceClaims and checkWitness will change it once peer hears
+// from the other replicas.
 func (r *rejoiner) getVerifiedReport(peer int) dataReport {
 	reply, witness := r.handshake.replies[peer], r.handshake.replies[r.getThirdReplica(peer)]
 	report := reply.data
 	if witness != nil && reply.incarnations[peer].isSupersededBy(witness.incarnations[peer]) && !mutation.IsActive("superseded-claim-is-trusted") {
 		report.lossBound, report.hasConsent = lossBound{}, false
 	}
+	report.hasLostData = report.hasLostData || r.hasWitnessedLoss(peer, reply, witness)
 	return report
 }
 
@@ -179,7 +180,7 @@ func (r *rejoiner) boundLostData() {
 
 // hasLostSource reports whether the replica is recovering lost data, and a peer that had that data has lost it too.
 func (r *rejoiner) hasLostSource(from int, message *handshakeMessage) bool {
-	return r.phase.RunsRaft() && r.hasLostData() && message.data.hasLostData && r.isBelowMinLogPosition(from, message)
+	return r.phase.RunsRaft() && r.hasLostData() && (message.data.hasLostData || r.hasWitnessedLoss(from, message, nil)) && r.isBelowMinLogPosition(from, message)
 }
 
 func (r *rejoiner) isGroupInitialized() bool {
@@ -192,7 +193,10 @@ func (r *rejoiner) mayHaveLostCommits() bool {
 		return true
 	}
 	for _, peer := range r.getPeers() {
-		if reply := r.handshake.replies[peer]; r.hasLostData() && reply != nil && reply.data.hasLostData && !r.hasCommitsWithPeer(r.getThirdReplica(peer), r.getVerifiedReport(peer).lossBound) {
+		if !r.hasLostData() || r.handshake.replies[peer] == nil {
+			continue
+		}
+		if report := r.getVerifiedReport(peer); report.hasLostData && !r.hasCommitsWithPeer(r.getThirdReplica(peer), report.lossBound) {
 			return true
 		}
 	}
@@ -203,7 +207,7 @@ func (r *rejoiner) mayHaveLostCommits() bool {
 // still on a disk, given the reply of the third replica.
 func (r *rejoiner) hasCommitsWithPeer(third int, peerBound lossBound) bool {
 	reply := r.handshake.replies[third]
-	if reply == nil || reply.data.hasLostData && !mutation.IsActive("lost-disk-covers-a-loss") {
+	if reply == nil || r.getVerifiedReport(third).hasLostData && !mutation.IsActive("lost-disk-covers-a-loss") {
 		return false
 	}
 	// In the first case the peer is excluded, so its disk does not matter. In the others, one of the two still has each such entry that third lacks.
@@ -236,7 +240,7 @@ func (r *rejoiner) mayHaveLostLaterCommits() bool {
 	for _, peer := range r.getPeers() {
 		reply := r.handshake.replies[peer]
 		// A peer that is still catching up after its handshake reports only a loss bound.
-		if reply == nil || !reply.data.hasLostData && (!reply.data.lossBound.isKnown || mutation.IsActive("catch-up-keeps-unused-consent")) {
+		if reply == nil || !r.getVerifiedReport(peer).hasLostData && (!reply.data.lossBound.isKnown || mutation.IsActive("catch-up-keeps-unused-consent")) {
 			return false
 		}
 		if r.getVerifiedReport(peer).hasConsent && reply.diskIncarnationNumber == 0 {

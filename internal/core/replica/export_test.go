@@ -8,6 +8,7 @@ func EncodeStateAsFormat4(data []byte) []byte {
 	}
 	state.logBase, state.nextLogBase, state.hasLogBase, state.lossBound = position{}, position{}, false, lossBound{}
 	state.acceptedEpoch, state.minGenerations, state.copySources = 0, GenerationSet{}, replicaSet{}
+	clear(state.formerProgress[:])
 	// Each of these numbers now takes one byte: three positions, the epoch and the generations.
 	encoded := state.appendTo(nil)
 	return encoded[:len(encoded)-7-len(state.minGenerations)]

@@ -55,7 +55,8 @@ func addHandshakes(suite *golden.Suite) {
 			diskIncarnationNumber: 10, partnerIncarnationNumber: 11,
 		},
 		handshakeMessage{isReply: true}, handshakeMessage{data: dataReport{isInitialized: true}}, handshakeMessage{data: dataReport{hasLostData: true}},
-		handshakeMessage{data: dataReport{hasEveryCommit: true}}, handshakeMessage{data: dataReport{hasConsent: true}})
+		handshakeMessage{data: dataReport{hasEveryCommit: true}}, handshakeMessage{data: dataReport{hasConsent: true}},
+		handshakeMessage{peers: witnessReport{1: {progress: progress{1, 2}}, 2: {progress: progress{3, 4}, isFormer: true}}})
 }
 
 func addRaftMessages(suite *golden.Suite) {
@@ -114,7 +115,8 @@ func TestReplicaStateMatchesItsGoldenFiles(t *testing.T) {
 			partnerIncarnationNumber: 9, logBase: position{10, 11}, nextLogBase: position{12, 13}, hasLogBase: true, minGenerations: GenerationSet{14, 15, 16},
 		},
 		durableState{data: DataAbsent}, durableState{data: DataDiverged},
-		durableState{data: DataOutdated, lossBound: lossBound{isKnown: true, position: position{1, 2}}, acceptedEpoch: 3})
+		durableState{data: DataOutdated, lossBound: lossBound{isKnown: true, position: position{1, 2}}, acceptedEpoch: 3},
+		durableState{data: DataComplete, formerProgress: sampleProgress})
 	addDecodedType(&suite, "restart-marker", func(marker *restartMarker) []byte { return marker.appendTo(nil) },
 		func(reader *codec.Reader) (restartMarker, error) { return decodeMarker(reader.ReadRest()), nil },
 		restartMarker{incarnation: incarnation{1, 2}, sequence: 3, startCount: 4})

@@ -62,6 +62,7 @@ func (r *rejoiner) encodeHandshake(message handshakeMessage) []byte {
 	}
 	message.term, message.last, message.exclusion = r.state.term, r.log.getLastPosition(), r.state.exclusion
 	message.diskIncarnationNumber, message.partnerIncarnationNumber = r.state.incarnations[r.self].number, r.state.partnerIncarnationNumber
+	message.peers = r.describePeers()
 	return message.encodePayload()
 }
 
@@ -83,6 +84,7 @@ func (r *rejoiner) sendRequests() (next time.Duration) {
 // whether it completed the handshake.
 func (r *rejoiner) handleMessage(from int, message *handshakeMessage) (isComplete bool) {
 	isCurrent := message.incarnations[from] == r.state.incarnations[from]
+	r.checkWitness(from, message)
 	r.discardExclusionOfOldDisk(from, message)
 	if r.isWithholdingProposal() {
 		if r.handshake.heardPeers[from] = true; !r.isWithholdingProposal() {
@@ -160,6 +162,7 @@ func (r *rejoiner) adoptIncarnation(peer int, next incarnation) {
 	if r.state.incarnations[r.self].number > 0 && !mutation.IsActive("consent-covers-later-handshakes") {
 		r.state.acceptedEpoch = 0
 	}
+	r.keepFormerProgress(peer)
 	r.state.incarnations[peer], r.state.progress[peer] = next, progress{}
 	r.writer.isDirty = true
 }
@@ -249,6 +252,7 @@ func (r *rejoiner) completeHandshake() {
 			// The replica may have voted in any term that a peer has seen.
 			r.state.raiseTerm(reply.term, r.self)
 			r.raiseMinLogPosition(peer, reply)
+			r.keepReplyProgress(peer, reply)
 		}
 	}
 	r.boundLostData()

@@ -225,6 +225,7 @@ type handshakeMessage struct {
 	exclusion          exclusionState
 	// diskIncarnationNumber is the last that the sender's disk has completed, and partnerIncarnationNumber that of its durableState.
 	diskIncarnationNumber, partnerIncarnationNumber uint64
+	peers                                           witnessReport
 }
 
 func (m *handshakeMessage) encodePayload() []byte {
@@ -234,7 +235,11 @@ func (m *handshakeMessage) encodePayload() []byte {
 		buffer = incarnation.appendTo(buffer)
 	}
 	buffer = codec.AppendUint(codec.AppendUint(buffer, m.diskIncarnationNumber), m.partnerIncarnationNumber)
-	return codec.AppendUint(m.last.appendTo(codec.AppendUint(buffer, m.term)), uint64(m.exclusion))
+	buffer = codec.AppendUint(m.last.appendTo(codec.AppendUint(buffer, m.term)), uint64(m.exclusion))
+	if m.peers != (witnessReport{}) {
+		buffer = m.peers.appendTo(buffer)
+	}
+	return buffer
 }
 
 func decodeHandshake(reader *codec.Reader) (handshakeMessage, error) {
@@ -246,5 +251,8 @@ func decodeHandshake(reader *codec.Reader) (handshakeMessage, error) {
 	}
 	message.diskIncarnationNumber, message.partnerIncarnationNumber = reader.ReadUint(), reader.ReadUint()
 	message.term, message.last, message.exclusion = reader.ReadUint(), readPosition(reader), exclusionState(reader.ReadUint())
+	if reader.HasMore() {
+		message.peers = readWitnessReport(reader)
+	}
 	return message, reader.Finish()
 }

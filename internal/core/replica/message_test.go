@@ -79,6 +79,7 @@ func TestLargestStateRecordFitsTheLog(t *testing.T) {
 		state.incarnations[replica], state.progress[replica] = incarnation{largest, largest}, progress{largest, largest}
 		state.minLogPositions[replica] = minLogPosition{largest, position{largest, largest}}
 	}
+	state.formerProgress = state.progress
 	last := position{largest, largest}
 	state.logBase, state.nextLogBase, state.lossBound, state.acceptedEpoch = last, last, lossBound{true, last}, format.MaxRecoveryEpoch
 	state.minGenerations = GenerationSet{MaxGeneration, MaxGeneration, MaxGeneration}

@@ -19,7 +19,7 @@ import (
 // replies: the replica does not vote in their terms, and their positions become its minimum log positions.
 // While one peer is excluded, the reply of the other is enough: see isPairSufficient.
 //
-// handshake.go has the exchange, min_log_position.go the catch-up, and data_loss.go the decision after two lost disks.
+// handshake.go has the exchange, min_log_position.go the catch-up, witness.go the peers' evidence, and data_loss.go the decision after two lost disks.
 type rejoiner struct {
 	*environment
 	// state is shared. Only rejoiner changes its incarnations, minLogPositions, data, lossBound and the progress of peers.
@@ -109,7 +109,7 @@ func (r *rejoiner) isRolledBack(header *header) bool {
 func (r *rejoiner) mergeProgress(header *header) {
 	for _, peer := range r.getPeers() {
 		if header.incarnationNumbers[peer] == r.state.incarnations[peer].number && r.state.progress[peer].isBefore(header.progress[peer]) {
-			r.state.progress[peer] = header.progress[peer]
+			r.state.progress[peer], r.state.formerProgress[peer] = header.progress[peer], progress{}
 		}
 	}
 }

@@ -86,6 +86,9 @@ type durableState struct {
 	minGenerations GenerationSet
 	// copySources has the peers whose state transfer the store may hold, until a later pass of the scrub is complete.
 	copySources replicaSet
+
+	// formerProgress has the last known of each peer whose progress is zero. It is absent before format 7, and while it is zero.
+	formerProgress [keyspace.ReplicaCount]progress
 }
 
 // replicaSet is indexed by the number of a replica.
@@ -107,7 +110,13 @@ func (s *durableState) appendTo(buffer []byte) []byte {
 		buffer = progress.appendTo(buffer)
 	}
 	buffer = s.nextLogBase.appendTo(s.logBase.appendTo(codec.AppendUint(buffer, s.partnerIncarnationNumber)))
-	return s.minGenerations.appendTo(codec.AppendUint(s.lossBound.position.appendTo(buffer), uint64(s.acceptedEpoch)))
+	buffer = s.minGenerations.appendTo(codec.AppendUint(s.lossBound.position.appendTo(buffer), uint64(s.acceptedEpoch)))
+	if s.formerProgress != [keyspace.ReplicaCount]progress{} {
+		for _, progress := range s.formerProgress {
+			buffer = progress.appendTo(buffer)
+		}
+	}
+	return buffer
 }
 
 func decodeState(data []byte) (durableState, error) {
@@ -146,6 +155,11 @@ func decodeState(data []byte) (durableState, error) {
 	if reader.HasMore() {
 		state.logBase, state.nextLogBase, state.lossBound.position = readPosition(&reader), readPosition(&reader), readPosition(&reader)
 		state.acceptedEpoch, state.minGenerations = format.RecoveryEpoch(reader.ReadBounded(int(format.MaxRecoveryEpoch))), readGenerationSet(&reader)
+	}
+	if reader.HasMore() {
+		for replica := range state.formerProgress {
+			state.formerProgress[replica] = readProgress(&reader)
+		}
 	}
 	if err := reader.Finish(); err != nil {
 		return durableState{}, fmt.Errorf("decode state record of %d bytes: %w", len(data), err)

@@ -1,0 +1,96 @@
+package replica
+
+import (
+	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/base/mutation"
+	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+)
+
+// A machine can return with an old disk and no evidence of its own. Its peers may still know of a later write, so each handshake
+// message has that knowledge. The replica itself and the third replica both check it, because either may be about to decide
+// whether two disks are lost.
+
+// witnessedProgress is the latest progress that a replica knows of a peer.
+type witnessedProgress struct {
+	progress progress
+	// isFormer is true if progress precedes all writes of the incarnation that the witness knows, or is from its handshake reply.
+	isFormer bool
+}
+
+// witnessReport is the part of a handshakeMessage that describes the sender's peers. It is zero before format 7.
+type witnessReport [keyspace.ReplicaCount]witnessedProgress
+
+func (w *witnessReport) appendTo(buffer []byte) []byte {
+	for _, peer := range w {
+		buffer = codec.AppendFlags(peer.progress.appendTo(buffer), peer.isFormer)
+	}
+	return buffer
+}
+
+func readWitnessReport(reader *codec.Reader) (report witnessReport) {
+	for peer := range report {
+		report[peer].progress = readProgress(reader)
+		reader.ReadFlags(&report[peer].isFormer)
+	}
+	return report
+}
+
+func (r *rejoiner) supportsWitnesses() bool {
+	return r.formats.active.Supports(format.FeatureWitnessedProgress)
+}
+
+func (r *rejoiner) describePeers() (report witnessReport) {
+	if !r.supportsWitnesses() {
+		return report
+	}
+	for _, peer := range r.getPeers() {
+		if report[peer].progress = r.state.progress[peer]; report[peer].progress == (progress{}) {
+			report[peer] = witnessedProgress{progress: r.state.formerProgress[peer], isFormer: true}
+		}
+	}
+	return report
+}
+
+// keepFormerProgress precedes the adoption of a later incarnation of peer.
+func (r *rejoiner) keepFormerProgress(peer int) {
+	if r.state.progress[peer] != (progress{}) && r.supportsWitnesses() && !mutation.IsActive("adoption-erases-the-witnessed-progress") {
+		r.state.formerProgress[peer] = r.state.progress[peer]
+	}
+}
+
+// keepReplyProgress makes the replica a witness of a peer from which it may catch up.
+func (r *rejoiner) keepReplyProgress(peer int, reply *handshakeMessage) {
+	reported := computeProgress(&durableState{term: reply.term}, reply.last)
+	if r.state.progress[peer] == (progress{}) && r.state.formerProgress[peer].isBefore(reported) && r.supportsWitnesses() && !mutation.IsActive("reply-is-not-witnessed") {
+		r.state.formerProgress[peer] = reported
+	}
+}
+
+// isContradictedBy reports whether the sender of m is in a handshake, and lacks a write that a witness of knownIncarnation has seen.
+// The progress of the proposed incarnation does not count, because m may precede it.
+func (m *handshakeMessage) isContradictedBy(sender int, witnessed witnessedProgress, knownIncarnation incarnation) bool {
+	proposal := m.incarnations[sender]
+	// The message omits the vote, so the sender may have cast one.
+	reported := computeProgress(&durableState{term: m.term, vote: getRaftID(sender)}, m.last)
+	isEarlier := witnessed.isFormer || knownIncarnation != proposal || mutation.IsActive("later-progress-contradicts-a-reply")
+	return m.diskIncarnationNumber != proposal.number && isEarlier && reported.isBefore(witnessed.progress)
+}
+
+// hasWitnessedLoss reports whether this replica or witness, which may be nil, knows that the sender of message has lost data.
+func (r *rejoiner) hasWitnessedLoss(from int, message, witness *handshakeMessage) bool {
+	return !mutation.IsActive("witnessed-loss-of-a-peer-is-ignored") && (message.isContradictedBy(from, r.describePeers()[from], r.state.incarnations[from]) ||
+		witness != nil && message.isContradictedBy(from, witness.peers[from], witness.incarnations[from]))
+}
+
+// checkWitness records a loss if the sender of message knows of a write that this replica's unproven disk lacks.
+func (r *rejoiner) checkWitness(from int, message *handshakeMessage) {
+	if r.handshake == nil || r.hasLostData() || mutation.IsActive("witnessed-loss-is-ignored") {
+		return
+	}
+	if computeProgress(r.state, r.log.getLastPosition()).isBefore(message.peers[r.self].progress) {
+		r.logger.Warn("a peer reports a later write than this disk has; the disk was rolled back", "peer", from)
+		r.recordLoss()
+		r.writer.isDirty = true
+	}
+}
