@@ -90,6 +90,9 @@ func printBackupReport(output io.Writer, report *backup.Report, isJSON bool) err
 			text = append(text, "It was interrupted and continued, so it also has changes that those counts omit.\n"...)
 		}
 	}
+	if report.MayLackLog {
+		text = fmt.Appendln(text, absentLogNotice)
+	}
 	for index, points := range report.Ranges {
 		if index > 0 {
 			start := report.Ranges[index-1].Last

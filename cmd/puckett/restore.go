@@ -13,6 +13,8 @@ import (
 	"github.com/puckett-rail/puckett/internal/ops/backup"
 )
 
+const absentLogNotice = "The backup has no changes, and an earlier release wrote it without recording its kind. If it is from 'backup --follow', its files changes* are missing."
+
 func newRestoreCommand() *cobra.Command {
 	var options backup.RestoreOptions
 	var until time.Time
@@ -94,6 +96,9 @@ func printRestoration(output io.Writer, verb string, opened *backup.Backup, conf
 	}
 	fmt.Fprintf(output, "%s %d rows and %d outcomes%s. Commits after the restore point, %s, may be missing.\n",
 		verb, totals.RowCount, totals.OutcomeCount, changes, config.RestorePoint.Format(time.RFC3339))
+	if opened.MayLackLog() {
+		fmt.Fprintln(output, absentLogNotice)
+	}
 	if !opened.HasClusterState() {
 		fmt.Fprintf(output, "A backup of format %d has no feeds, and does not record TLS, erasure_time or outcome_retention. Only --tls and --tune set those.\n", opened.Manifest.FormatVersion)
 	}
@@ -106,6 +111,8 @@ func printRestoration(output io.Writer, verb string, opened *backup.Backup, conf
 			fmt.Fprintf(output, "Omitted feed %s and its undelivered transactions.\n", feed.Name)
 		case len(feed.IntactPartitions) > 0:
 			fmt.Fprintf(output, "%s feed %s with the undelivered transactions of its partitions %v. The others had expired.\n", verb, feed.Name, feed.IntactPartitions)
+		case feed.IsExpired && feed.IntactPartitions == nil && len(feed.Acknowledged) > 1:
+			fmt.Fprintf(output, "%s feed %s as expired in all %d partitions. One had expired, and the backup does not record which.\n", verb, feed.Name, len(feed.Acknowledged))
 		case feed.IsExpired:
 			fmt.Fprintf(output, "%s feed %s, which had expired.\n", verb, feed.Name)
 		default:

@@ -66,7 +66,7 @@ const (
 
 	FeatureMigrations = Feature(Version6)
 
-	// FeatureBackupDetails lets a backup record that it is continuous, and which partitions of an expired feed are intact.
+	// FeatureBackupDetails lets a manifest's one checksum cover whether the backup is continuous, and which partitions of an expired feed are intact.
 	FeatureBackupDetails = Feature(Version7)
 	// FeatureWitnessedProgress lets a handshake show that a disk lacks a write which a peer has seen.
 	FeatureWitnessedProgress = Feature(Version7)

@@ -33,8 +33,8 @@ type FeedState struct {
 	MaxBytes  int64    `json:"max_bytes"`
 	Start     uint64   `json:"start"`
 	IsExpired bool     `json:"expired,omitzero"`
-	// IntactPartitions, which count from 1, are exempt from IsExpired. They need format.FeatureBackupDetails.
-	IntactPartitions []int `json:"intact_partitions,omitempty"`
+	// IntactPartitions, which count from 1, are exempt from IsExpired. With IsExpired, nil means that the writer has not recorded them.
+	IntactPartitions []int `json:"intact_partitions,omitzero"`
 	// Acknowledged has an element for each partition.
 	Acknowledged []format.FeedCheckpoint `json:"acknowledged"`
 }
@@ -67,8 +67,8 @@ func readClusterState(ctx context.Context, loop *driver.Loop, options session.Op
 		feedState := FeedState{
 			Name: feed.Name, Prefixes: feed.Prefixes, MaxBytes: feed.MaxBytes, Start: feed.ID, IsExpired: feed.State == kv.FeedExpired, Acknowledged: feed.Acknowledged,
 		}
-		if catalog.Format.Supports(format.FeatureBackupDetails) {
-			feedState.IntactPartitions = catalog.ListIntactPartitions(&feed)
+		if feedState.IsExpired {
+			feedState.IntactPartitions = append([]int{}, catalog.ListIntactPartitions(&feed)...)
 		}
 		state.Feeds = append(state.Feeds, feedState)
 	}

@@ -100,8 +100,9 @@ func (c *creation) writeCopy(ctx context.Context) error {
 	if err := c.repeatAttempts(ctx, func(failedAttemptCount int) error { return c.runAttempt(ctx, failedAttemptCount) }); err != nil {
 		return err
 	}
-	if c.manifest.CompletedAt = time.Now().UTC(); c.manifest.DataFormat.Supports(format.FeatureBackupDetails) {
-		c.manifest.FormatVersion, c.manifest.IsContinuous = detailsFormatVersion, c.ownFeedName == ""
+	c.manifest.CompletedAt, c.manifest.IsContinuous = time.Now().UTC(), c.ownFeedName == ""
+	if c.manifest.DataFormat.Supports(format.FeatureBackupDetails) {
+		c.manifest.FormatVersion = detailsFormatVersion
 	}
 	version, err := c.set.writeManifest(ctx, &c.manifest)
 	if err != nil {

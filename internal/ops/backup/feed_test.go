@@ -93,9 +93,12 @@ func testLostCursor(t *testing.T, source, restored *client.Client) {
 
 func TestIntactPartitionOfAnExpiredFeedContinuesAfterRestore(t *testing.T) {
 	t.Parallel()
+	checkIntactPartitionContinues(t, clustertest.Start(t, 2).GetConfig())
+}
+
+// expireFirstPartition creates the feed mail on a source with two shards.
+func expireFirstPartition(t *testing.T, c *client.Client) {
 	const maxBytes = 10_000
-	source := clustertest.Start(t, 2).GetConfig()
-	c := clienttest.Open(t, source.Path)
 	requireNoError(t, c.CreateFeed(t.Context(), kv.Feed{Name: "mail", PartitionCount: 2, MaxBytes: maxBytes}))
 	for index, valueBytes := 0, []int{maxBytes, 1}; index < 20; index++ {
 		// The key has the slot of the ID, so one shard records the transaction.
@@ -103,6 +106,11 @@ func TestIntactPartitionOfAnExpiredFeedContinuesAfterRestore(t *testing.T) {
 		shard := keyspace.NewInitialMap(2).GetTransactionShard(transactionID)
 		requireCommit(t, c, transactionID, kv.FailureNone, kv.Put("order/{"+transactionID+"}", make([]byte, valueBytes[shard])))
 	}
+}
+
+func checkIntactPartitionContinues(t *testing.T, source *clusterfile.Config) {
+	c := clienttest.Open(t, source.Path)
+	expireFirstPartition(t, c)
 	restored := clienttest.Open(t, startRestored(t, createBackup(t, source), 3).GetConfig().Path)
 	requireSameDeliveries(t, c, restored, client.FeedPosition{Name: "mail", Partition: 2})
 	if feeds, err := restored.ListFeeds(t.Context()); len(feeds) != 1 || feeds[0].State != kv.FeedExpired {

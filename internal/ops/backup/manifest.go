@@ -6,12 +6,14 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
@@ -48,7 +50,7 @@ type Manifest struct {
 	// Timestamp is the cut: the backup holds exactly the transactions at or below it.
 	Timestamp uint64 `json:"timestamp"`
 	ClusterState
-	// IsContinuous says that the backup set has a head, whose absence is then damage. It needs format.FeatureBackupDetails.
+	// IsContinuous says that the backup set has a head, whose absence is then damage.
 	IsContinuous bool `json:"continuous,omitzero"`
 	// IsSecure reports whether the source cluster uses TLS and tokens, and Sources are its own sources.
 	IsSecure bool                 `json:"tls,omitzero"`
@@ -65,7 +67,15 @@ type Manifest struct {
 	// SlotMap divides the rows among Shards. It is nil for the initial map of that many shards.
 	SlotMap *keyspace.Map `json:"slot_map,omitempty"`
 	// Checksum is the SHA-256 of the manifest's compact JSON with an empty Checksum.
+	// Before detailsFormatVersion it omits IsContinuous, FeedState.IntactPartitions and DetailsChecksum, which earlier builds ignore.
 	Checksum string `json:"checksum"`
+	// DetailsChecksum covers those details before detailsFormatVersion. It is empty if an earlier build has written the manifest.
+	DetailsChecksum string `json:"details_checksum,omitempty"`
+}
+
+// HasDetails reports whether the writer of the manifest has recorded IsContinuous.
+func (m *Manifest) HasDetails() bool {
+	return m.FormatVersion >= detailsFormatVersion || m.DetailsChecksum != ""
 }
 
 // ShardSummary describes the rows of one shard.
@@ -89,16 +99,32 @@ func (m *Manifest) GetTotals() (totals ShardSummary) {
 }
 
 func computeChecksum(manifest Manifest) (string, error) {
-	manifest.Checksum = ""
+	manifest.Checksum, manifest.DetailsChecksum = "", ""
 	content, err := json.Marshal(manifest)
 	digest := sha256.Sum256(content)
 	return hex.EncodeToString(digest[:]), err
 }
 
+// computeChecksums returns the Checksum of manifest, and the checksum of all its fields.
+func computeChecksums(manifest Manifest) (checksum, fullChecksum string, err error) {
+	if fullChecksum, err = computeChecksum(manifest); err != nil || manifest.FormatVersion >= detailsFormatVersion {
+		return fullChecksum, fullChecksum, err
+	}
+	manifest.IsContinuous, manifest.Feeds = false, slices.Clone(manifest.Feeds)
+	for index := range manifest.Feeds {
+		manifest.Feeds[index].IntactPartitions = nil
+	}
+	checksum, err = computeChecksum(manifest)
+	return checksum, fullChecksum, err
+}
+
 // writeManifest makes the copy complete. Its parts must be stored.
 func (g *backupSet) writeManifest(ctx context.Context, manifest *Manifest) (_ objectstore.Version, err error) {
-	if manifest.Checksum, err = computeChecksum(*manifest); err != nil {
+	if manifest.Checksum, manifest.DetailsChecksum, err = computeChecksums(*manifest); err != nil {
 		return objectstore.Absent, err
+	}
+	if manifest.FormatVersion >= detailsFormatVersion {
+		manifest.DetailsChecksum = ""
 	}
 	content, err := json.MarshalIndent(manifest, "", "  ")
 	if err != nil {
@@ -120,7 +146,8 @@ func (g *backupSet) readManifest(ctx context.Context) (*Manifest, error) {
 	if manifest.FormatVersion < minFormatVersion || manifest.FormatVersion > detailsFormatVersion {
 		return nil, fmt.Errorf("%s has format_version %d, expected %d to %d", path, manifest.FormatVersion, minFormatVersion, detailsFormatVersion)
 	}
-	if checksum, err := computeChecksum(manifest); err != nil || checksum != manifest.Checksum {
+	checksum, fullChecksum, err := computeChecksums(manifest)
+	if err != nil || checksum != manifest.Checksum || fullChecksum != cmp.Or(manifest.DetailsChecksum, checksum) {
 		return nil, fmt.Errorf("%w: %s does not match its checksum", ErrDamaged, path)
 	}
 	if shardCount := manifest.getSlotMap().GetShardCount(); shardCount != len(manifest.Shards) {

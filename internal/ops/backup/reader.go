@@ -24,6 +24,8 @@ type Backup struct {
 	chain []*backupSet
 	// logs has the intact extent of each log in chain. It is empty if Point is the full copy.
 	logs []head
+	// mayLackLog is the result of MayLackLog.
+	mayLackLog bool
 	// sortBytes replaces defaultSortBytes in tests.
 	sortBytes int
 	unpin     func()
@@ -102,7 +104,14 @@ func openCopy(g *backupSet) (*Backup, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Backup{Manifest: manifest, Point: RestorePoint{Timestamp: manifest.Timestamp, Start: manifest.CreatedAt}, State: manifest.ClusterState, chain: []*backupSet{g}}, nil
+	point := RestorePoint{Timestamp: manifest.Timestamp, Start: manifest.CreatedAt}
+	return &Backup{Manifest: manifest, Point: point, State: manifest.ClusterState, chain: []*backupSet{g}, mayLackLog: g.mayLackLog(manifest)}, nil
+}
+
+// mayLackLog is Backup.MayLackLog for the copy of g. Format 1 has no log, and only a single backup has ChangeParts.
+func (g *backupSet) mayLackLog(manifest *Manifest) bool {
+	durable, err := g.loadHead()
+	return err == nil && durable.FeedName == "" && !manifest.HasDetails() && manifest.FormatVersion > 1 && len(manifest.ChangeParts) == 0
 }
 
 // openPoint opens a point in the log of the last of backup sets.
@@ -216,6 +225,10 @@ func FormatTime(t time.Time) string { return t.UTC().Format(time.RFC3339Nano) }
 
 // HasClusterState reports whether the backup records the feeds, the settings and the use of TLS, which it does from format 3.
 func (b *Backup) HasClusterState() bool { return b.Manifest.FormatVersion >= 3 }
+
+// MayLackLog reports whether the backup could be a continuous one that has lost its whole log. If an earlier build has written it,
+// such a backup has the same objects as a single one.
+func (b *Backup) MayLackLog() bool { return b.mayLackLog }
 
 // GetRestorePoint returns the time after which a cluster restored at Point may lack commits.
 // A source that was itself restored already lacks those after its own restore point.

@@ -22,6 +22,8 @@ type Report struct {
 	Ranges []PointRange
 	// Damage is nil if every file is intact.
 	Damage error
+	// MayLackLog is that of Backup.
+	MayLackLog bool
 
 	// lastPoint is the last one in Ranges.
 	lastPoint RestorePoint
@@ -58,6 +60,7 @@ func verifyBackupSets(backupSets []*backupSet) *Report {
 	report := &Report{}
 	for index, g := range backupSets {
 		if manifest, err := g.loadCopy(); err == nil {
+			report.MayLackLog = g.mayLackLog(manifest)
 			if report.Copies = append(report.Copies, manifest); manifest.FormatVersion >= 5 {
 				report.addDamage(g.checkDescriptor())
 			}
