@@ -1,10 +1,22 @@
-# A slow shard causes a gap in the backup (open)
+# A slow shard caused a gap in the backup
 
 **Found by** the independent test of the operator's tools.
 
-**Symptom.** While the nodes of one shard delay their messages by 100 or 250 ms, `restore --until` refuses nearly every time. The default restore still has recent commits.
+**Symptom.** While the nodes of one shard delayed their messages by 100 or 250 ms in each direction, `restore --until` refused nearly every time.
 
-**Cause.** Two consecutive points must span at most 3 s. A point needs a barrier and then the state of the feeds, and both wait for the slowest shard. Each point also starts again at a deferral of 100 ms.
+**Cause.** From the start of one point to the end of the next there may be at most 3 s. At 250 ms a barrier takes 2.5 s, of which the release round takes 1.5 s, and the reading of the feeds' state took 1.5 to 2.3 s more.
+Each point also began with a deferral timeout of 100 ms, and failed several times.
 
-**Tried.** Starting each point with the duration of the last barrier as its deferral removed the refused attempts. A point still took 1.6 s at a delay of 100 ms, and none was selectable at 250 ms, so the change was dropped.
-Overlapping points might reach 3 s at 100 ms, but would defer the decisions of healthy shards for most of the time. That was not measured.
+**Fix.**
+- The follower keeps the deferral timeout that has succeeded, until a barrier is fast again.
+- A point has no transaction invoked after all clocks have advanced. The runner reports that moment through the preview that barrier reads already have. The previous release refuses that preview, and the point then ends with its barrier.
+- The state is read beside the next barrier. It extends the point only if that causes no gap, or if a feed or a setting has changed.
+- While barriers succeed, the next starts after at most 1.5 s.
+
+**Tried.** The kept timeout and the concurrent state alone sufficed at 100 ms (1.0 s a barrier), but not at 250 ms. Polling the clocks would show the advance only after 2 s, because a leader confirms each answer.
+
+**Cost.** Healthy shards defer their decisions for one round trip to the slow one in each barrier. By calculation that is a third of the time at a round trip of 500 ms. Before, the failed attempts deferred them for less.
+
+**What remains.** One failed barrier beside such a shard, as when the delay begins, leaves a gap of about 4 s. At 300 ms the shard lost its leader and was unreachable in the test.
+
+**Test.** `TestSlowShardLeavesSelectableRestorePoints` and `TestPointEndsBeforeItsStateOnlyIfThatShowsNoChange` in `internal/ops/backup`, and the scenario `TestRuleRestorePointHasNoCommitInvokedAfterItsAdvance` with the mutation `restore-point-ends-before-its-advance`.

@@ -63,7 +63,7 @@ func (l *leader) dispatchRequest(request *env.Request) {
 	case *wire.BarrierRequest:
 		l.barrierRunner.HandleRead(request, body.KeyHashes)
 	case *wire.RestorePointRequest:
-		l.barrierRunner.HandleRestorePoint(request.ReplyTo, body)
+		l.barrierRunner.HandleRestorePoint(request, body)
 	case *wire.BarrierAdvanceRequest:
 		l.barriers.HandleAdvance(request, body.Timestamp)
 	case *wire.BarrierReleaseRequest:

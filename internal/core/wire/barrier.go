@@ -29,6 +29,7 @@ func HashKey(key string) uint64 { return xxhash.Sum64String(key) }
 //
 // Without KeyHashes it is a preview: it returns the timestamp for the owner's unanswered request as soon as that is chosen.
 // Its client can then read the rows early. They are valid if that request, which may be repeated, returns the same timestamp.
+// The preview of a RestorePointRequest is answered only once all clocks have reached the timestamp. The previous release refuses it.
 type BarrierRequest struct{ KeyHashes []uint64 }
 
 // GetMethod implements Body.

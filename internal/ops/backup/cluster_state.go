@@ -8,6 +8,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/session"
+	"github.com/puckett-rail/puckett/internal/core/session/feed"
 	"github.com/puckett-rail/puckett/internal/net/driver"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -45,6 +46,11 @@ func readClusterState(ctx context.Context, loop *driver.Loop, options session.Op
 	if err != nil {
 		return ClusterState{}, err
 	}
+	return buildClusterState(&catalog, timestamp), nil
+}
+
+// buildClusterState requires a catalog that was read after the barrier at timestamp.
+func buildClusterState(catalog *feed.Catalog, timestamp uint64) ClusterState {
 	state := ClusterState{DataFormat: catalog.Format, MinIDTime: catalog.Retention.MinIDTime, Tuning: map[string]string{}}
 	if catalog.ShardMap.GetEpoch() > 0 {
 		state.ShardCount = catalog.ShardMap.GetShardCount()
@@ -59,6 +65,7 @@ func readClusterState(ctx context.Context, loop *driver.Loop, options session.Op
 		if feed.HasOutcomes || feed.State == kv.FeedIncomplete || feed.ID > timestamp {
 			continue
 		}
+		feed.Acknowledged = slices.Clone(feed.Acknowledged)
 		for partition, checkpoint := range feed.Acknowledged {
 			if end.IsBefore(checkpoint) {
 				feed.Acknowledged[partition] = end
@@ -72,7 +79,7 @@ func readClusterState(ctx context.Context, loop *driver.Loop, options session.Op
 		}
 		state.Feeds = append(state.Feeds, feedState)
 	}
-	return state, nil
+	return state
 }
 
 // checkDataFormat fails if the rows may have encodings that this build lacks. A restore copies most of them without decoding.

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -10,7 +9,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/puckett-rail/puckett/internal/base/retry"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/session"
 	"github.com/puckett-rail/puckett/internal/core/session/feed"
@@ -166,7 +164,9 @@ func (f *follower) followFeed(ctx context.Context) error {
 		idleEncoders <- encoder
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return f.takeRestorePoints(ctx) })
+	barriers := make(chan loggedPoint, maxPendingBarrierCount)
+	group.Go(func() error { return f.runBarriers(ctx, barriers) })
+	group.Go(func() error { return f.completeRestorePoints(ctx, barriers) })
 	group.Go(func() error { return f.acknowledgeCursors(ctx) })
 	group.Go(func() error { return f.takeFullCopies(ctx) })
 	group.Go(func() error { return f.deleteReplacedSegments(ctx) })
@@ -206,44 +206,6 @@ func (f *follower) openStream(ctx context.Context) (stream *driver.FeedStream, e
 
 func (f *follower) runCall(ctx context.Context, start func(*session.Session, session.Options, func(error))) error {
 	return driver.RetryRefusals(ctx, f.OnRetry, func() error { return driver.Run(ctx, f.feedLoop, followOptions, start) })
-}
-
-func (f *follower) takeRestorePoints(ctx context.Context) error {
-	for {
-		var point loggedPoint
-		failedAttemptCount := 0
-		err := driver.RetryRefusals(ctx, f.OnRetry, func() (err error) {
-			point, err = f.takeRestorePoint(ctx, failedAttemptCount)
-			failedAttemptCount++
-			return err
-		})
-		if err != nil {
-			return err
-		}
-		f.mutex.Lock()
-		f.points = append(f.points, point)
-		f.mutex.Unlock()
-		if err := retry.Sleep(ctx, restorePointInterval-time.Since(point.Start)); err != nil {
-			return err
-		}
-	}
-}
-
-func (f *follower) takeRestorePoint(ctx context.Context, failedAttemptCount int) (point loggedPoint, err error) {
-	point.copyNumber, point.Start = f.lastCopy.Load().number, time.Now()
-	point.Timestamp, err = driver.Call(ctx, f.pointLoop, func(s *session.Session, done func(uint64, error)) {
-		s.TakeRestorePoint(followOptions, failedAttemptCount, done)
-	})
-	if err != nil {
-		return point, err
-	}
-	state, err := readClusterState(ctx, f.pointLoop, followOptions, point.Timestamp)
-	if err != nil {
-		return point, err
-	}
-	encoded, err := json.Marshal(state)
-	point.state, point.End = string(encoded), time.Now()
-	return point, err
 }
 
 // removePoints returns the restore points up to timestamp.

@@ -7,9 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/core/wire"
-	"github.com/puckett-rail/puckett/internal/net/transport"
-	"github.com/puckett-rail/puckett/internal/node/admin"
 	"github.com/puckett-rail/puckett/internal/ops/backup"
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
 	"github.com/puckett-rail/puckett/internal/tester/clienttest"
@@ -17,27 +14,22 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-func TestSlowShardLeavesSelectableRestorePoints(t *testing.T) {
+func TestVerySlowShardLeavesSelectableRestorePoints(t *testing.T) {
 	t.Parallel()
 	source, directory := clustertest.Start(t, 2), t.TempDir()
-	setDelay := func(delay time.Duration) {
-		for replica := range 3 {
-			requireNoError(t, source.GetClient(wire.GetNodeAddress(1, replica)).SetFaults(t.Context(), admin.Faults{Network: transport.Faults{Delay: delay}}))
-		}
-	}
 	startFollower(t, source.GetConfig(), directory)
 	waitForPoint(t, directory)
-	setDelay(250 * time.Millisecond)
-	until := time.Now().Add(3 * time.Second)
-	time.Sleep(6 * time.Second)
-	setDelay(0)
+	setShardDelay(t, source, 600*time.Millisecond)
+	until := time.Now().Add(2 * time.Second)
+	time.Sleep(5 * time.Second)
+	setShardDelay(t, source, 0)
 	waitForPoint(t, directory)
 	opened, err := backup.OpenAt(t.Context(), backup.Location{Path: directory}, until)
 	if !errors.Is(err, backup.ErrGap) {
 		requireNoError(t, err)
 		opened.Close()
 	}
-	knownbug.ExpectFailure(t, "A slow shard causes a gap in a continuous backup", err)
+	knownbug.ExpectFailure(t, "A very slow shard causes a gap in a continuous backup", err)
 }
 
 func TestKilledSingleBackupLeavesAllFeedsToUsers(t *testing.T) {

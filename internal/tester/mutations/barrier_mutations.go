@@ -7,6 +7,7 @@ var barrierMutations = []definition{
 	{name: "cut-defers-no-decision", promise: 1, detectors: []*detector{simulatorDetector}},
 	{name: "full-barrier-defers-no-decision", promise: 1, detectors: []*detector{simulatorDetector}},
 	{name: "restore-point-defers-no-decision", promise: 1, test: "RuleRestorePoint"},
+	{name: "restore-point-ends-before-its-advance", promise: 1, test: "RuleRestorePointHasNoCommit"},
 	{name: "barrier-survives-its-deferral-timeout", promise: 1, test: "RuleBarrierReadHasNoCommit"},
 	{name: "barrier-is-released-without-confirmation", promise: 1, test: "RuleDeposedLeaderConfirmsNoBarrierRead"},
 	{name: "barrier-read-ignores-deferred-decision", promise: 1, test: "RuleLaterBarrier"},

@@ -237,6 +237,26 @@ func TestRuleRestorePointKeepsTheOrderOfOneClient(t *testing.T) {
 	})
 }
 
+// Rule: a restore point has no commit that was invoked after it learned of its advance.
+//
+// Shard 1 advances late. A client commits there as soon as the advance is reported.
+func TestRuleRestorePointHasNoCommitInvokedAfterItsAdvance(t *testing.T) {
+	runScenario(t, newConfig(2), func(f *fixture) {
+		feed := f.CreateFeed(kv.Feed{Name: "all"}, true, nil)
+		f.waitUntil("the feed exists", func() bool { return len(feed.Consumers) > 0 })
+		feedReads, lateAdvance := f.DeferMessages(simcluster.MatchName("feed-read-request")), f.deferAdvance(1)
+		point := f.AddClient(0).TakeRestorePoint(feed)
+		f.waitForMessage(lateAdvance)
+		f.ScheduleAction(30*time.Millisecond, lateAdvance.Release)
+		f.waitUntil("the advance is reported", func() bool { return point.AdvancedTimestamp != 0 })
+		later := f.requireStatus(f.client.Commit(f.NewTransactionID(1), kv.Put(f.NewKey("note", 1), nil)), kv.StatusCommitted)
+		feedReads.Release()
+		f.AwaitCalls(point)
+		f.requireTrue(point.Err == nil && point.Outcome.Timestamp == point.AdvancedTimestamp && point.Outcome.Timestamp < later.Timestamp,
+			"the restore point is at %d with error %v, expected the reported %d, below the commit at %d", point.Outcome.Timestamp, point.Err, point.AdvancedTimestamp, later.Timestamp)
+	})
+}
+
 // A query for all the writers of a very hot row would saturate its leader.
 func TestBarrierReadAsksForFewOfManyWriters(t *testing.T) {
 	const writerCount, maxQueriedCount = 200, 64

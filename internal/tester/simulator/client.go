@@ -36,6 +36,8 @@ type Call struct {
 	Rows    []kv.Row
 	Bounds  []kv.Bounds
 	Page    session.ScanPage
+	// AdvancedTimestamp is set once a restore point has learned that all clocks have reached it.
+	AdvancedTimestamp uint64
 
 	name string
 	// minTimestamp is the call's option. With isMinTimestampWrong, no earlier call had returned one as high.

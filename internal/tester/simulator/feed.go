@@ -189,7 +189,7 @@ func (c *Client) TakeRestorePoint(feed *Feed) *Call {
 	call, options := c.beginRead("restore point", func(call *Call) {
 		feed.restorePoints = append(feed.restorePoints, history.Backup{Timestamp: call.Outcome.Timestamp, Invoked: call.interval.Invoked})
 	})
-	c.session.TakeRestorePoint(options, 0, func(timestamp uint64, err error) {
+	c.session.TakeRestorePoint(options, 0, func(timestamp uint64) { call.AdvancedTimestamp = timestamp }, func(timestamp uint64, err error) {
 		call.Outcome.Timestamp = timestamp
 		c.endCall(call, err)
 	})

@@ -11,10 +11,13 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
+// MinDeferralTimeout is the deferral timeout of a first attempt at a barrier on all keys.
+const MinDeferralTimeout = 100 * time.Millisecond
+
 const (
 	// A barrier on all keys defers a decision for at most deferralRoundCount times the duration of one round,
-	// or minDeferralTimeout if that is longer.
-	deferralRoundCount, minDeferralTimeout = 3, 100 * time.Millisecond
+	// or MinDeferralTimeout if that is longer.
+	deferralRoundCount = 3
 	// It fails after barrierTimeoutFactor times that timeout, because a lost request is not sent again.
 	barrierTimeoutFactor = 10
 )
@@ -26,9 +29,16 @@ func requestTimestamp(router *exchange.Router, scope exchange.Scope, request *wi
 }
 
 // RequestRestorePoint makes one attempt at a barrier on all keys. Each of failedAttemptCount earlier failures lengthens the deferral timeout.
-func RequestRestorePoint(router *exchange.Router, scope exchange.Scope, failedAttemptCount int, done func(timestamp uint64, err error)) {
-	body := &wire.RestorePointRequest{DeferralTimeout: minDeferralTimeout * time.Duration(1+failedAttemptCount)}
-	requestTimestamp(router, scope, &wire.Request{Body: body}, done)
+// onAdvance, which may not be called, receives a timestamp that the clocks of all shards have reached.
+func RequestRestorePoint(router *exchange.Router, scope exchange.Scope, failedAttemptCount int, onAdvance func(timestamp uint64), done func(timestamp uint64, err error)) {
+	body := &wire.RestorePointRequest{DeferralTimeout: MinDeferralTimeout * time.Duration(1+failedAttemptCount)}
+	owner := router.NewOwner()
+	requestTimestamp(router, scope, &wire.Request{Owner: owner, Body: body}, done)
+	requestTimestamp(router, scope, &wire.Request{Owner: owner, Body: &wire.BarrierRequest{}}, func(timestamp uint64, err error) {
+		if err == nil {
+			onAdvance(timestamp)
+		}
+	})
 }
 
 // barrierCall runs the three rounds that wire.CutArmRequest describes. Every shard must have a known leader.
@@ -104,7 +114,7 @@ func RunForCut(router *exchange.Router, scope exchange.Scope, failedAttemptCount
 			return
 		}
 		now := router.GetTime()
-		deferralTimeout := max(deferralRoundCount*(now-startTime), minDeferralTimeout) * time.Duration(1+failedAttemptCount)
+		deferralTimeout := max(deferralRoundCount*(now-startTime), MinDeferralTimeout) * time.Duration(1+failedAttemptCount)
 		scope.Deadline = min(scope.Deadline, now+barrierTimeoutFactor*deferralTimeout)
 		call := &barrierCall{router: router, scope: scope, shardMap: router.GetKeyspace(), armRequest: newArmRequest(highestClock, deferralTimeout), done: done}
 		call.armShards()

@@ -154,6 +154,7 @@ func (c *Cut) ReadPage(options exchange.Options, shard keyspace.ShardID, rowLimi
 
 // TakeRestorePoint makes one attempt to find a timestamp at which the transactions are a prefix of the strict serial
 // order that has every commit acknowledged before the call. Its role, errors and failedAttemptCount are those of OpenCut.
-func (o *Opener) TakeRestorePoint(options exchange.Options, failedAttemptCount int, done func(timestamp uint64, err error)) {
-	barrier.RequestRestorePoint(o.router, o.router.NewScope(options), failedAttemptCount, done)
+// If onAdvance receives the timestamp that done receives later, that prefix has no transaction invoked after onAdvance.
+func (o *Opener) TakeRestorePoint(options exchange.Options, failedAttemptCount int, onAdvance func(timestamp uint64), done func(timestamp uint64, err error)) {
+	barrier.RequestRestorePoint(o.router, o.router.NewScope(options), failedAttemptCount, onAdvance, done)
 }

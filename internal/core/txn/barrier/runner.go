@@ -104,23 +104,24 @@ func (r *Runner) handlePreview(preview *env.Request) {
 	r.SendRefusal(preview.ReplyTo, kv.RefusalConflict, 0)
 }
 
-func (r *Runner) answerPreviews(requests []barrierRequest, response *wire.Response) {
+// answerPreviews omits those of restore points unless includesRestorePoints.
+func (r *Runner) answerPreviews(requests []barrierRequest, includesRestorePoints bool, response *wire.Response) {
 	for index := range requests {
-		if request := &requests[index]; request.hasPreview {
+		if request := &requests[index]; request.hasPreview && (includesRestorePoints || !request.coversAllKeys) {
 			replyTo := request.replyTo
-			replyTo.RequestID, request.hasPreview = request.previewID, false
+			replyTo.Method, replyTo.RequestID, request.hasPreview = wire.MethodBarrier, request.previewID, false
 			r.SendResponse(replyTo, response)
 		}
 	}
 }
 
 func (r *Runner) refusePreviews(requests []barrierRequest) {
-	r.answerPreviews(requests, &wire.Response{Code: wire.CodeRefused, Outcome: kv.Outcome{Refusal: kv.RefusalConflict}})
+	r.answerPreviews(requests, true, &wire.Response{Code: wire.CodeRefused, Outcome: kv.Outcome{Refusal: kv.RefusalConflict}})
 }
 
 // HandleRestorePoint queues request for the next barrier. Readers cannot cause its refusal.
-func (r *Runner) HandleRestorePoint(replyTo env.ReplyAddress, request *wire.RestorePointRequest) {
-	r.queueRequest(barrierRequest{replyTo: replyTo, coversAllKeys: true, deferralTimeout: request.DeferralTimeout})
+func (r *Runner) HandleRestorePoint(request *env.Request, body *wire.RestorePointRequest) {
+	r.queueRequest(barrierRequest{owner: request.Owner, replyTo: request.ReplyTo, coversAllKeys: true, deferralTimeout: body.DeferralTimeout})
 }
 
 func (r *Runner) queueRequest(request barrierRequest) {
@@ -221,10 +222,11 @@ func (r *Runner) handleReply(from wire.Address, reply *protocol.BarrierMessage) 
 	case reply.Round == protocol.RoundRelease:
 		r.finishBarrier(b, kv.RefusalNone)
 	case reply.Round == protocol.RoundAdvance:
+		r.answerPreviews(b.requests, true, &wire.Response{Timestamp: b.message.Timestamp})
 		r.startRound(b, protocol.RoundRelease)
 	default:
 		b.message.KeyHashes, b.message.Timestamp = nil, wire.AlignBarrier(b.highestThreshold)
-		r.answerPreviews(b.requests, &wire.Response{Timestamp: b.message.Timestamp})
+		r.answerPreviews(b.requests, mutation.IsActive("restore-point-ends-before-its-advance"), &wire.Response{Timestamp: b.message.Timestamp})
 		r.startRound(b, protocol.RoundAdvance)
 	}
 }
