@@ -31,11 +31,10 @@ const (
 	// The attempts at one request span about 5 s. One that the server rejects as invalid or unauthorized gets maxRejectionCount.
 	maxAttemptCount, maxRejectionCount = 10, 3
 	minRetryDelay, maxRetryDelay       = 20 * time.Millisecond, 2 * time.Second
-	// An upload times out after requestTimeout plus its duration at minUploadBytesPerSecond, and a download after requestTimeout without a byte.
-	requestTimeout          = 10 * time.Second
-	minUploadBytesPerSecond = 64 << 10
-	listTimeout             = 2 * time.Minute
-	deleteConcurrency       = 16
+	// A download times out after requestTimeout without a byte.
+	requestTimeout    = 10 * time.Second
+	listTimeout       = 2 * time.Minute
+	deleteConcurrency = 16
 )
 
 var errTimeout = errors.New("the server has not responded in time")
@@ -128,9 +127,11 @@ func (b *bucketStore) Put(ctx context.Context, name string, content []byte, expe
 	}
 	// A bucket with Object Lock requires the MD5.
 	md5Digest, sha256Digest := md5.Sum(content), sha256.Sum256(content)
-	timeout := requestTimeout + time.Duration(len(content)/minUploadBytesPerSecond)*time.Second
-	err := b.sendWithTimeout(ctx, "write", name, timeout, func(ctx context.Context) error {
-		info, err := b.client.PutObject(ctx, b.bucket, b.prefix+name, bytes.NewReader(content), int64(len(content)),
+	u := &upload{content: content}
+	err := b.sendRequest(ctx, "write", name, func() error {
+		ctx, body, finishAttempt := u.startAttempt(ctx)
+		defer finishAttempt()
+		info, err := b.client.PutObject(ctx, b.bucket, b.prefix+name, body, int64(len(content)),
 			base64.StdEncoding.EncodeToString(md5Digest[:]), hex.EncodeToString(sha256Digest[:]), options)
 		if version = Version(info.ETag); err == nil && version == Absent {
 			return errors.New("the response has no ETag")
