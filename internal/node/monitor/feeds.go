@@ -22,7 +22,7 @@ const (
 	FeedIncomplete FeedState = "incomplete"
 	// FeedBehind has used behindPercent of its size limit on some shard, or has an unacknowledged transaction of maxBacklogAge.
 	FeedBehind FeedState = "behind"
-	// FeedStalled is a backup without an acknowledgement for maxBackupSilence.
+	// FeedStalled is a backup whose last restore point is older than maxBackupSilence.
 	FeedStalled FeedState = "stalled"
 	FeedExpired FeedState = "expired"
 )
@@ -40,7 +40,7 @@ type Feed struct {
 	IsBackup bool      `json:"is_backup"`
 	State    FeedState `json:"state"`
 	// AcknowledgementAgeMillis and UsedPercent are the highest of any shard. Before the first
-	// acknowledgement, the age is that of the feed.
+	// acknowledgement, the age is that of the feed. That of a backup is admin.Status.GetProgressAge.
 	AcknowledgementAgeMillis int64 `json:"acknowledgement_age_ms"`
 	UsedPercent              int64 `json:"used_percent"`
 	UnacknowledgedBytes      int64 `json:"unacknowledged_bytes"`
@@ -64,7 +64,7 @@ func (o *Overview) addFeeds(leader *admin.Status) {
 			o.Feeds = slices.Insert(o.Feeds, index, Feed{Name: status.Name, IsBackup: status.IsBackup, State: FeedActive, IsUnacknowledged: true})
 		}
 		feed := &o.Feeds[index]
-		feed.AcknowledgementAgeMillis = max(feed.AcknowledgementAgeMillis, leader.GetAcknowledgementAge(&status).Milliseconds())
+		feed.AcknowledgementAgeMillis = max(feed.AcknowledgementAgeMillis, leader.GetProgressAge(&status).Milliseconds())
 		feed.BacklogAgeMillis = max(feed.BacklogAgeMillis, status.BacklogAge.Milliseconds())
 		feed.UsedPercent = max(feed.UsedPercent, 100*status.UnacknowledgedBytes/max(status.MaxBytes, 1))
 		feed.UnacknowledgedBytes += status.UnacknowledgedBytes

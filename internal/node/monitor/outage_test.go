@@ -20,6 +20,21 @@ func TestWaitingMoveOfADeadNodeIsNotDone(t *testing.T) {
 	}
 }
 
+func TestBackupThatAcknowledgesOldChangesIsStalled(t *testing.T) {
+	for backlogAge, expected := range map[time.Duration]FeedState{time.Second: FeedActive, time.Minute: FeedStalled} {
+		samples := newHealthySamples(time.Minute, 0)
+		for node := range samples {
+			status := samples[node].status
+			status.Process.WallClock = time.Unix(1000, 0)
+			status.Txn.Feeds = []txn.FeedStatus{{Name: "backup", IsStarted: true, IsBackup: true, AcknowledgeTime: status.Process.WallClock.UnixMilli(), BacklogAge: backlogAge}}
+			samples[node].status = status
+		}
+		if feed := buildTestOverview(t, samples, samples).Feeds[0]; feed.State != expected || feed.AcknowledgementAgeMillis != backlogAge.Milliseconds() {
+			t.Errorf("the feed is %+v with a backlog of %v, expected %s with that age", feed, backlogAge, expected)
+		}
+	}
+}
+
 func TestBackupIsNotBlamedForAnUnavailableShard(t *testing.T) {
 	samples := newHealthySamples(time.Minute, 0)
 	for node := range samples {

@@ -137,8 +137,8 @@ func (s metricSink) addTransactionMetrics(status *admin.Status) {
 func (s metricSink) addFeedMetrics(status *admin.Status) {
 	for _, feed := range status.Txn.Feeds {
 		sink := metricSink{s.channel, prometheus.Labels{"node": s.labels["node"], "feed": feed.Name, "backup": strconv.FormatBool(feed.IsBackup)}}
-		sink.addValue("feed_acknowledgement_age_seconds", prometheus.GaugeValue, status.GetAcknowledgementAge(&feed).Seconds(),
-			"Time since the last acknowledgement. A continuous backup acknowledges each restore point.")
+		sink.addValue("feed_acknowledgement_age_seconds", prometheus.GaugeValue, status.GetProgressAge(&feed).Seconds(),
+			"Time since the last acknowledgement. For a continuous backup, which acknowledges each restore point, at least the age of its backlog.")
 		sink.addValue("feed_backlog_age_seconds", prometheus.GaugeValue, feed.BacklogAge.Seconds(), "Age of the oldest unacknowledged transaction, or 0.")
 		sink.addGauge("feed_unacknowledged_bytes", uint64(feed.UnacknowledgedBytes), "Size of the records that this shard retains for the feed.")
 		sink.addGauge("feed_max_bytes", uint64(feed.MaxBytes), "Size of those records above which the feed expires.")

@@ -5,12 +5,14 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 )
 
-// acknowledgementPolicy selects the frames whose cursors a follower acknowledges. The cluster's status and alerts take an acknowledgement
-// for a restore point. So while the follower obtains none, it acknowledges only as often as is needed to keep its feed from expiring.
+// acknowledgementPolicy selects the cursors that a follower acknowledges. The cluster's status and alerts take the age of the last
+// acknowledgement, or that of the oldest unacknowledged entry, for that of the last restore point. So while the follower obtains none, it
+// acknowledges only as often as is needed to keep its feed from expiring, and leaves the entries since the previous occasion unacknowledged.
 type acknowledgementPolicy struct {
 	maxShardBytes int64
-	// shardBytes has the size of the entries since the last selected frame.
-	shardBytes map[keyspace.ShardID]int64
+	// shardBytes has the size of the entries since retainedCursor, or since the last frame that leads to a point.
+	shardBytes     map[keyspace.ShardID]int64
+	retainedCursor string
 }
 
 func newAcknowledgementPolicy(feedMaxBytes int64) *acknowledgementPolicy {
@@ -18,16 +20,21 @@ func newAcknowledgementPolicy(feedMaxBytes int64) *acknowledgementPolicy {
 	return &acknowledgementPolicy{maxShardBytes: feedMaxBytes / limitDivisor, shardBytes: map[keyspace.ShardID]int64{}}
 }
 
-// addFrame reports whether the next frame is selected. leadsToPoint says that it has a restore point, or that one waits for a later frame.
-func (p *acknowledgementPolicy) addFrame(entries []format.FeedEntry, leadsToPoint bool) (isSelected bool) {
-	isSelected = leadsToPoint
-	for index := 0; index < len(entries) && !isSelected; index++ {
-		entry := &entries[index]
-		p.shardBytes[entry.Shard] += int64(entry.CountBytes())
-		isSelected = p.shardBytes[entry.Shard] >= p.maxShardBytes
-	}
-	if isSelected {
+// addFrame returns the cursor to acknowledge once the next frame, which ends at cursor, is durable, or an empty string.
+// leadsToPoint says that the frame has a restore point, or that one waits for a later frame.
+func (p *acknowledgementPolicy) addFrame(entries []format.FeedEntry, cursor string, leadsToPoint bool) (dueCursor string) {
+	if leadsToPoint {
 		clear(p.shardBytes)
+		p.retainedCursor = ""
+		return cursor
 	}
-	return isSelected
+	for index := range entries {
+		entry := &entries[index]
+		if p.shardBytes[entry.Shard] += int64(entry.CountBytes()); p.shardBytes[entry.Shard] >= p.maxShardBytes {
+			clear(p.shardBytes)
+			dueCursor, p.retainedCursor = p.retainedCursor, cursor
+			break
+		}
+	}
+	return dueCursor
 }

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"strconv"
 	"sync"
 	"testing"
 
@@ -12,9 +13,10 @@ import (
 func TestChangesWithoutAPointAreAcknowledgedOnlyAgainstAnExpiry(t *testing.T) {
 	entries := []format.FeedEntry{{Shard: 0, Operations: make([]byte, 600)}, {Shard: 1, Operations: make([]byte, 600)}}
 	policy := newAcknowledgementPolicy(8000)
-	for index, c := range []struct{ leadsToPoint, expected bool }{{false, false}, {false, true}, {false, false}, {true, true}, {false, false}} {
-		if actual := policy.addFrame(entries, c.leadsToPoint); actual != c.expected {
-			t.Errorf("frame %d is selected: %v, expected %v", index, actual, c.expected)
+	const pointIndex = 5
+	for index, expected := range []string{"", "", "", "1", "", "5", "", "", "", "7"} {
+		if actual := policy.addFrame(entries, strconv.Itoa(index), index == pointIndex); actual != expected {
+			t.Errorf("frame %d acknowledges cursor %q, expected %q", index, actual, expected)
 		}
 	}
 }
@@ -26,11 +28,12 @@ func TestCommitWithoutAPointAcknowledgesNothing(t *testing.T) {
 	durablePoints := make(chan RestorePoint)
 	f.head.LastPoint, f.durableCursors = newTestPoint(1, 0).RestorePoint, make(chan string, 1)
 	f.OnRestorePoint = func(point RestorePoint) { durablePoints <- point }
-	for cursor, needsAcknowledgement := range map[string]bool{"omitted": false, "due": true} {
+	for cursor, dueCursor := range map[string]string{"omitted": "", "due": "due"} {
+		needsAcknowledgement := dueCursor != ""
 		ctx, cancel := context.WithCancel(t.Context())
 		frames, encoded := make(chan pendingFrame, 1), make(chan []byte, 1)
 		encoded <- []byte("frame")
-		frames <- pendingFrame{encoded: encoded, cursor: cursor, needsAcknowledgement: needsAcknowledgement}
+		frames <- pendingFrame{encoded: encoded, cursor: cursor, dueCursor: dueCursor}
 		var writer sync.WaitGroup
 		writer.Go(func() {
 			if err := f.writeFrames(ctx, frames, make(chan *frameEncoder, 1)); !errors.Is(err, context.Canceled) {

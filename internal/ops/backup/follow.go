@@ -246,8 +246,8 @@ type pendingFrame struct {
 	encoded chan []byte
 	cursor  string
 	points  []loggedPoint
-	// needsAcknowledgement lets the feed discard the entries up to cursor once they are durable.
-	needsAcknowledgement bool
+	// dueCursor, unless it is empty, is acknowledged once the frame is durable.
+	dueCursor string
 }
 
 // readFrames starts to encode each batch of stream with an encoder from idleEncoders.
@@ -271,7 +271,7 @@ func (f *follower) readFrames(ctx context.Context, stream *driver.FeedStream, id
 		if len(entries)+len(pending.points) == 0 {
 			continue
 		}
-		pending.needsAcknowledgement = policy.addFrame(entries, len(pending.points) > 0 || f.hasPendingPoints())
+		pending.dueCursor = policy.addFrame(entries, pending.cursor, len(pending.points) > 0 || f.hasPendingPoints())
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)

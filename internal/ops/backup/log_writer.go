@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -22,7 +23,7 @@ type logPosition struct {
 	byteCount int64
 	cursor    string
 	lastPoint RestorePoint
-	// dueCursor is that of the last frame with needsAcknowledgement.
+	// dueCursor is that of the last frame that has one.
 	dueCursor string
 }
 
@@ -75,9 +76,7 @@ func (f *follower) writeFrames(ctx context.Context, frames <-chan pendingFrame, 
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case pending := <-input:
-			if pending.needsAcknowledgement {
-				w.end.dueCursor = pending.cursor
-			}
+			w.end.dueCursor = cmp.Or(pending.dueCursor, w.end.dueCursor)
 			w.appendFrame(ctx, <-pending.encoded, pending.cursor, pending.points)
 			idleEncoders <- pending.encoder
 		case err = <-oldestResult:
