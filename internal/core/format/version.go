@@ -70,6 +70,8 @@ const (
 	FeatureBackupDetails = Feature(Version7)
 	// FeatureWitnessedProgress lets a handshake show that a disk lacks a write which a peer has seen.
 	FeatureWitnessedProgress = Feature(Version7)
+	// FeatureDisposableFeeds lets a leader delete the feed of a single backup. Otherwise only some shards would.
+	FeatureDisposableFeeds = Feature(Version7)
 	// FeatureMigrationTime keeps the age of a migration through a change of leader.
 	FeatureMigrationTime = Feature(Version7)
 	// FeatureForcedRecovery lets the catalog's document record a recovery without lost hosts, and put its three replicas on one host of several.

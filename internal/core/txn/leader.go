@@ -133,6 +133,7 @@ func (l *leader) advanceTime() time.Duration {
 	l.feeds.EnforceRetention()
 	l.feeds.SendExpiryNotices()
 	l.cuts.AdvanceCuts()
+	l.feeds.DeleteAbandonedFeeds(l.cuts.HasBackupCuts)
 	if l.scheduleErasureBatch(); l.reads.takeStall(l.Now) {
 		l.log.ScheduleBatch(0)
 	}

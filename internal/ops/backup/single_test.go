@@ -5,12 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
 
 	"github.com/puckett-rail/puckett/internal/ops/backup"
+	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
+	"github.com/puckett-rail/puckett/internal/tester/clienttest"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -125,5 +128,28 @@ func TestCancelledSingleBackupLeavesNothing(t *testing.T) {
 	c.requireFeedCount(0)
 	if paths, err := filepath.Glob(filepath.Join(c.directory, "*")); err != nil || len(paths) > 0 {
 		t.Errorf("the location has %q with error %v, expected no file", paths, err)
+	}
+}
+
+func TestKilledSingleBackupLeavesAllFeedsToUsers(t *testing.T) {
+	t.Parallel()
+	source := clustertest.Start(t, 1).GetConfig()
+	c := clienttest.Open(t, source.Path)
+	for round := range 5 {
+		commitRound(t, c, round)
+	}
+	command := exec.CommandContext(t.Context(), clustertest.GetExecutable(t), "backup", t.TempDir(), "--rate", "1", "--cluster", source.Path)
+	requireNoError(t, command.Start())
+	waitUntil(t, "the backup has a feed", func() bool {
+		feeds, err := c.ListFeeds(t.Context())
+		return err == nil && len(feeds) > 0
+	})
+	requireNoError(t, command.Process.Kill())
+	_ = command.Wait() // It reports the signal.
+	for index := range kv.MaxFeedCount {
+		requireNoError(t, c.CreateFeed(t.Context(), kv.Feed{Name: fmt.Sprint("feed-", index)}))
+	}
+	if err := c.CreateFeed(t.Context(), kv.Feed{Name: "last"}); !errors.Is(err, kv.ErrInvalid) {
+		t.Errorf("error %v for one more feed than the limit, expected %v", err, kv.ErrInvalid)
 	}
 }

@@ -9,6 +9,7 @@ var feedMutations = []definition{
 	{name: "feed-starts-below-earlier-intent", promise: 1, detectors: []*detector{oneRoundDetector, simulatorDetector}},
 	{name: "feed-present-ignores-recovery", promise: 1, detectors: []*detector{oneRoundDetector, simulatorDetector}},
 	{name: "feed-trims-to-fastest-consumer", promise: 1, detectors: []*detector{simulatorDetector}},
+	{name: "running-backup-loses-its-feed", promise: 6, test: "FeedOfASingleBackup"},
 	{name: "expired-feed-has-gap", promise: 1, detectors: []*detector{simulatorDetector}},
 	{name: "expired-feed-forgets-its-start", promise: 1, detectors: []*detector{feedExpiryDetector}},
 	{name: "unstarted-feed-expires-alone", promise: 1, detectors: []*detector{feedExpiryDetector}},

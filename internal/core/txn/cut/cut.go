@@ -173,6 +173,9 @@ func (t *Table) HandleArm(request *env.Request, arm *wire.CutArmRequest) {
 	}
 }
 
+// HasBackupCuts reports whether a cut that is not a reader's is armed or open.
+func (t *Table) HasBackupCuts() bool { return t.countCuts(false) > 0 }
+
 // countCuts returns the number of armed and open cuts of one kind.
 func (t *Table) countCuts(isReaderCut bool) (count int) {
 	for _, cut := range t.armedCuts {

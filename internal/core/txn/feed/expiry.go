@@ -9,7 +9,6 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/txn/batchlog"
-	"github.com/puckett-rail/puckett/internal/core/txn/env"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
@@ -102,9 +101,9 @@ func (f *Log) encodeExpiryMessage(kind wire.Kind, name string, start uint64) []b
 	return f.Scratch
 }
 
-// GetNextDeadline returns the time at which SendExpiryNotices is due.
+// GetNextDeadline returns the time at which SendExpiryNotices or DeleteAbandonedFeeds is due.
 func (f *Log) GetNextDeadline() time.Duration {
-	next := env.Never
+	next := f.abandonment.getNextDeadline()
 	for index := range f.notices {
 		if notice := &f.notices[index]; notice.isPending() {
 			next = min(next, notice.nextSendTime)

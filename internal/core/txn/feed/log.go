@@ -67,7 +67,8 @@ type Log struct {
 	// deletionCount is the number of deletion requests in this term.
 	deletionCount uint64
 	// notices has an element for each feed whose expiry is applied.
-	notices []expiryNotice
+	notices     []expiryNotice
+	abandonment abandonmentTimers
 	// isErasing is true while EraseEntries has a page in the store's queue.
 	isErasing bool
 	// readingCount is the number of pages in the store's queue.

@@ -81,7 +81,7 @@ func (f *Log) HandleCreate(replyTo env.ReplyAddress, request *wire.FeedCreateReq
 		return
 	case feed != nil && !feed.HasSameDefinition(&definition):
 		err = fmt.Errorf("feed %q exists with prefixes %q, %d partitions and max bytes %d", feed.Name, feed.Prefixes, feed.PartitionCount, feed.MaxBytes)
-	case feed == nil && len(f.feeds) >= kv.MaxFeedCount:
+	case feed == nil && len(f.feeds) >= kv.MaxFeedCount && !f.evictDisposableFeed(definition):
 		err = fmt.Errorf("the cluster has %d feeds, which is the limit", len(f.feeds))
 	case feed == nil:
 		// The intents that are already logged lack their operations.
@@ -155,8 +155,7 @@ func (f *Log) HandleDelete(replyTo env.ReplyAddress, request *wire.FeedDeleteReq
 		f.deletionCount++
 	}
 	if feed := f.findFeed(request.Name); feed != nil && (feed.RecordingStart <= request.MaxRecordingStart || mutation.IsActive("feed-deletion-ignores-identity")) {
-		f.feeds = slices.DeleteFunc(f.feeds, func(feed format.Feed) bool { return feed.Name == request.Name })
-		f.logFeeds()
+		f.removeFeed(request.Name)
 	}
 	f.respondAfterBatch(replyTo, wire.FeedResponse{})
 }
