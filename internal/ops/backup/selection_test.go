@@ -16,6 +16,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/base/fileutil"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/ops/objectstore"
+	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 )
 
 // The backups of this file have no rows, and each timestamp is also the second in which it was taken.
@@ -209,6 +210,58 @@ func TestPruningWaitsForReaders(t *testing.T) {
 	opened.Close()
 	requireSuccess(t, f.deleteObsoleteSets(t.Context()))
 	requireEntries(t, directory, descriptorName, "generation-000002")
+}
+
+func TestCopiesWithoutARestorePointArePruned(t *testing.T) {
+	directory := t.TempDir()
+	for number := range 3 {
+		timestamp := uint64(10 * (number + 1))
+		deleteMatchingFiles(t, writeTestBackupSet(t, directory, number, timestamp, timestamp, newTestPoint(timestamp, number)), "changes-*")
+	}
+	f := openTestFollower(t, directory)
+	for number := range 3 {
+		g := f.newBackupSet(number)
+		durable, err := g.readHead(t.Context())
+		_, writeErr := g.writeHead(t.Context(), head{FeedName: durable.FeedName, IsClosed: true}, durable)
+		requireSuccess(t, err, writeErr)
+	}
+	requireSuccess(t, f.pruneBackupSets(t.Context()))
+	requireEntries(t, directory, descriptorName, "generation-000002")
+	requireSelection(t, directory, time.Time{}, 30, "")
+}
+
+// findObsoleteCount returns the number of obsolete backup sets at second 100 with a KeepTime of 30 s. Their copies are from
+// the seconds 10, 30, 50 and 90. The objects that match pattern are damaged in the sets with damagedNumbers.
+func findObsoleteCount(t *testing.T, pattern string, damagedNumbers ...int) (obsoleteCount int) {
+	directory := t.TempDir()
+	for number, timestamp := range []uint64{10, 30, 50, 90} {
+		setDirectory := writeTestBackupSet(t, directory, number, timestamp, timestamp, newTestPoint(timestamp+2, number))
+		paths, err := filepath.Glob(filepath.Join(setDirectory, pattern))
+		if requireSuccess(t, err); slices.Contains(damagedNumbers, number) {
+			requireSuccess(t, os.Truncate(paths[0], 1))
+		}
+	}
+	requireSuccess(t, openTestFollower(t, directory).inspectBackupSets(t.Context(), func(backupSets []*backupSet) error {
+		obsoleteCount = len(findObsoleteBackupSets(backupSets, getTestTime(100), 30*time.Second))
+		return nil
+	}))
+	return obsoleteCount
+}
+
+func TestDamagedOldBackupSetsArePrunedOnlyBesideANewerIntactOne(t *testing.T) {
+	for _, c := range []struct {
+		damagedNumbers []int
+		expectedCount  int
+	}{{nil, 2}, {[]int{2}, 1}, {[]int{1, 2}, 0}, {[]int{0, 1, 2}, 1}, {[]int{0, 1, 2, 3}, 0}} {
+		if actual := findObsoleteCount(t, "changes-*", c.damagedNumbers...); actual != c.expectedCount {
+			t.Errorf("%d backup sets are obsolete with damage in %v, expected %d", actual, c.damagedNumbers, c.expectedCount)
+		}
+	}
+	var violation error
+	if findObsoleteCount(t, manifestName, 0, 1, 2) == 0 {
+		violation = errors.New("no backup set is obsolete")
+	}
+	knownbug.ExpectFailure(t, "A backup can grow without limit", violation)
 }
 
 func openTestFollower(t *testing.T, directory string) *follower {
