@@ -1,9 +1,16 @@
-# A writer on an incomplete copy ends the original backup
+# A writer on an incomplete copy ended the original backup
 
-**Found by** the independent test of backups. It is open.
+**Found by** the independent test of backups.
 
-**Symptom.** `backup --follow` on a copy that lacks a log segment deletes the original's feed. With 20 ms of delay on one shard, the original's writer exits; a restart recovers. Separately, a writer whose reads of `changes.json` fail for 15 to 20 s at its start exits with "has another writer".
+**Symptom.** `backup --follow` on a copy that lacked a log segment replaced the original's feed. With 20 ms of delay on one shard, the original's writer exited.
 
-**Cause.** `resumeLog` begins a new backup with the copied feed name, and `recreateFeed` deletes that feed. In the second case `closeLog` compares the head, now readable, with the empty writer ID of `recoverHead`.
+**Cause.** It looked once, found the feed absent or incomplete, and took that for an operator's deletion.
 
-**What a fix needs.** A new feed name for such a restart, and a head of unknown ownership that is read again before the comparison.
+**Fix.** A writer whose feed vanishes while it runs waits up to 6 s for another writer to create it, and then continues with a feed of its own.
+An earlier attempt also waited at each start. Each attempt of an agent then held the lock and claimed to write, which hid a deleted feed from the alert. So a feed that is absent at the start fails at once.
+
+A second report, an exit after 15 s of failed reads of `changes.json`, no longer repeats: the writer opens the backup again when the head has changed.
+
+**Cost.** A running writer reports an operator's deletion 6 s later.
+
+**Test.** `TestWriterWaitsForAFeedThatAnotherWriterRecreates` and `TestAbsentFeedFailsAResumptionWithoutAWait` in `internal/ops/backup`.

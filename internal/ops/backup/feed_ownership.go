@@ -7,7 +7,10 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
+	"time"
 
+	"github.com/puckett-rail/puckett/internal/base/retry"
 	"github.com/puckett-rail/puckett/internal/core/session"
 	"github.com/puckett-rail/puckett/internal/core/session/feed"
 	"github.com/puckett-rail/puckett/internal/net/driver"
@@ -16,6 +19,9 @@ import (
 
 // The name of a backup's feed does not identify its owner. The next writer of the location uses the same name, and so does
 // the writer of a copy of the location, which has a lock of its own.
+
+// feedRecreationTimeout covers a deletion and a creation, each of which has followTimeout.
+const feedRecreationTimeout = 2 * followTimeout
 
 // findFeed returns the zero summary for an absent feed.
 func findFeed(catalog *feed.Catalog, name string) (summary feed.Summary) {
@@ -51,9 +57,35 @@ func (f *follower) recreateFeed(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	f.hasOpenedFeed = true
 	return f.runCall(ctx, func(s *session.Session, options session.Options, done func(error)) {
 		s.CreateFeed(options, kv.Feed{Name: f.head.FeedName, MaxBytes: f.MaxBytes}, true, done)
 	})
+}
+
+// explainAbsentFeed returns neither cause if an operator has deleted the feed. Another writer deletes it and then creates it, so a feed that
+// has vanished during this call gets time to return. One that was absent at the start gets none, so that each attempt of an agent fails at once.
+func (f *follower) explainAbsentFeed(ctx context.Context, cause error) (isLost, hasOtherWriter bool, _ error) {
+	for start, reportWait := time.Now(), sync.OnceFunc(func() { f.reportRetry(cause) }); ; {
+		catalog, err := f.describeFeeds(ctx)
+		if err != nil {
+			return false, false, err
+		}
+		if catalog.IsBackupFeedLost(f.head.FeedName, f.head.RecoveryEpochs, catalog.ShardMap.GetShardCount()) {
+			return true, false, nil
+		}
+		// Only a backup can create a feed with outcomes.
+		if summary := findFeed(&catalog, f.head.FeedName); summary.HasOutcomes && summary.State != kv.FeedIncomplete {
+			return false, true, nil
+		}
+		if !f.hasOpenedFeed || time.Since(start) >= feedRecreationTimeout {
+			return false, false, nil
+		}
+		reportWait()
+		if err := retry.Sleep(ctx, refusalRetryDelay); err != nil {
+			return false, false, err
+		}
+	}
 }
 
 // replaceUnusableFeed starts a backup set that has a new feed, if followErr means that the feed has expired, was lost with a shard's
@@ -62,14 +94,10 @@ func (f *follower) replaceUnusableFeed(ctx context.Context, followErr error) err
 	_, hasOtherWriter := errors.AsType[feed.SupersededCursorError](followErr)
 	isDiscarded := errors.Is(followErr, kv.ErrFeedExpired)
 	if errors.Is(followErr, kv.ErrFeedNotFound) {
-		catalog, err := f.describeFeeds(ctx)
-		if err != nil {
+		var err error
+		if isDiscarded, hasOtherWriter, err = f.explainAbsentFeed(ctx, followErr); err != nil {
 			return err
 		}
-		isDiscarded = catalog.IsBackupFeedLost(f.head.FeedName, f.head.RecoveryEpochs, catalog.ShardMap.GetShardCount())
-		// Only a backup can create a feed with outcomes.
-		summary := findFeed(&catalog, f.head.FeedName)
-		hasOtherWriter = !isDiscarded && summary.HasOutcomes && summary.State != kv.FeedIncomplete
 	}
 	switch {
 	case hasOtherWriter:

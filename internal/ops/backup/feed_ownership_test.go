@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/puckett-rail/puckett/internal/ops/backup"
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
@@ -23,6 +24,34 @@ func TestPausedWriterKeepsTheFeedOfItsSuccessor(t *testing.T) {
 		if feeds, err := c.ListFeeds(t.Context()); err != nil || len(feeds) != 1 || feeds[0].State != kv.FeedActive {
 			t.Fatalf("feeds %+v and error %v with the earlier feed %s, expected the successor's", feeds, err, earlierFeed)
 		}
+	}
+}
+
+func TestWriterWaitsForAFeedThatAnotherWriterRecreates(t *testing.T) {
+	t.Parallel()
+	source, original := clustertest.Start(t, 2), t.TempDir()
+	startAgentFollower(t, source.GetConfig(), original, 1)()
+	copied := copyDirectory(t, original)
+	damageLastFrame(t, copied)
+	startAgentFollower(t, source.GetConfig(), original, 1)
+	setShardDelay(t, source, 20*time.Millisecond)
+	startFollower(t, source.GetConfig(), copied)
+	waitForPoint(t, copied)
+	waitForPoint(t, original)
+}
+
+func TestAbsentFeedFailsAResumptionWithoutAWait(t *testing.T) {
+	t.Parallel()
+	source, directory := clustertest.Start(t, 1).GetConfig(), t.TempDir()
+	startAgentFollower(t, source, directory, 1)()
+	requireNoError(t, clienttest.Open(t, source.Path).DeleteFeed(t.Context(), readLogHead(t, directory).FeedName))
+	options := backup.FollowOptions{OnRetry: func(cause error) {
+		if errors.Is(cause, kv.ErrFeedNotFound) {
+			t.Errorf("the follower waits after %v, expected it to fail", cause)
+		}
+	}}
+	if err := backup.Follow(t.Context(), source, backup.Location{Path: directory}, options); !errors.Is(err, kv.ErrFeedNotFound) {
+		t.Errorf("error %v, expected %v", err, kv.ErrFeedNotFound)
 	}
 }
 

@@ -66,6 +66,8 @@ type follower struct {
 	head      storedHead
 	// feedName is that of head, for other goroutines.
 	feedName string
+	// hasOpenedFeed is true once this call has found its feed in the cluster.
+	hasOpenedFeed bool
 	// replacedSegments has the names of segments that no reader needs.
 	replacedSegments chan []string
 	// durableCursors has the latest cursor that is durable and not acknowledged.
@@ -150,6 +152,7 @@ func (f *follower) followFeed(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	f.hasOpenedFeed = true
 	f.points, f.durableCursors, f.uncopied = nil, make(chan string, 1), make(chan *backupSet, 1)
 	f.replacedSegments = make(chan []string, maxPendingDeletionCount)
 	if f.lastCopy.Load().number < f.backupSet.number {

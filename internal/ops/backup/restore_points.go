@@ -27,7 +27,7 @@ const (
 	// overlapInterval is the longest time between the starts of two barriers while they succeed. The other half of maxPointDistance is
 	// for the arm and advance rounds of the second.
 	overlapInterval        = maxPointDistance / 2
-	barrierRetryDelay      = 200 * time.Millisecond
+	refusalRetryDelay      = 200 * time.Millisecond
 	maxPendingBarrierCount = 4
 )
 
@@ -121,7 +121,7 @@ func (f *follower) runBarriers(ctx context.Context, barriers chan<- loggedPoint)
 		if err := f.finishBarrier(ctx, &sequence, current, barriers); err != nil {
 			return err
 		}
-		delay := barrierRetryDelay
+		delay := refusalRetryDelay
 		if sequence.hasSucceeded {
 			delay = restorePointInterval - time.Since(current.point.Start)
 		}
