@@ -93,6 +93,29 @@ func TestBackupOfAgentsFollowsTheShardCount(t *testing.T) {
 	}
 }
 
+func TestChangedBackupLocationLeavesOneFeed(t *testing.T) {
+	c, server := startUnmanagedCluster(t, 1, 3), s3test.StartMock(t)
+	for _, m := range c.machines {
+		m.environment = server.GetEnvironment()
+	}
+	c.adoptCluster()
+	store := clienttest.Open(t, c.directory)
+	c.requireCommand("set", "backup_encryption_key_file=none")
+	var previousName string
+	for _, prefix := range []string{"first", "second", "first"} {
+		c.requireCommand("set", "backup_location=s3://"+s3test.Bucket+"/"+prefix)
+		c.waitUntil(func() error {
+			feeds, err := store.ListFeeds(t.Context())
+			if err != nil || len(feeds) != 1 || feeds[0].Name == previousName {
+				return errors.Join(err, fmt.Errorf("the feeds are %+v, expected only that of location %s", feeds, prefix))
+			}
+			previousName = feeds[0].Name
+			return nil
+		})
+		c.waitForBackupWriter()
+	}
+}
+
 func TestAgentsPauseABackupWhoseFeedExpiresDuringEachCopy(t *testing.T) {
 	c, server := startUnmanagedCluster(t, 1, 3), s3test.StartMock(t)
 	for _, m := range c.machines {
