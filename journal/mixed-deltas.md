@@ -16,6 +16,7 @@ Such a claim can fail at either bound. It is granted if it passes on the lowest 
 If it waits, its direction for queues and drains is that of the units that it lacks. Partial sums that could overflow keep the exclusive lock.
 
 The first version let `GetBounds` include the intermediate values. The lock table's brute-force model refused that, so an entry also sums the part of its reservations that no outcome keeps.
+Guards and conditions [ignore that part too](bugs/cart-changes-starved-buyers.md).
 The checker had to learn that these transactions commute: as exclusive writes, their timestamps would have had to follow real time.
 
 ## "Sold out" from a function

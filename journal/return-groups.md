@@ -95,3 +95,32 @@ So a pause grows much faster than the time of a commit, and a longer interval on
 
 A `Transact` was never grouped, because its priority identifies its advisory locks. But a refund of package `rail` is one, and with those the scenario's queues grew without a bound again. Most have no such locks, since nobody else reads their order.
 The client now says so, and those join groups. One whose reads have become stale is rerun with locks, and is then not delayed again.
+
+## Slow commits
+
+The simulator ran the independent tests' sales on 8 small trains: 1,000 buyers and 200 refunds a second with syncs of 100 ms, and five sixths of that beside a `set_bounds` at a round trip of 25 ms.
+Printing the holders of one train every 100 ms showed a second group between each two, of expiries, and a few returns that held the train for a second while they waited on another.
+
+Cells are the buyers' p99 in seconds over 12 s, for one seed. A queue that grows was cut off, so its figure is a lower bound.
+
+| | Slow syncs | `set_bounds` |
+|---|--:|--:|
+| The start | 10, growing | 10, growing (over 15 s) |
+| Only an older priority for groups | 9.0, growing | |
+| Only an interval of 3.2 s | 5.9, growing | |
+| Only wounding any blocked holder of units, whatever its age | 8.8, growing | |
+| Expiries in the clients' groups | 9.0, growing | 2.6, growing |
+| That, and the older priority | 6.3, growing | 1.0 |
+| Those two, and wounding at any age | 4.2 | 2.7 |
+| Those two, and skipping a group behind a backlog | 3.6 | 1.0 |
+| The same with a seniority of 3.2 s instead of 51 s (chosen) | 4.6 | 1.0 |
+
+Over 20 s with two other seeds, the chosen version had 3.5 and 4.4 s with slow syncs, and 4.8 and 5.8 s without the older priority. Beside `set_bounds` it had 0.9 and 1.0 s, against 1.5 and 2.2 s.
+The seniority is short so that groups cannot abort a `Transact` forever. Short intervals have none, because it had slowed the bursts above.
+
+**Exchanges.** A cart change to another journey both returns and takes units, so a group of them is a chain of waits. With 400 a second, 8,674 buyers were waiting after 12 s.
+A limit on their number would also refuse those that do not conflict. So each has a time slice of eight vote delays, and then joins the next group with its age, or is refused. The buyers' p99 became 1.2 s, and 2% of the changes were refused.
+The first version ended a slice only in the periodic sweep, and missed most: they were wounded and repeated so often that they were seldom blocked at that instant.
+
+**What remains.** With syncs of 250 ms, 333 of 21,500 buyers still time out or end as unknown. Refusing an arrival whose backlog has waited for half of its timeout left 168 of those, and refused 1,778 others.
+A third of the timeout left 164, and refused 2,385. A refusal does not shorten the wait of those who are queued, so neither was adopted.

@@ -7,8 +7,8 @@
 **Cause.** The seats' shard deferred only the prepares of the shard with the dead attempt. It did not defer its own claims, and a retry that began before the election had selected its units by then.
 
 **Fix.** A shard selects no units for any coordinator, or for itself, while it has an undecided claim of a term that it knows to be over, unless that term's successor is silent.
-Every coordinator of a transaction has some of its keys, so each retry needs the vote of the dead coordinator's successor. An attempt with claims is therefore repeated if a participant's leader has changed since it began.
-No message or record changes. A node of the previous release only lacks the rule.
+Every coordinator of a transaction has some of its keys, so each retry needs the vote of the dead coordinator's successor. An attempt with claims is therefore repeated if the leader of a participant, other than the seats' shard, has changed since it began.
+A late prepare of a deposed leader reserves no seats. No message or record changes. A node of the previous release only lacks the rule.
 
 **Cost.** Two comparisons for each claim. After a change of leader, the claims on a shard with such a reservation wait for one round trip, or for the failure detector if the successor is silent. Claims in progress that need the new leader prepare twice.
 

@@ -78,6 +78,9 @@ const (
 	FeatureForcedRecovery = Feature(Version7)
 	// FeatureSourceSizedAnswers lets the target of a migration rely on its source to enlarge the answers from its outbox.
 	FeatureSourceSizedAnswers = Feature(Version7)
+	// FeatureOutcomeRanges lets the intermediate value of one prepared addition cross the condition of another. The previous
+	// release would restore such a pair with a negative headroom.
+	FeatureOutcomeRanges = Feature(Version7)
 )
 
 // GetOperationFeature returns the feature that operations of kind need.

@@ -20,6 +20,8 @@ var zeroBytes [kv.MaxBitRowBytes + 1]byte
 type escrowExtension struct {
 	// reservedBits has the length of the row's value while a bit operation holds the entry, and is otherwise all zero.
 	reservedBits []byte
+	// changingBits are those reservedBits that differ between outcomes. A holder that releases a bit and claims it again does not change it.
+	changingBits []byte
 	conditions
 }
 
@@ -38,14 +40,24 @@ func (e *Entry) getReservedBits() []byte {
 	return e.extension.reservedBits
 }
 
+// getChangingBits requires a row that passes kv.Row.CheckBitRow.
+func (e *Entry) getChangingBits() []byte {
+	if e.getHolderMode() != ModeDelta || e.extension == nil || len(e.extension.changingBits) != len(e.row.Value) || mutation.IsActive("reclaimed-bits-may-be-free") {
+		return e.getReservedBits()
+	}
+	return e.extension.changingBits
+}
+
 // setReservedBits reserves or frees the exact units of bits.
 func (e *Entry) setReservedBits(bits *kv.Bits, isReserved bool) {
 	extension := e.getExtension()
 	if len(extension.reservedBits) != len(e.row.Value) {
 		extension.reservedBits = append(extension.reservedBits[:0], zeroBytes[:len(e.row.Value)]...)
+		extension.changingBits = append(extension.changingBits[:0], extension.reservedBits...)
 	}
 	e.countFreeing(bits, isReserved)
 	bits.SetUnits(extension.reservedBits, isReserved)
+	bits.ToggleUnits(extension.changingBits)
 }
 
 // reserveBits is Entry.reserveUnits for a claim with bit operations.
@@ -112,14 +124,14 @@ func (t *Table) evaluateBitEscrow(c *claim) kv.Failure {
 	return failure
 }
 
-// findFreeUnits searches value, a state of the entry's row, as if all reserved bits were set or, with areReservedClear, clear.
+// findFreeUnits searches value, a state of the entry's row, as if all reserved bits were set or, with areReservedClear, all changing ones clear.
 func (t *Table) findFreeUnits(bits *kv.Bits, entry *Entry, value []byte, areReservedClear bool) (firstUnit int, found bool) {
 	if entry.getHolderMode() != ModeDelta {
 		return bits.FindFreeUnits(value)
 	}
 	reserved, keptBits := entry.getReservedBits(), ^uint64(0)
 	if areReservedClear {
-		keptBits = 0
+		reserved, keptBits = entry.getChangingBits(), 0
 	}
 	t.mergedValue = append(t.mergedValue[:0], value...)
 	merged, offset := t.mergedValue, 0
@@ -195,5 +207,6 @@ func (e *Entry) hasReservedUnit(bits kv.Bits) bool {
 
 func (x *escrowExtension) isEqualTo(other *escrowExtension) bool {
 	hasSameBits := bytes.Equal(bytes.TrimRight(x.reservedBits, "\x00"), bytes.TrimRight(other.reservedBits, "\x00"))
-	return hasSameBits && slices.Equal(x.floors, other.floors) && slices.Equal(x.ceilings, other.ceilings)
+	hasSameChanges := bytes.Equal(bytes.TrimRight(x.changingBits, "\x00"), bytes.TrimRight(other.changingBits, "\x00"))
+	return hasSameBits && hasSameChanges && slices.Equal(x.floors, other.floors) && slices.Equal(x.ceilings, other.ceilings)
 }

@@ -289,8 +289,7 @@ func (t *Table) projectCandidate(c *claim, lowest, highest *kv.Row) (failure kv.
 		*highest = *lowest
 	default:
 		*highest = *lowest
-		lowest.Counter += entry.pendingDecrease
-		highest.Counter += entry.pendingIncrease
+		lowest.Counter, highest.Counter = t.getCheckedRange(entry)
 		failure, isCertain = c.evaluateMixedDelta(lowest, highest)
 	}
 	if !isCertain {

@@ -10,7 +10,8 @@ import (
 
 // An addition with result bounds is granted if it passes at both ends of the counter's range over its undecided deltas. Any
 // later delta may commit before it, so until its decision that range must stay within what it tolerates: its floor and
-// ceiling. They are the result bounds, widened by the part of the range that the holder's own additions make up.
+// ceiling. They are the result bounds, shifted by the part of the range that the holder's own additions make up. The intermediate values
+// of other holders are in no outcome, so only the counter's bounds limit them.
 
 // conditions has the floors and ceilings of an entry's holders. Holders usually share a few values.
 type conditions struct{ floors, ceilings limitSet }
@@ -30,32 +31,65 @@ func (s *limitSet) countLimit(limit, change int64) {
 	}
 }
 
-// getEscrowLimits returns the bounds of the counter, narrowed by the conditions of its holders.
+// getEscrowLimits returns the narrowest conditions of the entry's holders.
 func (e *Entry) getEscrowLimits() (floor, ceiling int64) {
-	floor, ceiling = e.row.Min, e.row.Max
+	floor, ceiling = math.MinInt64, math.MaxInt64
 	if e.extension == nil || mutation.IsActive("addition-crosses-undecided-condition") {
 		return floor, ceiling
 	}
 	if floors := e.extension.floors; len(floors) > 0 {
-		floor = max(floor, floors[len(floors)-1].limit)
+		floor = floors[len(floors)-1].limit
 	}
 	if ceilings := e.extension.ceilings; len(ceilings) > 0 {
-		ceiling = min(ceiling, ceilings[0].limit)
+		ceiling = ceilings[0].limit
 	}
 	return floor, ceiling
+}
+
+// getBoundHeadroom returns the units that no holder has reserved, in one direction.
+func (e *Entry) getBoundHeadroom(isDecrease bool) uint64 {
+	if isDecrease {
+		return uint64(e.row.Counter + e.pendingDecrease - e.row.Min)
+	}
+	return uint64(e.row.Max - (e.row.Counter + e.pendingIncrease))
+}
+
+// getHeadroom returns the units that are neither reserved nor excluded by an undecided condition, in one direction.
+func (t *Table) getHeadroom(e *Entry, isDecrease bool) uint64 {
+	headroom := e.getBoundHeadroom(isDecrease)
+	if e.extension == nil {
+		return headroom
+	}
+	floor, ceiling := e.getEscrowLimits()
+	lowest, highest := t.getCheckedRange(e)
+	if isDecrease {
+		return min(headroom, uint64(lowest-min(floor, lowest)))
+	}
+	return min(headroom, uint64(max(ceiling, highest)-highest))
 }
 
 // getConditionLimits returns the floor and the ceiling of a delta claim with conditions.
 func (c *claim) getConditionLimits() (floor, ceiling int64) {
 	floor, ceiling = math.MinInt64, math.MaxInt64
-	lowest, highest := c.getPartialSums()
 	var sum int64
 	for step := range c.listSteps() {
 		sum += step.Number
 		minimum, maximum := step.GetResultBounds()
-		floor, ceiling = max(floor, subtractSaturating(minimum, uint64(sum-lowest))), min(ceiling, addSaturating(maximum, uint64(highest-sum)))
+		if minimum != math.MinInt64 {
+			floor = max(floor, shiftSaturating(minimum, min(c.delta, 0)-sum))
+		}
+		if maximum != math.MaxInt64 {
+			ceiling = min(ceiling, shiftSaturating(maximum, max(c.delta, 0)-sum))
+		}
 	}
 	return floor, ceiling
+}
+
+func shiftSaturating(value, change int64) int64 {
+	if change < 0 {
+		return subtractSaturating(value, GetMagnitude(change))
+	}
+	return addSaturating(value, uint64(change))
 }
 
 func addSaturating(value int64, increase uint64) int64 {
@@ -77,26 +111,30 @@ func (e *Entry) reserveConditions(c *claim, sign int64) {
 	}
 }
 
-// crossesCondition reports whether a delta claim whose own guards hold would widen the counter's range past the floor or
-// ceiling of a holder. If so, its direction becomes that of the units that it lacks.
-func (c *claim) crossesCondition() bool {
+// lacksHeadroom reports whether a delta claim whose own guards hold in every outcome would take another holder's intermediate value
+// past a bound, or the counter past a floor or ceiling. If so, its direction becomes that of the units that it lacks.
+func (t *Table) lacksHeadroom(c *claim) bool {
 	entry := c.entry
-	if entry.extension == nil {
+	if entry.extension == nil && entry.transientDecrease == 0 && entry.transientIncrease == 0 {
 		return false
 	}
-	var decrease, increase uint64
+	var lacksDecrease, lacksIncrease bool
 	switch {
 	case c.isMixed:
 		lowest, highest := c.getPartialSums()
-		decrease, increase = GetMagnitude(lowest), uint64(highest)
+		checkedDecrease, checkedIncrease := min(c.delta, 0), max(c.delta, 0)
+		if t.checksIntermediateValues && !mutation.IsActive("outcome-ranges-precede-their-format") {
+			checkedDecrease, checkedIncrease = lowest, highest
+		}
+		lacksDecrease = GetMagnitude(lowest) > entry.getBoundHeadroom(true) || GetMagnitude(checkedDecrease) > t.getHeadroom(entry, true)
+		lacksIncrease = uint64(highest) > entry.getBoundHeadroom(false) || uint64(checkedIncrease) > t.getHeadroom(entry, false)
 	case c.isDecrease:
-		decrease = -uint64(c.delta)
+		lacksDecrease = -uint64(c.delta) > t.getHeadroom(entry, true)
 	default:
-		increase = uint64(c.delta)
+		lacksIncrease = uint64(c.delta) > t.getHeadroom(entry, false)
 	}
-	crossesFloor, crossesCeiling := decrease > entry.getHeadroom(true), increase > entry.getHeadroom(false)
-	if crossesFloor || crossesCeiling {
-		c.isDecrease = crossesFloor
+	if lacksDecrease || lacksIncrease {
+		c.isDecrease = lacksDecrease
 	}
-	return crossesFloor || crossesCeiling
+	return lacksDecrease || lacksIncrease
 }

@@ -73,7 +73,7 @@ func (t *Table) DecayContention(now time.Duration) {
 		entry.writeRate *= factor
 		entry.isHot = entry.isHot && entry.contentionScore >= optimisticThreshold
 		entry.reviewGrouping()
-		if entry.reviewScarcity(); entry.contentionScore >= forgetThreshold {
+		if t.reviewScarcity(entry); entry.contentionScore >= forgetThreshold {
 			return false
 		}
 		t.removeContention(entry)

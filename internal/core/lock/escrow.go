@@ -9,10 +9,8 @@ import (
 // undecided deltas. It returns a failure only if both fail at the same step, and makes the claim
 // wait for units if they disagree: reserved units never cause a rejection.
 func (t *Table) evaluateEscrow(c *claim) kv.Failure {
-	entry := c.entry
-	lowest, highest := entry.row, entry.row
-	lowest.Counter += entry.pendingDecrease
-	highest.Counter += entry.pendingIncrease
+	lowest, highest := c.entry.row, c.entry.row
+	lowest.Counter, highest.Counter = t.getCheckedRange(c.entry)
 	var failure kv.Failure
 	var isCertain bool
 	switch {
@@ -23,7 +21,7 @@ func (t *Table) evaluateEscrow(c *claim) kv.Failure {
 	default:
 		failure, isCertain = c.evaluateDelta(&highest, &lowest)
 	}
-	if isCertain && failure.Reason == kv.FailureNone && c.crossesCondition() {
+	if isCertain && failure.Reason == kv.FailureNone && t.lacksHeadroom(c) {
 		t.setNeedsUnits(c, true)
 		return failure
 	}
@@ -33,6 +31,23 @@ func (t *Table) evaluateEscrow(c *claim) kv.Failure {
 	t.setNeedsUnits(c, true)
 	c.markScarce()
 	return kv.Failure{}
+}
+
+// getOutcomeRange returns the lowest and the highest value of a counter over all outcomes of its undecided deltas.
+func (e *Entry) getOutcomeRange() (lowest, highest int64) {
+	return e.row.Counter + e.pendingDecrease - e.transientDecrease, e.row.Counter + e.pendingIncrease - e.transientIncrease
+}
+
+// SetChecksIntermediateValues makes guards and conditions apply to the intermediate values of undecided mixed deltas too. That is
+// necessary while a leader without format.FeatureOutcomeRanges can restore the holders.
+func (t *Table) SetChecksIntermediateValues(isChecked bool) { t.checksIntermediateValues = isChecked }
+
+// getCheckedRange returns the values of a counter on which guards and conditions must hold.
+func (t *Table) getCheckedRange(e *Entry) (lowest, highest int64) {
+	if t.checksIntermediateValues && !mutation.IsActive("outcome-ranges-precede-their-format") || mutation.IsActive("outcomes-include-intermediate-values") {
+		return e.row.Counter + e.pendingDecrease, e.row.Counter + e.pendingIncrease
+	}
+	return e.getOutcomeRange()
 }
 
 // evaluateDelta returns the failure of additions of one sign on the row worst, and whether best has the same result.
@@ -100,8 +115,9 @@ func (t *Table) GetBounds(key string) (bounds kv.Bounds, decisionBatch uint64) {
 	}
 	row := *t.GetRow(entry)
 	includeRow(&bounds, row)
-	bounds.Lowest += entry.pendingDecrease - entry.transientDecrease
-	bounds.Highest += entry.pendingIncrease - entry.transientIncrease
+	if row.Kind == kv.RowCounter {
+		bounds.Lowest, bounds.Highest = entry.getOutcomeRange()
+	}
 	if entry.getHolderMode() == ModeExclusive {
 		for _, holder := range entry.holders {
 			if !holder.request.HasFailed() {

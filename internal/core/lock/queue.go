@@ -146,7 +146,7 @@ func (t *Table) dequeueRequest(r *Request) {
 			t.queues[queue.tableIndex], last.tableIndex = last, queue.tableIndex
 			pool.TakeLast(&t.queues)
 			c.entry.queue = nil
-		} else if queue.mayHaveBlockedOthers(c) {
+		} else if t.mayHaveBlockedOthers(queue, c) {
 			t.markQueueChanged(queue)
 		}
 	}
@@ -154,8 +154,8 @@ func (t *Table) dequeueRequest(r *Request) {
 
 // mayHaveBlockedOthers reports whether the removal of c can change a verdict. Most deltas leave the
 // queue of a sold-out row without such an effect, and each would otherwise cause a pass over all waiters.
-func (q *waitQueue) mayHaveBlockedOthers(c *claim) bool {
-	return c.mode != ModeDelta || len(q.waiters[ModeDelta]) < q.waiterCount || c.needsUnits && c.entry.getHeadroom(c.isDecrease) > 0 || c.hasBits && q.isStrict
+func (t *Table) mayHaveBlockedOthers(q *waitQueue, c *claim) bool {
+	return c.mode != ModeDelta || len(q.waiters[ModeDelta]) < q.waiterCount || c.needsUnits && t.getHeadroom(c.entry, c.isDecrease) > 0 || c.hasBits && q.isStrict
 }
 
 // changeMode makes the claim shared or exclusive.

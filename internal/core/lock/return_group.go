@@ -2,6 +2,7 @@ package lock
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/mutation"
@@ -17,7 +18,7 @@ const (
 	defaultGroupingWaiterCount = 16
 	// groupingReviewCount is the number of DecayIntervals for which that lasts. It exceeds MaxReturnInterval.
 	groupingReviewCount = 20
-	// MaxReturnInterval is the longest time between two return groups.
+	// MaxReturnInterval is the longest time between two return groups, unless buyers from before the last one still wait.
 	MaxReturnInterval = 64 * flow.MinGroupInterval
 )
 
@@ -74,6 +75,20 @@ func (c *claim) passesDrain() bool {
 func (r *Request) HasGroupedReturn() bool {
 	for index := range r.claims {
 		if c := &r.claims[index]; c.entry.groupsDirection(c.isDecrease) && c.mode == ModeDelta && !c.isCandidate && (c.hasBits || c.delta != 0) {
+			return true
+		}
+	}
+	return false
+}
+
+// DelaysOlderChoice reports whether a key of the built request has a queued choice of no group that is older than priority.
+func (r *Request) DelaysOlderChoice(priority int64) bool {
+	isOlder := func(waiter *Request) bool {
+		return waiter.Owner.Priority < priority && !waiter.Owner.IsInGroup(flow.MinGroupInterval)
+	}
+	for index := range r.claims {
+		if queue := r.claims[index].entry.queue; queue != nil &&
+			slices.ContainsFunc(queue.waiters[ModeDelta], func(c *claim) bool { return c.isCandidate && isOlder(c.request) }) {
 			return true
 		}
 	}

@@ -61,23 +61,14 @@ func (c *claim) countRequestedUnits() {
 }
 
 // reviewScarcity ends the scarcity of a counter that has units for all requests since the last review.
-func (e *Entry) reviewScarcity() {
+func (t *Table) reviewScarcity(e *Entry) {
 	if e.row.Kind == kv.RowBytes {
 		e.reviewCount++
 		e.isScarce = e.isScarce && e.reviewCount <= scarceBitReviewCount
 		return
 	}
-	e.isScarce = e.isScarce && e.requestedUnits > e.getHeadroom(e.isScarceForDecreases)
+	e.isScarce = e.isScarce && e.requestedUnits > t.getHeadroom(e, e.isScarceForDecreases)
 	e.requestedUnits = 0
-}
-
-// getHeadroom returns the units that are neither reserved nor excluded by an undecided condition, in one direction.
-func (e *Entry) getHeadroom(isDecrease bool) uint64 {
-	floor, ceiling := e.getEscrowLimits()
-	if isDecrease {
-		return uint64(e.row.Counter + e.pendingDecrease - floor)
-	}
-	return uint64(ceiling - (e.row.Counter + e.pendingIncrease))
 }
 
 // IsDeferred reports whether the request cannot be granted before ResumeRequest.

@@ -66,9 +66,9 @@ func (t *Table) searchCandidate(c *claim, last *failedSearch, bits *kv.Bits, val
 
 // mayFreeUnits reports whether bits.Count units from firstUnit are free in some outcome.
 func (e *Entry) mayFreeUnits(bits *kv.Bits, firstUnit int) bool {
-	reserved := e.getReservedBits()
+	changing := e.getChangingBits()
 	for unit := firstUnit; unit < firstUnit+bits.Count; unit++ {
-		if bits.GetMaskedUnit(e.row.Value, unit)&^bits.GetMaskedUnit(reserved, unit) != 0 {
+		if bits.GetMaskedUnit(e.row.Value, unit)&^bits.GetMaskedUnit(changing, unit) != 0 {
 			return false
 		}
 	}

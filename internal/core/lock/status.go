@@ -108,8 +108,12 @@ func (e *Entry) checkInvariants(reservations []Reservation) error {
 			e.pendingDecrease, e.pendingIncrease, expected.pendingDecrease, expected.pendingIncrease)
 	}
 	lowest, highest := e.row.Counter+e.pendingDecrease, e.row.Counter+e.pendingIncrease
-	if floor, ceiling := e.getEscrowLimits(); e.getHolderMode() == ModeDelta && (lowest < floor || highest > ceiling || lowest > highest) {
-		return fmt.Errorf("escrow range [%d, %d] is outside the bounds [%d, %d]", lowest, highest, floor, ceiling)
+	if e.getHolderMode() == ModeDelta && (lowest < e.row.Min || highest > e.row.Max || lowest > highest) {
+		return fmt.Errorf("escrow range [%d, %d] is outside the bounds [%d, %d]", lowest, highest, e.row.Min, e.row.Max)
+	}
+	lowest, highest = e.getOutcomeRange()
+	if floor, ceiling := e.getEscrowLimits(); lowest < floor || highest > ceiling {
+		return fmt.Errorf("outcome range [%d, %d] is outside the conditions [%d, %d]", lowest, highest, floor, ceiling)
 	}
 	if claimCount := e.countHolders() + len(e.advisoryHolders); int(e.referenceCount) < max(claimCount, 1) {
 		return fmt.Errorf("reference count is %d with %d holders", e.referenceCount, claimCount)

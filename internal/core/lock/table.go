@@ -68,6 +68,8 @@ type Table struct {
 	evictionIndex int
 	lastDecayTime time.Duration
 	commitTime    time.Duration
+	// checksIntermediateValues is the argument of SetChecksIntermediateValues.
+	checksIntermediateValues bool
 	// ownValue and mergedValue are the memory of a row's value after a request's own bit operations, and with the reserved bits.
 	ownValue, mergedValue []byte
 	unitScratch           []int

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/flow"
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/txn/admission"
 	"github.com/puckett-rail/puckett/internal/core/txn/barrier"
@@ -63,6 +64,7 @@ func newLeader(engine *Engine) *leader {
 	l.locks.SetSlotMap(&e.AppliedMap)
 	l.mapSpreader = mapSpreader{announcedSlots: e.OwnedSlots}
 	l.log = batchlog.NewLog(e, l.locks, &state.log)
+	l.applyFormatToLocks()
 	ids, bulkPacer := retention.NewIDExpiry(l.log, &state.log), &flow.BulkPacer{}
 	l.stager = batchlog.NewStager(e, l.log, bulkPacer)
 	l.sweeper = retention.NewSweeper(e, l.log, ids, peers, rows, &state.log)
@@ -95,6 +97,10 @@ func newLeader(engine *Engine) *leader {
 	return l
 }
 
+func (l *leader) applyFormatToLocks() {
+	l.locks.SetChecksIntermediateValues(!l.log.GetFormatVersion().Supports(format.FeatureOutcomeRanges))
+}
+
 // finishBatch releases what waited for the oldest batch, which has just been applied.
 func (l *leader) finishBatch(term, sequence uint64) {
 	l.log.FinishBatch(term, sequence, func() {
@@ -108,6 +114,7 @@ func (l *leader) finishBatch(term, sequence uint64) {
 func (l *leader) advanceTime() time.Duration {
 	writeLimit := l.reads.GetWriteLimit()
 	l.admission.Writes.UpdateLimit(l.Now, writeLimit.BytesPerSecond, writeLimit.WrittenBytes)
+	l.applyFormatToLocks()
 	l.commits.AdvanceAttempts()
 	if l.peers.TakeNewLeader() || l.Now >= l.nextTick {
 		l.nextTick = l.Now + tickInterval

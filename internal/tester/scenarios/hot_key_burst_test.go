@@ -8,6 +8,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/session/exchange"
+	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 	"github.com/puckett-rail/puckett/internal/tester/simulator"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -36,6 +37,27 @@ func TestBurstOnTenHotKeysEndsAsCommitOrTimeout(t *testing.T) {
 			runOnce(t, newDefaultConfig(burstShardCount), shape.runBurst)
 		})
 	}
+}
+
+// The calls beyond the capacity of two keys should be refused at once.
+func TestKnownIssueBurstOnTwoHotKeysTimesOut(t *testing.T) {
+	runOnce(t, newDefaultConfig(2), func(f *fixture) {
+		keys := []string{f.createCounter("c/", 0, burstStock), f.createCounter("c/", 1, burstStock)}
+		f.client.Timeout = time.Second
+		calls := make([]*call, 1000)
+		for index := range calls {
+			calls[index] = f.client.Transact(fmt.Sprint("burst", index), simulator.Transaction{
+				Rounds: [][]string{keys}, Decide: func([]kv.Row) []kv.Operation { return []kv.Operation{kv.Add(keys[0], -1), kv.Add(keys[1], -1)} },
+			})
+		}
+		var violation error
+		for index, c := range calls {
+			if f.AwaitCalls(c); c.Outcome.Refusal == kv.RefusalTimeout {
+				violation = fmt.Errorf("call %d has timed out, expected a commit or an early refusal", index)
+			}
+		}
+		knownbug.ExpectFailure(f.t, "Busy rows can time out their buyers", violation)
+	})
 }
 
 func (s burstShape) runBurst(f *fixture) {

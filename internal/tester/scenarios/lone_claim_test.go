@@ -172,3 +172,22 @@ func TestClaimRuleSilentSuccessorDelaysNoBuyer(t *testing.T) {
 		})
 	}
 }
+
+func TestClaimRuleLatePrepareOfADeposedLeaderReservesNothing(t *testing.T) {
+	runScenario(t, newDefaultConfig(3), func(f *fixture) {
+		coaches, prepares := f.createCoaches(1, 1, 8), f.DeferMessages(simcluster.MatchName("prepare"))
+		f.startCommit(0, claimAdjacentSeats(coaches, 2))
+		latePrepare := f.waitForMessage(prepares)
+		prepares.Remove()
+		requests := f.DropMessages(simcluster.MatchName("commit-request"), matchToShard(0))
+		f.crashLeader(0)
+		f.RunFor(10 * time.Millisecond)
+		f.DeliverMessage(latePrepare)
+		f.RunFor(10 * time.Millisecond)
+		buyer := f.startCommit(2, claimAdjacentSeats(coaches, 2))
+		f.RunFor(100 * time.Millisecond)
+		f.requireTrue(buyer.IsDone, "the buyer is still waiting after 100 ms")
+		f.requireSelection(buyer, 0, coaches[0], 0, 1)
+		requests.Remove()
+	})
+}

@@ -229,6 +229,31 @@ func TestFareRuleManyGroupedReturnsDelayNoBystander(t *testing.T) {
 	}
 }
 
+// Rule: where commits are slow, a group goes before the buyers that wait at its start.
+func TestFareRuleSlowReturnGroupPrecedesWaitingBuyers(t *testing.T) {
+	c := newDefaultConfig(3)
+	c.Cluster.SyncLatency = 30 * time.Millisecond
+	runOnce(t, c, func(f *fixture) {
+		wallet := f.createCounter("money/", 1, 0)
+		// The interval follows the delay of these votes.
+		for range 100 {
+			f.commitOperations(0, kv.Add(wallet, 1))
+		}
+		f.client.Timeout = waitTimeout
+		const interval = 32 * flow.MinGroupInterval
+		refund, _, fares := f.startGroupedRefund(0, interval)
+		order, lastFare := f.NewKey("order/", 1), fares[0]+"/last"
+		f.commitOperations(0, kv.PutCounter(lastFare, 1, 0, 1))
+		_, slowVote := f.prepareOnShard0(false, kv.Put(f.NewKey("note/", 0), nil), kv.Put(order, nil))
+		// The buyer keeps the first fare exhausted while it waits for the order's row.
+		buyer := f.startCommit(0, kv.AddFirst([]string{fares[0], lastFare}, -1), kv.Put(order, nil))
+		f.RunFor(interval)
+		f.requireTrue(refund.IsDone && !buyer.IsDone, "the refund has ended: %v, and the buyer: %v; expected only the refund", refund.IsDone, buyer.IsDone)
+		slowVote.Release()
+		f.requireSelection(buyer, 0, fares[0])
+	})
+}
+
 // Rule: more expiries than may run at once all join a group in turn.
 func TestFareRuleGroupedExpiriesAllEnd(t *testing.T) {
 	const holdCount, timeout = 2500, 2 * time.Second

@@ -89,6 +89,9 @@ func (t *Ticket) getQueuedBytes() int { return int(cmp.Or(t.bulkBytes, t.payload
 // GetDeadline returns the end of the client's timeout.
 func (t *Ticket) GetDeadline() time.Duration { return t.deadline }
 
+// GetTimeout returns the part of the client's timeout that was left at the arrival.
+func (t *Ticket) GetTimeout() time.Duration { return t.deadline - t.arrivalTime }
+
 // GetLatestStart returns the time after which the transaction sends no prepare. With under a quarter
 // of its timeout left it would probably finish too late, and only delay others.
 func (t *Ticket) GetLatestStart() time.Duration {

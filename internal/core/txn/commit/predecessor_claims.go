@@ -27,7 +27,7 @@ type predecessorClaims struct {
 	shards          []keyspace.ShardID
 	searchTime      time.Duration
 	termChangeCount uint32
-	// isCurrent is false before the first search, and after a deposed leader's prepare.
+	// isCurrent is false before the first search.
 	isCurrent bool
 }
 
@@ -64,8 +64,8 @@ func (p *participant) listPredecessorShards() []keyspace.ShardID {
 // that shard's attempts.
 func (p *participant) awaitsPredecessor(id protocol.AttemptID) bool {
 	if p.isDeposed(id) {
-		p.predecessors.isCurrent = false
-		return false
+		// It cannot commit, and would delay all other claims until its first query.
+		return !mutation.IsActive("deposed-leader-reserves-seats")
 	}
 	for _, shard := range p.listPredecessorShards() {
 		isAnswering := p.peers.GetRefusal(shard) == kv.RefusalNone || mutation.IsActive("claim-waits-for-a-silent-successor")

@@ -16,11 +16,19 @@ import (
 )
 
 // A transaction that returns units to a key with a long queue of choices (lock/return_group.go) ends its attempt. The next one begins at
-// a multiple of an interval on the wall clock, and has that time as its priority. So it holds nothing until then, and is younger than every
-// buyer that arrived before its group. See journal/return-groups.md.
+// a multiple of an interval on the wall clock, and derives its priority from that time. So it holds nothing until then, and all returns
+// of a group have the same age. See journal/return-groups.md.
 
 // voteDelaysPerReturnGroup makes the pause of a group, which is about four commits, at most half of the interval.
 const voteDelaysPerReturnGroup = 16
+
+// Where commits are slow, the buyers that are left when a group begins would alternate with its returns, one commit at a time. So
+// a group with at least minSeniorInterval is older than its start, by groupSeniority. That is a multiple of every interval.
+const minSeniorInterval, groupSeniority = lock.MaxReturnInterval / 2, 2 * lock.MaxReturnInterval
+
+// An exchange has both returns and choices. Exchanges wait for each other, so many would make a pause of any length. Each
+// has a time slice of half an interval, or at least minTimeSlice, and then waits for the next group.
+const minTimeSlice = 250 * time.Millisecond
 
 // The postponed attempts use their leader's admission limits for a whole interval. Beyond half of those, a client's return is refused.
 const maxPostponedCount, maxPostponedBytes = 4096, 4 << 20
@@ -36,19 +44,27 @@ type postponedAttempt struct {
 // join. A transaction whose reads become stale meanwhile is rerun with advisory locks, and then joins none.
 //
 // A shard with a longer interval postpones the transaction again. Each such interval is at least twice the last, which bounds the total.
+// A key doubles its interval while a buyer from before the last group waits, because the pauses would otherwise fill all its time.
 func (s *services) checkReturnGroup(locks *lock.Request, timeout time.Duration) (interval time.Duration) {
 	if locks.Policy.HasAdvisoryLocks && !mutation.IsActive("grouped-return-loses-its-advisory-locks") || !locks.HasGroupedReturn() {
 		return 0
 	}
-	interval = flow.RoundGroupInterval(voteDelaysPerReturnGroup*s.peers.GetVoteDelay(), min(lock.MaxReturnInterval, timeout/4))
+	interval = s.getGroupInterval(timeout)
+	if locks.Owner.IsInGroup(interval) && locks.DelaysOlderChoice(s.GetWallClock().Add(-interval).UnixMicro()) && !mutation.IsActive("return-group-ignores-the-backlog") {
+		interval *= 2
+	}
 	if locks.Owner.IsInGroup(interval) {
 		return 0
 	}
 	return interval
 }
 
-// joinReturnGroup postpones the transaction until the next multiple of interval.
-func (t *transaction) joinReturnGroup(interval time.Duration) {
+func (s *services) getGroupInterval(timeout time.Duration) time.Duration {
+	return flow.RoundGroupInterval(voteDelaysPerReturnGroup*s.peers.GetVoteDelay(), min(lock.MaxReturnInterval, timeout/4))
+}
+
+// joinReturnGroup postpones the transaction until the next multiple of interval. With keepsAge, that makes it no younger.
+func (t *transaction) joinReturnGroup(interval time.Duration, keepsAge bool) {
 	c := t.coordinator
 	if isFull := len(c.postponed) >= maxPostponedCount || c.postponedBytes >= maxPostponedBytes; isFull && !t.isInternal() && !mutation.IsActive("returns-fill-admission") {
 		t.refuseRequest(kv.RefusalOverloaded)
@@ -56,9 +72,37 @@ func (t *transaction) joinReturnGroup(interval time.Duration) {
 	}
 	wallClock := time.Duration(c.GetWallClock().UnixNano())
 	boundary := wallClock.Truncate(interval) + interval
-	t.owner.Priority = boundary.Microseconds()
+	priority := boundary
+	if interval >= minSeniorInterval && !mutation.IsActive("return-group-follows-its-backlog") {
+		priority -= groupSeniority
+	}
+	if keepsAge {
+		priority = min(priority, (time.Duration(t.owner.Priority) * time.Microsecond).Truncate(groupSeniority))
+	}
+	t.owner.Priority, t.hasJoinedGroup, t.sliceStartTime = priority.Microseconds(), true, c.Now+boundary-wallClock
 	c.Counters.GroupedReturns++
 	t.postponeAttempt(boundary - wallClock)
+}
+
+func isReturnOperation(operation kv.Operation) bool {
+	return operation.Kind == kv.OperationReleaseBits || operation.Kind == kv.OperationAdd && operation.Version.Timestamp != 0
+}
+
+// endTimeSlice postpones or refuses a blocked exchange whose time slice is over, and reports whether it has.
+func (t *transaction) endTimeSlice() (hasEnded bool) {
+	c := t.coordinator
+	if !t.hasSelections || t.hasAdvisoryLocks || c.Now-t.sliceStartTime < max(voteDelaysPerReturnGroup*c.peers.GetVoteDelay()/2, minTimeSlice) {
+		return false
+	}
+	if !t.isBlocked() || t.hasIntent() || !t.hasJoinedGroup && !slices.ContainsFunc(t.operations, isReturnOperation) || mutation.IsActive("exchange-prolongs-its-group") {
+		return false
+	}
+	if interval := c.getGroupInterval(t.ticket.GetTimeout()); t.ticket.GetLatestStart()-c.Now > 2*interval {
+		t.joinReturnGroup(interval, true)
+	} else {
+		t.refuseRequest(kv.RefusalOverloaded)
+	}
+	return true
 }
 
 // postponeAttempt replaces the attempt with one that is in phasePostponed for delay.

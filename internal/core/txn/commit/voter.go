@@ -187,7 +187,7 @@ func (t *transaction) countVote(p *voter, v *protocol.Vote) {
 	case protocol.VoteRefused:
 		t.refuseRequest(v.Refusal)
 	case protocol.VoteGrouped:
-		t.joinReturnGroup(v.GroupInterval)
+		t.joinReturnGroup(v.GroupInterval, false)
 	case protocol.VoteWrongShard:
 		t.abortAttempt(endRetry)
 		t.answerWrongShard()

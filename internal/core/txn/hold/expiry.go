@@ -29,8 +29,9 @@ const (
 	toleratedLatencyIncrease = 15 * time.Millisecond
 	// maxRunningExpiryCount bounds the expiries that have started, whatever the backlog.
 	maxRunningExpiryCount = 2048
-	expiryTimeout         = 5 * time.Second
-	expiryRetryDelay      = 200 * time.Millisecond
+	// expiryTimeout is that of a client by default. Below four times lock.MaxReturnInterval, expiries would form return groups of their own.
+	expiryTimeout    = 10 * time.Second
+	expiryRetryDelay = 200 * time.Millisecond
 	// holdPageRowCount bounds the timers that one iteration restores.
 	holdPageRowCount = 2000
 )
