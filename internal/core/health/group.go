@@ -29,6 +29,8 @@ const (
 	busyLeaderCores = 0.7
 	// A replay uses a whole core if it can, and starvedReplayCores on a host with twice as many leaders as cores.
 	starvedReplayCores = 0.5
+	// With less than stalledReplayCores, even a successor on an exhausted host is faster.
+	stalledReplayCores = 0.15
 	// NormalSchedulingDelay is the highest scheduling delay of a process that has the CPU time it needs.
 	NormalSchedulingDelay = 20 * time.Millisecond
 )
@@ -213,14 +215,21 @@ func (g *Group) hasRecurringPauses(target int) bool {
 		(g.canTryLeader(target) || isPrompt && !g.isLeaderBusy(target) && !g.Members[target].IsBackingOff) && !mutation.IsActive("leader-ignores-recurring-pauses")
 }
 
+// IsStarvedBeside reports whether a replica with the scheduling delay waits far longer for a CPU than one with otherDelay.
+func IsStarvedBeside(delay, otherDelay time.Duration) bool {
+	return delay > 2*max(NormalSchedulingDelay, otherDelay)
+}
+
 // isReplayStarved measures the CPU time that the leader's host can give it, before there are leaders to compare with.
-// While the hosts of both followers are exhausted too, a successor would only compete with the other leaders.
+// While the hosts of both followers are exhausted too, a successor would only compete with the other leaders, unless this one has nearly stalled.
 func (g *Group) isReplayStarved() bool {
-	hasIdleTime := func(offset int) bool {
-		return g.Members[(g.Leader+offset)%keyspace.ReplicaCount].SparePercent > minSparePercent
+	canReplay := func(offset int) bool {
+		follower := &g.Members[(g.Leader+offset)%keyspace.ReplicaCount]
+		return follower.SparePercent > minSparePercent || g.Load.UsedCores < stalledReplayCores &&
+			IsStarvedBeside(g.Members[g.Leader].SchedulingDelay, follower.SchedulingDelay) && !mutation.IsActive("stalled-replay-needs-an-idle-successor")
 	}
 	return g.IsReplaying && g.Load.CoreCount > 0 && g.Load.UsedCores < starvedReplayCores && g.Members[g.Leader].SchedulingDelay >= longPause &&
-		(hasIdleTime(1) || hasIdleTime(2)) && !mutation.IsActive("leader-ignores-starved-replay")
+		(canReplay(1) || canReplay(2)) && !mutation.IsActive("leader-ignores-starved-replay")
 }
 
 // hasSlowerStart stays true when the leader begins to serve. The backlog of requests then gives all leaders too much jitter for hasSlowerProcess.

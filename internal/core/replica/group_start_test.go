@@ -55,17 +55,17 @@ func TestStartOfSlowLeaderPreparesOneSuccessor(t *testing.T) {
 
 // The followers' hosts are busy enough to explain the leader's jitter. The simulator has no CPU time, so slow reads prolong the replay.
 func TestStartOfStarvedLeaderEndsInATransferUnlessAllHostsAreExhausted(t *testing.T) {
-	for sparePercent, expectedCount := range map[int]uint64{20: 1, 5: 0} {
+	for load, expectedCount := range map[health.HostLoad]uint64{
+		{SparePercent: 20, UsedCores: 0.3, CoreCount: 8}: 1, {SparePercent: 5, UsedCores: 0.3, CoreCount: 8}: 0, {SparePercent: 5, UsedCores: 0.05, CoreCount: 8}: 1,
+	} {
 		g := newCrashedGroup(t, simcluster.Config{ReadLatency: 15 * time.Millisecond, Options: replica.Options{MessageBytes: 5000}}, time.Second)
 		g.startNodes()
-		g.startHostLoads(func(*simcluster.Node) health.HostLoad {
-			return health.HostLoad{SparePercent: sparePercent, UsedCores: 0.3, CoreCount: 8}
-		})
+		g.startHostLoads(func(*simcluster.Node) health.HostLoad { return load })
 		g.waitUntil("the preferred leader is elected", 5*time.Second, g.nodes[0].Replica.IsLeader)
 		g.nodes[0].StartStalls(10*time.Millisecond, 220*time.Millisecond)
 		g.expectTransferCount(6*time.Second, expectedCount)
 		if hasServingFollower := g.nodes[1].GetStatus().IsServing || g.nodes[2].GetStatus().IsServing; hasServingFollower != (expectedCount > 0) {
-			t.Errorf("another node serves is %t with sparePercent %d, expected %t", hasServingFollower, sparePercent, expectedCount > 0)
+			t.Errorf("another node serves is %t with load %+v, expected %t", hasServingFollower, load, expectedCount > 0)
 		}
 	}
 }
@@ -113,4 +113,18 @@ func TestStartReturnsLeadershipBeforeTheReplay(t *testing.T) {
 	}
 	g.commitKeys(1)
 	g.expectConvergence()
+}
+
+func TestStartKeepsTheLeaderBesideAStarvedPreferredReplica(t *testing.T) {
+	config := simcluster.Config{ReadLatency: 15 * time.Millisecond, Options: replica.Options{MessageBytes: 5000}}
+	g := newCrashedGroup(t, config, 3*time.Second)
+	isolation := g.DropMessages(matchFrom(g.nodes[0]))
+	g.startNodes()
+	g.nodes[0].StartStalls(10*time.Millisecond, 90*time.Millisecond)
+	g.waitUntil("another node is elected", 10*time.Second, func() bool { return g.nodes[1].Replica.IsLeader() || g.nodes[2].Replica.IsLeader() })
+	g.RunFor(500 * time.Millisecond)
+	isolation.Remove()
+	if leader := g.waitForAnyLeader(); leader == g.nodes[0] || g.countTransfers() != 0 {
+		t.Errorf("node %v serves first after %d transfers, expected the elected leader", leader.Address, g.countTransfers())
+	}
 }

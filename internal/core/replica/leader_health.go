@@ -102,7 +102,8 @@ func (l *leadership) returnBeforeReplay() {
 		return
 	}
 	for _, follower := range l.followers {
-		if follower.replica == l.getPreferredLeader() && follower.report.acceptsEarlyReturn && l.isReplicating(follower) && !mutation.IsActive("first-leader-keeps-the-replay") {
+		isStarved := health.IsStarvedBeside(follower.report.schedulingDelay, l.delay.peak) && !mutation.IsActive("early-return-ignores-starvation")
+		if follower.replica == l.getPreferredLeader() && follower.report.acceptsEarlyReturn && l.isReplicating(follower) && !isStarved && !mutation.IsActive("first-leader-keeps-the-replay") {
 			l.transfer.beginTransfer(follower, health.ReasonReturn, l.appends.commitLatency)
 		}
 	}

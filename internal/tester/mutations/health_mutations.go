@@ -14,6 +14,8 @@ var healthMutations = []definition{
 	{name: "slow-leader-paces-its-successor", promise: 6, test: "StartOfSlowLeaderPreparesOneSuccessor", detectors: []*detector{startDetector}},
 	{name: "leader-ignores-starved-replay", promise: 6, test: "StartOfStarvedLeaderEndsInATransfer", detectors: []*detector{startDetector}},
 	{name: "followers-replay-beside-leaders", promise: 6, test: "StartOfFollowerYieldsToLeaders", detectors: []*detector{startDetector}},
+	{name: "stalled-replay-needs-an-idle-successor", promise: 6, test: "StartOfStarvedLeaderEndsInATransfer", detectors: []*detector{startDetector}},
+	{name: "early-return-ignores-starvation", promise: 6, test: "StartKeepsTheLeaderBesideAStarved", detectors: []*detector{startDetector}},
 	{name: "first-leader-keeps-the-replay", promise: 6, test: "StartReturnsLeadershipBeforeTheReplay", detectors: []*detector{startDetector}},
 	{name: "overload-hides-steal-time", promise: 6, test: "HealthMovesOverloadedLeaderOnlyFromSevereStealTime", detectors: []*detector{healthDetector}},
 	{name: "starvation-counts-as-pauses", promise: 6, detectors: []*detector{newTestDetector("starvation tests", replicaPackage, "-test.run", "TestCPUStarvation")}},
