@@ -43,10 +43,13 @@ func newCertificateRenewCommand() *cobra.Command {
 	var expiry time.Time
 	command := newCredentialsCommand("renew DIR", "Renew node.pem, and ca.pem if it would expire earlier; needs ca-key.pem",
 		func(command *cobra.Command, config *clusterfile.Config, _ []string) error {
-			if err := checkDirectoryIsCurrent(command.Context(), config); err != nil {
+			hosts, err := checkDirectoryIsCurrent(command.Context(), config)
+			if err != nil {
 				return err
 			}
-			isCAExtended, err := config.RenewNodeCertificate(expiry)
+			files := config.Files
+			files.Hosts = hosts
+			isCAExtended, err := files.RenewNodeCertificate(expiry)
 			if err != nil {
 				return err
 			}

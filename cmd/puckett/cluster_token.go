@@ -55,20 +55,23 @@ func openNodeMonitor(ctx context.Context, config *clusterfile.Config) (*monitor.
 }
 
 // checkDirectoryIsCurrent is monitor.Monitor.CheckDirectoryIsCurrent for a command whose files the agents would overwrite. Such a
-// command also repairs credentials, so it continues if they do not load.
-func checkDirectoryIsCurrent(ctx context.Context, config *clusterfile.Config) error {
+// command also repairs credentials, so it continues if they do not load. hosts includes those of the moves that only the nodes know of.
+func checkDirectoryIsCurrent(ctx context.Context, config *clusterfile.Config) (hosts []string, _ error) {
 	credentials, err := config.LoadNodeCredentials(nil)
 	if err != nil {
-		return nil //nolint:nilerr // No node can be asked.
+		return config.GetHosts(), nil //nolint:nilerr // No node can be asked.
 	}
-	return monitor.New(config, &credentials.Credentials).CheckDirectoryIsCurrent(ctx)
+	observer := monitor.New(config, &credentials.Credentials)
+	observer.RefreshPlacement(ctx)
+	err = observer.CheckDirectoryIsCurrent(ctx)
+	return observer.GetConfig().GetHosts(), err
 }
 
 func newTokenAddCommand() *cobra.Command {
 	var roleName string
 	command := newCredentialsCommand("add DIR NAME", "Create a token, and print its secret once",
 		func(command *cobra.Command, config *clusterfile.Config, arguments []string) error {
-			if err := checkDirectoryIsCurrent(command.Context(), config); err != nil {
+			if _, err := checkDirectoryIsCurrent(command.Context(), config); err != nil {
 				return err
 			}
 			secret, err := config.GetTokenDirectory().AddToken(arguments[0], roleName)

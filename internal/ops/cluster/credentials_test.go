@@ -379,6 +379,19 @@ func TestCommandsReportOutdatedCredentials(t *testing.T) {
 	operator.requireCommand("token revoke", "write", "--timeout", "1m")
 }
 
+func TestRenewalInAnOutdatedCopyNamesAnAddedHost(t *testing.T) {
+	t.Parallel()
+	const addedHost = "127.0.0.4"
+	i := newInstallation(t, 2, 3, "--tls")
+	outdated := i.copyInstallation()
+	i.requireCommand("up")
+	i.requireCommand("add-hosts", "--hosts", addedHost)
+	outdated.requireCommand("certificate renew")
+	pair, err := tls.X509KeyPair([]byte(outdated.readFile("credentials/node.pem")), []byte(outdated.readFile("credentials/node-key.pem")))
+	requireNoError(t, err)
+	requireNoError(t, pair.Leaf.VerifyHostname(addedHost))
+}
+
 func TestRevocationFailsWhileAHostDoesNotAnswer(t *testing.T) {
 	t.Parallel()
 	i := newInstallation(t, 1, 3, "--tls")
