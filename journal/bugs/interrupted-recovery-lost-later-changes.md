@@ -16,6 +16,7 @@ The command tries up to three agents. Every refusal of a join that a recovery en
 **Cost.**
 - A change, also one by the controller, needs the agents of a majority of the hosts with replicas. So does a recovery, unless it has `--lost-hosts`.
 - After a recovery that fails between its promises and its document, changes are refused until it is repeated. The agents report that.
+- On loopback with TLS, five runs of `set` each took 0.04 to 0.07 s before and 0.06 to 0.07 s after on 3 hosts, and 0.07 to 0.11 s and 0.11 to 0.14 s on 12. Beside a paused agent they took 2.2 s before, and now no longer than without it.
 
 **Compatibility.** No format changes. The previous release ignores `promise.json`. Its agents count for a change, and a recovery reads them without a promise, so the guarantee begins once all are upgraded.
 
