@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/replica/rejoin"
+	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 	"github.com/puckett-rail/puckett/internal/tester/simcluster"
 )
 
@@ -40,14 +43,25 @@ func TestWitnessRevealsTwoRolledBackMachines(t *testing.T) {
 				witness.LosePower()
 			}
 			g.DelayMessages(300*time.Millisecond, matchTo(g.nodes[delayedIndex]))
-			for _, node := range g.nodes {
-				node.Start()
-			}
+			g.startNodes()
 			g.RunFor(3 * time.Second)
 			g.expectOperatorWait(first, second)
 			g.expectOverrideResumes(first)
 		})
 	}
+}
+
+func TestKnownIssueWitnessNeedsFormat7(t *testing.T) {
+	g := startGroup(t, simcluster.Config{StartsOnPreviousBuild: true, InitialFormat: format.Version6})
+	first, _, _ := g.rollBackTwoMachines()
+	g.AllowForks(0)
+	g.startNodes()
+	g.RunFor(3 * time.Second)
+	var violation error
+	if phase := first.GetStatus().RejoinPhase; phase != rejoin.PhaseAwaitingOperator {
+		violation = fmt.Errorf("a rolled-back node is in phase %v, expected it to await an operator", phase)
+	}
+	knownbug.ExpectFailure(t, "Before `cluster finalize`, two rolled-back machines can pass", violation)
 }
 
 // The witness learns the incarnation of one from the other, and restarts before it hears from the first.
@@ -56,9 +70,7 @@ func TestWitnessKeepsItsEvidenceThroughARestart(t *testing.T) {
 	first, second, witness := g.rollBackTwoMachines()
 	g.DropMessages(matchFrom(first), matchTo(witness))
 	g.DropMessages(matchFrom(witness))
-	for _, node := range g.nodes {
-		node.Start()
-	}
+	g.startNodes()
 	g.RunFor(3 * time.Second)
 	witness.Crash()
 	g.expectOperatorWait(first, second)
