@@ -263,12 +263,17 @@ func (r *Runner) finishBarrier(b *runningBarrier, refusal kv.RefusalReason) {
 func (r *Runner) checkPendingShards(b *runningBarrier) {
 	for index := range b.shards {
 		shard, progress := keyspace.ShardID(index), &b.shards[index]
+		sendTime := progress.sendTime
+		if b.message.CoversAllKeys && b.message.Round == protocol.RoundRelease && shard != r.Shard && progress.isPending && r.Shards.HasShard(shard) {
+			// The confirmation adds a round trip within the shard. It defers no decision, so a slow shard gets its allowance twice.
+			sendTime += r.peers.GetResendTimeout(shard) - peer.ResendInterval
+		}
 		switch {
 		case !progress.isPending || shard == r.Shard:
 		case r.peers.GetRefusal(shard) != kv.RefusalNone || !r.Shards.HasShard(shard):
 			r.abandonBarrier(b)
 			return
-		case !r.peers.IsResendDue(shard, progress.sendTime):
+		case !r.peers.IsResendDue(shard, sendTime):
 		case b.message.Round != protocol.RoundArm || progress.isResent:
 			r.abandonBarrier(b)
 			return
