@@ -23,8 +23,10 @@ import {
   checkKeys,
   checkOptions,
   checkPositive,
+  checkRequestSize,
   checkString,
   checkTransactionId,
+  checkWatchPrefix,
   getTotalLength,
   throwInvalid,
 } from "./validation.js";
@@ -220,6 +222,7 @@ export class Client {
       endBefore: checkString("endBefore", options.endBefore ?? ""),
       reverse: Boolean(options.reverse),
     };
+    checkRequestSize(getTotalLength([request.prefix, request.pageToken, request.startAfter, request.endBefore]));
     const { rows, nextPageToken } = await call.callLargeUnary((service, callOptions) => service.scan(request, callOptions));
     return { rows: rows.map((message) => new Row(message)), nextPageToken: nextPageToken === "" ? undefined : nextPageToken };
   }
@@ -229,7 +232,7 @@ export class Client {
    * behind commits, never goes back, and continues through failures. The timeout applies to each update, from when it is due.
    */
   async *watch(prefix: string, options: CallOptions = {}): AsyncGenerator<WatchUpdate, void> {
-    const reader = new WatchReader(this.#pool, checkString("prefix", prefix), this.#getTimeoutMs(options, ["timeoutMs"]));
+    const reader = new WatchReader(this.#pool, checkWatchPrefix(prefix), this.#getTimeoutMs(options, ["timeoutMs"]));
     try {
       for (;;) yield await reader.readUpdate();
     } finally {
@@ -279,6 +282,7 @@ export class Client {
    */
   async deletePrefix(prefix: string, options: CallOptions = {}): Promise<number> {
     const request = { prefix: checkString("prefix", prefix), pageToken: "" };
+    checkRequestSize(request.prefix.length);
     let deletedCount = 0;
     do {
       const page = await this.#startCall(options).retryRequest((connection, timeoutMs) =>

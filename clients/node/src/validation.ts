@@ -7,6 +7,7 @@ import { InvalidRequestError } from "./errors.js";
 // The server enforces the exact limits, in bytes. These keep a request below its limit for a message,
 // beyond which it ends the stream of all calls.
 const MAX_ID_LENGTH = 128;
+const MAX_KEY_LENGTH = 1024;
 const MAX_LIST_LENGTH = 4096;
 const MAX_REQUEST_SIZE = 2 << 20;
 
@@ -23,6 +24,12 @@ export function checkString(name: string, value: unknown): string {
 export function checkTransactionId(value: unknown): string {
   const id = checkString("transactionId", value);
   return id.length > 0 && id.length <= MAX_ID_LENGTH ? id : throwInvalid("transactionId", id, `1 to ${MAX_ID_LENGTH} bytes`);
+}
+
+/** A server ends a watch whose request is too large with the code of a gateway that has too many watches. */
+export function checkWatchPrefix(value: unknown): string {
+  const prefix = checkString("prefix", value);
+  return prefix.length <= MAX_KEY_LENGTH ? prefix : throwInvalid("prefix", prefix, `at most ${MAX_KEY_LENGTH} bytes`);
 }
 
 /** Rejects a misspelled option, which could otherwise leave a counter without its bound. */

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { add, Client, type WatchUpdate } from "../src/index.js";
+import { add, Client, InvalidRequestError, type WatchUpdate } from "../src/index.js";
 import { COMMITTED, FakeNode, UNREACHABLE } from "./fake-node.js";
 
 const OUTAGE_STALENESS_MS = 3_600_000;
@@ -44,6 +44,15 @@ test("a watch keeps its stream in an outage, while commits move and its reader p
   await sleep(2100);
   while (second.watchPositions.length === 0) assert.equal((await readUpdate(updates)).reset, false);
   assert.equal((await readUpdate(updates)).reset, false);
+});
+
+test("a prefix or page token that no server would read is invalid", TEST_OPTIONS, async (context) => {
+  const { client } = await startGateways(context);
+  const text = "x".repeat(9 << 20);
+  await assert.rejects(readUpdate(client.watch("{train}".padEnd(9000, "x"))), InvalidRequestError);
+  await assert.rejects(client.scanPage(text), InvalidRequestError);
+  await assert.rejects(client.scanPage("", { pageToken: text }), InvalidRequestError);
+  await assert.rejects(client.deletePrefix(text), InvalidRequestError);
 });
 
 test("a watch leaves a gateway that has its limit of watches", TEST_OPTIONS, async (context) => {

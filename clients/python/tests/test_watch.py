@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterator
 import pytest
 from fake_node import UNREACHABLE, FakeNode
 
-from puckett import Client, _connection, add
+from puckett import Client, InvalidRequestError, _connection, add
 
 OUTAGE_STALENESS = 3600
 Gateways = tuple[Client, FakeNode, FakeNode]
@@ -22,6 +22,11 @@ def gateways(start_node: Callable[[], FakeNode]) -> Iterator[Gateways]:
     with Client.connect([first.url, second.url], timeout=30) as client:
         second.handshake_delay = 0
         yield client, first, second
+
+
+def test_watch_of_a_prefix_above_the_limit_is_invalid(gateways: Gateways) -> None:
+    with pytest.raises(InvalidRequestError, match="at most 1024 bytes"):
+        next(gateways[0].watch("{train}".ljust(9000, "x")))
 
 
 def test_stale_watch_moves_to_a_gateway_that_has_fresh_rows(gateways: Gateways) -> None:

@@ -16,7 +16,15 @@ from ._scheduler import AsyncioScheduler, Scheduler
 from ._snapshot import ActiveHold, Snapshot, convert_active_hold, get_optional_snapshot_id, get_snapshot_id
 from ._transaction import AsyncTransactionFunction, run_transaction
 from ._unknown_ids import UnknownIdSet
-from ._validation import check_int64, check_keys, check_request_size, check_string, check_timeout, raise_invalid
+from ._validation import (
+    check_int64,
+    check_keys,
+    check_request_size,
+    check_string,
+    check_timeout,
+    check_watch_prefix,
+    raise_invalid,
+)
 from ._watch import WatchReader, WatchUpdate
 from .v1 import store_pb2 as api
 
@@ -201,7 +209,7 @@ class AsyncClient:
         It yields at most ten times a second, lags behind commits, never goes back, and continues through failures.
         `timeout` applies to each update, from when it is due. Each watch occupies a thread.
         """
-        reader = WatchReader(self._pool, check_string("prefix", prefix), self._get_timeout(timeout))
+        reader = WatchReader(self._pool, check_watch_prefix(prefix), self._get_timeout(timeout))
         try:
             while True:
                 yield await reader.read_update()

@@ -8,6 +8,7 @@ from ._errors import InvalidRequestError
 
 # The server ends a stream, with the requests of all calls, at a message of 8 MiB.
 MAX_REQUEST_BYTES = 7 << 20
+_MAX_KEY_BYTES = 1024
 
 
 def raise_invalid(name: str, value: object, expected: str) -> NoReturn:
@@ -24,6 +25,14 @@ def check_string(name: str, value: object) -> str:
         except UnicodeEncodeError:
             raise_invalid(name, value, "a str without surrogates")
     return str.__str__(value)
+
+
+def check_watch_prefix(value: object) -> str:
+    """A server ends a watch whose request is too large with the code of a gateway that has too many watches."""
+    prefix = check_string("prefix", value)
+    if len(prefix) > _MAX_KEY_BYTES:
+        raise_invalid("prefix", prefix, f"at most {_MAX_KEY_BYTES} bytes")
+    return prefix
 
 
 def check_keys(keys: object) -> list[str]:
