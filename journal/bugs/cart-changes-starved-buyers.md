@@ -14,7 +14,7 @@ A transaction with returns and choices has a [time slice](../return-groups.md#sl
 
 The previous release would restore an intermediate value beyond another holder's condition as an unlimited headroom. So counters get the new rule only with format 7.
 
-**Result.** Nobody timed out on real nodes, and the slowest buyer took 0.6 s instead of 9.8 s.
+**Result.** Nobody timed out on real nodes, and the slowest buyer of two runs took 0.7 s instead of 9.8 s.
 
 **Cost.** A row with bit operations in progress has a second bitmap, which each reservation toggles.
 

@@ -10,7 +10,7 @@ A group was younger than the waiting buyers, so each of its returns waited on on
 **Fix.** Expiries have the clients' default timeout. A group with an interval of 0.8 s or more is older than the buyers, and a key skips every other group while a buyer from before the last one waits. See [the measurements](../return-groups.md#slow-commits).
 Messages and records are unchanged, and a coordinator of the previous release accepts the doubled interval.
 
-**Result.** Nobody timed out on real nodes with those syncs. The slowest buyer took 2.8 s, and the slowest refund 5.0 s instead of timing out.
+**Result.** Nobody timed out on real nodes with those syncs. In two runs the slowest buyer took 2.8 and 4.3 s, and the slowest refund 5.0 and 5.3 s.
 
 **Cost.** While such buyers wait, a return waits for up to 3.2 s instead of 1.6 s. A group with a long interval can wound a transaction that is up to 3.2 s older.
 
