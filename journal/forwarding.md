@@ -21,7 +21,7 @@ Only the last was built.
 - **Only probes select a path,** and a probe is answered over the path that it took. Other traffic proves nothing under a one-way partition.
 - **A stalled leader must cause no switch,** because a switch makes the sender repeat its requests. After a stall a node answers all probes at once, and the follower's connection is often read first.
   So a forwarder must answer a round that was sent 50 ms after its first answer.
-- **A narrow link must cause none either.** A probe on another connection passes a large upload, and the repeated upload would then share the same link. A large message therefore explains a silence at 256 KiB/s.
+- **A narrow link must cause none either.** A probe on another connection passes a large upload, and the repeated upload would then share the same link. A large message therefore explains a silence at 256 KiB/s, [while its connection makes progress](bugs/large-message-delayed-forwarding.md).
 - **A node replies through its peer's forwarder** for 500 ms. Those replies request no such path themselves, or the two ends would never return to the direct link.
 - **A forwarder names a client by a random connection ID.** Its addresses repeat after a restart, and a late response would reach another client, whose request may have the same ID.
 - **Envelopes of clients never use relays,** which can duplicate. A refusal covers one copy of a commit only.

@@ -1,6 +1,6 @@
 # A large message that was not in transit delayed forwarding
 
-**Found by** the independent test of replicas. It is open.
+**Found by** the independent test of replicas.
 
 **Symptom.** After a completed read of 4 MB, a gateway that lost its link to the leader refused that shard's purchases for 15 s. A commit of 2 MB that was sent over the failed link took 7.7 s, and delayed small ones.
 
@@ -13,6 +13,12 @@ Both cases then forwarded within 0.3 s. But an independent test on healthy, narr
 - With 5 to 8 concurrent commits of 100 KB, throughput fell by a third in 12 of 14 runs, against 2 of 8.
 - With both corrected, a scan at 4 Mbit/s still completed half as many pages.
 
-**What a fix needs.** Evidence of progress from the transport, such as acknowledged or received bytes, in place of an estimate from sizes.
+**Fix.** The estimate stays as an upper bound, and the transport supplies evidence of progress: when the connection last delivered any byte, and when part of a message.
+A large response explains a silence until no part of a message has arrived for 700 ms, which permits two retransmissions. A large request does until no byte has arrived for 2 s, because a node that is receiving
+a frame sends a receipt each second, also in the previous release. A transfer that progresses is thus treated as before, and no message has changed.
 
-**Test.** `TestKnownIssueReceivedResponseExplainsALaterSilence`, which is expected to fail.
+**Result.** The first purchase after a read of 4 MB commits after 0.9 s. At 8 Mbit/s the link carries 1.07 times the payload of single commits of 1 MB, and 1.03 to 1.12 times that of five concurrent ones of 100 KB.
+
+**Limits.** An upload still delays a switch by up to 2 s. Injected faults that drop messages let receipts pass, so under them an upload explains a silence for its whole estimate. The simulator has no bytes, and keeps the estimate.
+
+**Tests.** `TestLargeMessageExplainsSilenceOnlyWhileItsConnectionMakesProgress`, `TestInputAgesDistinguishReceiptsFromPartsOfMessages`, and the mutation `stalled-transfer-explains-silence`.

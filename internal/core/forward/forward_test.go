@@ -33,6 +33,8 @@ type mesh struct {
 	// isDirectLinkCut drops the packets between client and leader.
 	isDirectLinkCut bool
 	unsentBytes     int
+	// byteAge and messageAge are the results of GetInputAges.
+	byteAge, messageAge time.Duration
 }
 
 type meshPort struct {
@@ -43,6 +45,11 @@ type meshPort struct {
 func (p meshPort) Send(to wire.Address, payload []byte) {
 	p.queue = append(p.queue, packet{p.self, to, bytes.Clone(payload)})
 }
+
+func (p meshPort) GetInputAges(wire.Address) (byteAge, messageAge time.Duration) {
+	return p.byteAge, p.messageAge
+}
+
 func (p meshPort) GetUnsentBytes(wire.Address) int { return p.unsentBytes }
 func (meshPort) GetRole(wire.Address) wire.Role    { return wire.RoleRead }
 func (meshPort) GetClientName(wire.Address) string { return "reader" }
@@ -184,6 +191,30 @@ func TestLargeMessageExplainsSilence(t *testing.T) {
 	m.client.Send(leader, make([]byte, 4*minBytesPerSecond))
 	if duration := m.searchForwarder(t); duration < 4*time.Second || duration > 5*time.Second {
 		t.Errorf("the client switched after %v, expected 4s to 5s", duration)
+	}
+}
+
+func TestLargeMessageExplainsSilenceOnlyWhileItsConnectionMakesProgress(t *testing.T) {
+	const transferTime = 15 * time.Second
+	for name, test := range map[string]struct {
+		isDownload                         bool
+		byteAge, messageAge, expectedDelay time.Duration
+	}{
+		"upload with receipts":        {byteAge: time.Second, messageAge: time.Hour, expectedDelay: transferTime},
+		"upload without input":        {byteAge: time.Hour, messageAge: time.Hour, expectedDelay: uploadProgressTimeout},
+		"download with arriving data": {isDownload: true, expectedDelay: transferTime},
+		"download with only receipts": {isDownload: true, messageAge: time.Hour, expectedDelay: downloadProgressTimeout},
+	} {
+		m := newMesh()
+		message := append([]byte{byte(wire.KindResponse)}, make([]byte, transferTime/time.Second*minBytesPerSecond)...)
+		if m.byteAge, m.messageAge = test.byteAge, test.messageAge; test.isDownload {
+			m.client.Receive(leader, message)
+		} else {
+			m.client.Send(leader, message)
+		}
+		if delay := m.searchForwarder(t); delay < test.expectedDelay || delay > test.expectedDelay+slowProbeInterval+probeInterval {
+			t.Errorf("%s: the client switched after %v, expected the first round of probes after %v", name, delay, test.expectedDelay)
+		}
 	}
 }
 

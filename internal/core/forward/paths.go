@@ -23,9 +23,19 @@ const (
 	// A message of largeMessageBytes or more explains a silence for as long as it takes at minBytesPerSecond. Probes through
 	// a forwarder pass it on their own connections, and a switch would make its sender repeat it over the same narrow link.
 	largeMessageBytes, minBytesPerSecond = 16 << 10, 256 << 10
+	// That explanation ends once the connection has made no progress for a timeout. A download's progress is each byte of a message,
+	// and its timeout permits two retransmissions. An upload's progress is any byte, because its receiver sends a receipt only each second.
+	downloadProgressTimeout, uploadProgressTimeout = 700 * time.Millisecond, 2 * time.Second
 	// replyPathDuration is how long a forwarded message determines the path of the messages to its source.
 	replyPathDuration = 500 * time.Millisecond
 )
+
+// InputMonitor is a wire.Sender that observes the bytes of its connections. With any other, each transfer is assumed to make progress.
+type InputMonitor interface {
+	// GetInputAges returns the time since the connection to node delivered any byte, and since it delivered part of a message.
+	// Both are math.MaxInt64 without a connection.
+	GetInputAges(node wire.Address) (byteAge, messageAge time.Duration)
+}
 
 // Paths is a wire.Sender that selects the path to each node. It needs no timer: it probes while its owner sends or reports a silence.
 type Paths struct {
@@ -56,8 +66,8 @@ type path struct {
 	alternativeTime time.Duration
 	// directAnswerCount counts the consecutive rounds up to directSequence that were answered directly.
 	directAnswerCount, directSequence int
-	// transferEnd is the time until which a large message explains a silence.
-	transferEnd             time.Duration
+	// uploadEnd and downloadEnd are the times until which a large message to or from destination can explain a silence.
+	uploadEnd, downloadEnd  time.Duration
 	switchDelay, switchTime time.Duration
 }
 
@@ -95,8 +105,8 @@ func (p *Paths) CountForwardedPaths() int { return p.indirectCount }
 
 // Send sends payload to a node over its current path.
 func (p *Paths) Send(to wire.Address, payload []byte) {
-	if len(payload) >= largeMessageBytes {
-		p.recordLargeMessage(to, len(payload))
+	if len(payload) >= largeMessageBytes && !to.IsClient() {
+		p.recordLargeMessage(&p.getPath(to).uploadEnd, len(payload))
 	}
 	if p.indirectCount == 0 {
 		p.sender.Send(to, payload)
@@ -139,11 +149,22 @@ func (p *Paths) expireReplyPath(now time.Duration, path *path) {
 	}
 }
 
-func (p *Paths) recordLargeMessage(node wire.Address, byteCount int) {
-	if !node.IsClient() && !mutation.IsActive("large-message-causes-path-switch") {
-		path := p.getPath(node)
-		path.transferEnd = max(path.transferEnd, p.getTime()+time.Duration(byteCount)*time.Second/minBytesPerSecond)
+func (p *Paths) recordLargeMessage(transferEnd *time.Duration, byteCount int) {
+	if !mutation.IsActive("large-message-causes-path-switch") {
+		*transferEnd = max(*transferEnd, p.getTime()+time.Duration(byteCount)*time.Second/minBytesPerSecond)
 	}
+}
+
+// isSilenceExplained reports whether a large message may still be in transit on the first hop of path.
+func (p *Paths) isSilenceExplained(now time.Duration, path *path) bool {
+	var byteAge, messageAge time.Duration
+	if monitor, hasMonitor := p.sender.(InputMonitor); hasMonitor && !mutation.IsActive("stalled-transfer-explains-silence") {
+		byteAge, messageAge = monitor.GetInputAges(path.firstHop)
+	}
+	// The connection may have been idle before the silence.
+	silenceAge := now - path.alternativeTime
+	return now < path.uploadEnd && min(byteAge, silenceAge) < uploadProgressTimeout ||
+		now < path.downloadEnd && min(messageAge, silenceAge) < downloadProgressTimeout
 }
 
 // ReportSilence says that node owes an answer. The owner repeats it for as long as that is so.
@@ -194,8 +215,9 @@ func (p *Paths) handleAnswer(source, lastHop wire.Address, payload []byte) {
 	case sequence <= path.answeredSequence || lastHop.GetShard() != source.GetShard():
 	case path.alternativeTime == 0:
 		path.alternativeTime = now
-	case sequence == path.sequence && path.probeTime >= path.alternativeTime+path.switchDelay && now >= path.transferEnd,
-		now >= max(path.alternativeTime+path.switchDelay+searchDuration, path.transferEnd):
+	case p.isSilenceExplained(now, path):
+	case sequence == path.sequence && path.probeTime >= path.alternativeTime+path.switchDelay,
+		now >= path.alternativeTime+path.switchDelay+searchDuration:
 		// A stalled node answers several rounds at once, through any path first. So the answer must be to a later round.
 		p.switchPath(now, path, lastHop)
 	}
@@ -222,8 +244,8 @@ func (p *Paths) Receive(from wire.Address, payload []byte) (source wire.Address,
 		}
 		source, message = e.node, e.message
 	}
-	if len(message) >= largeMessageBytes {
-		p.recordLargeMessage(source, len(message)) // The next page of a scan is as large.
+	if len(message) >= largeMessageBytes && !source.IsClient() {
+		p.recordLargeMessage(&p.getPath(source).downloadEnd, len(message)) // The next page of a scan is as large.
 	}
 	if len(message) > 0 && wire.Kind(message[0]) == wire.KindPathAnswer {
 		p.handleAnswer(source, from, message)

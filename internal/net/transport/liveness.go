@@ -1,9 +1,12 @@
 package transport
 
 import (
+	"math"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/mutation"
+	"github.com/puckett-rail/puckett/internal/core/forward"
+	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
 // The kernel's timeouts miss a connection whose bytes a proxy acknowledges and then discards, and a Unix
@@ -30,6 +33,20 @@ type livenessState struct {
 	isReceiptDue, isInputExpected bool
 	// silentCheckCount counts the checks that expected input since the last input, and idleCheckCount the others.
 	silentCheckCount, idleCheckCount int
+	// byteTime is that of the last input, and messageTime that of the last input that may belong to a message.
+	byteTime, messageTime time.Duration
+}
+
+var _ forward.InputMonitor = (*Transport)(nil)
+
+// GetInputAges implements forward.InputMonitor.
+func (t *Transport) GetInputAges(node wire.Address) (byteAge, messageAge time.Duration) {
+	l := t.getLink(node)
+	if l == nil || l.peer.current == nil {
+		return math.MaxInt64, math.MaxInt64
+	}
+	now := readClock()
+	return now - l.peer.current.byteTime, now - l.peer.current.messageTime
 }
 
 func (c *connection) expectInput() {

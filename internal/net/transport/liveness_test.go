@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"math"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -176,6 +177,28 @@ func TestSilentConnectionClosesAfterExactCheckCount(t *testing.T) {
 					t.Errorf("address %#x, hasOutput %t: isClosed is %t after %d checks, expected a close by check %d", uint32(address), hasOutput, silent.isClosed, checkCount, expectedCount)
 				}
 			}
+		}
+	})
+}
+
+func TestInputAgesDistinguishReceiptsFromPartsOfMessages(t *testing.T) {
+	runWithEachConfig(t, func(t *testing.T, config Config) {
+		c := newTestCluster(t, 1, config)
+		client, node := c.startClient(), c.members[0]
+		if byteAge, messageAge := client.GetInputAges(0); min(byteAge, messageAge) != math.MaxInt64 {
+			t.Errorf("the ages without a connection are %v and %v, expected math.MaxInt64", byteAge, messageAge)
+		}
+		sending := node.getLink(c.connectMember(client, 0)).peer.current
+		receiving := client.getLink(0).peer.current
+		sending.writeEmptyFrame(flagReceipt)
+		c.waitUntil("a receipt is the last input", func() bool { return receiving.byteTime > receiving.messageTime })
+		var frame buffer
+		appendFrame(&frame, &frameHeader{}, make([]byte, 1000))
+		sendTime := readClock()
+		sending.writeFrames(frame.data[:500])
+		c.waitUntil("an incomplete frame counts as part of a message", func() bool { return receiving.messageTime >= sendTime })
+		if byteAge, messageAge := client.GetInputAges(0); max(byteAge, messageAge) > readClock()-sendTime {
+			t.Errorf("the ages are %v and %v, expected at most the time since the write", byteAge, messageAge)
 		}
 	})
 }

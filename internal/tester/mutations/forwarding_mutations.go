@@ -7,6 +7,7 @@ var forwardingMutations = []definition{
 	{name: "reply-path-renews-itself", promise: 6, detectors: forwardingScenarios},
 	{name: "forwarded-path-never-returns", promise: 6, detectors: forwardingScenarios},
 	{name: "large-message-causes-path-switch", promise: 6, detectors: forwardingTests},
+	{name: "stalled-transfer-explains-silence", promise: 6, detectors: forwardingTests},
 	{name: "connection-id-is-the-address", promise: 3, detectors: forwardingTests},
 	{name: "client-may-name-a-source", promise: 1, detectors: forwardingTests},
 	{name: "forwarded-client-is-admin", promise: 1, detectors: forwardingTests},
