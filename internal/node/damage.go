@@ -107,6 +107,13 @@ func (d *damageRecord) setProgress(isRepairing bool, waitReason string) (hasChan
 	return hasChanged
 }
 
+// endAnnouncement withdraws the announcement of a repair that has discarded nothing.
+func (d *damageRecord) endAnnouncement() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.isRepairing = false
+}
+
 // describeRepair completes status. A node that is about to stop is not ready, so nothing that stops a replica relies on it.
 func (d *damageRecord) describeRepair(status *admin.Status) {
 	d.mutex.Lock()

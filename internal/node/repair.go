@@ -19,6 +19,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/disk/datadir"
 	"github.com/puckett-rail/puckett/internal/disk/storage"
 	"github.com/puckett-rail/puckett/internal/node/admin"
+	"github.com/puckett-rail/puckett/internal/node/monitor"
 )
 
 // This file alone decides when a node discards its files. Whatever finds damage only reports it to node.damage. See journal/repair.md.
@@ -63,12 +64,7 @@ func (n *node) repairPeriodically(ctx context.Context) {
 
 // stopForRepair ends loop with errRepair, or returns why it may not.
 func (n *node) stopForRepair(ctx context.Context, loop *eventLoop) error {
-	if err := n.checkRepair(ctx, true); err != nil {
-		return err
-	}
-	// Each replica announces its stop before it asks its peers, so at least one of two sees that of the other.
-	n.damage.setProgress(true, "")
-	if err := errors.Join(retry.Sleep(ctx, announcementPeriod), n.checkRepair(ctx, true)); err != nil {
+	if err := n.announceRepair(ctx, true); err != nil {
 		return err
 	}
 	return n.RunWithoutPhaseChange(func() error {
@@ -83,11 +79,19 @@ func (n *node) stopForRepair(ctx context.Context, loop *eventLoop) error {
 	})
 }
 
-// reportRepairWait ends the announcement of a repair. reason is nil if the replica has stopped for it.
+// announceRepair is checkRepair before and after an announcement, so at least one of two peers, or of two nodes on a disk, sees that of
+// the other. The announcement lasts until reportRepairWait, the quarantine or the next event loop.
+func (n *node) announceRepair(ctx context.Context, canRun bool) error {
+	if err := n.checkRepair(ctx, canRun); err != nil {
+		return err
+	}
+	n.damage.setProgress(true, "")
+	return errors.Join(retry.Sleep(ctx, announcementPeriod), n.checkRepair(ctx, canRun))
+}
+
+// reportRepairWait ends the announcement of a repair, unless reason is nil.
 func (n *node) reportRepairWait(reason error) {
-	if reason == nil {
-		n.damage.setProgress(false, "")
-	} else if n.damage.setProgress(false, reason.Error()) {
+	if reason != nil && n.damage.setProgress(false, reason.Error()) {
 		cause, _ := n.damage.describeDamage()
 		n.Logger.Error("a file is damaged, and its repair waits", "damage", cause, "reason", reason)
 	}
@@ -98,18 +102,35 @@ func (n *node) reportRepairWait(reason error) {
 func (n *node) checkRepair(ctx context.Context, canRun bool) error {
 	observer := n.NewMonitor()
 	defer observer.CloseConnections()
-	var source *admin.Status
-	for _, peer := range n.Self.ListPeers() {
+	// The disk's other nodes can be many and slow. So only a repair that is otherwise possible asks them, and it then asks its peers again.
+	if err := n.checkPeersAndSpace(ctx, observer, canRun, 0); err != nil {
+		return err
+	}
+	return n.checkPeersAndSpace(ctx, observer, canRun, n.countPendingCopyBytes(ctx, observer))
+}
+
+// findCopySource returns the intact peer of address, preferably its leader. If needsQuorum, both peers must be able to serve without address.
+func findCopySource(ctx context.Context, observer *monitor.Monitor, address wire.Address, needsQuorum bool) (source *admin.Status, _ error) {
+	for _, peer := range address.ListPeers() {
 		status, err := observer.GetStatus(ctx, peer)
-		if canRun && (err != nil || !completesQuorum(&status)) {
-			return fmt.Errorf("its peer %v is not ready", peer)
+		if needsQuorum && (err != nil || !completesQuorum(&status)) {
+			return nil, fmt.Errorf("its peer %v is not ready", peer)
 		}
 		if err == nil && status.Data == replica.DataComplete && status.FileScrub.Damage == "" && (source == nil || status.IsServing) {
 			source = &status
 		}
 	}
 	if source == nil {
-		return errors.New("no peer has intact files")
+		return nil, errors.New("no peer has intact files")
+	}
+	return source, nil
+}
+
+// checkPeersAndSpace is checkRepair on a disk to which other nodes have yet to copy pendingBytes.
+func (n *node) checkPeersAndSpace(ctx context.Context, observer *monitor.Monitor, canRun bool, pendingBytes uint64) error {
+	source, err := findCopySource(ctx, observer, n.Self, canRun)
+	if err != nil {
+		return err
 	}
 	if canRun {
 		own, err := n.GetStatus(ctx)
@@ -118,7 +139,11 @@ func (n *node) checkRepair(ctx context.Context, canRun bool) error {
 		}
 	}
 	usage, _ := n.fs.GetDiskUsage(n.directory.GetPath()) // It is zero after an error, which permits the repair.
-	return checkSpaceForCopy(source.Storage.DiskBytes+uint64(source.LogBytes), usage, n.instance.Directory)
+	err = checkSpaceForCopy(source.Storage.DiskBytes+uint64(source.LogBytes)+pendingBytes, usage, n.instance.Directory)
+	if err != nil && pendingBytes > 0 {
+		return fmt.Errorf("beside the copies of other nodes on its disk, %w", err)
+	}
+	return err
 }
 
 // completesQuorum reports whether a peer keeps the shard serving during a repair. A damaged peer whose compactions fail never
@@ -164,7 +189,7 @@ func (n *node) handleCorruption(ctx context.Context, cause error, canRun bool) e
 		return nil
 	}
 	for range checksPerReopening {
-		err := n.checkRepair(ctx, false)
+		err := n.announceRepair(ctx, false)
 		if err == nil {
 			n.discardReason = cause
 			return n.quarantineFiles(ctx)

@@ -2,13 +2,18 @@ package node_test
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/disk/datadir"
@@ -138,6 +143,27 @@ func TestUnusableFilesStayUntilAPeerHasIntactOnes(t *testing.T) {
 	f.requireSuccess(f.Start(1, 2))
 	f.waitForStatus(0, "is repaired", func(status admin.Status) bool { return status.Process.Corruptions == 1 && status.IsReady })
 	f.verifyBalances()
+}
+
+func TestRepairWaitsForTheSpaceOfAnotherCopyOnItsDisk(t *testing.T) {
+	const copying, source wire.Address = 3, 4
+	f, _ := startColdFixture(t, "2s")
+	f.requireSuccess(f.Start(2))
+	// A mock in place of a stopped node reports a store that no disk can take.
+	status := f.waitUntilReady(source)
+	status.Storage.DiskBytes, status.IsServing = 1<<60, true
+	f.requireSuccess(f.Stop(copying, source, 5))
+	listener, err := net.Listen("tcp", f.GetConfig().FindNode(source).HTTPListenAddress)
+	f.requireSuccess(err)
+	mock := &httptest.Server{Listener: listener, Config: &http.Server{ReadTimeout: time.Minute, Handler: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(w).Encode(&status) // The node asks again.
+	})}}
+	mock.Start()
+	defer mock.Close()
+	f.flipTableByte(1)
+	f.expectWaitingRepair(1, "beside the copies of other nodes on its disk")
+	mock.Close()
+	f.waitForStatus(1, "is repaired", func(status admin.Status) bool { return status.Process.Corruptions == 1 && status.IsReady })
 }
 
 func TestRecordOfWrongRowsOutlastsARestart(t *testing.T) {

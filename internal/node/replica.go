@@ -25,6 +25,7 @@ func (n *node) RunReplica(ctx context.Context) error {
 	n.loadWrongRows()
 	go n.repairPeriodically(ctx)
 	for {
+		n.damage.endAnnouncement()
 		guard, wasDamaged := &datadir.GuardedFS{FS: n.fs}, n.damage.getDamage() != replica.DamageNone
 		loop, err := n.runLoop(ctx, guard)
 		// After a replacement, err may report corruption although the original is intact.

@@ -227,7 +227,7 @@ func (d *moveDestination) getSpareBytes() int64 {
 	if err != nil || usage.TotalBytes == 0 {
 		return math.MaxInt64
 	}
-	nodeCount := countNodesOnDisk(slices.Concat(d.Cluster.Nodes, d.Cluster.Incoming), d.getInstance().Host, d.Directory.GetPath())
+	nodeCount := uint64(len(ListNodesOnDisk(slices.Concat(d.Cluster.Nodes, d.Cluster.Incoming), d.getInstance().Host, d.Directory.GetPath())))
 	return int64(usage.AvailBytes) - int64(ComputeReservedBytes(usage.TotalBytes, nodeCount))
 }
 

@@ -14,18 +14,18 @@ import (
 // pooledFileSystemTypes has the f_type of Btrfs, ZFS, bcachefs, OverlayFS and NFS, on which different devices can share free space.
 var pooledFileSystemTypes = []uint32{0x9123683e, 0x2fc12fc1, 0xca451a4e, 0x794c7630, 0x6969}
 
-// countNodesOnDisk returns how many of nodes are on host, and may share the free space of directory.
-func countNodesOnDisk(nodes []clusterfile.Node, host, directory string) (nodeCount uint64) {
+// ListNodesOnDisk returns those of nodes that are on host, and may share the free space of directory.
+func ListNodesOnDisk(nodes []clusterfile.Node, host, directory string) (sharingNodes []clusterfile.Node) {
 	ownDevice := findExclusiveDevice(directory)
 	for index := range nodes {
 		if nodes[index].Host != host {
 			continue
 		}
 		if device := findExclusiveDevice(nodes[index].DataDirectory); device == ownDevice || device == 0 || ownDevice == 0 {
-			nodeCount++
+			sharingNodes = append(sharingNodes, nodes[index])
 		}
 	}
-	return nodeCount
+	return sharingNodes
 }
 
 // findExclusiveDevice returns the device on which path is or would be created. It returns 0 if that is unknown, or may share its space.

@@ -22,8 +22,8 @@ func TestMoveReservesSpaceOnlyForNodesOnItsDisk(t *testing.T) {
 	} {
 		var other clusterfile.Node
 		other.Host, other.DataDirectory = testCase.host, testCase.directory
-		if nodeCount := countNodesOnDisk([]clusterfile.Node{other}, "a", sharedMemoryDirectory); nodeCount != testCase.expectedCount {
-			t.Errorf("%s: countNodesOnDisk returned %d, expected %d", name, nodeCount, testCase.expectedCount)
+		if nodeCount := uint64(len(ListNodesOnDisk([]clusterfile.Node{other}, "a", sharedMemoryDirectory))); nodeCount != testCase.expectedCount {
+			t.Errorf("%s: ListNodesOnDisk returned %d nodes, expected %d", name, nodeCount, testCase.expectedCount)
 		}
 	}
 }
