@@ -143,6 +143,21 @@ func newClosedChannel() <-chan struct{} {
 	return channel
 }
 
+func TestFirstCopyIsRepeatedAfterAnAcceptedLoss(t *testing.T) {
+	isReleased := make(chan struct{})
+	c, _ := startInterruptedCopy(t, isReleased)
+	nodes := c.source.GetConfig().Nodes
+	requireNoError(t, errors.Join(c.source.Kill(1, 2), os.RemoveAll(nodes[1].DataDirectory), os.RemoveAll(nodes[2].DataDirectory), c.source.Start(1, 2)))
+	waitUntil(t, "node 0.1 accepts the loss", func() bool {
+		_, err := c.source.ForceRejoin(t.Context(), 1)
+		return err == nil
+	})
+	close(isReleased)
+	waitForPoint(t, c.directory)
+	clienttest.Commit(t, c.client, kv.Put("after-the-loss", nil))
+	requireRestoredState(t, waitForPoint(t, c.directory), 1, describeState(t, c.client))
+}
+
 func TestInterruptedCopyContinuesAfterRestartOfFollower(t *testing.T) {
 	c, stopFollower := startInterruptedCopy(t, nil)
 	stopFollower()

@@ -63,6 +63,23 @@ func (f *follower) recreateFeed(ctx context.Context) error {
 	})
 }
 
+// isCopyEndedByLoss reports whether followErr is the end of a feed before its first cursor, and a shard has accepted a loss since its creation.
+func (f *follower) isCopyEndedByLoss(ctx context.Context, followErr error) (bool, error) {
+	if f.head.Cursor != "" || !errors.Is(followErr, kv.ErrFeedExpired) && !errors.Is(followErr, kv.ErrFeedNotFound) {
+		return false, nil
+	}
+	catalog, err := f.describeFeeds(ctx)
+	if err != nil {
+		return false, err
+	}
+	for shard, recoveryEpoch := range catalog.RecoveryEpochs {
+		if recoveryEpoch > f.head.RecoveryEpochs[shard] {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
 // explainAbsentFeed returns neither cause if an operator has deleted the feed. Another writer deletes it and then creates it, so a feed that
 // has vanished during this call gets time to return. One that was absent at the start gets none, so that each attempt of an agent fails at once.
 func (f *follower) explainAbsentFeed(ctx context.Context, cause error) (isLost, hasOtherWriter bool, _ error) {

@@ -127,10 +127,16 @@ func Follow(ctx context.Context, cluster *clusterfile.Config, location Location,
 			continue
 		}
 		// An expiry during the first copy, or during two in a row, means that MaxBytes is too low. An outage can prolong any one.
-		if f.head.Cursor == "" && (f.backupSet.number == 0 || isRepeatedCopy) {
+		// An accepted loss ends the feed at any MaxBytes, so that copy does not count.
+		isLost, checkErr := f.isCopyEndedByLoss(ctx, err)
+		if checkErr != nil {
+			return checkErr
+		}
+		hasFailedCopy := f.head.Cursor == "" && !isLost
+		if hasFailedCopy && (f.backupSet.number == 0 || isRepeatedCopy) {
 			return err
 		}
-		isRepeatedCopy = f.head.Cursor == ""
+		isRepeatedCopy = hasFailedCopy
 		if err := f.replaceUnusableFeed(ctx, err); err != nil {
 			return err
 		}
