@@ -32,7 +32,7 @@ A node announces its stop by reporting that it is not ready, waits 200 ms, and a
 
 ## Limits
 
-- Without an intact replica that has caught up, none is repaired. Two damaged replicas serve, but cannot supply a third that needs a state transfer. A read of a damaged row costs an election, and a store whose compactions fail eventually stops taking writes.
+- Without an intact replica that has caught up, none is repaired. Two damaged replicas serve, but cannot supply a third that needs a state transfer. A read of a damaged row costs an election, and a store whose compactions fail eventually stops taking writes ([open](bugs/two-damaged-replicas-supply-no-third.md)).
 - A damaged table is not rewritten, so its deleted values outlast `erasure_time` while the repair waits. The status shows that wait.
 - A repair counts the [other copies on its disk](bugs/two-repairs-filled-one-disk.md) only for the nodes of its own cluster and host name.
 - A stop that an operator signals directly asks nobody.

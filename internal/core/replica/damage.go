@@ -31,5 +31,9 @@ func (r *Replica) MayServeRows() bool {
 	return r.damage == DamageNone || r.leadership != nil || mutation.IsActive("damaged-follower-serves-rows")
 }
 
+// isStalledByDamage reports whether a damaged store takes no more entries. No compaction passes a damaged
+// block, so unlike that of an intact store, this wait may never end.
+func (r *Replica) isStalledByDamage() bool { return r.damage != DamageNone && r.store.IsFull() }
+
 // HasLed reports whether the replica has been a leader since New.
 func (r *Replica) HasLed() bool { return r.counters.LeadershipCount > 0 }

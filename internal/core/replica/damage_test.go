@@ -111,3 +111,15 @@ func TestFollowerWithAFullStoreIsOnlyApplying(t *testing.T) {
 		t.Errorf("the statuses are %+v and %+v, expected a follower that cannot apply the new term", g.nodes[1].GetStatus(), g.nodes[2].GetStatus())
 	}
 }
+
+func TestDamagedReplicasWithFullStoresAreNotReady(t *testing.T) {
+	g := startGroup(t, simcluster.Config{CheckpointLatency: time.Hour, CheckpointWriteCount: 5})
+	setDamage(replica.DamageUnreadable, g.nodes...)
+	g.startLoad(10 * time.Millisecond)
+	g.RunFor(2 * time.Second)
+	for _, node := range g.nodes {
+		if status := node.GetStatus(); status.IsReady || status.IsServing || !status.IsOnlyApplying {
+			t.Errorf("node %v has the status %+v, expected one that is only applying", node.Address, status)
+		}
+	}
+}

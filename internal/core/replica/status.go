@@ -110,6 +110,9 @@ type Status struct {
 func (r *Replica) GetStatus(now time.Duration) Status {
 	r.now = now
 	reason, phase := r.explainWait(), r.rejoin.phase
+	if reason == "" && r.isStalledByDamage() {
+		reason = applyingReason + ": the store is damaged and takes no more writes"
+	}
 	isBelowMinLogPosition := !r.rejoin.hasReachedMinLogPositions() && !mutation.IsActive("partial-catch-up-counts-as-data")
 	status := Status{
 		Role: r.getRole(), Term: r.state.term, Leader: r.leader, IsServing: r.applier.published.isServing && reason == "",
