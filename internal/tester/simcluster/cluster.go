@@ -81,6 +81,8 @@ type Cluster struct {
 	Noise Noise
 	// ReplacementCount counts the retirements that RunWithFaults has completed.
 	ReplacementCount int
+	// WriteLimitCount counts the faults of RunWithFaults that limited the writes of stores.
+	WriteLimitCount int
 	// StoredSlotMap stands for the map in the cluster file, which a node takes as a hint at its start.
 	StoredSlotMap keyspace.Map
 	// OnApply, if set, is called after a node has applied a batch.

@@ -2,6 +2,7 @@ package simcluster
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
@@ -63,6 +64,9 @@ func (c *Cluster) runWithFaults(duration, meanInterval time.Duration, firstKind 
 	for _, index := range injector.random.Perm(len(faultKinds))[:1+injector.random.IntN(len(faultKinds))] {
 		injector.kinds = append(injector.kinds, faultKinds[index])
 	}
+	if !isPinnedSeed(c.config.Seed) && injector.random.IntN(3) == 0 {
+		injector.kinds = append(injector.kinds, slices.Repeat([]faultKind{(*faultInjector).limitWrites}, 1+len(injector.kinds)/4)...)
+	}
 	if len(kinds) > 0 {
 		injector.kinds = kinds
 	}
@@ -119,7 +123,7 @@ func (f *faultInjector) runUndo(index int) {
 // drawAnyNode is biased towards one shard, so that the faults of a group overlap.
 func (f *faultInjector) drawAnyNode() *Node {
 	if f.random.IntN(2) == 0 {
-		return DrawOne(f.random, f.GetGroup(keyspace.ShardID(f.config.Seed%uint64(f.GetGroupCount())))...)
+		return DrawOne(f.random, f.GetGroup(keyspace.ShardID(GetFeatureSeed(f.config.Seed, "faulty shard")%uint64(f.GetGroupCount())))...)
 	}
 	return DrawOne(f.random, f.nodes...)
 }

@@ -119,7 +119,7 @@ func (f *lossInjector) loseFurtherDisk(endAbsence func()) {
 	if f.random.IntN(2) == 0 && f.RunUntil(overrideInterval, func() bool { return !f.lagging.hasLostData && !f.absent.hasLostData }) {
 		f.lagging.Crash()
 		f.rejoining.LosePower()
-		if f.replaceDiskOrKeep(f.rejoining); f.config.Seed%4 == 0 {
+		if f.replaceDiskOrKeep(f.rejoining); GetFeatureSeed(f.config.Seed, "reinstallation")%4 == 0 {
 			f.rejoining.ReinstallMachine()
 		}
 		f.rejoining.Start()

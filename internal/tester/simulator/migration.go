@@ -155,7 +155,7 @@ func (r *run) getMinShardCount() int {
 	if !r.config.HasMigrations {
 		return r.shards.GetShardCount()
 	}
-	return min(1+int(r.config.Cluster.Seed%11/4), r.shards.GetShardCount())
+	return min(1+int(simcluster.GetFeatureSeed(r.config.Cluster.Seed, "minimum shard count")%11/4), r.shards.GetShardCount())
 }
 
 // drawGoal selects a large share of all slots, so that it has some of the few keys of a run.

@@ -22,7 +22,7 @@ const settlingTime = 500 * time.Millisecond
 const detectionTime = 3 * time.Second
 
 // From firstLossSeed on, a shard accepts a loss before the workload, because the checker rejects every lost commit.
-const firstLossSeed = 10_000_000_000_000_000_000
+const firstLossSeed = simcluster.FirstLossSeed
 
 // Totals describe one or more runs.
 type Totals struct {
@@ -45,6 +45,8 @@ type Totals struct {
 	DeferredPrepareCount uint64 `json:"deferred_prepare_count"`
 	// GroupedReturnCount is the number of times that a transaction has waited for a return group.
 	GroupedReturnCount uint64 `json:"grouped_return_count"`
+	// WriteLimitCount is the number of faults that limited the writes of stores.
+	WriteLimitCount int `json:"write_limit_count,omitempty"`
 	// MigrationCount is the number of adoptions, and MigratedRowCount that of their rows. EpochCount counts the changes of the shard count.
 	MigrationCount   int        `json:"migration_count,omitempty"`
 	MigratedRowCount int        `json:"migrated_row_count,omitempty"`
@@ -66,6 +68,7 @@ func (t *Totals) addTotals(other Totals) {
 	t.PassedDryRunCount += other.PassedDryRunCount
 	t.DeferredPrepareCount += other.DeferredPrepareCount
 	t.GroupedReturnCount += other.GroupedReturnCount
+	t.WriteLimitCount += other.WriteLimitCount
 	t.MigrationCount += other.MigrationCount
 	t.MigratedRowCount += other.MigratedRowCount
 	t.EpochCount += other.EpochCount
@@ -117,29 +120,30 @@ func runSeed(seed uint64, adjustConfig func(*Config)) (result Result) {
 	random := rand.New(rand.NewPCG(seed, 2))
 	config := drawConfig(seed, random)
 	adjustConfig(&config)
-	// The second condition selects a quarter of the runs with holds.
-	if seed%6 == 1 || seed%12 == 3 {
+	features := drawFeatures(seed)
+	if features.hasRetention {
 		config.Transaction.OutcomeRetention = simcluster.DrawOne(random, 300*time.Millisecond, time.Second)
 	}
 	r := &run{Scenario: NewScenario(config), random: random}
 	r.Logf("%d shards, %+v, %+v", config.Cluster.ShardCount, config.Transaction, config.Cluster.Options)
 	r.workload = newWorkload(r.Scenario, random)
 	// An expiry is an open call until the end of the run, which is too much concurrency for Porcupine.
-	if !config.CrossCheck && seed%3 == 0 {
+	if !config.CrossCheck && features.hasHolds {
 		r.enableHolds()
 	}
-	if !config.CrossCheck && seed%5 == 0 {
+	if !config.CrossCheck && features.hasDeletions {
 		r.enableDeletions()
 	}
 	if config.Transaction.OutcomeRetention > 0 {
 		r.enableRetention()
 	}
-	if supportedSeatFeatures != 0 && seed%7 < 3 {
+	if supportedSeatFeatures != 0 && features.hasSeats {
 		r.enableSeats()
 	}
 	result.Err = r.executePhases()
 	r.totals.RunCount, r.totals.EventCount, r.totals.SimulatedTime = 1, r.GetEventCount(), r.GetTime()
 	r.totals.MigrationCount, r.totals.MigratedRowCount = r.AdoptionCount, r.AdoptedRowCount
+	r.totals.WriteLimitCount = r.WriteLimitCount
 	r.totals.EpochCount = int(r.GetLatestSlotMap().GetEpoch() - r.shards.GetEpoch())
 	for _, engine := range r.StartedEngines {
 		c := engine.GetCounters()
@@ -149,6 +153,20 @@ func runSeed(seed uint64, adjustConfig func(*Config)) (result Result) {
 	}
 	result.Totals, result.TraceHash = r.totals, r.GetTraceHash()
 	return result
+}
+
+// workloadFeatures are the optional parts of a run's workload.
+type workloadFeatures struct{ hasRetention, hasHolds, hasDeletions, hasSeats bool }
+
+func drawFeatures(seed uint64) workloadFeatures {
+	retentionSeed := simcluster.GetFeatureSeed(seed, "retention")
+	return workloadFeatures{
+		// The second condition selects a quarter of the pinned seeds with holds.
+		hasRetention: retentionSeed%6 == 1 || retentionSeed%12 == 3,
+		hasHolds:     simcluster.GetFeatureSeed(seed, "holds")%3 == 0,
+		hasDeletions: simcluster.GetFeatureSeed(seed, "deletions")%5 == 0,
+		hasSeats:     simcluster.GetFeatureSeed(seed, "seats")%7 < 3,
+	}
 }
 
 func drawConfig(seed uint64, random *rand.Rand) Config {
@@ -164,7 +182,7 @@ func drawConfig(seed uint64, random *rand.Rand) Config {
 			DeferAllReads:         random.IntN(3) == 0,
 			StagedChunkBytes:      simcluster.DrawOne(random, 0, 0, 0, 32),
 			CommitRounds:          simcluster.DrawOne(random, 1, 2, 2),
-			AddedRowBytes:         [...]int{1: 1 << 20, 5: 8 << 20, 7: 0}[seed%8],
+			AddedRowBytes:         [...]int{1: 1 << 20, 5: 8 << 20, 7: 0}[simcluster.GetFeatureSeed(seed, "added row bytes")%8],
 		},
 		History:    history.Config{Name: fmt.Sprint("simulation ", seed), ListPrefix: listPrefix, GetAssets: getAssets},
 		CrossCheck: random.IntN(6) == 0,
@@ -172,15 +190,16 @@ func drawConfig(seed uint64, random *rand.Rand) Config {
 	config.Cluster.ShardCount = simcluster.DrawOne(random, 1, 2, 2, 3, 3, 4)
 	config.Transaction.FeedPageBytes = simcluster.DrawOne(random, 0, 1, 40, 300)
 	config.Transaction.ErasureTime = simcluster.DrawOne(random, 0, 0, time.Minute)
-	if seed%3 != 0 {
+	if simcluster.GetFeatureSeed(seed, "return groups")%3 != 0 {
 		config.Transaction.GroupingWaiterCount = 1
 	}
-	config.Cluster.StartsOnPreviousBuild = seed%4 == 3
-	if seed/4%2 == 1 {
+	config.Cluster.StartsOnPreviousBuild = simcluster.GetFeatureSeed(seed, "previous build")%4 == 3
+	if simcluster.GetFeatureSeed(seed, "initial format")/4%2 == 1 {
 		config.Cluster.InitialFormat = format.MinPeerVersion
 	}
-	config.HasMigrations = seed%13 < 3
-	if seed%26 == 0 {
+	migrationSeed := simcluster.GetFeatureSeed(seed, "migrations")
+	config.HasMigrations = migrationSeed%13 < 3
+	if migrationSeed%26 == 0 {
 		config.Transaction.CommitRounds = 1 // More one-round commits overlap a migration.
 	}
 	return config

@@ -56,6 +56,8 @@ type workload struct {
 	random   *rand.Rand
 	// idPrefix separates the transaction IDs of two workloads on one cluster.
 	idPrefix string
+	// keySuffix depends on the seed, and moves the keys between shards.
+	keySuffix uint64
 	// keyCount is the number of keys of each family.
 	keyCount int
 	// stockScale multiplies the stock rows and their maxima.
@@ -85,6 +87,7 @@ type pastRead struct {
 // newWorkload enables a random subset of the kinds of call, so that some runs repeat a few often.
 func newWorkload(scenario *Scenario, random *rand.Rand) *workload {
 	w := &workload{scenario: scenario, random: random, keyCount: simcluster.DrawOne(random, 1, 2, 2, 3, 5), stockScale: 1}
+	w.keySuffix = simcluster.GetFeatureSeed(scenario.config.Cluster.Seed, "key suffix") % 16
 	if random.IntN(2) == 0 {
 		w.stockScale = simcluster.DrawOne[int64](random, 2, 10, 30, 100)
 	}
@@ -97,8 +100,7 @@ func newWorkload(scenario *Scenario, random *rand.Rand) *workload {
 }
 
 func (w *workload) getKey(prefix string, index int) string {
-	// The seed moves the keys between shards.
-	return fmt.Sprintf("%s%d-%d", prefix, index, w.scenario.config.Cluster.Seed%16)
+	return fmt.Sprintf("%s%d-%d", prefix, index, w.keySuffix)
 }
 
 func (w *workload) loadRows(client *Client) *Call {
