@@ -71,6 +71,11 @@ A build that logged each engagement ran `crush` on 12 cores, before the latent p
 
 The first of those charged a start with its cost, which is several times the bytes of a transaction with many keys. The second charged the encoded size.
 
+## Tests
+
+A third of the simulator's seeds from 10^6 can give the stores of a node, a shard or all shards a limit. The scenarios `TestWriteLimit…` check the rate, the reserve and the choice of the leader, and detect four mutations.
+`expectPacing` checks both pacers of a real store just below and above the load at which they stop pausing.
+
 ## What remains
 
 - A migration's import and the expiries of holds count against the limit, but do not wait for it. They can still fill a store.

@@ -1,6 +1,10 @@
 package flow
 
-import "time"
+import (
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/base/mutation"
+)
 
 const (
 	// writeBurstTime is the time for which an unused write limit accumulates, and for which work with priority may run ahead of it.
@@ -50,7 +54,10 @@ func (t *WriteThrottle) UpdateLimit(now time.Duration, bytesPerSecond float64, w
 
 // HasCapacity reports whether work of class may start.
 func (t *WriteThrottle) HasCapacity(class WriteClass) bool {
-	return t.rate == 0 || t.hasBalance(class) || !class.IsBulk && *t.selectReserve(class) > 0
+	if mutation.IsActive("admission-ignores-the-write-limit") && !class.HasPriority || mutation.IsActive("prepares-ignore-the-write-limit") && class.HasPriority {
+		return true
+	}
+	return t.rate == 0 || t.hasBalance(class) || !class.IsBulk && *t.selectReserve(class) > 0 && !mutation.IsActive("write-limit-has-no-reserve")
 }
 
 // RecordStart counts work that will write about byteCount.

@@ -284,7 +284,7 @@ func (g *Group) isSlowerReplica(subject, alternative int, margin time.Duration) 
 
 // hasSlowerStore reports whether the leader limits the shard's writes to a rate that follower would exceed.
 func (g *Group) hasSlowerStore(follower int) bool {
-	return g.IsAtWriteLimit && !g.Members[follower].HasLatentWritePressure
+	return g.IsAtWriteLimit && (!g.Members[follower].HasLatentWritePressure || mutation.IsActive("leader-leaves-for-an-equally-slow-store"))
 }
 
 // isSuitable reports whether a leader may leave for target without urgency.

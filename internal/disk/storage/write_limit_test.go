@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"context"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -62,6 +63,7 @@ func TestWriteLimitFallsGraduallyWhileACompactionIsLate(t *testing.T) {
 	if low, medium := applyLoad(0.05), applyLoad(0.25); low != rowstore.PressureNone || medium != rowstore.PressureLatent {
 		t.Errorf("the pressure is %d at 5%% of the limit and %d at 25%%, expected PressureNone and PressureLatent", low, medium)
 	}
+	expectPacing(t, store.newCompactionPacer(), unpacedCompactionLoad, func(load float64) { applyLoad(load) })
 	for previousLimit := 0.0; store.getSublevelCount() < maxSublevelCount; {
 		addSublevel()
 		store.Poll()
@@ -97,6 +99,52 @@ func TestWriteLimitFollowsTheFreeBufferOfALateCheckpoint(t *testing.T) {
 		if math.Abs(limit.BytesPerSecond/expected-1) > 0.1 {
 			t.Fatalf("the limit is %+v, expected %v bytes a second", limit, expected)
 		}
+	}
+}
+
+func TestWritesNearTheLimitEndThePausesOfACheckpoint(t *testing.T) {
+	store, resume := beginBlockedCheckpoint(t, 16<<20)
+	defer close(resume)
+	store.limiter.checkpointMeter.beginChunk(time.Now().Add(-time.Hour))
+	expectPacing(t, store.newCheckpointPacer(t.Context(), time.Now(), func() int { return 0 }), unpacedCheckpointLoad, func(load float64) {
+		store.Poll()
+		store.limiter.writeRate, store.limiter.sampleTime = load*store.limiter.bytesPerSecond, time.Now()
+		store.updateWriteLimit(store.limiter.sampleTime)
+	})
+}
+
+// expectPacing checks that pacer pauses just below unpacedLoad, and that a load just above it ends the current pause and prevents later ones.
+// applyLoad sets the ratio of the store's write rate to its limit.
+func expectPacing(t *testing.T, pacer writePacer, unpacedLoad float64, applyLoad func(load float64)) {
+	t.Helper()
+	if unpacedLoad > highLoad {
+		t.Errorf("the job pauses up to the load %v, expected at most highLoad, from which the store reports pressure", unpacedLoad)
+	}
+	if pacer.meter == nil {
+		t.Fatal("the pacer has no meter")
+	}
+	// The chunks of this test must not change the prediction for the blocked job.
+	pacer.meter = nil
+	canceledContext, cancel := context.WithCancel(t.Context())
+	cancel()
+	// isPausing relies on a pause calling getBacklogPercent.
+	isPausing := func() (hasPaused bool) {
+		probe := pacer
+		probe.ctx, probe.credits, probe.getBacklogPercent = canceledContext, nil, func() int { hasPaused = true; return 0 }
+		_ = probe.waitAfterChunk(time.Hour)
+		return hasPaused
+	}
+	if applyLoad(0.9 * unpacedLoad); !isPausing() {
+		t.Errorf("the job does not pause at the load %v", 0.9*unpacedLoad)
+	}
+	for len(pacer.credits) > 0 {
+		<-pacer.credits
+	}
+	if applyLoad(1.1 * unpacedLoad); isPausing() || len(pacer.credits) == 0 {
+		t.Errorf("isPausing is %t with %d credits at the load %v, expected false, and a credit that ends the current pause", isPausing(), len(pacer.credits), 1.1*unpacedLoad)
+	}
+	if applyLoad(0); !isPausing() {
+		t.Error("the job does not pause after the load has ended")
 	}
 }
 

@@ -4,6 +4,7 @@ var (
 	slowLinkDetector      = newTestDetector("slow-link scenarios", scenarioPackage, "-test.run", "SlowLink|RoundTripJump")
 	roundTripJumpDetector = newTestDetector("round-trip jump scenario", scenarioPackage, "-test.run", "RoundTripJumpAtHighRate")
 	epochDetector         = newTestDetector("epoch scenarios", scenarioPackage, "-test.run", "TestEpoch")
+	writeLimitDetector    = newTestDetector("write limit scenarios", scenarioPackage, "-test.run", "TestWriteLimit")
 )
 
 var flowMutations = []definition{
@@ -15,6 +16,10 @@ var flowMutations = []definition{
 	{name: "round-trip-jump-counts-as-queueing", promise: 6, detectors: []*detector{newTestDetector("limit tests", "./internal/core/flow")}},
 	{name: "limit-ignores-work-in-transit", promise: 6, detectors: []*detector{roundTripJumpDetector}},
 	{name: "window-ignores-work-in-transit", promise: 6, detectors: []*detector{roundTripJumpDetector}},
+	{name: "admission-ignores-the-write-limit", promise: 6, detectors: []*detector{writeLimitDetector}},
+	{name: "prepares-ignore-the-write-limit", promise: 6, detectors: []*detector{writeLimitDetector}},
+	{name: "write-limit-has-no-reserve", promise: 6, detectors: []*detector{writeLimitDetector}},
+	{name: "leader-leaves-for-an-equally-slow-store", promise: 6, detectors: []*detector{writeLimitDetector}},
 	{name: "epoch-has-many-entries", promise: 6, detectors: []*detector{epochDetector}},
 	{name: "leader-awaits-overdue-epoch", promise: 6, detectors: []*detector{epochDetector}},
 }
