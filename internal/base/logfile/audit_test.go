@@ -2,14 +2,18 @@ package logfile
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 )
 
 const auditMessage = "administrative request"
@@ -149,4 +153,30 @@ func TestFailingLogRetainsEachAuditEntryOrRefusesItsAction(t *testing.T) {
 		t.Errorf("the log has %d whole entries of the first token, expected %d and the entry of the second", writtenCount, acceptedCount)
 	}
 	requireNoError(t, WriteAuditEntry(log.GetLogger(), auditMessage, "token", "script", "action", action))
+}
+
+func TestKnownIssueDeletionsOfATokenDisplaceItsEarlierEntry(t *testing.T) {
+	const prefixBytes = 1 << 10
+	const deletionCount = 5 * MaxBytes / prefixBytes
+	directory := t.TempDir()
+	log := openTestLog(t, filepath.Join(directory, "log"))
+	for index := range deletionCount {
+		prefix := strings.Repeat("x", prefixBytes)
+		// The main log has the first BurstEntryCount entries of a token.
+		if index == 2*BurstEntryCount {
+			prefix = "wallets/"
+		}
+		log.GetLogger().Info(auditMessage, "token", "write", "action", "delete-prefix "+prefix)
+		if (index+1)%(maxQueuedBytes/prefixBytes/2) == 0 {
+			flushWithoutTimeout(t, log)
+		}
+	}
+	flushWithoutTimeout(t, log)
+	paths, err := filepath.Glob(filepath.Join(directory, "*"))
+	requireNoError(t, err)
+	var violation error
+	if !slices.ContainsFunc(paths, func(path string) bool { return strings.Contains(readText(t, path), "wallets/") }) {
+		violation = fmt.Errorf("after %d deletions none of %d files has the entry of wallets/", deletionCount, len(paths))
+	}
+	knownbug.ExpectFailure(t, "Audit entries can be lost", violation)
 }

@@ -1,8 +1,10 @@
 package checker
 
 import (
+	"errors"
 	"testing"
 
+	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -33,4 +35,16 @@ func TestBoundsExceedTheInitialValueOnlyInARequestedDirection(t *testing.T) {
 			t.Errorf("%s: the verdict is %s, expected %s: %v", c.name, result.Verdict, c.expected, result.Err())
 		}
 	}
+}
+
+// The only request is a debit of 30, so no value below 70 was ever possible.
+func TestKnownIssueBoundsBeyondAllRequestsPass(t *testing.T) {
+	b := newBuilder()
+	b.addCommit(10, 20, "t", kv.Outcome{Status: kv.StatusRefused, Refusal: kv.RefusalTimeout}, kv.Add("wallet/0", -30))
+	b.addBounds(30, 40, "wallet/0", false, newRange(0, 100, 9))
+	var violation error
+	if result := Check(b.finishHistory(), Options{}); result.Verdict == VerdictPass {
+		violation = errors.New("the bounds 0 to 100 pass, expected a failure below 70")
+	}
+	knownbug.ExpectFailure(t, "`puckett run` passes some defects", violation)
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/session"
 	"github.com/puckett-rail/puckett/internal/tester/knownbug"
@@ -62,4 +63,37 @@ func TestKnownIssueRetryPassesOverItsOwnSeatsInDoubt(t *testing.T) {
 		partition.Release()
 		knownbug.ExpectFailure(f.t, "A lone buyer can get the second-best seat", violation)
 	})
+}
+
+func TestKnownIssueMonotonicClockJumpExpiresAHoldEarly(t *testing.T) {
+	f := newHoldFixture(newFixture(t, newConfig(3)))
+	f.FindLeader(0).JumpClock(holdTimeout)
+	f.RunFor(holdTimeout / 2)
+	var violation error
+	if hold := f.requireStatus(f.client.GetOutcome(f.holdID), kv.StatusCommitted).Hold; hold.State != kv.HoldActive {
+		violation = fmt.Errorf("the hold is %v after half of its timeout, expected %v", hold.State, kv.HoldActive)
+	}
+	knownbug.ExpectFailure(t, "A jump of a leader's monotonic clock expires holds early", violation)
+}
+
+// The history is not checked, because it has the wrong value.
+func TestKnownIssueMemoryErrorOfALeaderReachesItsFollowers(t *testing.T) {
+	const initialValue, corruptValue = 5, 69
+	f := newFixture(t, newDefaultConfig(1))
+	counter, leader := f.createCounter("counter/", 0, initialValue), f.FindLeader(0)
+	f.RunFor(time.Second)
+	corrupted, _ := leader.Store.PeekValue(f.createCounter("other/", 0, corruptValue))
+	f.requireTrue(corrupted != nil, "the leader lacks the row with the value %d", corruptValue)
+	leader.CorruptRow(counter, corrupted)
+	f.commitOperations(0, kv.Add(counter, -1))
+	leader.Crash()
+	f.waitUntil("a follower leads", func() bool { return f.FindLeader(0) != nil })
+	read := f.AddClient(0).Read(counter)
+	f.AwaitCalls(read)
+	f.requireTrue(read.Err == nil, "the read failed: %v", read.Err)
+	var violation error
+	if actual := read.Rows[0].Counter; actual != initialValue-1 {
+		violation = fmt.Errorf("the next leader has the value %d, expected %d", actual, initialValue-1)
+	}
+	knownbug.ExpectFailure(t, "A leader's memory error can reach all replicas", violation)
 }

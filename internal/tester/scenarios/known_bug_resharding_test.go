@@ -1,0 +1,76 @@
+package scenarios
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/reshard"
+	"github.com/puckett-rail/puckett/internal/core/rowstore"
+	"github.com/puckett-rail/puckett/internal/core/session"
+	"github.com/puckett-rail/puckett/internal/tester/knownbug"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// Each snapshot is open for two seconds, and all that were open at the start of the shrink are closed.
+func TestKnownIssueOverlappingSnapshotsDelayAShrink(t *testing.T) {
+	const snapshotCount = 20
+	runSeeds(t, newHandoverConfig(2), 1, func(f *fixture) {
+		snapshot, resharder := f.openSnapshot(), f.StartResharder(reshard.Goal{ShardCount: 1})
+		f.requireObstacle(resharder, "snapshot")
+		for range snapshotCount {
+			next := f.openSnapshot()
+			f.closeSnapshot(snapshot)
+			snapshot = next
+			f.RunFor(time.Second)
+		}
+		var violation error
+		if !resharder.LastStep.IsDone {
+			violation = fmt.Errorf("after %d later snapshots the shrink has the status %q, expected its end", snapshotCount, resharder.LastStep.Status)
+		}
+		knownbug.ExpectFailure(f.t, "Overlapping snapshots delay a shrink without limit", violation)
+		f.closeSnapshot(snapshot)
+		f.reachGoal(resharder)
+	})
+}
+
+// The resharder stops once one shard has logged the new shard count.
+func TestKnownIssueKilledReshardBlocksSnapshots(t *testing.T) {
+	runSeeds(t, newHandoverConfig(2), 1, func(f *fixture) {
+		f.closeSnapshot(f.openSnapshot())
+		f.createGroups(3)
+		resharder := f.StartResharder(reshard.Goal{})
+		f.waitUntil("shard 1 has the new epoch", func() bool { return f.getReport(1).Map.GetEpoch() == 1 })
+		resharder.Stop()
+		f.RunFor(waitTimeout)
+		var snapshot uint64
+		var openErr error
+		f.client.GetSession().OpenSnapshot(session.Options{Timeout: waitTimeout / 2}, func(opened uint64, err error) { snapshot, openErr = opened, err })
+		f.client.Wake()
+		f.waitUntil("the opening returns", func() bool { return snapshot != 0 || openErr != nil })
+		knownbug.ExpectFailure(f.t, "A killed `reshard` can block feeds, snapshots and backups", openErr)
+		f.reachGoal(f.StartResharder(reshard.Goal{ShardCount: 3}))
+		f.closeSnapshot(f.openSnapshot())
+	})
+}
+
+func TestKnownIssueMigrationIgnoresTheWriteLimit(t *testing.T) {
+	const rowCount, rowBytes = 16, 64 << 10
+	c := newHandoverConfig(2)
+	c.Transaction.StagedChunkBytes = 0
+	runSeeds(t, c, 1, func(f *fixture) {
+		tag := f.NewKey("row/", 0)
+		for index := range rowCount {
+			f.commitOperations(0, kv.Put(fmt.Sprintf("{%s}%d", tag, index), make([]byte, rowBytes)))
+		}
+		f.setWriteLimit(writeLimit, rowstore.PressureAtLimit, f.GetGroup(limitedShard)...)
+		startTime := f.GetTime()
+		f.handOverKeys(limitedShard, tag)
+		var violation error
+		if rate := rowCount * rowBytes / (f.GetTime() - startTime).Seconds(); rate > 2*writeLimit {
+			violation = fmt.Errorf("the migration wrote %.0f bytes a second, expected about %d", rate, writeLimit)
+		}
+		knownbug.ExpectFailure(f.t, "Slow compactions can still stall a shard", violation)
+		f.setWriteLimit(0, rowstore.PressureNone, f.GetGroup(limitedShard)...)
+	})
+}
