@@ -13,5 +13,5 @@
 | Variant | Why no rule can refuse it | Test |
 |---|---|---|
 | A VM returns with its memory | The process cannot tell that from a pause, after which it must serve with one peer. Only the hypervisor knows. A node [notices](../evidence-for-a-start.md#a-restored-virtual-machine) where that has a VMClock device. | `TestKnownIssueRestoredMemoryLosesCommits` |
-| Two former holders return from before their moves | Both machines have the state of a process restart before the moves. The seals were on the disks that were rolled back. | `TestKnownIssueTwoFormerHoldersLoseCommits` |
-| A former holder with a confirmed exclusion meets a peer's empty disk | That is the state in which exclusion must resume the shard. On real machines, the peer's `cluster.moves.json` must be lost too. | `TestKnownIssueFormerHolderBesideAnEmptyDiskLosesCommits` |
+| Two former holders return from before their moves | Both machines have the state of a process restart before the moves. The seals were on the disks that were rolled back. | `TestKnownIssueTwoFormerInstancesLoseCommits` |
+| A former holder with a confirmed exclusion meets a peer's empty disk | That is the state in which exclusion must resume the shard. On real machines, the peer's `cluster.moves.json` must be lost too. | `TestKnownIssueFormerInstanceBesideAnEmptyDiskLosesCommits` |

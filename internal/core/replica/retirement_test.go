@@ -191,6 +191,30 @@ func TestNewInstanceIsNoLossOfData(t *testing.T) {
 	g.expectConvergence()
 }
 
+// The random faults omit this schedule, because CanLoseData counts the restarted instance as a lost disk.
+func TestRestartedNewInstanceOutlastsTwoLostDisksInTurn(t *testing.T) {
+	g := startGroup(t, simcluster.Config{})
+	replaced := g.nodes[2]
+	g.retireNode(replaced, matchNothing)
+	g.commitKeys(3)
+	g.DropMessages(matchTo(replaced), simcluster.MatchName("MsgApp", "state-transfer-chunk"))
+	replies := g.DropMessages(matchTo(replaced))
+	replaced.Start()
+	g.RunFor(100 * time.Millisecond)
+	replaced.Crash()
+	replies.Remove()
+	g.startAndAwaitHandshake(replaced)
+	for _, survivor := range g.nodes[:2] {
+		if survivor == g.nodes[1] && (survivor.CanLoseData() || !g.nodes[0].GetStatus().HasRejoined) {
+			t.Fatalf("0.0 has status %+v, expected it to have rejoined, and the random faults to keep the disk of 0.1", g.nodes[0].GetStatus())
+		}
+		survivor.WipeDisk()
+		survivor.Start()
+		g.RunFor(4 * time.Second)
+	}
+	g.expectConvergenceWithoutALoss()
+}
+
 func TestNewInstanceBesideTwoLostDisksServesNothing(t *testing.T) {
 	for name, loseDisk := range map[string]func(*simcluster.Node, simcluster.Disk){
 		"empty":    func(node *simcluster.Node, _ simcluster.Disk) { node.WipeDisk() },

@@ -101,6 +101,42 @@ func TestEquallySlowRelaysAreKept(t *testing.T) {
 	}
 }
 
+// This test has its own clock, so it resets nothing and rejects any report, also one before all candidates are measured.
+func TestNewDelayOfAllRelaysCausesNoReport(t *testing.T) {
+	const probeInterval, delayStart, fastRoundTrip = 75 * time.Millisecond, 3 * time.Second, 200 * time.Microsecond
+	r := newSlowRelayTest(t)
+	router := r.source.router
+	group := &router.routes.groups[0]
+	// The substitutes have been measured until the delay, until a second before it, or never.
+	for _, substituteEnd := range []time.Duration{delayStart, delayStart - time.Second, 0} {
+		for _, slowCount := range []int{1, candidatesPerRelay} {
+			for _, relay := range group.candidates {
+				relay.health = relayHealth{}
+			}
+			group.route.exit = group.candidates[0]
+			startTime, hasReport := readClock(), false
+			for elapsed := time.Duration(0); elapsed < 3*delayStart; elapsed += probeInterval {
+				now := startTime + elapsed
+				needsComparison := elapsed < substituteEnd || group.route.exit.health.meter.GetLatency(now).GetMean() >= slowRelayMargin
+				for index, relay := range group.candidates {
+					roundTrip := fastRoundTrip
+					if elapsed >= delayStart && index < slowCount {
+						roundTrip += 2 * slowLinkDelay
+					}
+					if index == 0 || needsComparison {
+						relay.health.meter.RecordSample(now-roundTrip, now)
+					}
+				}
+				router.judgeRelays(now, group)
+				hasReport = hasReport || router.getSlowRelayFlags(now) != 0
+			}
+			if expected := slowCount == 1; hasReport != expected {
+				t.Errorf("hasReport is %t with %d slow relays and substitutes measured until %v, expected %t", hasReport, slowCount, substituteEnd, expected)
+			}
+		}
+	}
+}
+
 // A narrow link makes every segment late, although acknowledgements keep arriving.
 func TestRelayThatDeliversItsQueueIsNotSuspended(t *testing.T) {
 	r := newSlowRelayTest(t)

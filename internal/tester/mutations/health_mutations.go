@@ -19,7 +19,7 @@ var healthMutations = []definition{
 	{name: "first-leader-keeps-the-replay", promise: 6, test: "StartReturnsLeadershipBeforeTheReplay", detectors: []*detector{startDetector}},
 	{name: "overload-hides-steal-time", promise: 6, test: "HealthMovesOverloadedLeaderOnlyFromSevereStealTime", detectors: []*detector{healthDetector}},
 	{name: "starvation-counts-as-pauses", promise: 6, detectors: []*detector{newTestDetector("starvation tests", replicaPackage, "-test.run", "TestCPUStarvation")}},
-	{name: "limits-ignore-the-round-trip", promise: 6, test: "HealthGivesTheEngineTheRoundTripOfTheBestLink", detectors: []*detector{healthDetector}},
+	{name: "limits-ignore-the-round-trip", promise: 6, detectors: []*detector{roundTripJumpDetector}},
 	{name: "leader-ignores-recurring-pauses", promise: 6, test: "SlowMachineThatKeepsPausingLosesItsLeader", detectors: []*detector{machineDetector}},
 	{name: "leader-ignores-slow-votes", promise: 6, test: "PeakLeavesAThrottledZone", detectors: []*detector{peakDetector}},
 	{name: "stalled-reads-go-unnoticed", promise: 6, test: "SlowMachineWhoseScanStallsLosesItsLeader", detectors: []*detector{machineDetector}},

@@ -64,6 +64,27 @@ func TestExactReadsBesideASlowShardDelayWritersBriefly(t *testing.T) {
 	}
 }
 
+// A read that takes locks sends a second fetch. Only a shard that is slower than the deferral timeout may cause that, and only while it is.
+func TestExactReadsTakeLocksOnlyBesideAVerySlowShard(t *testing.T) {
+	const readCount, toleratedDelay, excessiveDelay = 10, 10 * time.Millisecond, 60 * time.Millisecond
+	runScenario(t, withBarrierReads(newConfig(3)), func(f *fixture) {
+		counter, reader := f.createCounter("counter/", 1, 0), f.addBarrierClient()
+		l := f.startOpenLoop(2*time.Millisecond, func() *call { return f.client.Commit(f.NewTransactionID(1), kv.Add(counter, 0)) })
+		for _, delay := range []time.Duration{toleratedDelay, excessiveDelay, 0} {
+			slowness := f.DelayMessages(delay, matchFromShard(0), matchToShard(2))
+			fetches := f.ObserveMessages(simcluster.MatchName("fetch-request"))
+			for range readCount {
+				f.requireCounters(reader.Read(counter), 0)
+			}
+			f.requireTrue(delay == excessiveDelay || len(fetches.Messages) == readCount, "%d reads sent %d fetches at a delay of %v, expected one each", readCount, len(fetches.Messages), delay)
+			fetches.Remove()
+			slowness.Remove()
+			f.RunFor(500 * time.Millisecond)
+		}
+		l.stopCalls()
+	})
+}
+
 // requireReadWithin reads counter, whose value is 0.
 func (f *fixture) requireReadWithin(reader *simulator.Client, counter string, maxLatency time.Duration) {
 	f.t.Helper()

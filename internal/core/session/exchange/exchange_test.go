@@ -153,7 +153,7 @@ func TestShardWithoutLeaderRefusesAfterAnElectionTimeAndStopsProbing(t *testing.
 	short.RequireStatus(t, kv.StatusRefused, kv.RefusalUnavailable)
 	long.RequireStatus(t, kv.StatusRefused, kv.RefusalUnreachable)
 	late := h.StartCommit(0, session.Options{})
-	h.AdvanceTime(300 * time.Millisecond) // The commit and the lookup of its ID each wait for three probe rounds at most.
+	h.AdvanceTime(250 * time.Millisecond) // The commit and the lookup of its ID each wait for their probe rounds.
 	late.RequireStatus(t, kv.StatusRefused, kv.RefusalUnreachable)
 	h.AdvanceTime(exchange.IdleTimeout)
 	sessiontest.RequireEqual(t, "next wake-up", h.Advance(), session.Never)
