@@ -101,36 +101,42 @@ func TestEquallySlowRelaysAreKept(t *testing.T) {
 	}
 }
 
-// This test has its own clock, so it resets nothing and rejects any report, also one before all candidates are measured.
-func TestNewDelayOfAllRelaysCausesNoReport(t *testing.T) {
-	const probeInterval, delayStart, fastRoundTrip = 75 * time.Millisecond, 3 * time.Second, 200 * time.Microsecond
-	r := newSlowRelayTest(t)
-	router := r.source.router
+const simulatedDelayStart = 3 * time.Second
+
+// simulateRelayDelay reports whether the source ever calls a relay slow, if the first slowCount get a delay at simulatedDelayStart.
+// Before that the substitutes are measured until substituteEnd. It has its own clock, and sends nothing.
+func (r *relayTest) simulateRelayDelay(slowCount int, substituteEnd time.Duration) (hasReport bool) {
+	const probeInterval, fastRoundTrip = 75 * time.Millisecond, 200 * time.Microsecond
+	router, startTime := r.source.router, readClock()
 	group := &router.routes.groups[0]
-	// The substitutes have been measured until the delay, until a second before it, or never.
-	for _, substituteEnd := range []time.Duration{delayStart, delayStart - time.Second, 0} {
-		for _, slowCount := range []int{1, candidatesPerRelay} {
-			for _, relay := range group.candidates {
-				relay.health = relayHealth{}
+	for _, relay := range group.candidates {
+		relay.health = relayHealth{}
+	}
+	group.route.exit = group.candidates[0]
+	for elapsed := time.Duration(0); elapsed < 3*simulatedDelayStart && !hasReport; elapsed += probeInterval {
+		now := startTime + elapsed
+		needsComparison := elapsed < substituteEnd || group.route.exit.health.meter.GetLatency(now).GetMean() >= slowRelayMargin
+		for index, relay := range group.candidates {
+			roundTrip := fastRoundTrip
+			if elapsed >= simulatedDelayStart && index < slowCount {
+				roundTrip += 2 * slowLinkDelay
 			}
-			group.route.exit = group.candidates[0]
-			startTime, hasReport := readClock(), false
-			for elapsed := time.Duration(0); elapsed < 3*delayStart; elapsed += probeInterval {
-				now := startTime + elapsed
-				needsComparison := elapsed < substituteEnd || group.route.exit.health.meter.GetLatency(now).GetMean() >= slowRelayMargin
-				for index, relay := range group.candidates {
-					roundTrip := fastRoundTrip
-					if elapsed >= delayStart && index < slowCount {
-						roundTrip += 2 * slowLinkDelay
-					}
-					if index == 0 || needsComparison {
-						relay.health.meter.RecordSample(now-roundTrip, now)
-					}
-				}
-				router.judgeRelays(now, group)
-				hasReport = hasReport || router.getSlowRelayFlags(now) != 0
+			if index == 0 || needsComparison {
+				relay.health.meter.RecordSample(now-roundTrip, now)
 			}
-			if expected := slowCount == 1; hasReport != expected {
+		}
+		router.judgeRelays(now, group)
+		hasReport = router.getSlowRelayFlags(now) != 0
+	}
+	return hasReport
+}
+
+// Unlike TestEquallySlowRelaysAreKept, this also rejects a report before all candidates are measured.
+func TestNewDelayOfAllRelaysCausesNoReport(t *testing.T) {
+	r := newSlowRelayTest(t)
+	for _, substituteEnd := range []time.Duration{simulatedDelayStart, simulatedDelayStart - time.Second, 0} {
+		for slowCount, expected := range map[int]bool{1: true, candidatesPerRelay: false} {
+			if hasReport := r.simulateRelayDelay(slowCount, substituteEnd); hasReport != expected {
 				t.Errorf("hasReport is %t with %d slow relays and substitutes measured until %v, expected %t", hasReport, slowCount, substituteEnd, expected)
 			}
 		}

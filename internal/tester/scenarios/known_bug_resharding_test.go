@@ -38,7 +38,7 @@ func TestKnownIssueOverlappingSnapshotsDelayAShrink(t *testing.T) {
 func TestKnownIssueKilledReshardBlocksSnapshots(t *testing.T) {
 	runSeeds(t, newHandoverConfig(2), 1, func(f *fixture) {
 		f.closeSnapshot(f.openSnapshot())
-		f.createGroups(3)
+		f.createGroups(4)
 		resharder := f.StartResharder(reshard.Goal{})
 		f.waitUntil("shard 1 has the new epoch", func() bool { return f.getReport(1).Map.GetEpoch() == 1 })
 		resharder.Stop()
@@ -49,7 +49,7 @@ func TestKnownIssueKilledReshardBlocksSnapshots(t *testing.T) {
 		f.client.Wake()
 		f.waitUntil("the opening returns", func() bool { return snapshot != 0 || openErr != nil })
 		knownbug.ExpectFailure(f.t, "A killed `reshard` can block feeds, snapshots and backups", openErr)
-		f.reachGoal(f.StartResharder(reshard.Goal{ShardCount: 3}))
+		f.reachGoal(f.StartResharder(reshard.Goal{ShardCount: 4}))
 		f.closeSnapshot(f.openSnapshot())
 	})
 }
