@@ -161,7 +161,9 @@ func (r *rejoiner) getVerifiedReport(peer int) dataReport {
 	if witness != nil && reply.incarnations[peer].isSupersededBy(witness.incarnations[peer]) && !mutation.IsActive("superseded-claim-is-trusted") {
 		report.lossBound, report.hasConsent = lossBound{}, false
 	}
-	report.hasLostData = report.hasLostData || r.hasWitnessedLoss(peer, reply, witness)
+	if r.hasWitnessedLoss(peer, reply, witness) {
+		report.hasLostData, report.lossBound, report.hasConsent = true, lossBound{}, false
+	}
 	return report
 }
 

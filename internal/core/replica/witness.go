@@ -67,14 +67,26 @@ func (r *rejoiner) keepReplyProgress(peer int, reply *handshakeMessage) {
 	}
 }
 
+// lacksProgress reports whether the disk that m describes lacks witnessed, unless it already admits that: by a loss without a bound,
+// by a bound that covers witnessed, or by never having joined.
+func (m *handshakeMessage) lacksProgress(witnessed progress) bool {
+	claimed := m.last
+	if m.data.hasLostData {
+		if !m.data.lossBound.isKnown || m.diskIncarnationNumber == 0 || mutation.IsActive("loss-bound-ignores-the-witness") {
+			return false
+		}
+		claimed = getLaterPosition(claimed, m.data.lossBound.position)
+	}
+	// The message omits the vote, so the sender may have cast one.
+	return computeProgress(&durableState{term: m.term, vote: 1}, claimed).isBefore(witnessed)
+}
+
 // isContradictedBy reports whether the sender of m is in a handshake, and lacks a write that a witness of knownIncarnation has seen.
 // The progress of the proposed incarnation does not count, because m may precede it.
 func (m *handshakeMessage) isContradictedBy(sender int, witnessed witnessedProgress, knownIncarnation incarnation) bool {
 	proposal := m.incarnations[sender]
-	// The message omits the vote, so the sender may have cast one.
-	reported := computeProgress(&durableState{term: m.term, vote: getRaftID(sender)}, m.last)
 	isEarlier := witnessed.isFormer || knownIncarnation != proposal || mutation.IsActive("later-progress-contradicts-a-reply")
-	return m.diskIncarnationNumber != proposal.number && isEarlier && reported.isBefore(witnessed.progress)
+	return m.diskIncarnationNumber != proposal.number && isEarlier && m.lacksProgress(witnessed.progress)
 }
 
 // hasWitnessedLoss reports whether this replica or witness, which may be nil, knows that the sender of message has lost data.
@@ -85,10 +97,11 @@ func (r *rejoiner) hasWitnessedLoss(from int, message, witness *handshakeMessage
 
 // checkWitness records a loss if the sender of message knows of a write that this replica's unproven disk lacks.
 func (r *rejoiner) checkWitness(from int, message *handshakeMessage) {
-	if r.handshake == nil || r.hasLostData() || mutation.IsActive("witnessed-loss-is-ignored") {
+	if r.handshake == nil || mutation.IsActive("witnessed-loss-is-ignored") {
 		return
 	}
-	if computeProgress(r.state, r.log.getLastPosition()).isBefore(message.peers[r.self].progress) {
+	own := handshakeMessage{data: r.describeData(), term: r.state.term, last: r.log.getLastPosition(), diskIncarnationNumber: r.state.incarnations[r.self].number}
+	if own.lacksProgress(message.peers[r.self].progress) {
 		r.logger.Warn("a peer reports a later write than this disk has; the disk was rolled back", "peer", from)
 		r.recordLoss()
 		r.writer.isDirty = true

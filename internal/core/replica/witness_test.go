@@ -51,6 +51,25 @@ func TestWitnessRevealsTwoRolledBackMachines(t *testing.T) {
 	}
 }
 
+func TestWitnessRevealsACopyFromACatchUp(t *testing.T) {
+	g := startGroup(t, simcluster.Config{})
+	emptied, restored, witness := g.nodes[0], g.nodes[1], g.nodes[2]
+	g.commitKeys(1)
+	g.startCatchUp(restored)
+	g.RunFor(time.Second)
+	disk := restored.CopyDisk()
+	for range 3 {
+		g.expectConvergence()
+		g.commitKeys(1)
+	}
+	witness.Crash()
+	g.commitKeys(1)
+	g.RunFor(time.Second)
+	emptied.WipeDisk()
+	restoreMachine(restored, disk)
+	g.expectOperatorWait(emptied, restored)
+}
+
 func TestKnownIssueWitnessNeedsFormat7(t *testing.T) {
 	g := startGroup(t, simcluster.Config{StartsOnPreviousBuild: true, InitialFormat: format.Version6})
 	first, _, _ := g.rollBackTwoMachines()
