@@ -119,5 +119,6 @@ func (f *fixture) verifyCluster(directory string, requiredCount int) {
 		return err
 	})
 	requireNoError(f.T, f.ledger.verifyRows(rows, requiredCount))
+	f.waitUntil(func() error { return f.ledger.verifyOutcomes(f.Context(), store, requiredCount) })
 	f.printEvent("%s has the %d required purchases, in %d rows", directory, requiredCount, len(rows))
 }

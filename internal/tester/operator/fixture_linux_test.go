@@ -71,9 +71,10 @@ func (f *fixture) startCluster(seed uint64) {
 	t := f.T
 	f.prepareBackups()
 	var addresses []string
-	for zone := range keyspace.ReplicaCount {
+	// An even seed begins with two hosts in each zone.
+	for index := range keyspace.ReplicaCount * int(2-seed%2) {
 		m := f.addMachine()
-		m.zone, addresses = zone, append(addresses, m.address)
+		m.zone, addresses = index%keyspace.ReplicaCount, append(addresses, m.address)
 	}
 	for index := range copyCount {
 		f.copies = append(f.copies, fmt.Sprint("copy-", index))
@@ -150,7 +151,7 @@ func (f *fixture) destroyMachine(m *machine) {
 	f.machineMutex.Lock()
 	delete(f.machines, m.address)
 	f.machineMutex.Unlock()
-	requireNoError(f.T, m.turnOff())
+	requireNoError(f.T, errors.Join(m.turnOff(), m.checkNoCrash()))
 	requireNoError(f.T, unix.Unmount(m.diskDirectory, unix.MNT_DETACH))
 }
 
@@ -172,8 +173,12 @@ func (f *fixture) listZoneMachines(zone int) []*machine {
 
 // runOnMachines calls action concurrently for the machines that the cluster has accepted.
 func (f *fixture) runOnMachines(action func(*machine) error) error {
+	return runConcurrently(f.listMachines(func(m *machine) bool { return m.zone != noZone }), action)
+}
+
+func runConcurrently(machines []*machine, action func(*machine) error) error {
 	var group errgroup.Group
-	for _, m := range f.listMachines(func(m *machine) bool { return m.zone != noZone }) {
+	for _, m := range machines {
 		group.Go(func() error { return action(m) })
 	}
 	return group.Wait()
@@ -183,7 +188,12 @@ func (f *fixture) runOnMachines(action func(*machine) error) error {
 func (f *fixture) startCommand(arguments ...string) *process {
 	ctx, cancel := context.WithTimeout(f.Context(), *waitTimeout)
 	p := f.startService(ctx, arguments...)
-	go func() { <-p.exited; cancel() }()
+	go func() {
+		if <-p.exited; errors.Is(ctx.Err(), context.DeadlineExceeded) {
+			f.Errorf("a command has not exited within %v: %v", *waitTimeout, p.err)
+		}
+		cancel()
+	}()
 	return p
 }
 
@@ -275,7 +285,7 @@ func (f *fixture) startAgent(m *machine) (err error) {
 	if m.agent != nil && !m.agent.hasExited() {
 		return nil
 	}
-	arguments := []string{"agent", m.getDirectory(), "--host", m.address, "--log-file", m.address + "-agent.log", "--test-option", "relay_count=1"}
+	arguments := []string{"agent", m.getDirectory(), "--host", m.address, "--log-file", m.getAgentLogPath(), "--test-option", "relay_count=1"}
 	if m.invitation != "" {
 		arguments = append(arguments, "--join", m.invitation)
 	}

@@ -7,10 +7,13 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/puckett-rail/puckett/client"
 	"github.com/puckett-rail/puckett/internal/base/retry"
@@ -20,7 +23,7 @@ import (
 const (
 	accountCount, coachCount, seatsPerCoach = 256, 256, 1024
 	maxBalance                              = 1 << 40
-	buyerCount                              = 8
+	buyerCount                              = 12
 	purchaseInterval                        = 40 * time.Millisecond
 )
 
@@ -101,7 +104,7 @@ func (l *ledger) commitUntilFinal(ctx context.Context, buyer int, id string, ope
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		switch {
-		case err != nil || outcome.Status == kv.StatusUnknown || outcome.Status == kv.StatusRefused:
+		case err != nil || !hasFinalAnswer(outcome):
 			l.unfinishedCalls[buyer] = fmt.Sprintf("%s has the status %v, the refusal %v and the error %v", id, outcome.Status, outcome.Refusal, err)
 			return errors.New(l.unfinishedCalls[buyer])
 		case outcome.Status != kv.StatusCommitted:
@@ -180,6 +183,29 @@ func (l *ledger) verifyRows(rows map[string]kv.Row, requiredCount int) error {
 		return fmt.Errorf("the store has %d rows, expected %d", len(rows), len(expectedRows))
 	}
 	return nil
+}
+
+// verifyOutcomes requires that store has the outcomes of the first requiredCount purchases, without which a retry would commit again.
+func (l *ledger) verifyOutcomes(ctx context.Context, store *client.Client, requiredCount int) error {
+	const concurrency = 256
+	var queries errgroup.Group
+	queries.SetLimit(concurrency)
+	for _, p := range l.purchases[:requiredCount] {
+		queries.Go(func() error {
+			switch outcome, err := store.GetOutcome(ctx, p.id); {
+			case err != nil || !hasFinalAnswer(outcome):
+				return errors.Join(fmt.Errorf("the query of the outcome of %s has the status %v", p.id, outcome.Status), err)
+			case outcome.Status != kv.StatusCommitted || !slices.Equal(outcome.Selections[0].Units, []int{p.seat}):
+				return retry.MarkPermanent(fmt.Errorf("the outcome of the confirmed purchase %s is %+v, expected a commit with seat %d", p.id, outcome, p.seat))
+			}
+			return nil
+		})
+	}
+	return queries.Wait()
+}
+
+func hasFinalAnswer(outcome kv.Outcome) bool {
+	return outcome.Status != kv.StatusUnknown && outcome.Status != kv.StatusRefused
 }
 
 func scanRows(ctx context.Context, store *client.Client) (map[string]kv.Row, error) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"sync"
 	"syscall"
@@ -29,6 +30,8 @@ type machine struct {
 	// agent is nil before its first start.
 	agent      *process
 	invitation string
+	// isLost is true once a fault, and not the operator, has destroyed the machine.
+	isLost bool
 
 	mutex sync.Mutex
 	isOff bool
@@ -39,6 +42,27 @@ type machine struct {
 func (m *machine) getDirectory() string { return filepath.Join(m.diskDirectory, m.address) }
 
 func (m *machine) getFillerPath() string { return filepath.Join(m.diskDirectory, "filler") }
+
+// getAgentLogPath is on another disk, as a service manager's journal can be.
+func (m *machine) getAgentLogPath() string { return m.address + "-agent.log" }
+
+var crashPattern = regexp.MustCompile(`(?m)^(panic|fatal error): (?s:.{0,1000})`)
+
+// checkNoCrash finds the crashes that a restart has hidden.
+func (m *machine) checkNoCrash() error {
+	paths := []string{m.getAgentLogPath()}
+	for _, directory := range agent.ListClusterDirectories(m.getDirectory()) {
+		matches, _ := filepath.Glob(filepath.Join(directory, "logs", "*.log")) // A bad pattern matches nothing.
+		paths = append(paths, matches...)
+	}
+	for _, path := range paths {
+		content, _ := os.ReadFile(path) // A log can be absent or rotated.
+		if crash := crashPattern.Find(content); crash != nil {
+			return fmt.Errorf("%s has a crash:\n%s", path, crash)
+		}
+	}
+	return nil
+}
 
 // fillDisk shrinks the disk to little more than its content, and allocates the rest.
 func (m *machine) fillDisk() error {

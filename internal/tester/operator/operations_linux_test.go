@@ -1,11 +1,13 @@
 package operator
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
@@ -26,6 +28,7 @@ const (
 	backupKind      operationKind = "backup"
 	tokenKind       operationKind = "token"
 	settingKind     operationKind = "set"
+	outdatedKind    operationKind = "a start with an outdated file, or recover-catalog"
 	cancelMovesKind operationKind = "cancel-moves"
 	cancelGoalKind  operationKind = "reshard --cancel"
 )
@@ -38,6 +41,8 @@ type operation struct {
 	zone int
 	// changesLayout is true for the operations that cancelOperations ends.
 	changesLayout bool
+	// mayFail is true if the command is not repeated after a failure.
+	mayFail bool
 	// complete, if set, is what the operator does after a successful command.
 	complete func()
 	// verify, if set, checks the effect of a successful command once the cluster is redundant.
@@ -66,6 +71,11 @@ func (f *fixture) drawOperation(kind operationKind) *operation {
 		op := &operation{zone: noZone, start: func(directory string) *process { return f.startCommand("cluster", "token", "list", directory) }}
 		op.complete = func() { f.rotateToken(selectRandom(f, f.copies), fmt.Sprint("token-", f.random.Uint32())) }
 		return op
+	case outdatedKind:
+		if f.hasAgents {
+			return f.newCatalogRecovery()
+		}
+		return f.drawOutdatedStart()
 	case cancelMovesKind:
 		return f.newClusterOperation("cancel-moves")
 	case cancelGoalKind:
@@ -179,7 +189,7 @@ func (f *fixture) drawResize() *operation {
 		}
 	}
 	op.verify = func() error {
-		if !f.isAlive(m) {
+		if !f.isAlive(m) && !m.isLost {
 			return fmt.Errorf("the cluster does not list the added host %s", m.address)
 		}
 		return nil
@@ -218,6 +228,31 @@ func (f *fixture) drawStop() *operation {
 			return stopNodes(directory)
 		}
 	}
+	return op
+}
+
+// newCatalogRecovery is refused unless a disturbance stops the catalog. One that has begun must be repeated.
+func (f *fixture) newCatalogRecovery() *operation {
+	op := f.newClusterOperation("recover-catalog")
+	op.mayFail = true
+	op.undo = func() {
+		f.repeatUntilSuccess(func() error {
+			if p := op.start(f.currentCopy); p.waitForExit() != nil && !strings.Contains(p.output, "nothing to recover") {
+				return errors.Join(p.err, f.runOnMachines(f.startAgent))
+			}
+			return nil
+		})
+	}
+	return op
+}
+
+// drawOutdatedStart gives a host the file of any copy, and restarts or stops its nodes with that.
+func (f *fixture) drawOutdatedStart() *operation {
+	m, source := f.drawMachine(), selectRandom(f, f.copies)
+	f.printEvent("machine %s receives the file of %s", m.address, source)
+	requireNoError(f.T, copyClusterFile(source, m.getDirectory()))
+	op := f.newHostOperation(m, selectRandom(f, []string{"restart", "down"}))
+	op.mayFail = true
 	return op
 }
 

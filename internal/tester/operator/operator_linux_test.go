@@ -1,9 +1,11 @@
 package operator
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -24,6 +26,9 @@ const (
 	noDisturbance disturbance = "no disturbance"
 	interruption  disturbance = "an interruption"
 	overlap       disturbance = "an overlapping command"
+	duplicate     disturbance = "the same command in another copy"
+	lostCopy      disturbance = "the loss of its cluster file, or a crash of all agents"
+	powerLoss     disturbance = "a power loss of all hosts"
 	fullDisk      disturbance = "a full disk"
 	reboot        disturbance = "a reboot"
 	lostHost      disturbance = "a lost host"
@@ -43,9 +48,10 @@ var (
 	// The following lists repeat their more probable elements.
 	operationKinds = []operationKind{
 		reshardKind, reshardKind, reshardKind, migrateKind, resizeKind, resizeKind, resizeKind, restartKind, downKind, backupKind, tokenKind, settingKind,
+		outdatedKind,
 	}
 	overlappingKinds = []operationKind{reshardKind, reshardKind, migrateKind, resizeKind, resizeKind, cancelMovesKind, cancelGoalKind, restartKind, settingKind}
-	disturbances     = []disturbance{noDisturbance, interruption, interruption, overlap, overlap, fullDisk, reboot, lostHost}
+	disturbances     = []disturbance{noDisturbance, interruption, interruption, overlap, overlap, duplicate, lostCopy, fullDisk, fullDisk, reboot, powerLoss, lostHost, lostHost}
 )
 
 func TestRandomCommands(t *testing.T) {
@@ -78,6 +84,10 @@ func (f *fixture) runSteps(seed uint64) {
 		f.waitUntil(func() error { return f.ledger.checkProgress(confirmedCount) })
 		f.checkFollowerRuns()
 		f.verifyTokens()
+		f.verifyOutdatedCopies()
+		if requireNoError(f.T, f.runOnMachines((*machine).checkNoCrash)); f.Failed() {
+			return
+		}
 	}
 	f.waitUntil(f.ledger.requestStop)
 	f.verifyCluster(f.currentCopy, f.ledger.getConfirmedCount())
@@ -92,6 +102,7 @@ type step struct {
 	command     *process
 	// overlapping is nil unless a second operation has run. Neither then needs to have its effect.
 	overlapping *operation
+	hasLostCopy bool
 	lostMachine *machine
 }
 
@@ -111,6 +122,12 @@ func (f *fixture) runStep(kind stepKind) {
 	}
 	f.disturbStep(s, kind.disturbance)
 	f.followUps.Wait()
+	// An interrupted command is interrupted again.
+	for kind.disturbance == interruption && s.command.err != nil && f.random.IntN(2) == 0 {
+		s.command = s.start(s.directories[0])
+		f.interruptCommand(s.command, f.drawDelay())
+		f.followUps.Wait()
+	}
 	for _, op := range []*operation{s.operation, s.overlapping} {
 		if op != nil && op.undo != nil {
 			op.undo()
@@ -124,14 +141,14 @@ func (f *fixture) runStep(kind stepKind) {
 	}
 }
 
-// drawDelay returns 20 ms to 2.5 s. Each doubling is equally probable.
+// drawDelay returns 20 ms to 1.3 s. Each doubling is equally probable.
 func (f *fixture) drawDelay() time.Duration {
 	return time.Duration((1 + f.random.Float64()) * float64(20*time.Millisecond<<f.random.IntN(6)))
 }
 
 // disturbStep returns once the commands of s have exited and any fault but a lost host has ended.
 func (f *fixture) disturbStep(s *step, kind disturbance) {
-	target, faultDuration := f.drawMachine(), time.Second+2*f.drawDelay()
+	target, faultDuration := f.drawMachine(), time.Second+4*f.drawDelay()
 	if s.zone != noZone {
 		target = selectRandom(f, f.listZoneMachines(s.zone))
 	}
@@ -143,20 +160,35 @@ func (f *fixture) disturbStep(s *step, kind disturbance) {
 		directory := selectRandom(f, f.copies)
 		s.directories, s.overlapping = append(s.directories, directory), f.drawOperation(selectRandom(f, overlappingKinds))
 		f.interruptCommand(s.overlapping.start(directory), commandTimeout)
+	case duplicate:
+		directory := selectRandom(f, f.copies)
+		s.directories, s.overlapping = append(s.directories, directory), &operation{changesLayout: s.changesLayout}
+		f.interruptCommand(s.start(directory), commandTimeout)
+	case lostCopy:
+		s.command.stop(syscall.SIGKILL)
+		if s.hasLostCopy = s.changesLayout && !f.hasAgents; f.hasAgents {
+			requireNoError(f.T, f.runOnMachines(func(m *machine) error {
+				m.agent.stop(syscall.SIGKILL)
+				return f.startAgent(m)
+			}))
+		}
+	case powerLoss:
+		f.printEvent("all machines lose power")
+		machines := f.listMachines(func(*machine) bool { return true })
+		requireNoError(f.T, runConcurrently(machines, (*machine).turnOff))
+		requireNoError(f.T, runConcurrently(machines, f.restartMachine))
 	case fullDisk:
 		f.repeatUntilSuccess(target.fillDisk)
 		f.printEvent("the disk of %s is full for %v", target.address, faultDuration)
 		time.Sleep(faultDuration)
-		requireNoError(f.T, target.freeDisk())
-		f.restartMachine(target)
+		requireNoError(f.T, errors.Join(target.freeDisk(), f.restartMachine(target)))
 	case reboot:
 		f.printEvent("machine %s is off for %v", target.address, faultDuration)
 		requireNoError(f.T, target.turnOff())
 		time.Sleep(faultDuration)
-		target.turnOn()
-		f.restartMachine(target)
+		requireNoError(f.T, f.restartMachine(target))
 	case lostHost:
-		s.lostMachine = target
+		s.lostMachine, target.isLost = target, true
 		f.destroyMachine(target)
 		f.interruptCommand(s.command, faultDuration)
 	}
@@ -175,17 +207,26 @@ func (f *fixture) interruptCommand(command *process, timeout time.Duration) {
 }
 
 // restartMachine does what the service manager of m does. A refused `up` is repeated by startAllHosts.
-func (f *fixture) restartMachine(m *machine) {
-	if f.hasAgents {
-		requireNoError(f.T, f.startAgent(m))
-	} else if err := f.startNodes(m); err != nil {
+func (f *fixture) restartMachine(m *machine) error {
+	if m.turnOn(); f.hasAgents && m.zone != noZone {
+		return f.startAgent(m)
+	} else if !f.hasAgents && f.startNodes(m) != nil {
 		f.printEvent("`up` has failed on %s", m.address)
 	}
+	return nil
 }
 
 // resolveStep ends the operations of s, and replaces a lost host. It reports whether the operation must have had its effect.
 func (f *fixture) resolveStep(s *step) (isComplete bool) {
 	isCancelled := s.command.err != nil && f.random.IntN(2) == 0
+	if s.hasLostCopy {
+		f.recoverCopy(s.directories[0])
+		return false
+	}
+	// Without agents, the manual replaces a host only after a cancellation, but a resharding may permit it earlier.
+	if s.lostMachine != nil && !f.hasAgents && s.changesLayout && s.zone == noZone && !isCancelled && f.tryReplacement(s.directories[0], s.lostMachine) {
+		s.lostMachine = nil
+	}
 	hasConflict := s.overlapping != nil && (s.changesLayout || s.overlapping.changesLayout)
 	if hasConflict || s.changesLayout && (isCancelled || s.lostMachine != nil && !f.hasAgents) {
 		f.cancelOperations(s.directories...)
@@ -197,7 +238,7 @@ func (f *fixture) resolveStep(s *step) (isComplete bool) {
 	if s.lostMachine != nil {
 		f.replaceMachine(s.lostMachine)
 	}
-	if s.command.err != nil {
+	if s.command.err != nil && !s.mayFail {
 		f.repeatUntilSuccess(func() error { return f.repeatOperation(s) })
 	}
 	if s.changesLayout {
@@ -209,11 +250,17 @@ func (f *fixture) resolveStep(s *step) (isComplete bool) {
 	return true
 }
 
+var finishedResizePattern = regexp.MustCompile(`is (already|not) in the cluster`)
+
 // repeatOperation runs the command of s again. After a failure it changes to the current copy if the command's own is refused as outdated.
 func (f *fixture) repeatOperation(s *step) error {
 	s.command = s.start(s.directories[0])
 	err := s.command.waitForExit()
 	if f.followUps.Wait(); err == nil {
+		return nil
+	}
+	// Without agents, a signal can come between the last change of the file and the exit. The step still verifies the effect.
+	if !f.hasAgents && finishedResizePattern.MatchString(s.command.output) {
 		return nil
 	}
 	if !s.changesLayout || strings.Contains(s.command.output, "outdated") {

@@ -60,6 +60,11 @@ func (s *clusterStatus) checkRedundancy() error {
 		if host.State != catalog.HostRemoved && (host.State != catalog.HostActive || host.Status == nil || len(host.Status.OutdatedInstances) > 0) {
 			return fmt.Errorf("host %s is %s with the agent status %+v, expected an active host without a pending restart", host.Address, host.State, host.Status)
 		}
+		for _, other := range s.Managed.Hosts {
+			if other.State == catalog.HostActive && other.Zone == host.Zone && host.NodeCount > other.NodeCount+1 {
+				return fmt.Errorf("host %s has %d nodes and host %s has %d, expected a balanced zone", host.Address, host.NodeCount, other.Address, other.NodeCount)
+			}
+		}
 	}
 	return nil
 }
@@ -189,8 +194,8 @@ func (f *fixture) joinMachine(m *machine, output string) {
 // replaceMachine moves the replicas of the destroyed machine lost to a new one. No move may be planned without agents.
 func (f *fixture) replaceMachine(lost *machine) {
 	f.Helper()
-	successor := f.addMachine()
 	if f.hasAgents {
+		successor := f.addMachine()
 		f.joinMachine(successor, f.repeatCommand("cluster", "invite", f.currentCopy, "--address", successor.address, "--zone", strconv.Itoa(lost.zone)))
 		f.repeatCommand("cluster", "remove-hosts", f.currentCopy, "--hosts", lost.address)
 		return
@@ -198,7 +203,42 @@ func (f *fixture) replaceMachine(lost *machine) {
 	if !slices.Contains(f.loadCurrentFile().GetHosts(), lost.address) {
 		return
 	}
-	f.repeatCommand("cluster", "replace-host", f.currentCopy, lost.address, successor.address)
+	if !f.tryReplacement(selectRandom(f, f.copies), lost) {
+		successor := f.addMachine()
+		f.repeatCommand("cluster", "replace-host", f.currentCopy, lost.address, successor.address)
+		f.startSuccessor(successor, lost)
+	}
+}
+
+// tryReplacement runs `replace-host` once, without agents. If that succeeds, directory becomes the current copy.
+func (f *fixture) tryReplacement(directory string, lost *machine) (isReplaced bool) {
+	f.Helper()
+	successor := f.addMachine()
+	err := f.runCommand("cluster", "replace-host", directory, lost.address, successor.address)
+	if f.followUps.Wait(); err == nil {
+		f.currentCopy = directory
+		f.startSuccessor(successor, lost)
+	}
+	return err == nil
+}
+
+func (f *fixture) startSuccessor(successor, lost *machine) {
+	f.Helper()
 	successor.zone = lost.zone
 	f.repeatUntilSuccess(func() error { return f.installClusterFile(f.currentCopy, successor) })
+}
+
+// recoverCopy replaces the lost cluster file of directory by the latest one of a host, and cancels what the lost one has begun.
+func (f *fixture) recoverCopy(directory string) {
+	f.Helper()
+	var latest *clusterfile.Config
+	for _, m := range f.listMachines(func(m *machine) bool { return m.zone != noZone }) {
+		config, err := clusterfile.Load(m.getDirectory())
+		if requireNoError(f.T, err); latest == nil || config.GetGroups().IsAfter(latest.GetGroups()) {
+			latest = config
+		}
+	}
+	f.printEvent("%s receives %s", directory, latest.Path)
+	requireNoError(f.T, copyClusterFile(latest.GetDirectory(), directory))
+	f.cancelOperations(directory)
 }
