@@ -34,16 +34,7 @@ func drainHosts(command *cobra.Command, managed *agent.Cluster, addresses []stri
 	if err := refuseMoveFlags(command); err != nil {
 		return err
 	}
-	initial, err := managed.GetOverview(command.Context())
-	if err != nil {
-		return err
-	}
-	drained, err := managed.Update(command.Context(), func(document *catalog.Document) error {
-		document.AssignSpares(addresses, func(spare *catalog.Host) bool {
-			return slices.ContainsFunc(initial.Hosts, func(host agent.HostOverview) bool { return host.ID == spare.ID && host.Status != nil })
-		})
-		return document.DrainHosts(addresses)
-	})
+	drained, err := managed.DrainHosts(command.Context(), addresses)
 	if err != nil {
 		return err
 	}

@@ -227,6 +227,9 @@ func TestClusterGrowsAndShrinksWithoutACopiedFile(t *testing.T) {
 	(&testCluster{t: t, directory: c.machines[3].directory}).waitForCommand("12 of 12 nodes ready", "status")
 	c.expectFailure("zone 0 would have 0 hosts", "remove-hosts", "--hosts", "127.0.0.1,127.0.0.4")
 	c.requireCommand("remove-hosts", "--hosts", "127.0.0.1,127.0.0.2,127.0.0.3")
+	// The agents may finish the removal of an interrupted command before its repetition.
+	c.requireCommand("remove-hosts", "--hosts", "127.0.0.1,127.0.0.2,127.0.0.3")
+	c.expectFailure(`"127.0.0.33" is not in the cluster`, "remove-hosts", "--hosts", "127.0.0.1,127.0.0.33")
 	for _, m := range c.machines[:3] {
 		if stores := m.listStores(); len(stores) > 0 {
 			t.Errorf("the removed host %s still has %v", m.address, stores)

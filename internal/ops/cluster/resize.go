@@ -69,7 +69,6 @@ func (s *Supervisor) Resize(ctx context.Context, resize clusterfile.Resize, opti
 	if err := s.runMoves(ctx, planned, &options); err != nil {
 		return err
 	}
-	defer s.waitForSourceExits(ctx, planned)
 	return s.finishResize(ctx, planned, &options)
 }
 
@@ -78,6 +77,8 @@ func (s *Supervisor) finishResize(ctx context.Context, planned *clusterfile.Conf
 	if err := s.waitForAllShards(ctx, options); err != nil {
 		return err
 	}
+	// The command can be repeated only while the file has the plan, so every wait precedes the change of the file.
+	s.waitForSourceExits(ctx, planned)
 	// A growth that began with another copy of the file may have added nodes to the removed hosts.
 	if _, err := s.CheckTopology(ctx); err != nil {
 		return err

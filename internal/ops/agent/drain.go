@@ -1,0 +1,44 @@
+package agent
+
+import (
+	"context"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/puckett-rail/puckett/internal/ops/catalog"
+	"github.com/puckett-rail/puckett/internal/ops/cluster"
+)
+
+// drainedHostsFileName has the addresses of the directory's last accepted removal, one on each line. The catalog forgets a
+// host that has deleted its data, so only this file distinguishes the repetition of a removal from a misspelled address.
+const drainedHostsFileName = "drained-hosts"
+
+// DrainHosts begins the removal of the hosts at addresses, and returns the changed document. It ignores a host that an earlier call has removed.
+func (c *Cluster) DrainHosts(ctx context.Context, addresses []string) (*catalog.Document, error) {
+	initial, err := c.GetOverview(ctx)
+	if err != nil {
+		return nil, err
+	}
+	path := c.directory.getPath(cluster.RunDirectoryName, drainedHostsFileName)
+	return c.Update(ctx, func(document *catalog.Document) error {
+		content, _ := os.ReadFile(path) // Without the file, an address that the document lacks is refused.
+		remaining := slices.DeleteFunc(slices.Clone(addresses), func(address string) bool {
+			wasListed := slices.Contains(strings.Fields(string(content)), address) ||
+				slices.ContainsFunc(document.Hosts, func(host catalog.Host) bool { return host.Address == address })
+			return wasListed && !slices.Contains(document.ListAddresses(), address)
+		})
+		if len(remaining) == 0 {
+			return nil
+		}
+		document.AssignSpares(remaining, func(spare *catalog.Host) bool {
+			return slices.ContainsFunc(initial.Hosts, func(host HostOverview) bool { return host.ID == spare.ID && host.Status != nil })
+		})
+		if err := document.DrainHosts(remaining); err != nil {
+			return err
+		}
+		// A removal can be the remedy for a full disk, so it does not need the file.
+		_ = writeIfChanged(path, []byte(strings.Join(addresses, "\n")+"\n"))
+		return nil
+	})
+}
