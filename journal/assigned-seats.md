@@ -180,3 +180,8 @@ At 6e1b7e41, with each workload's own data set unless stated:
 | The same, 315,000 for 12 s, 3M wallets | | 38/68 (0.43) |
 | `seat-bots`, 200,000 buyers a second for 20 s | No buyer times out | All commit, at 35/71 (0.11) |
 | `seat-maps` | A lag of 300 ms, and a rise of 10% | 158 ms. The rise is missed: 13% (0.56). [The joins](watch.md#the-buyers-p99-while-watchers-join) no longer stand out. |
+
+## Current behaviour in brief
+
+A shard *resolves* a `claim_bits` or `add_first` to steps on single keys when it grants their locks (`lock/choice.go`). Its record and its vote have the result. The coordinator
+puts that in the outcome, from which the ID's shard builds a hold's reversal. Barriers and feeds see only resolved operations.

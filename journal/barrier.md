@@ -63,3 +63,14 @@ Both were found by the simulator, whose clients send no timestamp hint.
 
 After that, 20,000 seeds with 3.2M calls passed. Without the deferral, random seeds fail for exact reads, backups, snapshots and restore points
 within 300 runs each.
+
+## Current behaviour in brief
+
+A deferral lasts about one round. After the timeout below, the leader decides anyway and the barrier fails. It also fails if a leader changes.
+All waiting clients [share the next barrier](shared-barriers.md). Only a cut's client runs the rounds itself.
+
+| Use | Covered keys | Timeout of a deferral | Where the rows as of the timestamp are kept |
+|---|---|---|---|
+| A [barrier read](../docs/contention.md#reading-a-hot-counter) | The keys read | 20 ms to 1 s, by the time of a commit | Undo records in their leaders' memory |
+| A [cut](../docs/architecture.md#cuts) | All | 100 ms to 1 s | A view on all three replicas |
+| A [restore point](../docs/architecture.md#restore-points) | All | 100 ms to 1 s | Nowhere: the backup's feed has the transactions |

@@ -110,3 +110,8 @@ Without a feed, three alternating pairs of 15 s at 400,000 a second on an idle m
 
 In a later profile, the packages of holds, feeds, cuts, barriers and retention had 0.2% of the whole machine in `crush` at 300,000 a second (131 of 66,593 samples, without inlined code). With inlined code, they had one of 81 samples
 in each of two leaders, none in a follower, and 0.3% in the generator. That does not count what their fields add to shared objects.
+
+## Current behaviour in brief
+
+A restore point has nothing invoked after its barrier's advance round, so beside a slow shard the next barrier may overlap the release.
+A restore gives each transaction that a user's feed had not delivered to a shard of the same partition, so cursors stay valid with another shard count.

@@ -250,3 +250,34 @@ Each cell is the p50/p99 in ms of one run (for `audit`, the median of three) wit
 
 The two reports were not kept, so **the violated property is unknown**. Two attempts to reproduce it at abd7b282 were `inconclusive` without a violation:
 everything on 12 cores, and 16 s with the generator on 2 cores and 12.4 stolen. Both had fewer than 46,000 unknown outcomes.
+
+## Shapes against c78ba2f4
+
+Each cell is the p50/p99 in ms of one run of `scripts/compare-shapes` with `--short`. The host stole at most 0.7 cores, or those in parentheses.
+
+| Shape | Calls | c78ba2f4 | 6ff7ae9c |
+|---|---|--:|--:|
+| `trunk-routes` | Purchases | 111/409 (13) | 34/57 (3) |
+| `uneven-shards` | Purchases | 24/37 | 23/41 |
+| `agencies` | Purchases | 41/75 (6) | 36/63 (4) |
+| `long-journeys` | Purchases | 122/250 (9) | 178/418 (11) |
+| `sell-out` | Purchases | 35/69 (3) | 37/72 (3) |
+| `flash-sales` | A burst of 40,000 | 113/183 | 121/178 |
+| `release-day` | A burst of 250,000 | 275/460 | 282/474 |
+| `checkout-crush` | 160,000 holds a second | 25/40 | 24/41 |
+| `browse` | Purchases; exact reads | 24/39; 34/65 | 22/32; 34/53 |
+| `distant-zones` | The same | 94/165; 229/323 (9) | 99/197; 238/353 (9) |
+| `audit` | Purchases | 24/41 | 25/37 |
+| `full-release` | Checkouts | 25/47 | 24/45 |
+| `back-office` | Purchases and exact reads of hot rows | 109/176; 58/129 | 120/207; 60/124 |
+| `mixed-modes` | Purchases; `Transact` | 27/76; 40/251 | 23/62; 33/174 |
+| `bots-one-row` | Buyers | 26/34 | 24/36 |
+| `bots-that-read` | Buyers | 37/118 | 36/113 |
+| `abort-storm` | 1,000 rewrites of one row | 689/1,333 | 698/1,345 |
+| `storm-failover` | The same, with a failover | 880/1,526 | 924/1,578 |
+| `zone-failure` | Purchases | 21/138 | 20/145 |
+| `cold-rows` | Purchases of uncached rows | 7/16 | 7/13 |
+| `failing-bots` | Buyers | 31/46 | 32/44 |
+| `mass-expiry` | Purchases | 21/50 | 21/51 |
+
+In `surge-beside-exact-reads`, abd7b282 refused no bystander, and 2 s after the surge their p99 was 21, 22, 19 ms. In alternation, c78ba2f4 refused 19,923, 345, 0, and had 3,015, 1,106, 36. At most 0.3 cores were stolen.

@@ -133,3 +133,12 @@ A p99 of 25 needs epochs of about 4.5 ms with no slower syncs. But the disk alre
 | An early proposal for a decision that is already late, instead of the next epoch's | By calculation almost half of the epochs have one, and the longer gap after it delays the prepares as much. |
 | Syncs without the inode | A write changes the file's time, and ext4 without a journal then writes the inode. Only the mount option `lazytime`, or a journal, avoids that. |
 | One log for the replicas of a host | It would remove most syncs. But a data directory would no longer hold its replica's commits, on which moves, copies and the rules for lost disks rest. |
+
+## Current behaviour in brief
+
+When the host is short of CPU time, epochs grow by up to 60 ms.
+
+| Shortest wait at full load | 48 shards on 32 cores | On 3 servers of 8 | On 12 servers of 8 |
+|---|--:|--:|--:|
+| Between two epochs | 6.8 ms | 7.2 ms | 4.3 ms |
+| Between two writes to another host | | 1.2 ms | 2.8 ms |

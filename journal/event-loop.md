@@ -102,3 +102,7 @@ and the pace is at most 2 ms), so a lone request never waits for it. See `cache-
 After `kill -9` of all nodes, a node with 790,000 rows and 14 MB of log used 0.74 s of CPU time: 49% to
 warm the row cache, 23% to apply the log, and 6% to open it (`perf record`, 24 nodes). The warm-up
 competed with the replay that serving waits for, and the store now paces it until a read needs it.
+
+## Current behaviour in brief
+
+If the event loop's write to the page cache stalls, another goroutine takes over within 150 ms.

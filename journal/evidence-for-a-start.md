@@ -71,3 +71,7 @@ The seed of a start comes from the kernel, or two restores of one snapshot would
 ## What no check can see
 
 Without a record of [its mount point](bugs/unmounted-disk-counted-as-lost.md), a disk that is not mounted looks like one that was replaced. A machine without any data has only its address and `--host` as evidence.
+
+## Current behaviour in brief
+
+`writes` is updated before each acknowledgement, and synced at each join, once a second and at a stop. A log without that write is outdated. The final frame lasts from a stop until the next join, and proves that a moved copy is current.

@@ -175,3 +175,9 @@ My wrong guess was that the commit path would remain the largest cost after grou
 - An attempt that aborts keeps a member's units until its vote has arrived, up to a round longer than with a branch. Scarce counters have no members, so this matters only while a counter becomes scarce.
 - A lost vote leaves a member beside the branch of the resend, and that branch may wait for the member's units. The participant's sweep repeats the vote, which ends the wait.
 - Wounds and readers scan all groups, which is cheap at a thousand members. If many keys have waiters at once, that needs an index from entries to members.
+
+## Current behaviour in brief
+
+Most prepares are additions or claims that fit. A participant grants such a prepare as a *member*, which has only reservations. To every other request those are additions in progress.
+The members of one coordinator in one batch are a *group*, with one record and one vote. A coordinator's batch has one record for all the members that it commits, each at its own timestamp.
+The journal says which prepares can be members, and how repeated ones are handled.

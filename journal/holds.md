@@ -128,3 +128,14 @@ In the overloaded runs above, the latest expiry began after 3.7 and 7.5 s: the 2
 Seed 98574, one of 100,000, expired a hold 100 ms before its deadline. The leader had paused within an iteration, so the hold's timer started from the time
 before the pause. The first fix started a timer's delay in the next `AdvanceExpiries`, whose time follows all inputs. That needed a list of timers that had not started, and added up to 10 ms
 to a timeout. Now the event loop gives the engine its clock, and a hold reads it once. A read for every message would also have worked, but every purchase would pay for it.
+
+## Current behaviour in brief
+
+A reversal carries the hold's timestamp,
+and fails on a row that was created later. One attempt of an expiry finds all its failed reversals, and the next omits them.
+
+A timeout starts with the decision. A hold has one deadline in *shard time*, the median of three replicas' wall clocks, and one on its shard's [*hold clock*](hold-clock.md), which
+only monotonic time advances. A new leader waits for both.
+
+The shard's leader keeps a timer for each active hold. Many can expire at once, and must not delay buyers, so expiries start in
+groups whose size follows the leader's latency. They bypass [admission](../docs/architecture.md#flow-control). An expiry that needs a silent shard waits for its answer.

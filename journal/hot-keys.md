@@ -88,3 +88,7 @@ because a shard behind a one-way partition keeps sending.
 
 Making the hot shard coordinate additions too would leave no in-doubt holders on the row, and let exact reads through during a
 partition. It would also put every purchase of that row through one coordinator. Not built.
+
+## Current behaviour in brief
+
+While others wait, a first attempt keeps an advisory lock only somewhat longer than the leader's clients usually do, and at least 2 ms. Once a lock has expired under a waiter, any waiter can revoke that attempt's other and later locks on the shard.

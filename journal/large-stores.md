@@ -146,3 +146,7 @@ To turn them into refusals, admission would have to follow the sublevel count. A
 
 Purchases, duplicate checks, old lookups, memory and a restart were measured on one replica, [above](#key-filters). A state transfer, a backup and a restore were measured only at 20M.
 A cluster that was loading 60M for them stopped at about 35M, with a minute of refusals, when other work had saturated the machine's disk. Its leader's memory was 437 MiB at about 14M orders, 409 at 18M and 472 at the end.
+
+## Current behaviour in brief
+
+While a replica installs a state transfer, it ignores its peers, and only tells the leader that it is alive. Under load, a large transfer accelerates to 128 MiB/s.

@@ -32,3 +32,7 @@ state of an `Attempt`, which is now `transact.FetchCommitted`. The call report s
 
 Simulator seeds 1 to 60 gave identical traces before and after. By Cachegrind, as the difference between 600,000 and 200,000 iterations, `BenchmarkCommit` took 3,508 instructions before and 3,519 after.
 `BenchmarkGetBounds` rose from 2,105 to 2,156 while `Session` forwarded that call, so it embeds the reader instead, at 2,141.
+
+## Current behaviour in brief
+
+A purchase passes `client/async.go`, `net/driver/submit.go`, `session/commit`, `session/exchange`, `net/transport`, `eventloop/loop.go` and `txn/dispatch.go`, and then `txn/commit`. Once a batch has committed, `Engine.Apply` sends the votes and answers that waited for it.

@@ -110,3 +110,8 @@ Two further codes omit those. For 500 real batches of one leader, with 86 purcha
 | After | 18.4 | 35.8 | 70.2 | 18.6 | 143.7 | 461, 428 |
 
 Batches below 3.5 KiB are no longer compressed, because they take one block of the disk either way. See [low load](epochs.md#low-load-again).
+
+## Current behaviour in brief
+
+The columns omit each field that an earlier record of the batch predicts; `txn/protocol/columns.go` defines them. The values are a Snappy block if they repeat.
+A column has its length, and then its Huffman code, which is a table and four streams as in the literals of Zstandard, or an empty code and its bytes.

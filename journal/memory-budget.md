@@ -89,3 +89,19 @@ The last would have kept both mechanisms, and the rare one for exactly the large
 | Key filter | Stops growing. If it is too large already, a refresh loads what a warm-up would, while the old one answers. Like any refresh, that needs up to two new filters for a while. |
 
 Folding a Bloom filter in half needs no scan, but it fits only ratios of two and raises the false positives to 2%, so a refresh would have followed anyway. It was not built.
+
+## Current behaviour in brief
+
+| share | use | growth | at its bound |
+|--:|---|---|---|
+| 35%, at most 160 MiB | Two write buffers with their indexes | From 16 MiB each, doubling if one fills within 5 s or the disk is saturated. | A checkpoint begins. |
+| 8% | Bloom filter of the outcome rows and ended holds, which answers for new transaction IDs | From 4 MiB, in segments that quadruple | It is loaded again without old IDs, or takes half of a small row cache. |
+| 6% | Bloom filter of all other keys | The same | It is loaded again. |
+| 14%, at most 64 MiB | Pebble's block cache | With reads from the tables | |
+| The rest | Row cache, at about 44 bytes a counter. It admits written rows of up to 80 bytes with their key, and active holds, rows of bits and rows read from disk of up to 228. | One hash bucket at a time | A row that has not been used recently is evicted. |
+
+Data may exceed memory: 8 to 16 workers read the other rows, and as many the outcomes. Then, or with random IDs, each checkpoint has a Bloom filter, so a lookup reads one block.
+
+After a start or a state transfer, a scan refills the cache and the filters. The replica serves meanwhile, with `storage.is_warm` false. A follower's scan takes an
+eighth of a core. It [skips long runs of old orders](large-stores.md#key-filters), whose lookups then read the tables. Only IDs other than UUIDv7 outgrow the filters:
+0.3% of new ones reach the disk with 9 bytes of `memory_bytes` for each outcome row.

@@ -124,3 +124,7 @@ the nodes' counters and TCP's state each second. The p99 is in ms.
 
 The phases of alternating seconds did not recur, so their cause is unknown. A second with seals still has two to three times the normal p99. I took no CPU profile, and did not try
 a lower copy rate. Moves run in ascending order of address, and a host's relay is its first follower, so the relay itself moves often: 16 times in the growth of run 3.
+
+## Current behaviour in brief
+
+Connections exchange the locations of the highest generations.

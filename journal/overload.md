@@ -228,3 +228,21 @@ All four runs passed, with a generator lag of at most 24 ms and at most 0.05 sto
 - A killed leader left 85 to 124%. A paused one left 82 to 102%; its phase has up to two seconds at two thirds, and 1,000 to 3,600 unknown outcomes.
 - In the second second after a phase, a light load had a p99 of 23 to 99 ms, against 25 to 87 before the first.
 - With 4 cores for the generator and 8 for the nodes, it fell 2 s behind at 720,000 a second with TLS, and that run was `inconclusive`.
+
+## Current behaviour in brief
+
+These controllers decide when a purchase may proceed. Each follows a measurement. They are in `core/flow` and run in the simulator, except for the pause of a client, which is in `net/driver`.
+
+| Controller | What it limits | What it follows |
+|---|---|---|
+| The client's window | Unanswered commits at each leader | A mark on the answers that waited long in the leader's queue |
+| Admission by deadline | Arrivals at each queue of the client and the leader, and disk reads | The wait at the best recent rate. One above half of the timeout is refused with a retry delay. After a second of refusals the bound is 250 ms. |
+| The concurrency limit | A leader's transactions in progress, and its unanswered prepares to each other shard | Their latency, so a slow shard delays only its own transactions. The target is a sixth of the clients' timeout, between 40 and 500 ms. |
+| The [write limit](write-limit.md) | The bytes of the transactions and prepares that a leader starts | The speed of its own checkpoints and compactions, once those would fall behind |
+| [Epochs](../docs/architecture.md#network) | How often leaders wake and sync | The number of nodes that wait for the relay, and how late it runs. A client pauses for 1/16 of its latency. |
+
+A burst is therefore queued and served, and lasting excess is refused inside the client. Distance is no congestion: a limit, or a window without marks, stays large enough for the recent rate at the current round trip. Resolutions and the commits of
+read-then-write transactions go first. Transactions that cost 16 KiB or more yield to small ones, and log their large values ahead in
+chunks, so that no purchase waits behind a large entry. Failure detection grows with the vote delay.
+
+Once 1,024 of a leader's transactions or 8 MiB wait for locks, only those that need a blocking key [wait behind them](bugs/lock-waiters-blocked-unrelated-rows.md).

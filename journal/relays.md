@@ -129,3 +129,8 @@ and each hop through a relay about 5 ms. The machine's budget of writes was divi
 With `leader_zone`, a host now expects all its nodes to lead, for its pace and for its number of relays.
 
 The p99 then fell from 119 to 91 ms, and an entry waited 2.4 ms (0.01 stolen; up to 103 ms in a run with 1.0). The shorter epochs and the relays cost 149 instead of 84 us of CPU time a purchase, on a machine that is still half idle.
+
+## Current behaviour in brief
+
+**Relays.** From 12 shards, a leader sends its messages for other shards through a *relay*: a goroutine in a follower's process on the same host, which merges them by destination. A host has one relay for
+every 64 nodes. A busy Go client on another machine [uses the relays too](client-relays.md). Raft's messages go directly, and one user's processes on one machine use Unix sockets.

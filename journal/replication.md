@@ -122,3 +122,8 @@ the 97.5th percentile of seeds. The table has the simulated time to 10 commits a
 | Both, which was kept | 52.4 s | 67.7 s | 76.2 s |
 
 The gain is small, and the limit is still near the tail. Unlimited doubling would delay the recovery after a long fault.
+
+## Current behaviour in brief
+
+**Large entries.** Raft repeats an append until it is acknowledged, so every entry must be deliverable. A leader sends an append above 8 MiB in acknowledged fragments, with heartbeats between them.
+The simulator fails a run in which any message exceeds the transport's limit of 16 MiB.

@@ -87,3 +87,7 @@ One flood of the largest `CommitBatch` caused an election in that run. Four more
 A first version refused after 0.1 s without progress in every case, which refused 29% of 3,000 callers' claims on distinct rows of 16 KiB on four cores. With 0.5 s it was 21%.
 That was the wrong guess: most of those rows came from the disk, and could not wait. With the second budget it is 3%. Each figure is one run on a busy machine.
 Another first version left the SDK unchanged. It took a wide claim for a small commit and resent it, so 439 of 1,000 ended as `unknown`. None did once the SDK used the measure.
+
+## Current behaviour in brief
+
+All limits in bytes count a request's [*cost*](../docs/api.md#limits-between-clients) (`core/cost`). Only a row's shard knows its size, so it paces the transactions with large rows.

@@ -124,3 +124,9 @@ The first version ended a slice only in the periodic sweep, and missed most: the
 
 **What remains.** With syncs of 250 ms, 333 of 21,500 buyers still time out or end as unknown. Refusing an arrival whose backlog has waited for half of its timeout left 168 of those, and refused 1,778 others.
 A third of the timeout left 164, and refused 2,385. A refusal does not shorten the wait of those who are queued, so neither was adopted.
+
+## Current behaviour in brief
+
+An undecided return pauses a train's buyers. So for 2 s after 16 have waited, its refunds, releases and expiries share one pause every eight commit times or more, at most 1.6 s apart, or twice as far while buyers from before the last pause still wait.
+`puckett_grouped_returns_total` counts them. A shard refuses those beyond 4,096 or 4 MiB as overloaded. A `Transact` with locks never waits.
+A cart change that takes back what it has released pauses no one. One that is still blocked after four commit times, and at least 250 ms, moves to the next pause, or is refused as overloaded if its timeout is too short for that.

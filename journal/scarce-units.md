@@ -113,3 +113,14 @@ send the next buyers there directly. Simulated time, with 10,000 buyers and 200 
 
 The tail is made of buyers with two scarce legs, which wait for one row's pending restock and then for the other's. It is about twice the uncontended p99 of 31 ms, and only shorter
 reservations would lower it. [Sold-out rows](sold-out-rows.md) has those, and there the same memory did pay.
+
+## Current behaviour in brief
+
+A transaction that needs scarce units runs in three steps:
+
+1. Every shard evaluates its guards. The shards without scarce counters prepare, and the others reserve nothing.
+2. If no guard has failed, the participants with scarce counters prepare, once the coordinator's own counters have free units. This costs one more round.
+3. The coordinator takes the scarce units of its own shard and decides at once, so those are never reserved.
+
+So that additions do not wait behind them forever, a queued first attempt moves to a later group.
+The oldest moves, by up to 1.6 s, only if its leader is overloaded and it stops 256 additions while others that are 200 ms older go first. A row has about 40 turns a second if these transactions lock rows of several shards, and those beyond that rate time out.

@@ -68,3 +68,7 @@ Batches, streams and HTTP/1 with the default timeout of 10 s had 90% or more bef
 **Wrong guess.** That the newest call should always start first. With weights, eight batch callers had a p99 of 1,400 ms against 450, and under overload the oldest calls all took the costly path to a refusal.
 
 **What remains.** The fifty streams still have seconds with tens of thousands of unknown outcomes. *Inferred:* their goroutines delay the SDK's loop beyond the timeout. HTTP/1 has no early refusals; the connection limit bounds its callers.
+
+## Current behaviour in brief
+
+An API server limits its calls' memory, and paces them so that they do not delay its event loops (`node/admission`). It refuses excess HTTP/2 calls from their headers, before `net/http` reads them.

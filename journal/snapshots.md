@@ -49,3 +49,9 @@ One run of `workloads/audit.yaml` on 144 nodes, extended to 45 s with the audit 
 the orders took 28 s and balanced, beside 249,600 purchases a second. The median of the buyers' p99 in each second rose from 52 to 58 ms, and its mean from 51 to 66 ms.
 The second of the opening had 111 ms. That machine's noise is as large as the effect, so this does not establish a bound. `VisitRows` reads four shards at a time;
 fewer would trade the audit's duration for latency, and were not tried.
+
+## Current behaviour in brief
+
+A user's [snapshot](../docs/data.md#snapshots) is a *reader's cut*. Because the read role may take it, it has no outcome rows, and each leader limits it.
+Any client can advance a clock past the timestamp that a reader has chosen, so a repeated attempt takes the highest threshold of its arm round instead.
+A restarted leader may not know a snapshot's age, so a follower asks it to close one that is an hour old.

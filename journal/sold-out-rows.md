@@ -57,3 +57,7 @@ encoding and other changes, so only the table above separates the gains. Cells a
 | Its restocks, which drains stop | | 63 | 59 |
 
 On a shared machine with one stolen core, the steep mix had 118 ms instead of 627, at a round trip of 3 to 4 ms. None of its exact reads timed out, against 14%.
+
+## Current behaviour in brief
+
+A buyer that must wait on a hot row is *redirected* to the row's shard, which coordinates it. For 500 ms the client sends up to 1,024 others there directly.

@@ -70,7 +70,7 @@ are sorted at once, while they are in the CPU cache (0.2 ms), and scans and chec
 
 There is one Bloom filter for all keys, and Pebble's are off. This was reasoned, not measured by itself:
 they need the same bits in the block cache, and a lookup still visits each table. The filter has a fixed
-size, so it degrades as rows pile up. `docs/storage-format.md` has the sizing rule.
+size, so it degrades as rows pile up. [The memory budget](memory-budget.md#current-behaviour-in-brief) has the sizing rule.
 
 The warm-up after a restart races with writes. It needs no versions: until it ends, the loop's filter holds
 exactly the keys written since it began, so a row that the filter may contain is skipped.
@@ -165,3 +165,17 @@ unpaced writes was not measured.
   Recovering inside `Open` did not work for that reason. `Open` now writes a probe file first.
 - The first version of that probe created the directory without a sync. Pebble then no longer synced its parent,
   and a power loss dropped the whole store. `TestCrashAtEveryFileOperation` caught it before the commit.
+
+## Current behaviour in brief
+
+A checkpoint begins when the write buffer is 70 to 90% full, or when the replica asks. A job writes its rows and record to tables, which
+Pebble ingests atomically. It ends when the next buffer has 80% of that size, and bypasses the page cache unless lookups read the tables.
+
+Each large range of new keys, such as those with a UUIDv7, [gets its own table](table-boundaries.md#design), which is not compacted again. Rows with random IDs are.
+
+Compaction starts after 9 to 14 checkpoints, and its [pace](large-stores.md#random-ids) rises as they accumulate. On a saturated disk, both pause for the logs until they are urgent.
+
+A replica stops applying entries while both buffers are full, and a checkpoint waits at 48 uncompacted ones. A leader avoids both: it [limits its writes](write-limit.md) to the free space
+divided by the time that the checkpoint or compaction needs, and refuses the excess as `overloaded`. Its status then has that rate, in bytes a second, as `storage.write_limit`.
+
+A deleted row stays as a tombstone until a compaction. Scans that pass many of them start a checkpoint or compact their range.

@@ -136,3 +136,8 @@ leaders ahead of load is untried.
 Linux doubles a multithreaded process's descriptor table with an RCU grace period. A loop of `dup` calls
 measured 25 to 48 ms for each doubling, which would stall the loop while the mesh is dialed. A node grows its
 table once at start, in the background. The effect on a cluster was not measured.
+
+## Current behaviour in brief
+
+**A silent connection.** A node or relay answers all input within a second, if necessary with an empty frame. A sender that reads nothing for 5 to 6 s dials again.
+[Idle connections](bugs/idle-silent-connections.md) are checked too.
