@@ -21,6 +21,8 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+
+	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 )
 
 const earlyPath = "/early"
@@ -272,6 +274,32 @@ func TestDataFrameAboveTheClientsWindowIsSplit(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Flow control applies only to DATA, so a PING must pass a window of 0.
+func TestKnownIssuePingWaitsForTheClientsWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newScriptedClient(t, 0)
+		c.openStream(1, earlyPath, true)
+		c.expectPassedFrames("")
+		c.expectOutputAfter(earlyWriteInterval, "HEADERS:1 DATA:1 HEADERS:1")
+		var frames bytes.Buffer
+		framer := http2.NewFramer(&frames, nil)
+		c.requireSuccess(framer.WriteData(3, true, make([]byte, initialWindowBytes)), framer.WritePing(true, [8]byte{}))
+		go func() { _, _ = c.connection.Write(frames.Bytes()) }() // The output is compared below.
+		defer c.connection.markClosed()
+		time.Sleep(time.Second)
+		synctest.Wait()
+		var violation error
+		switch actual := formatFrames(&c.output); actual {
+		case "DATA:3":
+			violation = fmt.Errorf("the client gets %q within a second, expected a PING too", actual)
+		case "DATA:3 PING:0":
+		default:
+			t.Fatalf("the client gets %q, expected the part of the DATA frame that fits", actual)
+		}
+		knownbug.ExpectFailure(t, "An exhausted HTTP/2 window can close a connection", violation)
+	})
 }
 
 func TestEarlyStreamReturnsItsWindowUntilItsRequestEnds(t *testing.T) {
