@@ -33,8 +33,7 @@ type mesh struct {
 	// isDirectLinkCut drops the packets between client and leader.
 	isDirectLinkCut bool
 	unsentBytes     int
-	// byteAge and messageAge are the results of GetInputAges.
-	byteAge, messageAge time.Duration
+	progress        InputProgress
 }
 
 type meshPort struct {
@@ -45,14 +44,10 @@ type meshPort struct {
 func (p meshPort) Send(to wire.Address, payload []byte) {
 	p.queue = append(p.queue, packet{p.self, to, bytes.Clone(payload)})
 }
-
-func (p meshPort) GetInputAges(wire.Address) (byteAge, messageAge time.Duration) {
-	return p.byteAge, p.messageAge
-}
-
-func (p meshPort) GetUnsentBytes(wire.Address) int { return p.unsentBytes }
-func (meshPort) GetRole(wire.Address) wire.Role    { return wire.RoleRead }
-func (meshPort) GetClientName(wire.Address) string { return "reader" }
+func (p meshPort) GetInputProgress(wire.Address) InputProgress { return p.progress }
+func (p meshPort) GetUnsentBytes(wire.Address) int             { return p.unsentBytes }
+func (meshPort) GetRole(wire.Address) wire.Role                { return wire.RoleRead }
+func (meshPort) GetClientName(wire.Address) string             { return "reader" }
 
 func newMesh() *mesh {
 	m := &mesh{now: time.Second, isDirectLinkCut: true, nodes: make([]*Node, shardCount*keyspace.ReplicaCount)}
@@ -207,7 +202,7 @@ func TestLargeMessageExplainsSilenceOnlyWhileItsConnectionMakesProgress(t *testi
 	} {
 		m := newMesh()
 		message := append([]byte{byte(wire.KindResponse)}, make([]byte, transferTime/time.Second*minBytesPerSecond)...)
-		if m.byteAge, m.messageAge = test.byteAge, test.messageAge; test.isDownload {
+		if m.progress = (InputProgress{ByteAge: test.byteAge, MessageAge: test.messageAge}); test.isDownload {
 			m.client.Receive(leader, message)
 		} else {
 			m.client.Send(leader, message)
@@ -215,6 +210,22 @@ func TestLargeMessageExplainsSilenceOnlyWhileItsConnectionMakesProgress(t *testi
 		if delay := m.searchForwarder(t); delay < test.expectedDelay || delay > test.expectedDelay+slowProbeInterval+probeInterval {
 			t.Errorf("%s: the client switched after %v, expected the first round of probes after %v", name, delay, test.expectedDelay)
 		}
+	}
+}
+
+func TestFirstLargeResponseExplainsSilenceWhileItArrives(t *testing.T) {
+	m := newMesh()
+	m.progress.IncompleteBytes = largeMessageBytes
+	for endTime := m.now + 10*time.Second; m.now < endTime; m.now += probeInterval {
+		m.client.ReportSilence(leader)
+		m.deliverPackets()
+	}
+	if count := m.client.CountForwardedPaths(); count != 0 {
+		t.Fatalf("%d paths are forwarded during the download, expected 0", count)
+	}
+	m.progress.MessageAge = downloadProgressTimeout
+	if delay := m.searchForwarder(t); delay > slowProbeInterval+probeInterval {
+		t.Errorf("the client switched %v after the timeout of the download, expected the next round of probes", delay)
 	}
 }
 

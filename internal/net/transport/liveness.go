@@ -39,14 +39,14 @@ type livenessState struct {
 
 var _ forward.InputMonitor = (*Transport)(nil)
 
-// GetInputAges implements forward.InputMonitor.
-func (t *Transport) GetInputAges(node wire.Address) (byteAge, messageAge time.Duration) {
+// GetInputProgress implements forward.InputMonitor.
+func (t *Transport) GetInputProgress(node wire.Address) forward.InputProgress {
 	l := t.getLink(node)
 	if l == nil || l.peer.current == nil {
-		return math.MaxInt64, math.MaxInt64
+		return forward.InputProgress{ByteAge: math.MaxInt64, MessageAge: math.MaxInt64}
 	}
-	now := readClock()
-	return now - l.peer.current.byteTime, now - l.peer.current.messageTime
+	now, c := readClock(), l.peer.current
+	return forward.InputProgress{ByteAge: now - c.byteTime, MessageAge: now - c.messageTime, IncompleteBytes: len(c.input.data)}
 }
 
 func (c *connection) expectInput() {
