@@ -57,3 +57,7 @@ passed, and it runs 100 by default. The `TestAcceptedLoss` scenarios run it with
 `TestSeedsPassWithAnAcceptedLossDuringTheWorkload` runs the random workload through the loss, and requires that its IDs resolve and its locks end. A second workload, on other keys, starts when the shard resumes, and must pass the checker.
 In 35 of 2,000 seeds, the absent replica discarded its files before the further lost disk had caught up. That began another history, although the third replica had every commit, until a [loss bound](consent-to-a-loss.md) proved that.
 `-custom-runs N` sets the number of seeds.
+
+## Current behaviour in brief
+
+For `replace-host`, a peer does not count if it is empty, is known to be rolled back, or had not caught up. One that has rebooted since the old machine died may have an older disk.

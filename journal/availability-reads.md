@@ -33,3 +33,7 @@ beside purchases at 19 and 32 ms (one run, 0.6 stolen cores). Three full-length 
 Bounds that covered both outcomes of an unapplied decision would need no wait. Omitting that wait altogether lowered the simulated p99 on sold-out rows only from 19 to 17 ms, so they were not built.
 
 Not tried: bounds from followers, and answers that bypass the pace of the leader's writes to clients.
+
+## Current behaviour in brief
+
+`GetBounds`, and the vote of a participant whose guard has failed, usually need no batch and no sync. The leader answers once a follower has confirmed that it still leads.

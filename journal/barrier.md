@@ -74,3 +74,5 @@ All waiting clients [share the next barrier](shared-barriers.md). Only a cut's c
 | A [barrier read](../docs/contention.md#reading-a-hot-counter) | The keys read | 20 ms to 1 s, by the time of a commit | Undo records in their leaders' memory |
 | A [cut](../docs/architecture.md#cuts) | All | 100 ms to 1 s | A view on all three replicas |
 | A [restore point](../docs/architecture.md#restore-points) | All | 100 ms to 1 s | Nowhere: the backup's feed has the transactions |
+
+A leader keeps 16 MiB for all barrier reads, and discards the largest first.

@@ -52,3 +52,7 @@ a shared machine, whose noise is larger than any difference:
   without the challenge had passed; the test now revokes a real token.
 - A bucket is up to 50% wide, so a timeout of 5 s shows as a p99 of 6.1 s. Finer buckets would multiply the series of every histogram.
 - A call counts when it ends. In the first seconds of an outage the calls still wait, and only the shard's state shows it.
+
+## Current behaviour in brief
+
+A server cannot see the time that a call waits in its client, or a refusal there, so each Go client, gateway and node reports its finished transactions to one node every 100 ms. A refused or unknown one counts as its whole timeout, because refusals would otherwise lower the latency.

@@ -117,3 +117,9 @@ The rate is a 144th of the host's, because a whole zone may return. So one kille
 
 A zone's return then takes 62 shares instead of 48, for its first seconds. That was not measured. Together with the [smaller segments](long-peak.md), a follower that was killed for 1 s at 400,000 purchases a second
 on 144 nodes had opened its files 1.1 s after its start, and was ready after 3.8 s (one run, on a quiet machine).
+
+## Current behaviour in brief
+
+With `catch_up_bytes_per_second` at 0, a host's nodes divide 8 MiB a second for each core; two starts get up to eight shares.
+
+When all hosts start, [the leaders go first](group-start.md).

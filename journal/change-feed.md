@@ -115,3 +115,8 @@ in each of two leaders, none in a follower, and 0.3% in the generator. That does
 
 A restore point has nothing invoked after its barrier's advance round, so beside a slow shard the next barrier may overlap the release.
 A restore gives each transaction that a user's feed had not delivered to a shard of the same partition, so cursors stay valid with another shard count.
+
+`ReadFeed` yields after each call, unless it reads a backlog. It then keeps its subscription for up to 500 ms after the first batch, while each call follows within half of the time that this batch took to read. In a backlog that an in-doubt transaction has left, or in which the call did not advance the cursor, the subscription is reserved for each next call for 1 s.
+
+A reader merges the shards' transactions by timestamp. Each batch has a *resolved timestamp*, and the shard's later decisions are all above it.
+The reader delivers the transactions up to the lowest of those, and advances the clocks of idle shards. It needs no barrier, and delays no transaction.

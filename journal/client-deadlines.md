@@ -20,3 +20,7 @@ retries after `unknown` says so with `WasUnknown`.
 **The function's error in `Transact`.** Validating the reads is not enough. A rerun after a lost answer reads the effect of
 its own commit, validates, and would report "sold out" to the buyer who got the last seat. So the ID's outcome is looked up
 after the validation. If there is none but an earlier copy is unanswered, the result is `unknown`.
+
+## Current behaviour in brief
+
+The Go client probes all three replicas once a leader is silent for 100 ms, and sends a request again if a probe is lost.

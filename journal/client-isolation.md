@@ -157,3 +157,32 @@ the later ones are near the limit. Sending one answer in parts would need a chan
 The other long steps in that log are 2 ms to copy and hash a 2 MiB request and 2 ms to start it. Input buffers of stalled uploads take 3 to 28 ms to grow, by copying into
 new memory; a list of fixed chunks would not. A `Client` that is shared with eight large writers delays its purchases by 110 to 250 ms in their first second,
 probably while its loop copies their 16 MiB several times.
+
+## Current behaviour in brief
+
+Nodes and gateways keep one slow or [heavy client](earlier-figures.md#heavy-clients) from delaying the others.
+The limits on HTTP calls are shares of one 512 MiB, and shrink in proportion as the others use it.
+A call is *stalled* when its client has fallen 500 ms behind a transfer at 256 KiB/s, or 5 s for a small response.
+On a shard, the size of a request is its *cost*: its bytes, 256 for each key and 16 for each unit beyond the first 64, and the prefix that its candidates share beyond 64 bytes, once for each.
+
+| Resource | Limit | At the limit |
+|---|---|---|
+| Calls in progress on one node | 64 MiB, counting 8 KiB for each call and four times each message above 1 KiB. Another 16 MiB for outcome queries and `Release`, and 16 MiB for `ListNodes`. | Stalled calls are ended. If that frees too little, the new call is refused. |
+| Requests and responses of 16 KiB or more on one node | 128 MiB, counting four times their size | The same |
+| Batches and streams on one node | 64 MiB for commits and as much for bounds, counting about 800 bytes for each unanswered purchase, and 16 for each unit of its result | The same, and streams that are idle for 5 s are ended too. A batch refuses those of its requests that do not fit. |
+| Unanswered requests of one stream | What is free of those 64 MiB, less 16 MiB: from 300 to about 30,000 purchases | The server stops reading, and HTTP/2's flow control stops the client. |
+| Unanswered requests of one stream from the last 10 ms | 256 for each shard, which allows at least 25,600 a second for each shard | The same |
+| Other responses in progress | One for each connection, and 64 MiB for refusals, 64 MiB for pages at 272 KiB each, and 32 MiB for callers without a token | Stalled responses are ended. If that frees too little, the new request is reset, or without a token its connection is closed. |
+| Results of a stream or watch that its client does not read | 10 s | The stream is reset. |
+| Upload of a unary request | 30 s | The call fails. |
+| Download of a large response | 10 s for each 64 KiB | The response is cut off. |
+| Incomplete requests and unread responses on a node's binary port | 64 MiB in all, and 32 MiB of responses for one client | The client with the most stalled bytes is disconnected. The SDK reconnects and resends. |
+| Transactions of 16 KiB or more, while smaller ones arrive at the shard | A sixth to a third of the leader's time. Only values above 256 bytes are logged in chunks. A transaction of smaller values gets as little as 1 MiB/s if it takes over four times as long as a small one. | They wait, and are refused near their deadline. |
+| Reads of more than 16 KiB or 128 keys from one shard, while small transactions arrive there | 128 MiB/s, and 32 MiB/s for values above 256 KiB. Clients take turns, each with its oldest call first. | They wait, and are refused after half of their timeout. |
+| Transactions that other shards have prepared on one shard | 12 MiB for parts of 16 KiB or more, and as much for smaller ones. Those that wait for a lock get half, or three quarters up to 1 KiB. Up to 6 MiB in doubt do not count. | A further one is refused as `overloaded`, unless its coordinator's parts are within 6 MiB divided by the number of shards, or all others are in doubt. |
+| Transactions of 4 KiB or more with the rows that they search or rewrite | 1 GiB/s, and a third of the leader's time while smaller ones arrive. Those from 64 KiB have as much again. None starts while the log is behind. | They wait. From 64 KiB, at most 2,048 do. |
+| Rows of bit operations and stored holds that transactions use on one shard, and separately the additions that one coordinator's releases reverse, counting 512 bytes and the key for each | 24 MiB for transactions with 16 KiB or more of them, and as much for smaller ones. Up to 24 MiB of rows in doubt do not count. | A further one with more than 4 KiB is refused as `overloaded`, for rows after up to 0.5 s without progress. |
+| Keys and values of the reads above 1 KiB that wait for a lock on one shard | 32 MiB | The youngest is retried until its deadline. |
+| Values of calls that wait for another shard | 64 MiB for each event loop of a client or server, for each of: `Read` and `Fetch`; reads of a snapshot; `Scan`, which has up to 1 MiB from each shard | A further call with more than 8 KiB is refused as `overloaded`. `Read` and `Fetch` first read those values again, once their other shards have answered. |
+| Rows that one client has not yet received from a leader | 16 MiB | Its further reads and scans wait. |
+| Lock of a `Fetch` | [A few milliseconds to 3.2 s](../docs/contention.md#read-then-write-transactions) | The next waiter gets the row. |

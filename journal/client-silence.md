@@ -45,3 +45,7 @@ Medians in ms of three alternating runs through a gateway, on a busy machine:
 | Python, scan of 900 KB | 16.7, 12.5, 10.5 | 11.6, 11.0, 11.3 |
 | Node.js, read of one key | 5.2, 3.7, 4.0 | 3.8, 3.7, 3.8 |
 | Node.js, scan of 900 KB | 21.4, 14.3, 15.8 | 15.3, 15.5, 15.2 |
+
+## Current behaviour in brief
+
+A client tries the other servers before it returns to one that it has left.

@@ -142,3 +142,7 @@ When the host is short of CPU time, epochs grow by up to 60 ms.
 |---|--:|--:|--:|
 | Between two epochs | 6.8 ms | 7.2 ms | 4.3 ms |
 | Between two writes to another host | | 1.2 ms | 2.8 ms |
+
+A leader uses spare CPU time for shorter epochs, so a purchase costs less at a higher rate.
+
+Every third write of a relay to a leader starts an epoch. A lone purchase hardly waits.

@@ -40,3 +40,9 @@ The outbox of a source has every value that its slots get during the copy, and a
 | It resets its cursor, and deletes the rows | Chosen. The source keeps the rows and the whole outbox until the adoption. |
 
 The age is logged as a wall clock, because frequent changes of leader would otherwise reset it.
+
+## Current behaviour in brief
+
+Checkpoints and rewrites stop yielding to commits as they become late.
+
+A leader's timeout for a state transfer without progress doubles with each installation that outlasts it and completes, until the follower has caught up.

@@ -74,4 +74,6 @@ Without a record of [its mount point](bugs/unmounted-disk-counted-as-lost.md), a
 
 ## Current behaviour in brief
 
-`writes` is updated before each acknowledgement, and synced at each join, once a second and at a stop. A log without that write is outdated. The final frame lasts from a stop until the next join, and proves that a moved copy is current.
+The field `writes` of a node's record in `directories/` is updated before each acknowledgement, and synced at each join, once a second and at a stop. A log without that write is outdated. The final frame lasts from a stop until the next join, and proves that a moved copy is current.
+
+`directories/` has, for each node, the data directories that it has used on this machine, and a recent write to its log.

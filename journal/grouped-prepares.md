@@ -180,4 +180,3 @@ My wrong guess was that the commit path would remain the largest cost after grou
 
 Most prepares are additions or claims that fit. A participant grants such a prepare as a *member*, which has only reservations. To every other request those are additions in progress.
 The members of one coordinator in one batch are a *group*, with one record and one vote. A coordinator's batch has one record for all the members that it commits, each at its own timestamp.
-The journal says which prepares can be members, and how repeated ones are handled.

@@ -92,3 +92,5 @@ partition. It would also put every purchase of that row through one coordinator.
 ## Current behaviour in brief
 
 While others wait, a first attempt keeps an advisory lock only somewhat longer than the leader's clients usually do, and at least 2 ms. Once a lock has expired under a waiter, any waiter can revoke that attempt's other and later locks on the shard.
+
+An older waiter also revokes a younger advisory lock.

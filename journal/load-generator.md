@@ -85,3 +85,13 @@ These are single runs of 7 s with 2.8M rows, on 24 cores of a shared machine.
 - **The Go scheduler took 2.2 of the generators' 7 cores.** Each timer that readies a goroutine also wakes a second thread, which finds no work. A generator with at most 5,000 requests a second now uses one processor, and the scheduler's part fell to 0.6.
 
 What remains is the price of small batches. A client wakes with two or three requests, and pays a `send` and a `read` for each (13 us), and so does its leader (17 us). The rest is its cold caches.
+
+## Current behaviour in brief
+
+A lagging generator would understate the load, so it saves CPU time:
+
+- It asks `CheckOverload` before it builds a commit. A request that the SDK would refuse is counted, but is not in the history.
+- If it falls behind by a sixteenth of the timeout, it lowers the CPU priority of its own cluster's nodes, as if it had a machine of its own.
+- If it still falls behind by half of the timeout, the run is inconclusive.
+
+A worker resolves 8,192 unknown outcomes at a time, and `max_resolve_after_heal_ms` includes the wait behind those.

@@ -187,3 +187,7 @@ Damage to a skipped segment is not reported, and loses nothing: its entries are 
 
 The second row is the gain of the trigger, and the fourth that of the shorter scan. The more frequent checkpoints cost no measurable CPU time at this rate. Opening the files is still most of the time.
 This machine did not reproduce the 10 s, so it shows the proportion only.
+
+## Current behaviour in brief
+
+A start discards, unread, what is more than one segment before the store's checkpoint, so a replica that was further behind then receives a state transfer.

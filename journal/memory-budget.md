@@ -105,3 +105,5 @@ Data may exceed memory: 8 to 16 workers read the other rows, and as many the out
 After a start or a state transfer, a scan refills the cache and the filters. The replica serves meanwhile, with `storage.is_warm` false. A follower's scan takes an
 eighth of a core. It [skips long runs of old orders](large-stores.md#key-filters), whose lookups then read the tables. Only IDs other than UUIDv7 outgrow the filters:
 0.3% of new ones reach the disk with 9 bytes of `memory_bytes` for each outcome row.
+
+From its share of the host, each node sets aside 48 MiB for the process, and a tenth of the rest, up to 48 MiB, so that garbage collections are rarer. When a budget is lowered, a full row cache shrinks by 32 MB a second.

@@ -52,3 +52,27 @@ One run each, on a shared and loaded 32-vCPU machine, before the fixes in `bugs-
 | 13 overlapping repeating faults (221 or 222 in 90 s), 4 to 8 shards, 8 seeds | pass | 1.1 s | 1.7 s |
 
 Four of the last row's runs kept only 200 KB of log, and used backups, TLS, relays, or a fixed concurrency mode.
+
+## Current behaviour in brief
+
+Each fault must show this evidence that it took effect:
+
+| `kind` | evidence |
+|---|---|
+| `kill` | A process that answered has ended. |
+| `pause` | A status request stays unanswered. |
+| `power_loss` | As for `kill`. |
+| `wipe_disk` | The node reports an empty start. |
+| `restore_old_disk` | The node's log had grown since the copy. |
+| `corrupt_disk` | The node reports corruption. |
+| `destroy_host` | `max_time_to_full_redundancy_ms` |
+| `reshard`, `migrate` | It completes. |
+| `slow_disk` | Delayed syncs. |
+| `slow_cpu` | The node has counted SIGCONT signals. |
+| `full_disk` | Failed writes. |
+| `partition` | Dropped messages. |
+| `delay` | Delayed messages. |
+| `packet_loss` | Lost packets. |
+| `bandwidth` | Limited bytes. |
+| `reset_connections` | Closed connections. |
+| `clock_skew` | Shifted clock readings. |

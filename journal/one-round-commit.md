@@ -169,9 +169,11 @@ They took two rounds because a participant with a failed guard stays prepared, t
 
 After the answer, the decision and its acknowledgements follow. Their *commit record* only names the intent or prepare record, so no value is logged twice.
 
-The price is that an attempt with an intent cannot simply abort, since a later leader might commit it. The coordinator must first *withdraw* the intent in its log, which adds a round.
-A new leader asks every participant, and commits if all have prepared. The journal has the rules of that recovery, and those of
-the [*early commit*](early-commit.md), by which a participant with waiters unlocks its rows as soon as the client is answered.
+An attempt with an intent cannot simply abort, since a later leader might commit it. The coordinator must first *withdraw* the intent in its log, which adds a round.
+A new leader asks every participant, and commits if all have prepared.
+By the [*early commit*](early-commit.md), a participant with waiters unlocks its rows as soon as the client is answered.
 
 A transaction takes two rounds if it costs 16 KiB or more, is coordinated by another shard than its ID's, takes its coordinator's locks last, or creates or extends a hold. So does one that locks a
 hot key, has waited for its coordinator's locks, or has been wounded: it is likely to withdraw, which would keep contended locks for longer. The load does not affect the choice.
+
+A transaction of one round has committed as soon as the intent and all prepare records are durable, at the timestamp after the highest vote.

@@ -62,3 +62,14 @@ migrated none of the 9 directories. Old nodes, an old command and the old binary
 With 48 shards, killed after 6 s of `crush`, 144 nodes migrated and served in 4.4 s (one run, on a busy machine).
 
 A node used to read the cluster file again at its first API call, so an edit while it ran broke its API. It now opens its client at the start.
+
+## Current behaviour in brief
+
+A mismatch of these values is refused with an error that names both.
+
+| Checked by | Must match |
+|---|---|
+| A data directory | The cluster ID, the node ID and the shard count |
+| A node's start | Its [machine and data directory](../docs/operations.md#the-right-machine-and-directory) |
+| Every binary connection, a client's too | A protocol version, the cluster ID, the shard count, the use of TLS, and the node that was dialled |
+| A connection between nodes | Also the dialer's host and generation, which rises with each move of its replica. A higher generation replaces the known one. |

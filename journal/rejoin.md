@@ -90,3 +90,7 @@ one. A full `/dev/shm` no longer blocks a start either. Ignoring the markers of 
 with one machine dead, so a start moves a private one into the directory.
 
 [Exclusion](exclusion.md) lets one reply suffice while a peer is down, and has the rule for a disk rolled back with its marker.
+
+## Current behaviour in brief
+
+Every message carries the known progress of all three replicas, so a peer can still detect a restart marker that was rolled back with its disk.

@@ -127,3 +127,9 @@ The gain is small, and the limit is still near the tail. Unlimited doubling woul
 
 **Large entries.** Raft repeats an append until it is acknowledged, so every entry must be deliverable. A leader sends an append above 8 MiB in acknowledged fragments, with heartbeats between them.
 The simulator fails a run in which any message exceeds the transport's limit of 16 MiB.
+
+For `checkpoint_log_bytes`, entries count as at least 4 KiB on average. For `retained_log_bytes`, an entry counts as at least 4 KiB, except during a catch-up.
+
+A follower waits 45% of `election_timeout` for a leader under load, and up to 9 times that timeout while CPU time is short.
+
+On a busy host, the leader sends to its second follower with every seventh entry.

@@ -48,3 +48,12 @@ The growth was then reopening nodes for their memory budgets while faults paused
 
 - A shard is the source of one migration at a time, and each scans it twice. Spreading ten hot slots takes nine in a row.
 - Without agents, no host confirms a deletion, so the cluster file keeps listing removed nodes on other machines.
+
+## Current behaviour in brief
+
+The shards' logs decide the shard count: commands add a missing shrink to their file,
+and refuse one that lacks a growth, or a second resharding while slots migrate. Of two concurrent changes of the count, the logs admit one. `up` deletes a removed node only once the leaders of all remaining shards confirm its removal.
+
+A new shard starts above the clocks at which all others have logged its epoch.
+
+Each shard count has an *epoch*, and a call on all shards fails with an old one.

@@ -290,3 +290,7 @@ On one machine with `--hosts 12`, 150,000 a second and 0.03 cores stolen, neithe
 `gray-failures` at 47a3dfb0 passed without a refusal, with 0.13 and 0.09 cores stolen. Its worst seconds had 774 ms on one host and 840 with `--hosts 12`, and 92 and 65 ms from 3 s into a fault.
 
 Two mistakes cost time: reading the profiles on the servers took over two minutes, and the replacement above came too late.
+
+## Current behaviour in brief
+
+On one machine with 0.1 cores stolen, [`gray-failures`](../workloads/gray-failures.yaml) refuses nothing. From 3 s into each fault, its worst second has 92 ms, or 65 with `--hosts 12`.

@@ -72,3 +72,7 @@ Batches, streams and HTTP/1 with the default timeout of 10 s had 90% or more bef
 ## Current behaviour in brief
 
 An API server limits its calls' memory, and paces them so that they do not delay its event loops (`node/admission`). It refuses excess HTTP/2 calls from their headers, before `net/http` reads them.
+
+A server short of CPU time queues unary calls above 128, counting a batch once for each KiB. It starts the newest first once the oldest has waited for a quarter of its timeout, and refuses those that have
+waited for half of their timeout, with a delay of up to 30 s. While that queue is too long, it refuses further HTTP/2 calls on arrival. Beyond 5,000 a second and four for each call served,
+those refusals take up to 2 s, and at most a quarter of the timeout. It also reads a stream more slowly after many refusals.

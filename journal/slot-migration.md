@@ -175,3 +175,8 @@ The second guess was a real limit too: one pull of 128 KiB in 150 ms is 0.9 MB/s
 
 That run also fell from 30,000 to about 5,000 commits a second, beginning 10 s before its first freeze, while other work had saturated the machine. So it does not show whether a migration contributes to such a collapse.
 One freeze took 0.9 s, and the hot slots commit nothing during one.
+
+## Current behaviour in brief
+
+The target copies the rows, and then the *outbox* of their changes. In the handover, the source *freezes* the slots
+and logs their *release*, and the target logs their *adoption*.

@@ -55,3 +55,5 @@ fewer would trade the audit's duration for latency, and were not tried.
 A user's [snapshot](../docs/data.md#snapshots) is a *reader's cut*. Because the read role may take it, it has no outcome rows, and each leader limits it.
 Any client can advance a clock past the timestamp that a reader has chosen, so a repeated attempt takes the highest threshold of its arm round instead.
 A restarted leader may not know a snapshot's age, so a follower asks it to close one that is an hour old.
+
+Followers serve a snapshot once the leader has confirmed that it is open. Once in 5 s, a client's read also renews it on all other shards, and its concurrent reads wait up to 1 s for them.

@@ -71,3 +71,7 @@ At 20%, three rejections in a row send the whole queue through a trial. That rej
 ## Tests
 
 The simulator's scarce sale reads the stock rows, and its test requires passed trials. It detects `trial-commits` at seed 19 and `trial-validates-no-read` at seed 10. 3,000 seeds missed `restored-trial-is-exclusive`, so that has a scenario.
+
+## Current behaviour in brief
+
+Readers share a key's lock once it rejects about two of them for each that commits. Each commit then begins with a trial.

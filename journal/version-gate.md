@@ -69,3 +69,9 @@ A wrong first idea was to compare only the bytes of today's samples: one functio
 
 Most messages between shards have no type, so their samples go to a leader, and their meaning is its answers and its state. A change of that behavior therefore shows as well.
 Of the short messages between replicas (acknowledgements of streams, leadership checks, probes), only the numbers of the kinds are covered.
+
+## Current behaviour in brief
+
+`internal/node/testdata` has a killed cluster of each of the formats 1 to 4, and golden files fix their encodings.
+
+An upgrade from formats 1 to 4 replaces the identity in the log's header first, and the store follows with its next checkpoint.
