@@ -83,12 +83,4 @@ func TestBackupOfThePreviousReleaseNamesWhatItDoesNotRecord(t *testing.T) {
 		violation = errors.New("the backup without its log passes as a single one")
 	}
 	knownbug.ExpectFailure(t, "A backup that the previous release wrote lacks two facts", violation)
-
-	killFollower := startFollower(t, source, directory)
-	waitUntil(t, "a second backup set has a full copy", func() bool {
-		_, err := os.Stat(filepath.Join(directory, "generation-000001", "manifest.json"))
-		return err == nil
-	})
-	killFollower()
-	requireCommandOutput(t, false, "changes.json", "backup", copyWithoutLog(t, directory), "--verify")
 }

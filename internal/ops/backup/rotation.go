@@ -96,9 +96,6 @@ func (f *follower) createBackupSet(ctx context.Context, number int, first head) 
 func (f *follower) findRotationReason(logBytes int64) string {
 	switch last := f.lastCopy.Load(); {
 	case last.number < f.backupSet.number:
-	case last.number == 0 && !last.HasDetails():
-		// Beside a second backup set, the absence of a log is damage.
-		return "the last one does not record that the backup is continuous"
 	case logBytes > max(minRotationBytes, last.GetTotals().ByteCount):
 		return fmt.Sprintf("the changes since the last one have %d MiB", logBytes>>20)
 	case time.Since(last.CompletedAt) >= cmp.Or(f.CopyInterval, DefaultCopyInterval):

@@ -17,7 +17,7 @@ import (
 func newTestLogWriter(t *testing.T, directory string) *logWriter {
 	f := openTestFollower(t, directory)
 	f.durableCursors, f.replacedSegments = make(chan string, 1), make(chan []string, maxPendingDeletionCount)
-	f.lastCopy.Store(&fullCopy{Manifest: &Manifest{FormatVersion: detailsFormatVersion, CompletedAt: time.Now()}})
+	f.lastCopy.Store(&fullCopy{Manifest: &Manifest{CompletedAt: time.Now()}})
 	requireSuccess(t, f.createBackupSet(t.Context(), 0, head{FeedName: "backup-aaaaaaaa"}))
 	return &logWriter{follower: f}
 }
