@@ -7,7 +7,7 @@ Disk snapshots of both hosts, or a repeated `restore --host`, did the same.
 
 **Cause.** Only a machine's own records made a disk count as lost in a handshake. The third replica knew of later writes by both, but it compared those only with the messages of running replicas, and forgot them when it adopted a new incarnation.
 
-**Fix.** A replica keeps a peer's last progress in its state record until the new incarnation reports its own, and each handshake message has it. A replica whose log is behind that counts as lost, for itself and for the third replica. So the [wait for an operator](../consent-to-a-loss.md) applies.
+**Fix.** A replica keeps a peer's last progress in its state record until the new incarnation reports its own, and each handshake reply has it. A replica whose log is behind that counts as lost, for itself and for the third replica. So the [wait for an operator](../consent-to-a-loss.md) applies.
 The independent test of that fix found that a copy from a catch-up kept its loss bound. A witnessed write beyond the bound now clears it.
 A replica that catches up is likewise a witness of its source's reply.
 
@@ -17,6 +17,6 @@ A replica that catches up is likewise a witness of its source's reply.
 | The witness withholds its reply until the replica admits the loss | The third replica may already have the earlier reply, which says that nothing is lost. |
 | Keep the evidence in memory | The witness can adopt an incarnation through the other peer, and then restart. |
 
-**Limit.** Both fields are of format 7, so the check begins with `cluster finalize`. A witness that knows of no write beyond the old disks, or beyond such a bound, reveals nothing.
+**Limit.** The stored field is of format 7, so until `cluster finalize` a witness keeps it only in memory. A request says whether its sender can decode the reply's field: sent to all, it kept a node of the previous release from learning that its build is too old. A witness that knows of no write beyond the old disks, or beyond such a bound, reveals nothing.
 
 **Tests.** `witness_test.go`, with six mutations.

@@ -68,7 +68,7 @@ const (
 
 	// FeatureBackupDetails lets a manifest's one checksum cover whether the backup is continuous, and which partitions of an expired feed are intact.
 	FeatureBackupDetails = Feature(Version7)
-	// FeatureWitnessedProgress lets a handshake show that a disk lacks a write which a peer has seen.
+	// FeatureWitnessedProgress keeps the progress of a peer's former incarnation through a restart.
 	FeatureWitnessedProgress = Feature(Version7)
 	// FeatureDisposableFeeds lets a leader delete the feed of a single backup. Otherwise only some shards would.
 	FeatureDisposableFeeds = Feature(Version7)

@@ -56,7 +56,7 @@ func addHandshakes(suite *golden.Suite) {
 		},
 		handshakeMessage{isReply: true}, handshakeMessage{data: dataReport{isInitialized: true}}, handshakeMessage{data: dataReport{hasLostData: true}},
 		handshakeMessage{data: dataReport{hasEveryCommit: true}}, handshakeMessage{data: dataReport{hasConsent: true}},
-		handshakeMessage{peers: witnessReport{1: {progress: progress{1, 2}}, 2: {progress: progress{3, 4}, isFormer: true}}})
+		handshakeMessage{acceptsWitness: true}, handshakeMessage{peers: witnessReport{1: {progress: progress{1, 2}}, 2: {progress: progress{3, 4}, isFormer: true}}})
 }
 
 func addRaftMessages(suite *golden.Suite) {

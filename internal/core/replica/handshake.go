@@ -62,7 +62,6 @@ func (r *rejoiner) encodeHandshake(message handshakeMessage) []byte {
 	}
 	message.term, message.last, message.exclusion = r.state.term, r.log.getLastPosition(), r.state.exclusion
 	message.diskIncarnationNumber, message.partnerIncarnationNumber = r.state.incarnations[r.self].number, r.state.partnerIncarnationNumber
-	message.peers = r.describePeers()
 	return message.encodePayload()
 }
 
@@ -71,7 +70,7 @@ func (r *rejoiner) sendRequests() (next time.Duration) {
 	if r.now >= handshake.retryTime {
 		for _, peer := range r.getPeers() {
 			if !r.hasUsableReply(peer) || !handshake.replies[peer].data.isInitialized || r.phase == rejoin.PhaseAwaitingOperator {
-				r.sender.sendPayload(peer, r.encodeHandshake(handshakeMessage{isRequest: true}))
+				r.sender.sendPayload(peer, r.encodeHandshake(handshakeMessage{isRequest: true, acceptsWitness: true}))
 			}
 		}
 		handshake.retryTime = r.now + handshake.retryInterval
@@ -101,7 +100,7 @@ func (r *rejoiner) handleMessage(from int, message *handshakeMessage) (isComplet
 		if isCurrent && !mutation.IsActive("handshake-keeps-exclusion") {
 			r.revokeInsufficientExclusion(from, message.exclusion)
 		}
-		r.answerRequest(from)
+		r.answerRequest(from, message)
 	case message.isReply:
 		// A reply from a superseded incarnation is discarded: its successor may have lost the
 		// fence, and may acknowledge this replica's older messages.
@@ -133,8 +132,12 @@ func (r *rejoiner) revokeInsufficientExclusion(from int, requested exclusionStat
 	}
 }
 
-func (r *rejoiner) answerRequest(from int) {
-	if reply := r.encodeHandshake(handshakeMessage{isReply: true}); !r.writer.deferUntilSynced(deferredMessage{to: from, kind: kindHandshake, payload: reply}) {
+func (r *rejoiner) answerRequest(from int, request *handshakeMessage) {
+	message := handshakeMessage{isReply: true}
+	if request.acceptsWitness {
+		message.peers = r.describePeers()
+	}
+	if reply := r.encodeHandshake(message); !r.writer.deferUntilSynced(deferredMessage{to: from, kind: kindHandshake, payload: reply}) {
 		r.sender.sendPayload(from, reply)
 	}
 	if r.handshake != nil && r.handshake.replies[from] == nil {

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/puckett-rail/puckett/internal/base/mutation"
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/health"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
@@ -175,6 +176,9 @@ func (w *logWriter) startSync() {
 	if w.log.hasGap && !mutation.IsActive("save-abandoned-commit-index") {
 		// The index of an abandoned checkpoint must not commit the file's entries, which a start with the current store recovers.
 		saved.commit = min(saved.commit, w.recoveredCommitIndex)
+	}
+	if !w.formats.active.Supports(format.FeatureWitnessedProgress) {
+		clear(saved.formerProgress[:])
 	}
 	w.buffer = saved.appendTo(w.buffer[:0])
 	w.log.file.SaveState(w.buffer)

@@ -217,19 +217,21 @@ func isPeerMessageType(messageType raftpb.MessageType) bool {
 // handshakeMessage is a request, a reply, or neither: a notice of the sender's incarnations.
 type handshakeMessage struct {
 	isRequest, isReply bool
-	data               dataReport
-	minGenerations     GenerationSet
-	incarnations       [keyspace.ReplicaCount]incarnation
-	term               uint64
-	last               position
-	exclusion          exclusionState
+	// acceptsWitness is true in a request whose sender can decode peers. The previous release ignores it, and would drop such a reply.
+	acceptsWitness bool
+	data           dataReport
+	minGenerations GenerationSet
+	incarnations   [keyspace.ReplicaCount]incarnation
+	term           uint64
+	last           position
+	exclusion      exclusionState
 	// diskIncarnationNumber is the last that the sender's disk has completed, and partnerIncarnationNumber that of its durableState.
 	diskIncarnationNumber, partnerIncarnationNumber uint64
 	peers                                           witnessReport
 }
 
 func (m *handshakeMessage) encodePayload() []byte {
-	buffer := codec.AppendFlags([]byte{byte(kindHandshake)}, m.isRequest, m.isReply)
+	buffer := codec.AppendFlags([]byte{byte(kindHandshake)}, m.isRequest, m.isReply, m.acceptsWitness)
 	buffer = m.minGenerations.appendTo(m.data.appendTo(buffer))
 	for _, incarnation := range m.incarnations {
 		buffer = incarnation.appendTo(buffer)
@@ -244,7 +246,7 @@ func (m *handshakeMessage) encodePayload() []byte {
 
 func decodeHandshake(reader *codec.Reader) (handshakeMessage, error) {
 	var message handshakeMessage
-	reader.ReadFlags(&message.isRequest, &message.isReply)
+	reader.ReadFlags(&message.isRequest, &message.isReply, &message.acceptsWitness)
 	message.data, message.minGenerations = readDataReport(reader), readGenerationSet(reader)
 	for replica := range message.incarnations {
 		message.incarnations[replica] = readIncarnation(reader)

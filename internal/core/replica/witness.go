@@ -3,12 +3,11 @@ package replica
 import (
 	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/base/mutation"
-	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 )
 
 // A machine can return with an old disk and no evidence of its own. Its peers may still know of a later write, so each handshake
-// message has that knowledge. The replica itself and the third replica both check it, because either may be about to decide
+// reply has that knowledge. The replica itself and the third replica both check it, because either may be about to decide
 // whether two disks are lost.
 
 // witnessedProgress is the latest progress that a replica knows of a peer.
@@ -18,7 +17,7 @@ type witnessedProgress struct {
 	isFormer bool
 }
 
-// witnessReport is the part of a handshakeMessage that describes the sender's peers. It is zero before format 7.
+// witnessReport is the part of a handshakeMessage that describes the sender's peers.
 type witnessReport [keyspace.ReplicaCount]witnessedProgress
 
 func (w *witnessReport) appendTo(buffer []byte) []byte {
@@ -36,14 +35,7 @@ func readWitnessReport(reader *codec.Reader) (report witnessReport) {
 	return report
 }
 
-func (r *rejoiner) supportsWitnesses() bool {
-	return r.formats.active.Supports(format.FeatureWitnessedProgress)
-}
-
 func (r *rejoiner) describePeers() (report witnessReport) {
-	if !r.supportsWitnesses() {
-		return report
-	}
 	for _, peer := range r.getPeers() {
 		if report[peer].progress = r.state.progress[peer]; report[peer].progress == (progress{}) {
 			report[peer] = witnessedProgress{progress: r.state.formerProgress[peer], isFormer: true}
@@ -54,7 +46,7 @@ func (r *rejoiner) describePeers() (report witnessReport) {
 
 // keepFormerProgress precedes the adoption of a later incarnation of peer.
 func (r *rejoiner) keepFormerProgress(peer int) {
-	if r.state.progress[peer] != (progress{}) && r.supportsWitnesses() && !mutation.IsActive("adoption-erases-the-witnessed-progress") {
+	if r.state.progress[peer] != (progress{}) && !mutation.IsActive("adoption-erases-the-witnessed-progress") {
 		r.state.formerProgress[peer] = r.state.progress[peer]
 	}
 }
@@ -62,7 +54,7 @@ func (r *rejoiner) keepFormerProgress(peer int) {
 // keepReplyProgress makes the replica a witness of a peer from which it may catch up.
 func (r *rejoiner) keepReplyProgress(peer int, reply *handshakeMessage) {
 	reported := computeProgress(&durableState{term: reply.term}, reply.last)
-	if r.state.progress[peer] == (progress{}) && r.state.formerProgress[peer].isBefore(reported) && r.supportsWitnesses() && !mutation.IsActive("reply-is-not-witnessed") {
+	if r.state.progress[peer] == (progress{}) && r.state.formerProgress[peer].isBefore(reported) && !mutation.IsActive("reply-is-not-witnessed") {
 		r.state.formerProgress[peer] = reported
 	}
 }

@@ -70,11 +70,23 @@ func TestWitnessRevealsACopyFromACatchUp(t *testing.T) {
 	g.expectOperatorWait(emptied, restored)
 }
 
-func TestKnownIssueWitnessNeedsFormat7(t *testing.T) {
-	g := startGroup(t, simcluster.Config{StartsOnPreviousBuild: true, InitialFormat: format.Version6})
-	first, _, _ := g.rollBackTwoMachines()
+var previousFormatConfig = simcluster.Config{StartsOnPreviousBuild: true, InitialFormat: format.Version6}
+
+func TestWitnessRevealsTwoRolledBackMachinesBeforeTheFinalization(t *testing.T) {
+	g := startGroup(t, previousFormatConfig)
+	first, second, _ := g.rollBackTwoMachines()
+	g.expectOperatorWait(first, second)
+}
+
+func TestKnownIssueRestartedWitnessNeedsFormat7(t *testing.T) {
+	g := startGroup(t, previousFormatConfig)
+	first, _, witness := g.rollBackTwoMachines()
 	g.AllowForks(0)
+	g.DropMessages(matchFrom(witness), simcluster.MatchName("handshake-reply"))
 	g.startNodes()
+	g.RunFor(3 * time.Second)
+	witness.Crash()
+	g.HealFaults()
 	g.RunFor(3 * time.Second)
 	var violation error
 	if phase := first.GetStatus().RejoinPhase; phase != rejoin.PhaseAwaitingOperator {
