@@ -76,6 +76,8 @@ const (
 	FeatureMigrationTime = Feature(Version7)
 	// FeatureForcedRecovery lets the catalog's document record a recovery without lost hosts, and put its three replicas on one host of several.
 	FeatureForcedRecovery = Feature(Version7)
+	// FeatureProvisionalZone lets the catalog's document mark a spare that a cancelled removal returns.
+	FeatureProvisionalZone = Feature(Version7)
 	// FeatureSourceSizedAnswers lets the target of a migration rely on its source to enlarge the answers from its outbox.
 	FeatureSourceSizedAnswers = Feature(Version7)
 	// FeatureOutcomeRanges lets the intermediate value of one prepared addition cross the condition of another. The previous

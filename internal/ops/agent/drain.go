@@ -31,11 +31,16 @@ func (c *Cluster) DrainHosts(ctx context.Context, addresses []string) (*catalog.
 		if len(remaining) == 0 {
 			return nil
 		}
-		document.AssignSpares(remaining, func(spare *catalog.Host) bool {
+		// The spares only count for the check. The controller assigns their zones, and returns them after a cancellation.
+		checked := document.Clone()
+		checked.AssignSpares(remaining, func(spare *catalog.Host) bool {
 			return slices.ContainsFunc(initial.Hosts, func(host HostOverview) bool { return host.ID == spare.ID && host.Status != nil })
 		})
-		if err := document.DrainHosts(remaining); err != nil {
+		if err := checked.DrainHosts(remaining); err != nil {
 			return err
+		}
+		for index, host := range checked.Hosts {
+			document.Hosts[index].State = host.State
 		}
 		// A removal can be the remedy for a full disk, so it does not need the file.
 		_ = writeIfChanged(path, []byte(strings.Join(addresses, "\n")+"\n"))

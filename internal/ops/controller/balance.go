@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/placement"
@@ -109,9 +110,14 @@ func (p *planner) planManagedMoves(isRestarting bool) {
 		zone := id.Address.GetReplica()
 		isZoneBusy[zone] = isZoneBusy[zone] || id.Group == catalog.DataGroup && p.GetReplica(id).Operation.Phase != ""
 		if !isDraining(id) {
+			p.planCatalogReturn(id)
 			continue
 		}
-		switch host := p.selectHost(id, p.canMoveTo); {
+		host := p.selectHost(id, p.canMoveTo)
+		if host != nil && host.Zone == catalog.NoZone {
+			host.IsZoneProvisional = p.supportsFeature(format.FeatureProvisionalZone)
+		}
+		switch {
 		case host == nil:
 			p.reportMissingCapacity(id)
 		case id.Group == catalog.CatalogGroup:
@@ -128,7 +134,7 @@ func (p *planner) planManagedMoves(isRestarting bool) {
 			continue
 		}
 		isEligible := func(host *catalog.Host) bool {
-			return p.isStable(host) && (isZoneDraining[zone] || !p.hasFormerSeed(host))
+			return p.isStable(host) && !p.isReturningSpare(host) && (isZoneDraining[zone] || !p.hasFormerSeed(host))
 		}
 		for id, host := range balanceZone(p.Document, spread, zone, isEligible, p.canMoveTo, canMove) {
 			// Each move raises the space that the others to that host must leave.

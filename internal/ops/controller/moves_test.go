@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/node/admin"
 	"github.com/puckett-rail/puckett/internal/ops/catalog"
 )
@@ -122,5 +123,35 @@ func TestDrainThatWaitsForASilentNodeOfItsDestinationRaisesAnAlert(t *testing.T)
 			t.Errorf("the alerts after %v are %v, expected %d", c.now, m.report.Alerts, c.alertCount)
 		}
 		m.expectReport("all nodes of " + string(destination) + " answer")
+	}
+}
+
+func TestCancelledRemovalReturnsItsSpare(t *testing.T) {
+	for _, hasMovedCatalog := range []bool{false, true} {
+		m := newModel(t, 2, 3)
+		spare := m.addHost(catalog.NoZone)
+		m.updateDocument(func(d *catalog.Document) error {
+			d.Release.ActiveFormat, d.Hosts[0].State = format.Version7, catalog.HostDraining
+			return nil
+		})
+		m.runUntil("a move to the spare", func(d *catalog.Document) bool {
+			return d.FindHost(spare).Zone == 0 && (!hasMovedCatalog || d.Catalog.Replicas[0].Instance.HostID == spare)
+		})
+		m.updateDocument(func(d *catalog.Document) error { d.CancelMoves(); return nil })
+		m.runFor(time.Minute)
+		if document := m.loadDocument(); document.FindHost(spare).Zone != catalog.NoZone || countNodes(document, spare) != 0 {
+			t.Errorf("hasMovedCatalog %t: the spare is %+v with %d nodes, expected no zone and no node", hasMovedCatalog, document.FindHost(spare), countNodes(document, spare))
+		}
+		m.expectConvergence()
+	}
+}
+
+func TestRemovalMarksNoSpareBeforeFinalization(t *testing.T) {
+	m := newModel(t, 2, 3)
+	spare := m.addHost(catalog.NoZone)
+	m.updateDocument(func(d *catalog.Document) error { d.Hosts[0].State = catalog.HostDraining; return nil })
+	m.runUntilPhase(catalog.PhasePlanned)
+	if host := m.loadDocument().FindHost(spare); host.Zone != 0 || host.IsZoneProvisional {
+		t.Errorf("the spare is %+v, expected zone 0 without IsZoneProvisional", host)
 	}
 }

@@ -136,6 +136,7 @@ func Plan(document *catalog.Document, observations *Observations, now time.Durat
 		p.forgetDeletedInstances()
 		p.forgetRemovedNodes()
 		p.removeDrainedHosts()
+		p.returnSpares()
 		p.startReplacements()
 		p.decision.OutdatedHosts = p.listOutdatedHosts()
 	}
