@@ -210,7 +210,7 @@ func (o *Overview) addShard(config *clusterfile.Config, id keyspace.ShardID, cur
 	o.addLeader(shard, &leader.Txn)
 	o.addFeeds(leader)
 	if leader.Shard != nil {
-		o.addRole(shard, leader.Shard, config.GetSharding().GetGoal())
+		o.addRole(shard, leader.Shard, config.GetSharding())
 	}
 	for _, load := range leader.SlotLoads {
 		o.addSlotLoad(id, leader.Shard, load)

@@ -10,6 +10,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/txn"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 )
 
 // setLeaderReports gives the leader of each member of slotMap its report.
@@ -51,5 +52,17 @@ func TestStalledBackupOfAgentsAdvisesNoRestart(t *testing.T) {
 	}
 	if warnings := strings.Join(buildTestOverview(t, samples, samples).Warnings, "; "); !strings.Contains(warnings, "the agents' backup") || strings.Contains(warnings, "--follow") {
 		t.Errorf("warnings are %q, expected advice for the agents' backup", warnings)
+	}
+}
+
+func TestCancelledShrinkHasNoWarning(t *testing.T) {
+	report := &txn.ShardReport{RemovalObstacle: "a feed"}
+	report.LastID = 1
+	for _, wasCancelled := range []bool{false, true} {
+		var overview Overview
+		overview.addRole(&Shard{ID: 2}, report, &clusterfile.Sharding{WasCancelled: wasCancelled})
+		if hasWarning := len(overview.Warnings) > 0; hasWarning == wasCancelled {
+			t.Errorf("WasCancelled is %t, and the warnings are %q, expected one only without a cancellation", wasCancelled, overview.Warnings)
+		}
 	}
 }

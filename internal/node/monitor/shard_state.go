@@ -55,7 +55,7 @@ func (o *Overview) classifyMembership(topology *Topology) {
 }
 
 // addRole adds what report, from the leader of shard, says about a resharding.
-func (o *Overview) addRole(shard *Shard, report *txn.ShardReport, goal *clusterfile.ShardingGoal) {
+func (o *Overview) addRole(shard *Shard, report *txn.ShardReport, sharding *clusterfile.Sharding) {
 	switch report.Role {
 	case protocol.RoleJoining:
 		shard.State = ShardJoining
@@ -64,8 +64,9 @@ func (o *Overview) addRole(shard *Shard, report *txn.ShardReport, goal *clusterf
 	default:
 	}
 	// Only the host of the command has the goal. A shard that has never exported slots is waiting for its first.
-	isToBeRemoved := report.Role == protocol.RoleRetired || report.LastID != 0
-	if goal != nil {
+	wasCancelled := sharding != nil && sharding.WasCancelled
+	isToBeRemoved := report.Role == protocol.RoleRetired || report.LastID != 0 && !wasCancelled
+	if goal := sharding.GetGoal(); goal != nil {
 		isToBeRemoved = goal.ShardCount > 0 && int(shard.ID) >= goal.ShardCount
 	}
 	if isToBeRemoved && report.RemovalObstacle != "" {
