@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"fmt"
 	"net"
 	"net/http"
@@ -225,4 +226,18 @@ func TestSixthTabHoldsSeats(t *testing.T) {
 		m.WaitForText("#connection", "^live$")
 	}
 	m.clickButton("hold", "Held: coach 1, seats 1, 2.")
+}
+
+func TestPurchaseStaysOwnAfterASecondHoldFailsOrIsReleased(t *testing.T) {
+	m := openSeatMap(t)
+	m.clickButton("hold", "Held: coach 1, seats 1, 2.")
+	m.clickButton("pay", "Purchased: coach 1, seats 1, 2.")
+	m.clickButton("hold", "Held: coach 1, seats 3, 4.")
+	m.clickButton("release", "The seats are released.")
+	m.waitForTexts("main .own", "1,2")
+
+	fullCoach := bytes.Repeat([]byte{0b1111}, 32)
+	m.cluster.Commit(kv.Put("c/{12}/0/1", fullCoach), kv.Put("c/{12}/0/2", fullCoach), kv.Put("c/{12}/0/3", fullCoach))
+	m.clickButton("hold", "No seats are held: sold out.")
+	m.waitForTexts("main .own", "1,2")
 }

@@ -14,6 +14,7 @@ let hasMap = false;
 const storageKey = `booking/${train}`;
 /**
  * The rider's last booking, or null: its state, cartPath and request, then its coach and seatNumbers, then its orderId.
+ * Its previousPurchase is the booking that it has replaced, or null.
  * It is saved before each request, so that the page can repeat that request after a reload.
  */
 let booking = JSON.parse(getStorage()?.getItem(storageKey) ?? "null");
@@ -130,21 +131,25 @@ function setBooking(nextBooking, message) {
   state?.sendRequest?.();
 }
 
+/** Ends the booking, and shows the purchase that it has replaced again. */
+const endBooking = (message) => setBooking(booking.previousPurchase ?? null, message);
+
 async function holdSeats() {
   const answer = await repeatRequest("PUT", booking.cartPath, booking.request);
   if (answer.code === 200) setBooking({ ...booking, state: "held", coach: answer.coach, seatNumbers: answer.seat_numbers });
-  else setBooking(null, describeFailure("No seats are held", answer));
+  else endBooking(describeFailure("No seats are held", answer));
 }
 
 async function payForSeats() {
   const answer = await repeatRequest("PUT", `${booking.cartPath}/orders/${booking.orderId}`);
   if (answer.code === 200) setBooking({ ...booking, state: "purchased" });
-  else setBooking(answer.code === 410 ? null : { ...booking, state: "held" }, describeFailure("Not purchased", answer));
+  else if (answer.code === 410) endBooking(describeFailure("Not purchased", answer));
+  else setBooking({ ...booking, state: "held" }, describeFailure("Not purchased", answer));
 }
 
 async function releaseSeats() {
   const answer = await repeatRequest("DELETE", booking.cartPath);
-  setBooking(null, answer.code === 200 ? "The seats are released." : describeFailure("Not released", answer));
+  endBooking(answer.code === 200 ? "The seats are released." : describeFailure("Not released", answer));
 }
 
 /** The map has no owners, so only the service can tell whether taken seats are still the rider's. */
@@ -156,14 +161,14 @@ async function checkBooking() {
   const answer = await sendRequest("GET", path);
   isCheckingBooking = false;
   if (!answer || booking !== checkedBooking) return;
-  if (answer.cancelled) setBooking(null, "The order has been refunded.");
-  else if (answer.code !== 200) setBooking(null, describeFailure(`The seats are no longer ${booking.state}`, answer));
+  if (answer.cancelled) endBooking("The order has been refunded.");
+  else if (answer.code !== 200) endBooking(describeFailure(`The seats are no longer ${booking.state}`, answer));
 }
 
 function submitJourney(event) {
   event.preventDefault();
   const request = { wallet: getElement("wallet").value, train, seats: getElement("count").valueAsNumber, ...getJourney() };
-  setBooking({ state: "holding", cartPath: `/carts/${createId()}`, request });
+  setBooking({ state: "holding", cartPath: `/carts/${createId()}`, request, previousPurchase: booking });
 }
 
 function showRequest({ wallet, seats, from, to }) {
