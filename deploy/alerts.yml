@@ -147,9 +147,10 @@ groups:
 
       - alert: PuckettReplicasStayDown
         # A running controller may be paused or blocked. So only a replacement, which removes a dead target, restarts the wait.
+        # The source of a move is down for seconds before its target disappears, so a target counts as dead after 3m.
         expr: >-
           count(puckett:member_shard_index and on (shard) up{job="puckett"} == 0)
-          unless on () (up{job="puckett"} offset 1m == 0 unless up{job="puckett"})
+          unless on () (up{job="puckett"} offset 1m == 0 and max_over_time(up{job="puckett"}[3m] offset 1m) == 0 unless up{job="puckett"})
         for: 15m
         labels: {severity: page}
         annotations:

@@ -134,6 +134,20 @@ tests:
         eval_time: 28m
         exp_samples:
           - {labels: '{alertname="PuckettReplicasStayDown"}', value: 1}
+  # A replica of shard 0 is down throughout. Two moves stop their sources just before those targets disappear.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="puckett", shard="0", instance="a:1"}', values: 0x30}
+      - {series: 'up{job="puckett", shard="1", instance="b:1"}', values: 1x8 0 stale}
+      - {series: 'up{job="puckett", shard="1", instance="c:1"}', values: _x10 1x8 0 stale}
+      - {series: 'up{job="puckett", shard="1", instance="d:1"}', values: _x20 1x10}
+      - {series: 'puckett_serving{shard="0"}', values: 1x30}
+      - {series: 'puckett_serving{shard="1"}', values: 1x30}
+    promql_expr_test:
+      - expr: *pages
+        eval_time: 21m
+        exp_samples:
+          - {labels: '{alertname="PuckettReplicasStayDown"}', value: 1}
   # Shards 2 and 10 are no members, and only shard 2 still serves. Shard 1 loses its leader at 30m, and shard 0 at 35m.
   - interval: 1m
     input_series:
