@@ -69,6 +69,15 @@ const initializeVariable = "PUCKETT_INITIALIZE"
 // installedExecutableVariable carries agent.Config.InstalledExecutable to the build that an agent executes.
 const installedExecutableVariable = "PUCKETT_INSTALLED_EXECUTABLE"
 
+// requestsRestartVariable, which the systemd unit sets, makes an agent that a signal has ended exit with restartExitCode.
+// Only the agent of a removed host then exits with 0.
+const (
+	requestsRestartVariable = "PUCKETT_RESTART_AFTER_SIGNAL"
+	restartExitCode         = 75
+)
+
+var errRestartRequested = errors.New("a signal has ended the agent")
+
 func runAgent(ctx context.Context, config agent.Config, logOptions logfile.Options) error {
 	var successor *agent.SuccessorError
 	err := runWithLog(logOptions, func(logger *slog.Logger) (err error) {
@@ -81,6 +90,9 @@ func runAgent(ctx context.Context, config agent.Config, logOptions logfile.Optio
 		}
 		return os.Setenv(installedExecutableVariable, config.InstalledExecutable)
 	})
+	if err == nil && ctx.Err() != nil && os.Getenv(requestsRestartVariable) == "true" {
+		return loggedError{errRestartRequested}
+	}
 	if err != nil || successor == nil || ctx.Err() != nil {
 		return err
 	}

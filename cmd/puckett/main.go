@@ -34,6 +34,9 @@ func main() {
 		if errors.Is(err, node.ErrMoved) {
 			os.Exit(node.MovedExitCode)
 		}
+		if errors.Is(err, errRestartRequested) {
+			os.Exit(restartExitCode)
+		}
 		os.Exit(1)
 	}
 }

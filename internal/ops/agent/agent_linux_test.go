@@ -35,6 +35,37 @@ func (c *testCluster) waitForDeletion(m *machine) {
 	})
 }
 
+func TestUnitRestartsAnAgentAfterASignalButNotAfterItsRemoval(t *testing.T) {
+	unit, err := os.ReadFile("../../../deploy/puckett-agent.service")
+	requireNoError(t, err)
+	getSetting := func(name string) []string {
+		_, value, _ := strings.Cut(string(unit), "\n"+name+"=")
+		value, _, _ = strings.Cut(value, "\n")
+		return strings.Fields(value)
+	}
+	c := startManagedCluster(t, 1, 3)
+	c.joinMachine("--spare")
+	spare := c.machines[3]
+	spare.killAgent()
+	spare.environment = append(os.Environ(), getSetting("Environment")...)
+	spare.startAgent()
+	c.requireCommand("set", "copies_per_host=3")
+	c.waitUntil(func() error {
+		if actual := spare.loadCachedDocument().Settings.CopiesPerHost; actual != 3 {
+			return fmt.Errorf("the spare's document has copies_per_host=%d, expected 3", actual)
+		}
+		return nil
+	})
+	requireNoError(t, spare.agent.Process.Signal(syscall.SIGTERM))
+	err = spare.agent.Wait()
+	if expected := getSetting("RestartForceExitStatus"); !slices.Contains(expected, fmt.Sprint(spare.agent.ProcessState.ExitCode())) {
+		t.Errorf("the agent has ended with %v, expected one of %v", err, expected)
+	}
+	spare.startAgent()
+	c.requireCommand("remove-hosts", "--hosts", spare.address)
+	requireNoError(t, spare.agent.Wait())
+}
+
 func TestAdoptionRestartsNoNodeAndAgentsRestartKilledOnes(t *testing.T) {
 	c := startUnmanagedCluster(t, 2, 3)
 	verifyKeys, first := c.startWriter(), c.machines[0]
