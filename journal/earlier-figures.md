@@ -249,7 +249,7 @@ Each cell is the p50/p99 in ms of one run (for `audit`, the median of three) wit
 | 6ff7ae9c | 13.1 | 13.5 | **`fail`** | 61,298 | 226,914 |
 
 The two reports were not kept, so **the violated property is unknown**. Two attempts to reproduce it at abd7b282 were `inconclusive` without a violation:
-everything on 12 cores, and 16 s with the generator on 2 cores and 12.4 stolen. Both had fewer than 46,000 unknown outcomes.
+everything on 12 cores, and 16 s with the generator on 2 cores and 12.4 stolen. Both had fewer than 46,000 unknown outcomes. [A later attempt](bugs/generator-lag-failed-resolution.md) succeeded.
 
 ## Shapes against c78ba2f4
 
