@@ -91,6 +91,8 @@ func (f *fixture) startCluster(seed uint64) {
 		requireNoError(t, f.runOnMachines(f.startAgent))
 		f.repeatCommand("cluster", "adopt", f.currentCopy)
 		f.repeatCommand("cluster", "set", f.currentCopy, "replace_after=3s")
+		// Only the nodes that an agent has started use relays.
+		f.repeatCommand("cluster", "restart", f.currentCopy)
 	}
 	for _, directory := range append(slices.Clone(f.copies[1:]), "client") {
 		requireNoError(t, os.CopyFS(directory, os.DirFS(f.currentCopy)))
@@ -270,8 +272,33 @@ func (f *fixture) runHostCommand(m *machine, subcommand string, flags ...string)
 	return p.waitForExit()
 }
 
-// startNodes runs `up`. After its timeout the nodes keep running.
-func (f *fixture) startNodes(m *machine) error { return f.runHostCommand(m, "up", "--timeout", "15s") }
+var dataDirectoryPattern = regexp.MustCompile(`gives node (\S+) the data directory .* set 'data_directory: (\S+)' on that node`)
+
+// startNodes runs `up`, after whose timeout the nodes keep running. A copy that has learned of a replacement while
+// that host was down lacks its data directories. The manual's remedy is to set those that the error names.
+func (f *fixture) startNodes(m *machine) error {
+	runUp := func() error { return f.runHostCommand(m, "up", "--timeout", "15s") }
+	refusal := runUp()
+	matches := dataDirectoryPattern.FindAllStringSubmatch(fmt.Sprint(refusal), -1)
+	config, err := clusterfile.Load(m.getDirectory())
+	if len(matches) == 0 || err != nil {
+		return refusal
+	}
+	settings := make([]clusterfile.InstanceSettings, len(config.Nodes))
+	for _, match := range matches {
+		// Another command's file can have replaced the refused one.
+		if node, err := config.ParseNodeID(match[1]); err == nil && strings.Contains(match[0], config.Nodes[node].DataDirectory+",") {
+			settings[node].DataPath = match[2]
+		}
+	}
+	if config, err = config.MergeSettings(settings); err == nil {
+		err = config.Save()
+	}
+	if err != nil {
+		return errors.Join(refusal, err)
+	}
+	return runUp()
+}
 
 func (f *fixture) installClusterFile(directory string, m *machine) error {
 	if err := copyClusterFile(directory, m.getDirectory()); err != nil {

@@ -11,8 +11,6 @@ import (
 	"syscall"
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
-	"github.com/puckett-rail/puckett/internal/net/clusterfile"
-	"github.com/puckett-rail/puckett/internal/ops/cluster"
 )
 
 const minShardCount, maxShardCount, maxHostsPerZone = 2, 4, 2
@@ -134,19 +132,11 @@ func (f *fixture) drawMigration() *operation {
 // querySlotMap returns the map in the logs of the shards.
 func (f *fixture) querySlotMap() (slotMap keyspace.Map) {
 	f.waitUntil(func() error {
-		directory := f.currentCopy
-		if f.hasAgents {
-			directory = f.drawMachine().getDirectory()
-		}
-		config, err := clusterfile.Load(directory)
-		requireNoError(f.T, err)
-		supervisor, err := cluster.NewSupervisor(config, cluster.Options{Credentials: cluster.NodeCredentials})
-		requireNoError(f.T, err)
+		supervisor := f.openSupervisor()
 		defer supervisor.CloseConnections()
-		supervisor.RefreshPlacement(f.Context())
 		var isComplete bool
 		if slotMap, isComplete = supervisor.QueryTopology(f.Context()).MergeMemberMaps(); !isComplete {
-			return fmt.Errorf("the leaders in %s do not have the complete slot map", config.Path)
+			return fmt.Errorf("the leaders in %s do not have the complete slot map", supervisor.GetConfig().Path)
 		}
 		return nil
 	})

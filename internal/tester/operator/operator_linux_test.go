@@ -78,7 +78,8 @@ func (f *fixture) runSteps(seed uint64) {
 		if index < len(order) {
 			kind = initialSteps[order[index]]
 		}
-		f.printEvent("=== seed %d, step %d: %s with %s, after %d purchases", seed, index+1, kind.operation, kind.disturbance, f.ledger.getConfirmedCount())
+		f.printEvent("=== seed %d, step %d: %s with %s, after %d purchases and %d relayed frames",
+			seed, index+1, kind.operation, kind.disturbance, f.ledger.getConfirmedCount(), f.countRelayedSegments())
 		f.runStep(kind)
 		confirmedCount := f.ledger.getConfirmedCount()
 		f.waitUntil(func() error { return f.ledger.checkProgress(confirmedCount) })

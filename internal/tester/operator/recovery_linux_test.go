@@ -14,6 +14,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/node/monitor"
 	"github.com/puckett-rail/puckett/internal/ops/agent"
 	"github.com/puckett-rail/puckett/internal/ops/catalog"
+	"github.com/puckett-rail/puckett/internal/ops/cluster"
 )
 
 // This file has the documented procedures that bring a cluster to full redundancy.
@@ -153,6 +154,8 @@ func (f *fixture) cancelOperations(directories ...string) {
 	if f.hasAgents {
 		return
 	}
+	// The ports of a cancelled growth can have kept a concurrent move out of the file.
+	f.repeatCommand("cluster", "cancel-moves", f.currentCopy)
 	hosts := f.loadCurrentFile().GetHosts()
 	for _, m := range f.listMachines(func(*machine) bool { return true }) {
 		if slices.Contains(hosts, m.address) {
@@ -161,6 +164,26 @@ func (f *fixture) cancelOperations(directories ...string) {
 			m.zone = noZone
 		}
 	}
+}
+
+// openSupervisor returns a supervisor of the current nodes. The caller closes its connections.
+func (f *fixture) openSupervisor() *cluster.Supervisor {
+	f.Helper()
+	supervisor, err := cluster.NewSupervisor(f.loadCurrentFile(), cluster.Options{})
+	requireNoError(f.T, err)
+	supervisor.RefreshPlacement(f.Context())
+	return supervisor
+}
+
+// countRelayedSegments returns the frames that the running nodes have sent through relays.
+func (f *fixture) countRelayedSegments() (segmentCount uint64) {
+	supervisor := f.openSupervisor()
+	defer supervisor.CloseConnections()
+	for _, node := range supervisor.GetConfig().GetAllNodes() {
+		status, _ := supervisor.GetStatus(f.Context(), node) // A node that does not answer counts as 0.
+		segmentCount += status.Transport.RelayedSegments
+	}
+	return segmentCount
 }
 
 func (f *fixture) loadCurrentFile() *clusterfile.Config {
