@@ -46,6 +46,21 @@ func (p *planner) removeDrainedHosts() {
 	})
 }
 
+// activateReinstalledHosts ends the drain of a lost host, once for each reinstallation. The admission cannot do that, because
+// it would need the confirmation of an agent that has not started.
+func (p *planner) activateReinstalledHosts() {
+	for index := range p.Invitations {
+		invitation := &p.Invitations[index]
+		host, isRedeemed := p.FindHost(invitation.ReinstalledID), invitation.Host.ID != ""
+		if host == nil || !isRedeemed || invitation.Host.State != catalog.HostDraining || p.Agents[host.ID] == nil {
+			continue
+		}
+		if invitation.Host.State = catalog.HostActive; host.State == catalog.HostDraining {
+			host.State = catalog.HostActive
+		}
+	}
+}
+
 // NewRestartPlanner returns the part of Plan that restarts nodes, in batches of up to maxBatchSize. It starts no planned move.
 func NewRestartPlanner(maxBatchSize int) func(*catalog.Document, *Observations, time.Duration) Decision {
 	return func(document *catalog.Document, observations *Observations, now time.Duration) Decision {

@@ -135,6 +135,7 @@ func Plan(document *catalog.Document, observations *Observations, now time.Durat
 		p.recordRecoveryEpochs()
 		p.forgetDeletedInstances()
 		p.forgetRemovedNodes()
+		p.activateReinstalledHosts()
 		p.removeDrainedHosts()
 		p.returnSpares()
 		p.startReplacements()

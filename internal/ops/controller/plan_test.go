@@ -151,6 +151,47 @@ func TestOneSpareReceivesAllNodesOfADeadHost(t *testing.T) {
 	}
 }
 
+func TestCatalogReplicaThatFailsLastUsesNoSecondSpare(t *testing.T) {
+	m := newModel(t, 1, 3)
+	m.addHost(catalog.NoZone)
+	second := m.addHost(catalog.NoZone)
+	m.isIsolated[catalog.ReplicaID{Group: catalog.DataGroup, Address: 2}] = true
+	m.runFor(modelReplaceAfter / 2)
+	m.setHostDown(getHostID(2), true)
+	clear(m.isIsolated)
+	if m.expectConvergence(); m.loadDocument().FindHost(second).Zone != catalog.NoZone {
+		t.Errorf("the hosts are %+v, expected one spare", m.loadDocument().Hosts)
+	}
+}
+
+func TestReinstallationEndsOneDrain(t *testing.T) {
+	m, hostID, now := newModel(t, 1, 3), getHostID(1), time.Now()
+	expectState := func(expected catalog.HostState) {
+		t.Helper()
+		if m.runFor(modelReplaceAfter / 2); m.loadDocument().FindHost(hostID).State != expected {
+			t.Fatalf("the state is %s, expected %s", m.loadDocument().FindHost(hostID).State, expected)
+		}
+	}
+	drainHost := func(d *catalog.Document) error {
+		d.FindHost(hostID).State = catalog.HostDraining
+		return nil
+	}
+	m.updateDocument(drainHost)
+	var secret string
+	m.updateDocument(func(d *catalog.Document) error {
+		secret = d.AddReinstallation(*d.FindHost(hostID), now, now.Add(time.Hour))
+		return nil
+	})
+	expectState(catalog.HostDraining)
+	m.setHostDown(hostID, true)
+	m.updateDocument(func(d *catalog.Document) error { return d.RedeemInvitation(secret, "reinstalled", now) })
+	expectState(catalog.HostDraining)
+	m.setHostDown(hostID, false)
+	expectState(catalog.HostActive)
+	m.updateDocument(drainHost)
+	expectState(catalog.HostDraining)
+}
+
 // retireAtOnePeer leaves a replica that only its first peer has retired, and whose host has returned.
 func (m *model) retireAtOnePeer() (id catalog.ReplicaID, host catalog.HostID) {
 	id = m.runUntilPhase(catalog.PhaseRetiring)

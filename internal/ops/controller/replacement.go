@@ -147,7 +147,8 @@ func (p *planner) selectHost(id catalog.ReplicaID, canReceive func(*catalog.Host
 	for index := range p.Data.Replicas {
 		originalCount += countOnHost(p.Data.Replicas[index].ListAssignedInstances(), entry.Instance.HostID)
 	}
-	if spare != nil {
+	// A replica of the catalog adds to no node count, so any host of the zone can take it.
+	if spare != nil && id.Group == catalog.DataGroup {
 		members = slices.DeleteFunc(members, func(host *catalog.Host) bool { return p.loads[host.ID].nodeCount >= originalCount })
 	}
 	if len(members) == 0 {
