@@ -23,6 +23,8 @@ func (a *agent) getPublicDocument(context.Context) (*catalog.Document, error) {
 	}
 	document := current.Clone()
 	document.Invitations = nil
+	// A gateway needs neither field, and one of the previous release cannot decode a forced recovery or an interim catalog.
+	document.Catalog, document.ForcedRecoveries = catalog.Group{}, nil
 	document.Tokens = slices.DeleteFunc(document.Tokens, func(token tokens.Entry) bool {
 		return !token.IsRevoked && slices.Contains(tokens.RoleNames, token.Name)
 	})
