@@ -41,7 +41,7 @@ Each catalog has a directory named by its own ID, so a recovery can prepare the 
 A recovery must not drop a change that the old catalog has confirmed. It cannot ask that catalog, whose loss is its reason, so the agents' caches act as the acceptors of Paxos, with the epoch as the ballot.
 
 - The *voters* are the hosts with a replica of the catalog, and those with a data replica that are not draining. A quorum is a majority in which the zones have equal weights. The first voter breaks a tie.
-- A change is confirmed once a quorum has synced its document, without a promise of a later epoch. It is stored only after its predecessor is confirmed. This includes the controller's changes.
+- A change is confirmed once a quorum has synced its document, without a promise of a later epoch. It is stored only after its predecessor is confirmed, unless it only [revokes tokens](bugs/missing-quorum-blocked-revocation.md). This includes the controller's changes.
 - A recovery takes an epoch above every promise that it sees. A quorum syncs that promise to `promise.json`, and answers with its documents. The new catalog starts from the latest.
 
 | Fault | Why no confirmed change is lost |

@@ -24,6 +24,10 @@ func runManagedAction(action managedAction) func(*cobra.Command, []string) error
 		if err != nil {
 			return err
 		}
+		if timeout, err := command.Flags().GetDuration("timeout"); err == nil {
+			managed.QuorumTimeout = max(timeout, time.Nanosecond) // --timeout 0 allows one attempt.
+		}
+		managed.OnQuorumWait = func(err error) { fmt.Fprintf(command.ErrOrStderr(), "Waiting: %v\n", err) }
 		return action(command, managed, arguments)
 	}
 }

@@ -62,7 +62,7 @@ func (a *agent) serveChange(ctx context.Context, body []byte) ([]byte, error) {
 		return nil, err
 	}
 	return decodeArgument(func(ctx context.Context, next *catalog.Document) error {
-		return a.runFencedChange(ctx, func(current *view) error { return a.changeCatalog(ctx, current, request.TransactionID, next) })
+		return a.runFencedChange(ctx, next, func(current *view) error { return a.changeCatalog(ctx, current, request.TransactionID, next) })
 	})(ctx, request.Document)
 }
 

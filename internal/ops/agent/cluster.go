@@ -46,6 +46,11 @@ type Cluster struct {
 	// known is the latest document that the command has seen, and source the host that has answered with it.
 	known  *catalog.Document
 	source catalog.Host
+
+	// QuorumTimeout, unless it is 0, ends a change at its first attempt after that duration that lacks a quorum of the agents.
+	QuorumTimeout time.Duration
+	// OnQuorumWait, unless it is nil, receives the first such failure of a change that continues.
+	OnQuorumWait func(error)
 }
 
 // IsManaged reports whether the cluster directory at path belongs to a cluster that agents run.
@@ -189,11 +194,13 @@ func (c *Cluster) CompareAndSwap(ctx context.Context, next *catalog.Document) er
 	isFinal := func(err error) bool {
 		return err == nil || errors.Is(err, catalog.ErrConflict) || errors.Is(err, kv.ErrInvalid)
 	}
-	err = retry.RunUntilSuccess(ctx, waitPollInterval, func() error {
+	err = c.repeatChange(ctx, func() error {
 		callContext, cancel := context.WithTimeout(ctx, 2*storeTimeout)
 		defer cancel()
 		_, err := c.client.sendRequest(callContext, c.source.GetAgentAddress(), http.MethodPut, catalogPath, content)
-		if isFinal(err) || errors.Is(err, admin.ErrDenied) {
+		if err == nil {
+			return nil
+		} else if isFinal(err) || errors.Is(err, admin.ErrDenied) {
 			return retry.MarkPermanent(err)
 		}
 		raceContext, cancel := context.WithTimeout(ctx, 2*storeTimeout)
@@ -210,6 +217,23 @@ func (c *Cluster) CompareAndSwap(ctx context.Context, next *catalog.Document) er
 	return c.rememberDocument(next.Clone())
 }
 
+// repeatChange is retry.RunUntilSuccess with QuorumTimeout and OnQuorumWait.
+func (c *Cluster) repeatChange(ctx context.Context, attempt func() error) error {
+	startTime, hasReportedWait := time.Now(), false
+	return retry.RunUntilSuccess(ctx, waitPollInterval, func() error {
+		err := attempt()
+		switch {
+		case !isQuorumError(err):
+		case c.QuorumTimeout > 0 && time.Since(startTime) >= c.QuorumTimeout:
+			return retry.MarkPermanent(err)
+		case c.OnQuorumWait != nil && !hasReportedWait:
+			hasReportedWait = true
+			c.OnQuorumWait(err)
+		}
+		return err
+	})
+}
+
 // Update is catalog.Update.
 func (c *Cluster) Update(ctx context.Context, change func(*catalog.Document) error) (*catalog.Document, error) {
 	var loadedVersion catalog.Version
@@ -221,7 +245,7 @@ func (c *Cluster) Update(ctx context.Context, change func(*catalog.Document) err
 		// The document may have the change from an attempt that was not confirmed.
 		ctx, cancel := context.WithTimeout(ctx, loadTimeout)
 		defer cancel()
-		err = retry.RunUntilSuccess(ctx, waitPollInterval, func() error {
+		err = c.repeatChange(ctx, func() error {
 			err := c.client.confirmDocument(ctx, document, document)
 			if isRefusal(err) {
 				return retry.MarkPermanent(err)

@@ -126,6 +126,9 @@ func (a *agent) runRound(ctx context.Context, running *controller.Controller) (i
 	}
 	round, err := running.RunRound(ctx)
 	if a.problems.recordResult(controlTask, err); err != nil {
+		if isQuorumError(err) {
+			a.publishReport(&controller.Report{Alerts: []string{"the controller cannot replace or move a replica, because " + err.Error()}})
+		}
 		return false
 	}
 	a.publishReport(&round.Report)

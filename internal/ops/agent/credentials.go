@@ -49,7 +49,9 @@ func (c *Cluster) AddToken(ctx context.Context, name, roleName string) (secret s
 // RevokeToken revokes a token in the catalog, and returns the version of a document with the revocation.
 func (c *Cluster) RevokeToken(ctx context.Context, name string) (catalog.Version, error) {
 	document, err := c.updateCredentials(ctx, func(document *catalog.Document) error { return tokens.RevokeEntry(&document.Tokens, name) })
-	if err != nil {
+	if isQuorumError(err) {
+		return catalog.Version{}, fmt.Errorf("hosts whose agents do not answer may still accept token %q: %w", name, err)
+	} else if err != nil {
 		return catalog.Version{}, err
 	}
 	// The agent of a host's own directory may be down.

@@ -21,3 +21,8 @@ var (
 func (c *Cluster) SendCandidate(ctx context.Context, host *catalog.Host, document *catalog.Document) error {
 	return c.client.sendDocument(ctx, host, http.MethodPut, cachePath, document)
 }
+
+// QueryPublicDocument returns the document that a gateway receives from host.
+func (c *Cluster) QueryPublicDocument(ctx context.Context, host *catalog.Host) (*catalog.Document, error) {
+	return c.client.queryDocument(ctx, host, publicPath)
+}

@@ -34,6 +34,14 @@ const (
 
 var errCatalogFenced = errors.New("'cluster recover-catalog' is replacing the catalog; repeat the change after that command, and repeat that command if it has failed")
 
+// errNoQuorum is part of the text of each result of newQuorumError.
+var errNoQuorum = errors.New("the others have no majority")
+
+// isQuorumError reports whether err is from newQuorumError, in this process or in an agent's response.
+func isQuorumError(err error) bool {
+	return err != nil && strings.Contains(err.Error(), errNoQuorum.Error())
+}
+
 // isRefusal reports whether err prevents each change until a recovery has completed.
 func isRefusal(err error) bool {
 	return errors.Is(err, errCatalogFenced) || errors.Is(err, errCatalogConflict) || errors.Is(err, errLostHostsReturned)
@@ -189,8 +197,8 @@ func newQuorumError(voters []catalog.Host, isMember func(*catalog.Host) bool) er
 	if missingCount > maxListedHostCount {
 		addresses = append(addresses[:maxListedHostCount], "...")
 	}
-	return fmt.Errorf("the agents of %d of the %d hosts with replicas do not answer or cannot write (%s), so the others have no majority; "+
-		"start them or, if those machines are permanently off, name them in 'cluster recover-catalog --lost-hosts'", missingCount, len(voters), strings.Join(addresses, ","))
+	return fmt.Errorf("the agents of %d of the %d hosts with replicas do not answer or cannot write (%s), so %w; "+
+		"start them or, if those machines are permanently off, name them in 'cluster recover-catalog --lost-hosts'", missingCount, len(voters), strings.Join(addresses, ","), errNoQuorum)
 }
 
 // mergeHosts returns hosts, and those of others with another ID.
@@ -199,9 +207,10 @@ func mergeHosts(hosts, others []catalog.Host) []catalog.Host {
 	return slices.Concat(hosts, slices.DeleteFunc(slices.Clone(others), func(host catalog.Host) bool { return isListed(&host) }))
 }
 
-// runFencedChange returns nil only if the result of change is confirmed. It first confirms the stored document, so
-// a catalog without a quorum stores at most one change that a recovery does not read.
-func (a *agent) runFencedChange(ctx context.Context, change func(current *view) error) error {
+// runFencedChange returns nil only if next, which change stores, is confirmed. It first confirms the stored document, so a catalog
+// without a quorum stores at most one change that a recovery does not read, apart from revocations. Those must not wait: they alter
+// no voter or generation, and a recovery merges them from all documents.
+func (a *agent) runFencedChange(ctx context.Context, next *catalog.Document, change func(current *view) error) error {
 	current := a.current.Load()
 	if current == nil {
 		return errNotAdopted
@@ -213,8 +222,10 @@ func (a *agent) runFencedChange(ctx context.Context, change func(current *view) 
 	if err != nil {
 		return err
 	}
-	if err := a.peers.confirmDocument(ctx, previous, previous); err != nil {
-		return err
+	if !next.OnlyRevokesTokensOf(previous) {
+		if err := a.peers.confirmDocument(ctx, previous, previous); err != nil {
+			return err
+		}
 	}
 	if err := change(current); err != nil {
 		return err

@@ -12,9 +12,11 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/net/pki"
+	"github.com/puckett-rail/puckett/internal/net/tokens"
 	"github.com/puckett-rail/puckett/internal/ops/agent"
 	"github.com/puckett-rail/puckett/internal/ops/catalog"
 )
@@ -208,5 +210,46 @@ func TestJoiningAgentWaitsForARecovery(t *testing.T) {
 			c.machines[0].startAgent()
 			c.waitForJoin(joining)
 		})
+	}
+}
+
+func TestRevocationTakesEffectWithoutAQuorum(t *testing.T) {
+	c := startManagedCluster(t, 1, 3, "--tls")
+	c.requireCommand("token add", "leaked", "--role", "read")
+	c.joinMachine("--spare")
+	c.requireCommand("set", "replace_after=1s")
+	c.machines[1].killAgent()
+	c.machines[2].losePower()
+	silentAddresses := "(" + formatAddress(1) + "," + formatAddress(2) + ")"
+	c.waitUntil(func() error {
+		overview, err := c.openManagedCluster().GetOverview(t.Context())
+		requireNoError(t, err)
+		warnings := strings.Join(overview.Summarize().Warnings, "\n")
+		if !strings.Contains(warnings, "the controller cannot replace") || !strings.Contains(warnings, "no change of the catalog is confirmed") {
+			return fmt.Errorf("the warnings are %q, expected the missing quorum and the controller's alert", warnings)
+		}
+		return nil
+	})
+	c.expectFailure(silentAddresses, "token revoke", "leaked", "--timeout", "1s")
+	c.waitUntil(func() error {
+		if names := tokens.ListRevokedNames(c.machines[0].loadCachedDocument().Tokens); !slices.Contains(names, "leaked") {
+			return fmt.Errorf("the revoked tokens are %v, expected leaked", names)
+		}
+		return nil
+	})
+
+	managed, waitCount := c.openManagedCluster(), 0
+	managed.QuorumTimeout, managed.OnQuorumWait = time.Minute, func(error) {
+		if waitCount++; c.loadDocument().Settings.CopiesPerHost == 7 {
+			t.Error("the catalog has stored copies_per_host=7 without a quorum")
+		}
+		c.machines[1].startAgent()
+	}
+	_, err := managed.Update(t.Context(), func(document *catalog.Document) error {
+		document.Settings.CopiesPerHost = 7
+		return nil
+	})
+	if err != nil || waitCount == 0 {
+		t.Errorf("Update returns %v after %d calls of OnQuorumWait, expected nil after at least 1", err, waitCount)
 	}
 }

@@ -53,6 +53,10 @@ func TestOperatorRecoversFromTheLossOfTwoOfThreeHosts(t *testing.T) {
 		expectError(t, err, expectedText)
 	}
 
+	// The first host wins a tie, but the third may have a change that it confirmed with the second.
+	_, err = agent.RequestRecovery(c.openManagedCluster(), t.Context(), document, document.Hosts[:1], []string{formatAddress(1)})
+	expectError(t, err, "("+formatAddress(2)+"), so the others have no majority")
+
 	workDirectory := t.TempDir()
 	for name, target := range map[string]string{"prod": c.directory, "gateway": gateway.directory, "puckett": clustertest.GetExecutable(t)} {
 		requireNoError(t, os.Symlink(target, filepath.Join(workDirectory, name)))
@@ -63,6 +67,10 @@ func TestOperatorRecoversFromTheLossOfTwoOfThreeHosts(t *testing.T) {
 		output, err := command.Output()
 		if err != nil {
 			t.Fatalf("%s: %v\n%s", line, err, output)
+		}
+		public, err := c.openManagedCluster().QueryPublicDocument(t.Context(), &document.Hosts[0])
+		if requireNoError(t, err); len(public.ForcedRecoveries) > 0 || public.HasInterimCatalog() {
+			t.Errorf("after %q, gateways receive the forced recoveries %v and the catalog %+v, expected what the previous release decodes", line, public.ForcedRecoveries, public.Catalog)
 		}
 		if _, invitation, isInvitation := strings.Cut(string(output), "--join "); isInvitation {
 			m := newMachine(t, formatAddress(len(c.machines)))

@@ -44,13 +44,14 @@ func (a *agent) serveManagement(ctx context.Context, _ []byte) (_ []byte, err er
 
 // Summarize returns what an operator sees of o.
 func (o *Overview) Summarize() *admin.Management {
-	summary := &admin.Management{}
+	summary, isUp := &admin.Management{}, map[catalog.HostID]bool{}
 	for _, host := range o.Hosts {
 		row := admin.ManagedHost{Address: host.Address, Zone: strconv.Itoa(host.Zone), State: string(host.State), NodeCount: host.NodeCount}
 		if host.Zone == catalog.NoZone {
 			row.Zone = "none"
 		}
 		if host.Status != nil {
+			isUp[host.ID] = true
 			row.IsAgentUp, row.AgentBuild, row.InstalledBuild = true, string(host.Status.Builds.Running), string(host.Status.Builds.Installed)
 			for _, problem := range host.Status.Problems {
 				summary.Warnings = append(summary.Warnings, fmt.Sprintf("the agent of %s %s", host.Address, problem))
@@ -59,6 +60,9 @@ func (o *Overview) Summarize() *admin.Management {
 			summary.Warnings = append(summary.Warnings, fmt.Sprintf("the agent of %s does not answer; start it, or run 'cluster remove-hosts' if that machine is gone", host.Address))
 		}
 		summary.Hosts = append(summary.Hosts, row)
+	}
+	if voters, isMember := o.Document.ListVoters(), func(host *catalog.Host) bool { return isUp[host.ID] }; len(voters) > 0 && !catalog.HasQuorum(voters, isMember) {
+		summary.Warnings = append(summary.Warnings, fmt.Sprintf("no change of the catalog is confirmed, because %v", newQuorumError(voters, isMember)))
 	}
 	if o.Report == nil {
 		summary.Warnings = append(summary.Warnings, "no controller is running, so nothing is replaced or moved; it needs the catalog's leader, and the agent beside one of its nodes")

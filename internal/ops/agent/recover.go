@@ -29,7 +29,7 @@ const (
 )
 
 // RecoverCatalog replaces a lost catalog by a new one, from the latest document that an agent has. It changes no row of the data.
-// It needs a quorum of the voters other than those at lostAddresses, which the operator declares permanently off.
+// It needs a quorum of the voters, or all except those at lostAddresses, which the operator declares permanently off.
 func (c *Cluster) RecoverCatalog(ctx context.Context, lostAddresses []string) (*catalog.Document, error) {
 	if _, err := c.GetOverview(ctx); err != nil { // It updates c.known.
 		return nil, err
@@ -221,13 +221,14 @@ func (c *Cluster) replaceCatalog(ctx context.Context, latest *catalog.Document, 
 	return install(document)
 }
 
-// buildRecoveredDocument returns the first document of epoch, with a catalog on the hosts of agents. It fails unless they are a quorum.
+// buildRecoveredDocument returns the first document of epoch, with a catalog on the hosts of agents. It fails unless they are a quorum,
+// or include each voter that lostAddresses omits.
 func (c *Cluster) buildRecoveredDocument(ctx context.Context, known *catalog.Document, agents []agentState, lostAddresses []string, epoch uint64) (*catalog.Document, error) {
 	document, isUp := mergeDocuments(listDocuments(known, agents)), matchHosts(listHosts(agents))
 	if document.Version.Epoch >= epoch {
 		return nil, fmt.Errorf("another recovery has created the catalog of epoch %d", document.Version.Epoch)
 	}
-	voters := slices.DeleteFunc(document.ListVoters(), func(host catalog.Host) bool { return slices.Contains(lostAddresses, host.Address) })
+	voters := document.ListVoters()
 	for _, address := range lostAddresses {
 		host, err := document.GetHostByAddress(address)
 		if err != nil {
@@ -237,8 +238,11 @@ func (c *Cluster) buildRecoveredDocument(ctx context.Context, known *catalog.Doc
 		}
 		host.State = catalog.HostDraining
 	}
-	if len(voters) > 0 && !catalog.HasQuorum(voters, isUp) && !mutation.IsActive("recovery-needs-no-quorum") {
-		return nil, newQuorumError(voters, isUp)
+	// Without a quorum, the silent voters are one, so any of them may have the only remaining copy of a confirmed change.
+	isUpOrLost := func(host *catalog.Host) bool { return isUp(host) || slices.Contains(lostAddresses, host.Address) }
+	hasSilentVoter := slices.ContainsFunc(voters, func(host catalog.Host) bool { return !isUpOrLost(&host) })
+	if hasSilentVoter && !catalog.HasQuorum(voters, isUp) && !mutation.IsActive("recovery-needs-no-quorum") {
+		return nil, newQuorumError(voters, isUpOrLost)
 	}
 	nodes, err := c.newMonitor(document, catalog.DataGroup)
 	if err != nil {
@@ -276,11 +280,11 @@ func (c *Cluster) buildRecoveredDocument(ctx context.Context, known *catalog.Doc
 }
 
 // mergeDocuments returns a copy of the latest of documents, with the revocations of all, and the tokens of a conflicting catalog.
-// An interim catalog has moved no replica, so it yields to a document whose changes it omits.
+// An interim catalog has moved no replica, so it yields to a document whose changes its own recovery omits.
 func mergeDocuments(documents []*catalog.Document) *catalog.Document {
 	merged := findLatest(slices.DeleteFunc(slices.Clone(documents), func(document *catalog.Document) bool {
 		return document != nil && slices.ContainsFunc(documents, func(other *catalog.Document) bool {
-			return other != nil && document.OmitsChangesOf(other) && document.HasInterimCatalog()
+			return other != nil && document.YieldsTo(other)
 		})
 	})).Clone()
 	for _, other := range documents {

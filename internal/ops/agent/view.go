@@ -193,7 +193,7 @@ func (a *agent) Load(ctx context.Context) (*catalog.Document, error) {
 
 // CompareAndSwap implements catalog.Store.
 func (a *agent) CompareAndSwap(ctx context.Context, next *catalog.Document) error {
-	return a.runFencedChange(ctx, func(current *view) error { return current.store.CompareAndSwap(ctx, next) })
+	return a.runFencedChange(ctx, next, func(current *view) error { return current.store.CompareAndSwap(ctx, next) })
 }
 
 // refreshDocument reads the catalog, and compares versions with one other agent, which may know of a recovered catalog. It

@@ -2,10 +2,12 @@ package catalog
 
 import (
 	"errors"
+	"reflect"
 	"slices"
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/net/tokens"
 )
 
 // ErrInterimCatalog means that an operation needs a catalog on three hosts.
@@ -47,6 +49,17 @@ func HasQuorum(voters []Host, isMember func(*Host) bool) bool {
 	return 2*memberWeight > totalWeight || memberWeight > 0 && 2*memberWeight == totalWeight && isMember(&voters[0])
 }
 
+// OnlyRevokesTokensOf reports whether d differs from previous in nothing but revocations.
+func (d *Document) OnlyRevokesTokensOf(previous *Document) bool {
+	expected := previous.Clone()
+	for _, name := range tokens.ListRevokedNames(d.Tokens) {
+		if tokens.RevokeEntry(&expected.Tokens, name) != nil {
+			return false
+		}
+	}
+	return reflect.DeepEqual(d, expected)
+}
+
 // ForcedRecovery is a recovery for which the operator declared hosts lost, so it may have had no quorum.
 type ForcedRecovery struct {
 	// Base is the version that the recovery read, and Epoch the epoch that it began.
@@ -56,9 +69,18 @@ type ForcedRecovery struct {
 
 // OmitsChangesOf reports whether other has changes that a forced recovery, from which d descends, did not read.
 func (d *Document) OmitsChangesOf(other *Document) bool {
-	return slices.ContainsFunc(d.ForcedRecoveries, func(recovery ForcedRecovery) bool {
-		return other.Version.Epoch < recovery.Epoch && other.Version.IsAfter(recovery.Base)
-	})
+	return slices.ContainsFunc(d.ForcedRecoveries, func(recovery ForcedRecovery) bool { return recovery.omitsVersion(other.Version) })
+}
+
+func (r ForcedRecovery) omitsVersion(version Version) bool {
+	return version.Epoch < r.Epoch && version.IsAfter(r.Base)
+}
+
+// YieldsTo reports whether d has an interim catalog, whose recovery did not read changes of other. An earlier forced
+// recovery does not count, because its successors may have confirmed changes and moved replicas.
+func (d *Document) YieldsTo(other *Document) bool {
+	lastIndex := len(d.ForcedRecoveries) - 1
+	return lastIndex >= 0 && d.ForcedRecoveries[lastIndex].omitsVersion(other.Version) && d.HasInterimCatalog()
 }
 
 // AssignInterimCatalog is AssignCatalog with all replicas on host. Machines join only through a catalog, so a cluster that has lost

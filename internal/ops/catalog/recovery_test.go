@@ -49,3 +49,14 @@ func TestForcedRecoveryOmitsOnlyLaterChangesOfEarlierEpochs(t *testing.T) {
 		}
 	}
 }
+
+func TestInterimCatalogYieldsOnlyToChangesThatItsOwnRecoveryOmits(t *testing.T) {
+	interim := newManagedDocument(t, 1, 3)
+	interim.AssignInterimCatalog(2, &interim.Hosts[0])
+	interim.ForcedRecoveries = []ForcedRecovery{{Base: Version{1, 7}, Epoch: 2}, {Base: Version{3, 20}, Epoch: 4}}
+	for version, expected := range map[Version]bool{{1, 8}: false, {3, 20}: false, {3, 21}: true} {
+		if actual := interim.YieldsTo(&Document{Version: version}); actual != expected {
+			t.Errorf("YieldsTo is %t for version %v, expected %t", actual, version, expected)
+		}
+	}
+}
