@@ -6,9 +6,12 @@
 
 **Cause.** The pruning needed an intact restore point of that age.
 
-**Fix.** A full copy that can be restored alone counts as well, if its closed log is empty. If no state of that age is intact but a newer one is, the backup sets before a copy of twice that age are deleted.
-The margin lets an operator repair a permission or recall an archived copy.
+**Fix.** A full copy that can be restored alone counts as well, if its closed log is empty.
 
-**What remains.** Without a readable manifest the age of a backup set is unknown, and it stays.
+**Reverted.** If no state of that age was intact but a newer one was, the first fix deleted the backup sets before a copy of twice that age.
+The independent test of backups showed that a 403 of 3 s then deleted the only intact copy for the recent restore points of a damaged successor.
+No margin on the age of a copy says how long a read has failed, so a failed read now deletes nothing.
 
-**Test.** `TestCopiesWithoutARestorePointArePruned` and `TestDamagedOldBackupSetsArePrunedOnlyBesideANewerIntactOne` in `internal/ops/backup`.
+**What remains.** While all old copies are unreadable, nothing is pruned.
+
+**Test.** `TestCopiesWithoutARestorePointArePruned` and `TestOnlyAnIntactOldBackupSetMakesItsPredecessorsObsolete` in `internal/ops/backup`.

@@ -59,39 +59,25 @@ func (f *follower) pruneBackupSets(ctx context.Context) error {
 }
 
 // findObsoleteBackupSets returns those before the last one that can restore a state at least keepTime old from its own full copy.
-// If none can, as after a transition to an archive tier, those before a copy of twice that age are obsolete beside a newer intact one.
+// A failed read makes none obsolete, because it may be temporary.
 func findObsoleteBackupSets(backupSets []*backupSet, now time.Time, keepTime time.Duration) []*backupSet {
 	firstUsed := slices.IndexFunc(backupSets, func(g *backupSet) bool {
 		durable, err := g.loadHead()
 		return err != nil || durable.version != objectstore.Absent || g.number > 0 || g.hasManifest() || g.hasPrunedMark()
 	})
-	used, keepStart := backupSets[max(firstUsed, 0):], now.Add(-keepTime)
-	// findLast omits the first one. Nothing precedes that, so it needs no verification.
-	findLast := func(isSelected func(*backupSet) bool) (index int) {
-		for index = len(used) - 1; index > 0 && !isSelected(used[index]); {
-			index--
+	used := backupSets[max(firstUsed, 0):]
+	// Nothing precedes the first one, so it needs no verification.
+	for index := len(used) - 1; index > 0; index-- {
+		if used[index].hasStateUpTo(now.Add(-keepTime)) {
+			return used[:index]
 		}
-		return index
-	}
-	if index := findLast(func(g *backupSet) bool { return g.hasStateUpTo(keepStart) }); index > 0 {
-		return used[:index]
-	}
-	index := findLast(func(g *backupSet) bool { return g.hasCopyUpTo(keepStart.Add(-keepTime)) })
-	if index > 0 && !used[0].hasStateUpTo(keepStart) && findLast(func(g *backupSet) bool { return g.hasStateUpTo(now) }) > index {
-		return used[:index]
 	}
 	return nil
 }
 
-// hasCopyUpTo reports whether g has a manifest that was completed up to until. It verifies no part.
-func (g *backupSet) hasCopyUpTo(until time.Time) bool {
-	manifest, err := g.loadManifest()
-	return err == nil && !manifest.CompletedAt.After(until) && !g.isUnused()
-}
-
 // hasStateUpTo reports whether g alone can restore a state up to until: a restore point, or its full copy if its closed log has none.
 func (g *backupSet) hasStateUpTo(until time.Time) bool {
-	if !g.hasCopyUpTo(until) {
+	if manifest, err := g.loadManifest(); err != nil || manifest.CompletedAt.After(until) || g.isUnused() {
 		return false
 	}
 	if _, err := g.loadCopy(); err != nil {

@@ -248,11 +248,12 @@ func findObsoleteCount(t *testing.T, pattern string, damagedNumbers ...int) (obs
 	return obsoleteCount
 }
 
-func TestDamagedOldBackupSetsArePrunedOnlyBesideANewerIntactOne(t *testing.T) {
+// A read error may be temporary, and the restore points of a damaged copy need the one before it.
+func TestOnlyAnIntactOldBackupSetMakesItsPredecessorsObsolete(t *testing.T) {
 	for _, c := range []struct {
 		damagedNumbers []int
 		expectedCount  int
-	}{{nil, 2}, {[]int{2}, 1}, {[]int{1, 2}, 0}, {[]int{0, 1, 2}, 1}, {[]int{0, 1, 2, 3}, 0}} {
+	}{{nil, 2}, {[]int{2}, 1}, {[]int{1, 2}, 0}, {[]int{0, 1, 2}, 0}, {[]int{0, 1, 2, 3}, 0}} {
 		if actual := findObsoleteCount(t, "changes-*", c.damagedNumbers...); actual != c.expectedCount {
 			t.Errorf("%d backup sets are obsolete with damage in %v, expected %d", actual, c.damagedNumbers, c.expectedCount)
 		}
