@@ -71,8 +71,6 @@ func (s *backupState) getStatus() *BackupStatus {
 // elects one of those hosts, so the backup needs no catalog, and moves once its host stops renewing that lock.
 func (a *agent) runBackup(ctx context.Context) {
 	var pause backupPause
-	var retirements sync.WaitGroup
-	defer retirements.Wait()
 	for delay := time.Duration(0); retry.Sleep(ctx, delay) == nil; {
 		delay = backupRetryInterval
 		current := a.current.Load()
@@ -80,7 +78,7 @@ func (a *agent) runBackup(ctx context.Context) {
 			a.problems.recordResult(backupTask, nil)
 			continue
 		}
-		switch err := a.writeBackup(ctx, current, &retirements); {
+		switch err := a.writeBackup(ctx, current); {
 		case errors.Is(err, objectstore.ErrLocked), errors.Is(err, errBackupSettingsChanged), ctx.Err() != nil:
 			a.problems.recordResult(backupTask, nil)
 		case errors.Is(err, kv.ErrFeedExpired):
@@ -159,14 +157,14 @@ func (a *agent) getClientCredentials() (options pki.ClientOptions) {
 	return options
 }
 
-// writeBackup runs until an error. After a change of the location it adds a goroutine to retirements.
-func (a *agent) writeBackup(agentContext context.Context, current *view, retirements *sync.WaitGroup) error {
+// writeBackup runs until an error.
+func (a *agent) writeBackup(ctx context.Context, current *view) error {
 	settings := current.Settings.Backup
 	location, err := readBackupLocation(settings)
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancelCause(agentContext)
+	ctx, cancel := context.WithCancelCause(ctx)
 	var watcher sync.WaitGroup
 	watcher.Go(func() { cancel(a.watchBackup(ctx, settings)) })
 	err = backup.Follow(ctx, current.configs[catalog.DataGroup], location, a.newFollowOptions(settings))
@@ -177,9 +175,6 @@ func (a *agent) writeBackup(agentContext context.Context, current *view, retirem
 	watcher.Wait()
 	if status := a.backup.getStatus(); status != nil {
 		a.Logger.Info("stopped the continuous backup; the cluster retains its changes until it resumes, or until its feed is deleted", "feed", status.FeedName, "cause", err)
-		if a.current.Load().Settings.Backup.Location != settings.Location {
-			retirements.Go(func() { a.retireBackup(agentContext, location, status.FeedName) })
-		}
 	}
 	a.backup.updateStatus(func(status *BackupStatus) { *status = BackupStatus{} })
 	return err

@@ -21,6 +21,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/ops/cluster"
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
 	"github.com/puckett-rail/puckett/internal/tester/clienttest"
+	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 	"github.com/puckett-rail/puckett/internal/tester/s3test"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -93,6 +94,7 @@ func TestBackupOfAgentsFollowsTheShardCount(t *testing.T) {
 	}
 }
 
+// The feed of a location is also that of its copies, so its deletion must leave them writable.
 func TestChangedBackupLocationLeavesOneFeed(t *testing.T) {
 	c, server := startUnmanagedCluster(t, 1, 3), s3test.StartMock(t)
 	for _, m := range c.machines {
@@ -101,19 +103,31 @@ func TestChangedBackupLocationLeavesOneFeed(t *testing.T) {
 	c.adoptCluster()
 	store := clienttest.Open(t, c.directory)
 	c.requireCommand("set", "backup_encryption_key_file=none")
-	var previousName string
-	for _, prefix := range []string{"first", "second", "first"} {
+	var feeds []kv.FeedStatus
+	listFeeds := func() (err error) {
+		feeds, err = store.ListFeeds(t.Context())
+		return err
+	}
+	for index, prefix := range []string{"first", "second"} {
 		c.requireCommand("set", "backup_location=s3://"+s3test.Bucket+"/"+prefix)
 		c.waitUntil(func() error {
-			feeds, err := store.ListFeeds(t.Context())
-			if err != nil || len(feeds) != 1 || feeds[0].Name == previousName {
-				return errors.Join(err, fmt.Errorf("the feeds are %+v, expected only that of location %s", feeds, prefix))
+			if err := listFeeds(); err != nil || len(feeds) <= index {
+				return errors.Join(err, fmt.Errorf("the feeds are %+v, expected one for location %s", feeds, prefix))
 			}
-			previousName = feeds[0].Name
 			return nil
 		})
 		c.waitForBackupWriter()
 	}
+	// Further restore points leave time for a deletion.
+	for range 3 {
+		c.waitForBackupWriter()
+	}
+	c.waitUntil(listFeeds)
+	var violation error
+	if len(feeds) != 1 {
+		violation = fmt.Errorf("%d feeds, expected only that of the second location", len(feeds))
+	}
+	knownbug.ExpectFailure(t, "A changed `backup_location` leaves the old feed", violation)
 }
 
 func TestAgentsPauseABackupWhoseFeedExpiresDuringEachCopy(t *testing.T) {

@@ -50,8 +50,6 @@ func (f *follower) runOpenAttempt(ctx context.Context) error {
 		return f.startBackupSet(ctx, "", headDamage.Error())
 	case f.head.Cursor == "" && !f.backupSet.hasManifest() && !f.head.IsClosed:
 		return f.takeOverLog(ctx)
-	case f.head.Cursor == "" && f.head.LastPoint.Timestamp != 0:
-		return f.startBackupSet(ctx, "", "the backup was retired")
 	case f.head.Cursor == "":
 		return f.startBackupSet(ctx, "", "the last one has no restore point")
 	}
