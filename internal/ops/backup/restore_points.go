@@ -29,11 +29,15 @@ const (
 	overlapInterval        = maxPointDistance / 2
 	refusalRetryDelay      = 200 * time.Millisecond
 	maxPendingBarrierCount = 4
+	// After a deferral above maxOverlapDeferral, restore points without a gap would stop healthy shards for 40% of the time or more, or be
+	// impossible. The next barrier then starts after slowIntervalFactor times the deferral, which limits it to a quarter of the time.
+	maxOverlapDeferral, slowIntervalFactor = 570 * time.Millisecond, 4
 )
 
 // barrierAttempt is a barrier that a goroutine runs. All fields but point.Start are valid once done is closed.
 type barrierAttempt struct {
 	point    loggedPoint
+	level    int
 	duration time.Duration
 	err      error
 	done     chan struct{}
@@ -49,8 +53,18 @@ func (a *barrierAttempt) getNextLevel(level int) int {
 	return min(level, durationLevel)
 }
 
+// getSlowInterval returns the shortest time from the start of a to that of the next barrier, or 0 if its deferral was short.
+// Shards defer decisions for one of the two round trips before point.End, and at most for the deferral timeout.
+func (a *barrierAttempt) getSlowInterval() time.Duration {
+	deferral := min(a.point.End.Sub(a.point.Start)/2, time.Duration(1+a.level)*barrier.MinDeferralTimeout)
+	if deferral <= maxOverlapDeferral {
+		return 0
+	}
+	return slowIntervalFactor * deferral
+}
+
 func (f *follower) startBarrier(ctx context.Context, level int) *barrierAttempt {
-	attempt := &barrierAttempt{done: make(chan struct{})}
+	attempt := &barrierAttempt{level: level, done: make(chan struct{})}
 	point := &attempt.point
 	point.copyNumber, point.Start = f.lastCopy.Load().number, time.Now()
 	options := session.Options{Timeout: max(followTimeout, barrierTimeoutFactor*time.Duration(level)*barrier.MinDeferralTimeout)}
@@ -62,7 +76,7 @@ func (f *follower) startBarrier(ctx context.Context, level int) *barrierAttempt 
 			s.TakeRestorePoint(options, level, recordAdvance, done)
 		})
 		point.End, attempt.duration = time.Now(), time.Since(point.Start)
-		if advanced := advance.Load(); advanced != nil && advanced.Timestamp == point.Timestamp {
+		if advanced := advance.Load(); advanced != nil && (advanced.Timestamp == point.Timestamp || attempt.err != nil) {
 			point.End = advanced.End
 		}
 	}()
@@ -74,12 +88,24 @@ type barrierSequence struct {
 	level         int
 	hasSucceeded  bool
 	lastTimestamp uint64
+	slowInterval  time.Duration
+}
+
+// allowsOverlap reports whether a barrier may start before its predecessor has finished.
+func (s *barrierSequence) allowsOverlap() bool { return s.hasSucceeded && s.slowInterval == 0 }
+
+// getDelay returns the pause after the last attempt, which started elapsed ago.
+func (s *barrierSequence) getDelay(elapsed time.Duration) time.Duration {
+	if s.hasSucceeded {
+		return max(restorePointInterval, s.slowInterval) - elapsed
+	}
+	return max(refusalRetryDelay, s.slowInterval-elapsed)
 }
 
 // finishBarrier waits for attempt, and sends its point to barriers. It reports a refusal, and returns any other error.
 func (f *follower) finishBarrier(ctx context.Context, sequence *barrierSequence, attempt *barrierAttempt, barriers chan<- loggedPoint) error {
 	<-attempt.done
-	sequence.level, sequence.hasSucceeded = attempt.getNextLevel(sequence.level), attempt.err == nil
+	sequence.level, sequence.hasSucceeded, sequence.slowInterval = attempt.getNextLevel(sequence.level), attempt.err == nil, attempt.getSlowInterval()
 	if _, isRefused := errors.AsType[*session.RefusedError](attempt.err); isRefused {
 		f.reportRetry(attempt.err)
 		return nil
@@ -97,7 +123,7 @@ func (f *follower) finishBarrier(ctx context.Context, sequence *barrierSequence,
 	}
 }
 
-// runBarriers sends restore points without a state. Barriers that fail do not overlap, because they defer decisions without a gain.
+// runBarriers sends restore points without a state. Barriers that fail or are too slow do not overlap, because they defer decisions without a gain.
 func (f *follower) runBarriers(ctx context.Context, barriers chan<- loggedPoint) error {
 	var sequence barrierSequence
 	for previous := (*barrierAttempt)(nil); ; {
@@ -108,7 +134,7 @@ func (f *follower) runBarriers(ctx context.Context, barriers chan<- loggedPoint)
 			}
 		}
 		var overlapStart <-chan time.Time
-		if sequence.hasSucceeded {
+		if sequence.allowsOverlap() {
 			overlapStart = time.After(overlapInterval - time.Since(current.point.Start))
 		}
 		select {
@@ -121,11 +147,7 @@ func (f *follower) runBarriers(ctx context.Context, barriers chan<- loggedPoint)
 		if err := f.finishBarrier(ctx, &sequence, current, barriers); err != nil {
 			return err
 		}
-		delay := refusalRetryDelay
-		if sequence.hasSucceeded {
-			delay = restorePointInterval - time.Since(current.point.Start)
-		}
-		if err := retry.Sleep(ctx, delay); err != nil {
+		if err := retry.Sleep(ctx, sequence.getDelay(time.Since(current.point.Start))); err != nil {
 			return err
 		}
 	}

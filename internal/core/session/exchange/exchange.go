@@ -269,6 +269,10 @@ func (r *Router) sendPayload(route *route, e *exchange, payload []byte) {
 // getResendDelay lets a commit be repeated within its timeout, unless its leader confirms that it has arrived. After a short
 // loss of messages the leader answers later requests, so no probe reveals that. Its latency may also explain the wait.
 func (r *Router) getResendDelay(route *route, e *exchange) time.Duration {
+	if e.method == wire.MethodRestorePoint {
+		// Each copy would start another barrier, which defers the decisions of all shards.
+		return e.timeout
+	}
 	if e.method != wire.MethodCommit || e.isBulk() || mutation.IsActive("lost-commit-waits-beyond-its-timeout") {
 		return r.config.ResendDelay
 	}

@@ -114,6 +114,14 @@ func TestSlowLeaderGetsNoResendButLostProbeCausesOne(t *testing.T) {
 	sessiontest.RequireEqual(t, "receiver", h.TakeRequest(wire.MethodCommit).To, leader)
 }
 
+func TestSlowRestorePointIsNotSentAgain(t *testing.T) {
+	h := sessiontest.NewHarness(t, session.Config{})
+	h.TakeRestorePoint(session.Options{Timeout: 3 * exchange.DefaultResendDelay}, 0, func(uint64) {}, func(uint64, error) {})
+	h.AdvanceTime(2 * exchange.DefaultResendDelay)
+	requests := slices.DeleteFunc(h.Requests, func(request sessiontest.SentRequest) bool { return request.GetMethod() != wire.MethodRestorePoint })
+	sessiontest.RequireEqual(t, "request count", len(requests), 1)
+}
+
 func TestDeposedLeaderCannotReclaimRoute(t *testing.T) {
 	h := sessiontest.NewHarness(t, session.Config{})
 	h.Leaders[0], h.Terms[0] = 1, 5
