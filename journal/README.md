@@ -172,6 +172,7 @@ The [manual](../docs/architecture.md) describes the present.
 | [checker-scale](checker-scale.md) | A smaller history, and a check in linear time |
 | [checking-choices](checking-choices.md) | Checking assigned seats, fares and watches |
 | [independent-check](independent-check.md) | A check that shares nothing with the tester |
+| [random-operator-test](random-operator-test.md) | Random commands and faults on real processes: namespaces, a ledger, and what its first version missed |
 | [earlier-independent-checks](earlier-independent-checks.md) | The same for formats 1 to 4, also on separate machines and for 30 minutes |
 | [release-check](release-check.md) | Upgrades of the earlier releases, earlier bugs and unused seeds |
 | [simulator](simulator.md) | The deterministic simulator |
