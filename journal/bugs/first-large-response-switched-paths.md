@@ -1,4 +1,4 @@
-# The first large response on a narrow link was refused
+# The first large response on a narrow link is refused (open)
 
 **Found by** a check of the [fix of delayed forwarding](large-message-delayed-forwarding.md) on a healthy link. The previous release has it too.
 
@@ -6,8 +6,8 @@
 
 **Cause.** A response explained a silence only once it was complete. During the first one, a follower's answers to probes passed it. The client switched paths and repeated the read over the same link.
 
-**Fix.** An incomplete frame of 16 KiB or more explains a silence too, while its bytes arrive. Nine of nine such reads then took 2.9 s, with 1.1 times their size.
+**A fix, reverted before a release.** An incomplete frame of 16 KiB or more explained a silence too, while its bytes arrived. Nine of nine such reads then took 2.9 s.
+But the independent test limited only the link from the leader to 1 Mbit/s, and one read of 2 MB stopped that gateway's commits for 17 s instead of 0.6 s. A response that needs more than 3 s was also still refused, by the session's timeout for a silent leader.
+A fix must tell a narrow link to one node from a narrow link to all, and let that timeout follow the progress.
 
-**Cost.** A link that fails within such a frame is left up to 700 ms later.
-
-**Test.** `TestFirstLargeResponseExplainsSilenceWhileItArrives`.
+**Test.** `TestKnownIssueFirstLargeResponseSwitchesPaths` is expected to fail.

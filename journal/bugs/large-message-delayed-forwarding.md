@@ -21,4 +21,4 @@ a frame sends a receipt each second, also in the previous release. A transfer th
 
 **Limits.** An upload still delays a switch by up to 2 s. Injected faults that drop messages let receipts pass, so under them an upload explains a silence for its whole estimate. The simulator has no bytes, and keeps the estimate.
 
-**Tests.** `TestLargeMessageExplainsSilenceOnlyWhileItsConnectionMakesProgress`, `TestInputProgressDistinguishesReceiptsFromPartsOfMessages`, and the mutation `stalled-transfer-explains-silence`.
+**Tests.** `TestLargeMessageExplainsSilenceOnlyWhileItsConnectionMakesProgress`, `TestInputAgesDistinguishReceiptsFromPartsOfMessages`, and the mutation `stalled-transfer-explains-silence`.

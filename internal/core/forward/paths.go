@@ -32,15 +32,9 @@ const (
 
 // InputMonitor is a wire.Sender that observes the bytes of its connections. With any other, each transfer is assumed to make progress.
 type InputMonitor interface {
-	GetInputProgress(node wire.Address) InputProgress
-}
-
-// InputProgress describes the input of the connection to a node.
-type InputProgress struct {
-	// ByteAge is the time since it delivered any byte, and MessageAge since part of a message. Both are math.MaxInt64 without a connection.
-	ByteAge, MessageAge time.Duration
-	// IncompleteBytes is what has arrived of an incomplete frame.
-	IncompleteBytes int
+	// GetInputAges returns the time since the connection to node delivered any byte, and since it delivered part of a message.
+	// Both are math.MaxInt64 without a connection.
+	GetInputAges(node wire.Address) (byteAge, messageAge time.Duration)
 }
 
 // Paths is a wire.Sender that selects the path to each node. It needs no timer: it probes while its owner sends or reports a silence.
@@ -163,15 +157,14 @@ func (p *Paths) recordLargeMessage(transferEnd *time.Duration, byteCount int) {
 
 // isSilenceExplained reports whether a large message may still be in transit on the first hop of path.
 func (p *Paths) isSilenceExplained(now time.Duration, path *path) bool {
-	var progress InputProgress
+	var byteAge, messageAge time.Duration
 	if monitor, hasMonitor := p.sender.(InputMonitor); hasMonitor && !mutation.IsActive("stalled-transfer-explains-silence") {
-		progress = monitor.GetInputProgress(path.firstHop)
+		byteAge, messageAge = monitor.GetInputAges(path.firstHop)
 	}
 	// The connection may have been idle before the silence.
 	silenceAge := now - path.alternativeTime
-	isDownloading := now < path.downloadEnd || progress.IncompleteBytes >= largeMessageBytes
-	return now < path.uploadEnd && min(progress.ByteAge, silenceAge) < uploadProgressTimeout ||
-		isDownloading && min(progress.MessageAge, silenceAge) < downloadProgressTimeout
+	return now < path.uploadEnd && min(byteAge, silenceAge) < uploadProgressTimeout ||
+		now < path.downloadEnd && min(messageAge, silenceAge) < downloadProgressTimeout
 }
 
 // ReportSilence says that node owes an answer. The owner repeats it for as long as that is so.

@@ -39,14 +39,14 @@ type livenessState struct {
 
 var _ forward.InputMonitor = (*Transport)(nil)
 
-// GetInputProgress implements forward.InputMonitor.
-func (t *Transport) GetInputProgress(node wire.Address) forward.InputProgress {
+// GetInputAges implements forward.InputMonitor.
+func (t *Transport) GetInputAges(node wire.Address) (byteAge, messageAge time.Duration) {
 	l := t.getLink(node)
 	if l == nil || l.peer.current == nil {
-		return forward.InputProgress{ByteAge: math.MaxInt64, MessageAge: math.MaxInt64}
+		return math.MaxInt64, math.MaxInt64
 	}
-	now, c := readClock(), l.peer.current
-	return forward.InputProgress{ByteAge: now - c.byteTime, MessageAge: now - c.messageTime, IncompleteBytes: len(c.input.data)}
+	now := readClock()
+	return now - l.peer.current.byteTime, now - l.peer.current.messageTime
 }
 
 func (c *connection) expectInput() {

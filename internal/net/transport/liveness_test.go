@@ -181,12 +181,12 @@ func TestSilentConnectionClosesAfterExactCheckCount(t *testing.T) {
 	})
 }
 
-func TestInputProgressDistinguishesReceiptsFromPartsOfMessages(t *testing.T) {
+func TestInputAgesDistinguishReceiptsFromPartsOfMessages(t *testing.T) {
 	runWithEachConfig(t, func(t *testing.T, config Config) {
 		c := newTestCluster(t, 1, config)
 		client, node := c.startClient(), c.members[0]
-		if progress := client.GetInputProgress(0); min(progress.ByteAge, progress.MessageAge) != math.MaxInt64 {
-			t.Errorf("the progress without a connection is %+v, expected ages of math.MaxInt64", progress)
+		if byteAge, messageAge := client.GetInputAges(0); min(byteAge, messageAge) != math.MaxInt64 {
+			t.Errorf("the ages without a connection are %v and %v, expected math.MaxInt64", byteAge, messageAge)
 		}
 		sending := node.getLink(c.connectMember(client, 0)).peer.current
 		receiving := client.getLink(0).peer.current
@@ -196,9 +196,9 @@ func TestInputProgressDistinguishesReceiptsFromPartsOfMessages(t *testing.T) {
 		appendFrame(&frame, &frameHeader{}, make([]byte, 1000))
 		sendTime := readClock()
 		sending.writeFrames(frame.data[:500])
-		c.waitUntil("the incomplete frame has arrived", func() bool { return client.GetInputProgress(0).IncompleteBytes == 500 })
-		if progress := client.GetInputProgress(0); max(progress.ByteAge, progress.MessageAge) > readClock()-sendTime {
-			t.Errorf("the progress is %+v, expected ages of at most the time since the write", progress)
+		c.waitUntil("an incomplete frame counts as part of a message", func() bool { return receiving.messageTime >= sendTime })
+		if byteAge, messageAge := client.GetInputAges(0); max(byteAge, messageAge) > readClock()-sendTime {
+			t.Errorf("the ages are %v and %v, expected at most the time since the write", byteAge, messageAge)
 		}
 	})
 }
