@@ -119,11 +119,26 @@ Over 20 s with two other seeds, the chosen version had 3.5 and 4.4 s with slow s
 The seniority is short so that groups cannot abort a `Transact` forever. Short intervals have none, because it had slowed the bursts above.
 
 **Exchanges.** A cart change to another journey both returns and takes units, so a group of them is a chain of waits. With 400 a second, 8,674 buyers were waiting after 12 s.
-A limit on their number would also refuse those that do not conflict. So each has a time slice of eight vote delays, and then joins the next group with its age, or is refused. The buyers' p99 became 1.2 s, and 2% of the changes were refused.
+A limit on their number would also refuse those that do not conflict. So each has a time slice of eight vote delays, and then joins the next group with its age, rounded up to the interval, or is refused. The buyers' p99 became 1.2 s, and 2% of the changes were refused.
 The first version ended a slice only in the periodic sweep, and missed most: they were wounded and repeated so often that they were seldom blocked at that instant.
 
 **What remains.** With syncs of 250 ms, 333 of 21,500 buyers still time out or end as unknown. Refusing an arrival whose backlog has waited for half of its timeout left 168 of those, and refused 1,778 others.
 A third of the timeout left 164, and refused 2,385. A refusal does not shorten the wait of those who are queued, so neither was adopted.
+
+**Restoring the bound of 1.6 s failed.** The doubled interval makes holds [expire late](bugs/grouped-expiries-return-seats-late.md). The simulator ran 300 buyers and 60 refunds a second for 20 s at a round trip of 50 ms, which is near the trains' capacity.
+
+| Variant | Seeds in which a buyer timed out | Slowest buyer with syncs of 100 ms |
+|---|--:|--:|
+| Unchanged | 1 of 4 | |
+| No interval beyond 1.6 s | 1 of 1, which passes unchanged | 9.2 s |
+| 3.2 s only behind a buyer that is 3.2 s old | 1 of 1 | 4.8 s |
+| No seniority | 1 of 1 | 6.4 s |
+| No doubling for expiries | 4 of 4 | |
+| The backlog's buyer has also waited on this shard for one interval | 4 of 4 | |
+| For half an interval | 2 of 4 | |
+| For a quarter | 1 of 4 | |
+
+The last three rows would ignore a client's slow clock. But on real nodes of a saturated machine, the last left 58 and 21 of 9,000 buyers without an outcome, against none in one run without it. None was adopted.
 
 ## Current behaviour in brief
 

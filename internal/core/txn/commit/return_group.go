@@ -63,7 +63,7 @@ func (s *services) getGroupInterval(timeout time.Duration) time.Duration {
 	return flow.RoundGroupInterval(voteDelaysPerReturnGroup*s.peers.GetVoteDelay(), min(lock.MaxReturnInterval, timeout/4))
 }
 
-// joinReturnGroup postpones the transaction until the next multiple of interval. With keepsAge, that makes it no younger.
+// joinReturnGroup postpones the transaction until the next multiple of interval. With keepsAge, its priority is only rounded up to such a multiple.
 func (t *transaction) joinReturnGroup(interval time.Duration, keepsAge bool) {
 	c := t.coordinator
 	if isFull := len(c.postponed) >= maxPostponedCount || c.postponedBytes >= maxPostponedBytes; isFull && !t.isInternal() && !mutation.IsActive("returns-fill-admission") {
@@ -73,11 +73,11 @@ func (t *transaction) joinReturnGroup(interval time.Duration, keepsAge bool) {
 	wallClock := time.Duration(c.GetWallClock().UnixNano())
 	boundary := wallClock.Truncate(interval) + interval
 	priority := boundary
-	if interval >= minSeniorInterval && !mutation.IsActive("return-group-follows-its-backlog") {
-		priority -= groupSeniority
-	}
 	if keepsAge {
-		priority = min(priority, (time.Duration(t.owner.Priority) * time.Microsecond).Truncate(groupSeniority))
+		// Rounding down would let it revoke the advisory locks of older transactions.
+		priority = (time.Duration(t.owner.Priority)*time.Microsecond + interval - 1).Truncate(interval)
+	} else if interval >= minSeniorInterval && !mutation.IsActive("return-group-follows-its-backlog") {
+		priority -= groupSeniority
 	}
 	t.owner.Priority, t.hasJoinedGroup, t.sliceStartTime = priority.Microseconds(), true, c.Now+boundary-wallClock
 	c.Counters.GroupedReturns++
