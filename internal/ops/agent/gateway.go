@@ -23,8 +23,11 @@ func (a *agent) getPublicDocument(context.Context) (*catalog.Document, error) {
 	}
 	document := current.Clone()
 	document.Invitations = nil
-	// A gateway needs neither field, and one of the previous release cannot decode a forced recovery or an interim catalog.
+	// A gateway needs none of these fields, and one of the previous release cannot decode what format 7 stores in them.
 	document.Catalog, document.ForcedRecoveries = catalog.Group{}, nil
+	for index := range document.Hosts {
+		document.Hosts[index].IsZoneProvisional = false
+	}
 	document.Tokens = slices.DeleteFunc(document.Tokens, func(token tokens.Entry) bool {
 		return !token.IsRevoked && slices.Contains(tokens.RoleNames, token.Name)
 	})
