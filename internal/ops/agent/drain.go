@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -10,7 +11,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/ops/cluster"
 )
 
-// drainedHostsFileName has the addresses of the directory's last accepted removal, one on each line. The catalog forgets a
+// drainedHostsFileName has the addresses and host IDs of the directory's last accepted removal, one on each line. The catalog forgets a
 // host that has deleted its data, so only this file distinguishes the repetition of a removal from a misspelled address.
 const drainedHostsFileName = "drained-hosts"
 
@@ -23,13 +24,24 @@ func (c *Cluster) DrainHosts(ctx context.Context, addresses []string) (*catalog.
 	path := c.directory.getPath(cluster.RunDirectoryName, drainedHostsFileName)
 	return c.Update(ctx, func(document *catalog.Document) error {
 		content, _ := os.ReadFile(path) // Without the file, an address that the document lacks is refused.
+		recorded := strings.Fields(string(content))
 		remaining := slices.DeleteFunc(slices.Clone(addresses), func(address string) bool {
-			wasListed := slices.Contains(strings.Fields(string(content)), address) ||
+			wasListed := slices.Contains(recorded, address) ||
 				slices.ContainsFunc(document.Hosts, func(host catalog.Host) bool { return host.Address == address })
 			return wasListed && !slices.Contains(document.ListAddresses(), address)
 		})
 		if len(remaining) == 0 {
 			return nil
+		}
+		lines := slices.Clone(addresses)
+		for _, host := range document.Hosts {
+			if host.State == catalog.HostRemoved || !slices.Contains(remaining, host.Address) {
+				continue
+			}
+			if len(remaining) < len(addresses) && slices.Contains(recorded, host.Address) && !slices.Contains(recorded, string(host.ID)) {
+				return fmt.Errorf("the last removal has finished for %s, and another machine has joined at that address; to remove that one, name no host that has left", host.Address)
+			}
+			lines = append(lines, string(host.ID))
 		}
 		// The spares only count for the check. The controller assigns their zones, and returns them after a cancellation.
 		checked := document.Clone()
@@ -43,7 +55,7 @@ func (c *Cluster) DrainHosts(ctx context.Context, addresses []string) (*catalog.
 			document.Hosts[index].State = host.State
 		}
 		// A removal can be the remedy for a full disk, so it does not need the file.
-		_ = writeIfChanged(path, []byte(strings.Join(addresses, "\n")+"\n"))
+		_ = writeIfChanged(path, []byte(strings.Join(lines, "\n")+"\n"))
 		return nil
 	})
 }
