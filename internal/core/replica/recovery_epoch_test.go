@@ -185,6 +185,8 @@ func TestRandomAcceptedLosses(t *testing.T) {
 func TestOldDiskWithoutEvidenceIsMissingDataBelowItsMinLogPosition(t *testing.T) {
 	g := startGroup(t, simcluster.Config{})
 	node := g.nodes[1]
+	// No peer may witness a write after the copy.
+	g.DropMessages(matchFrom(node), func(message *simcluster.Message) bool { return !simcluster.MatchName("handshake-request")(message) })
 	disk := node.CopyDisk()
 	g.commitKeys(5)
 	node.RestoreDisk(disk)
