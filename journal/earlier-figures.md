@@ -281,3 +281,17 @@ Each cell is the p50/p99 in ms of one run of `scripts/compare-shapes` with `--sh
 | `mass-expiry` | Purchases | 21/50 | 21/51 |
 
 In `surge-beside-exact-reads`, abd7b282 refused no bystander, and 2 s after the surge their p99 was 21, 22, 19 ms. In alternation, c78ba2f4 refused 19,923, 345, 0, and had 3,015, 1,106, 36. At most 0.3 cores were stolen.
+
+Seven shapes were repeated at 4d9f03b4, in three alternating pairs with `--short`. All passed. Cells are the p99 in ms, with the stolen cores in parentheses if above 0.7.
+
+| Shape | Stream | c78ba2f4 | 4d9f03b4 |
+|---|---|---|---|
+| `back-office` | Hot buyers | 259, 190, 200 | 250, 178, 208 |
+| `uneven-shards` | Buyers | 36, 33, 44 | 58 (4.1), 39, 36 |
+| `bots-that-read` | Ordinary buyers | 29, 27, 28 | 38, 38, 28 |
+| `flash-sales` | Ordinary buyers | 47, 44, 47 | 56, 43, 84 (2.9) |
+| `long-journeys` | Journeys | 65, 60, 65 | 66, 58, 80 (1.8) |
+| `distant-zones` | Buyers | 71, 59, 61 | 84, 64, 81 |
+| `mass-expiry` | Buyers | 54, 53, 53 | 53, 53, 83 |
+
+`distant-zones` was slower in each pair, by 8 to 33%, and the ordinary buyers of `bots-that-read` in two. Neither cause is known.
