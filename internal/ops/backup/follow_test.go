@@ -251,6 +251,11 @@ func findFirstShardFiles(t *testing.T, directory string) []string {
 	t.Helper()
 	paths, err := filepath.Glob(filepath.Join(directory, "generation-*", "manifest.json"))
 	requireNoError(t, err)
+	// A kill during the pruning can leave the manifest of a marked backup set.
+	paths = slices.DeleteFunc(paths, func(path string) bool {
+		_, err := os.Stat(filepath.Join(filepath.Dir(path), "pruned"))
+		return err == nil
+	})
 	for index, path := range paths {
 		paths[index] = filepath.Join(filepath.Dir(path), "shard-0000-*")
 	}
