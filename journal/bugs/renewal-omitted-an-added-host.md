@@ -8,4 +8,6 @@
 
 **Fix.** It names the hosts of the placement that the nodes report, as `replace-host` and `add-hosts` do. If no node answers, the file is all that it knows.
 
+**Open.** A renewal directly after `add-hosts` once omitted the host, so the test now repeats it. *Inferred:* the one node of each host that it asks had not learned of the move yet.
+
 **Test.** `TestRenewalInAnOutdatedCopyNamesAnAddedHost`.
