@@ -55,6 +55,18 @@ So the target of 60 s is met only while the shard is small. Two more causes show
   A leader with 0.4 cores now stays if both hosts have at most 5% to spare. The shard then had 0 and 2 transfers in 95 and 105 s, against 3 to 6 in about 65 s. The earlier throttled runs probably collapsed so too, but a quota leaves its host idle, and this rule does not cover that.
 - **Pages from the leader.** Its followers apply the export late, so the target tried the leader, and stayed. One such migration took 10.6 s, by the followers' idle CPUs. The target now returns to them.
 
+### At full size
+
+`reshard-hot-trains` with its file's flags, on 32 cores at c33f5091. Each run offered 26.4 million purchases in 120 s.
+
+| Stolen cores | Verdict | The gathering ended at | Refused | Unknown | The spreading, without load |
+|--:|---|--:|--:|--:|--:|
+| 0.5 | `pass` | 129 s | 3,104,321 | 20,647 | 28 s |
+| 5.0 | `pass` | 149 s | 6,524,222 | 55,561 | 41 s |
+| 8.8 | `inconclusive` | 144 s | 5,900,836 | 81 | 23 s |
+
+The gathering overloaded its target after about 20 s in the first run, and ended only after the load in all three. So the spreading under load is still not measured at this size, and the target is missed: a migration *to* an overloaded shard is as slow as one from it.
+
 ## Limits
 
 - The migrations run one after another, and each scans the whole source: 2.3 s for an estimated two million rows without load, and 5.4 to 5.7 s on the overloaded core. That is what stands in the way.
