@@ -108,12 +108,16 @@ func TestChangedBackupLocationLeavesOneFeed(t *testing.T) {
 		feeds, err = store.ListFeeds(t.Context())
 		return err
 	}
-	for index, prefix := range []string{"first", "second"} {
+	var previousName string
+	for _, prefix := range []string{"first", "second"} {
 		c.requireCommand("set", "backup_location=s3://"+s3test.Bucket+"/"+prefix)
 		c.waitUntil(func() error {
-			if err := listFeeds(); err != nil || len(feeds) <= index {
+			err := listFeeds()
+			index := slices.IndexFunc(feeds, func(feed kv.FeedStatus) bool { return feed.Name != previousName })
+			if err != nil || index < 0 {
 				return errors.Join(err, fmt.Errorf("the feeds are %+v, expected one for location %s", feeds, prefix))
 			}
+			previousName = feeds[index].Name
 			return nil
 		})
 		c.waitForBackupWriter()
@@ -124,6 +128,9 @@ func TestChangedBackupLocationLeavesOneFeed(t *testing.T) {
 	}
 	c.waitUntil(listFeeds)
 	var violation error
+	if !slices.ContainsFunc(feeds, func(feed kv.FeedStatus) bool { return feed.Name == previousName }) {
+		t.Fatalf("the feeds are %+v, expected %s of the second location among them", feeds, previousName)
+	}
 	if len(feeds) != 1 {
 		violation = fmt.Errorf("%d feeds, expected only that of the second location", len(feeds))
 	}
