@@ -7,3 +7,5 @@
 **Cause.** The deadline is checked before the buffered heartbeats are read.
 
 **What a fix needs.** One read of the transport between an expired deadline and the error.
+
+**Test.** `TestKnownIssueBlockedProgramLosesItsWatch` is expected to fail.

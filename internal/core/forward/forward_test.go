@@ -234,6 +234,22 @@ func TestKnownIssueFirstLargeResponseSwitchesPaths(t *testing.T) {
 	knownbug.ExpectFailure(t, "A large read over a narrow link is refused", violation)
 }
 
+// No byte arrives over the failed link. A stalled download of the same size is the reference.
+func TestKnownIssueLargeUploadDelaysForwarding(t *testing.T) {
+	message := append([]byte{byte(wire.KindResponse)}, make([]byte, 15*minBytesPerSecond)...)
+	upload, download := newMesh(), newMesh()
+	for _, m := range []*mesh{upload, download} {
+		m.byteAge, m.messageAge = time.Hour, time.Hour
+	}
+	upload.client.Send(leader, message)
+	download.client.Receive(leader, message)
+	var violation error
+	if delay, expected := upload.searchForwarder(t), download.searchForwarder(t); delay > expected {
+		violation = fmt.Errorf("the client switched %v after an upload, expected at most the %v after a download", delay, expected)
+	}
+	knownbug.ExpectFailure(t, "A large transaction delays forwarding around a failed link", violation)
+}
+
 func TestRepeatedSwitchesAreDamped(t *testing.T) {
 	m := newMesh()
 	var durations []time.Duration

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -11,7 +12,9 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/puckett-rail/puckett/internal/core/flow"
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
+	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 )
 
 // blockedCompactionFS creates no output of a compaction until resume is closed.
@@ -84,6 +87,37 @@ func TestWriteLimitFallsGraduallyWhileACompactionIsLate(t *testing.T) {
 	if store.updateWriteLimit(time.Now().Add(2 * maxPressureTime)); store.GetWritePressure() != rowstore.PressureNone {
 		t.Errorf("the pressure is %d after twice maxPressureTime, expected PressureNone", store.GetWritePressure())
 	}
+}
+
+// The burst needs half of the free space, and ends long before the compaction. The time is virtual.
+func TestKnownIssueWriteLimitRefusesABurstThatFits(t *testing.T) {
+	const (
+		freeBytes, writeBytes               = 128 << 20, 32 << 10
+		idleTime, burstTime, compactionTime = 8 * time.Second, 20 * time.Second, 120 * time.Second
+		writeCount                          = freeBytes / 2 / writeBytes
+	)
+	var limiter writeLimiter
+	var throttle flow.WriteThrottle
+	var writtenBytes int64
+	refusalCount := 0
+	for now := time.Duration(0); now < idleTime+burstTime; now += burstTime / writeCount {
+		limiter.bytesPerSecond = 0
+		limiter.applyLimit(time.Time{}.Add(now), freeBytes-writtenBytes, (compactionTime - now).Seconds())
+		throttle.UpdateLimit(now, limiter.bytesPerSecond, writtenBytes)
+		switch {
+		case now < idleTime:
+		case throttle.HasCapacity(flow.WriteClass{}):
+			throttle.RecordStart(flow.WriteClass{}, writeBytes)
+			writtenBytes += writeBytes
+		default:
+			refusalCount++
+		}
+	}
+	var violation error
+	if refusalCount > writeCount/10 {
+		violation = fmt.Errorf("%d of %d writes were refused with %d bytes still free, expected at most a tenth", refusalCount, writeCount, freeBytes-writtenBytes)
+	}
+	knownbug.ExpectFailure(t, "The write limit refuses a burst that would fit", violation)
 }
 
 func TestWriteLimitFollowsTheFreeBufferOfALateCheckpoint(t *testing.T) {

@@ -16,6 +16,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/node/monitor"
 	"github.com/puckett-rail/puckett/internal/ops/agent"
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
+	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 )
 
 const oldFormat, newFormat = format.PreviousVersion, format.CurrentVersion
@@ -248,6 +249,27 @@ func TestRollbackAfterAllHostsHaveRebootedWithTheNextBuild(t *testing.T) {
 	if output := c.requireCommand("upgrade", "--rollback"); !strings.Contains(output, "run build "+oldDigest) {
 		t.Errorf("the output of a rollback is %q, expected the build %s", output, oldDigest)
 	}
+}
+
+// The next build replaces the binary and all nodes before the first agent starts.
+func TestKnownIssueRollbackAfterALateAdoptionLacksThePreviousBuild(t *testing.T) {
+	c, nextPath := startUnmanagedCluster(t, 1, 3), copyAsNextBuild(t)
+	oldDigest, err := agent.ComputeDigest(clustertest.GetExecutable(t))
+	requireNoError(t, err)
+	for _, m := range c.machines {
+		m.installBinary(nextPath)
+		_, err := runExecutable(t, m.executable, "cluster", "restart", m.directory, "--host", m.address)
+		requireNoError(t, err)
+	}
+	c.adoptCluster()
+	c.requireCommand("upgrade", "--build", c.waitUntilInstalled(nextPath, c.machines...))
+	output, violation := c.runCommand("upgrade", "--rollback")
+	if violation != nil {
+		expectError(t, violation, "no previous build")
+	} else if !strings.Contains(output, "run build "+string(oldDigest)) {
+		t.Errorf("the output of a rollback is %q, expected the build %s", output, oldDigest)
+	}
+	knownbug.ExpectFailure(t, "`upgrade --rollback` can lack the previous build", violation)
 }
 
 // A build whose agent exits has this effect on the first host of an upgrade.

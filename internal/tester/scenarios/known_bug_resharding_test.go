@@ -9,6 +9,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
 	"github.com/puckett-rail/puckett/internal/core/session"
 	"github.com/puckett-rail/puckett/internal/tester/knownbug"
+	"github.com/puckett-rail/puckett/internal/tester/simcluster"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -72,5 +73,34 @@ func TestKnownIssueMigrationIgnoresTheWriteLimit(t *testing.T) {
 		}
 		knownbug.ExpectFailure(f.t, "Slow compactions can still stall a shard", violation)
 		f.setWriteLimit(0, rowstore.PressureNone, f.GetGroup(limitedShard)...)
+	})
+}
+
+// A page ends after MaxPageRowCount omitted rows, so the pulls count the rows that the source reads.
+func TestKnownIssueMigrationOfOneSlotScansTheWholeShard(t *testing.T) {
+	const pageRowCount, otherRowCount = 10, 500
+	c := newHandoverConfig(2)
+	c.Transaction.StagedChunkBytes, c.Cluster.MaxPageRowCount = 0, pageRowCount
+	runSeeds(t, c, 1, func(f *fixture) {
+		countPulls := func(key string) int {
+			f.commitOperations(0, kv.Put(key, nil))
+			pulls := f.ObserveMessages(simcluster.MatchName("slot-pull"))
+			defer pulls.Remove()
+			f.handOverKeys(1, key)
+			return len(pulls.Messages)
+		}
+		firstKey, secondKey, otherTag := f.NewKey("hot/", 0), f.NewKey("hot/", 0), f.NewKey("other/", 0)
+		f.requireTrue(getKeySlots(firstKey, secondKey, otherTag).CountSlots() == 3, "two of the keys %s, %s and %s share a slot", firstKey, secondKey, otherTag)
+		initialPullCount := countPulls(firstKey)
+		var puts []kv.Operation
+		for index := range otherRowCount {
+			puts = append(puts, kv.Put(fmt.Sprintf("{%s}%d", otherTag, index), nil))
+		}
+		f.commitOperations(0, puts...)
+		var violation error
+		if pullCount := countPulls(secondKey); pullCount > initialPullCount+otherRowCount/pageRowCount/2 {
+			violation = fmt.Errorf("a slot with one row needed %d pulls beside %d rows of another slot, expected about the %d without them", pullCount, otherRowCount, initialPullCount)
+		}
+		knownbug.ExpectFailure(f.t, "Hot slots leave an overloaded shard slowly", violation)
 	})
 }

@@ -1,8 +1,11 @@
 package scenarios
 
 import (
+	"encoding/hex"
 	"errors"
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -129,5 +132,32 @@ func TestKnownIssueLockWaitersFillTheBudgetOfTheirLockHolder(t *testing.T) {
 			f.requireStatus(holder, kv.StatusCommitted)
 		}
 		knownbug.ExpectFailure(f.t, "A `Transact` can be refused because of the claims that wait for it", violation)
+	})
+}
+
+// The delay of the shard's other commits is proportional to the size of the log entry. Random keys keep it from being compressed.
+func TestKnownIssueExtensionLogsTheKeysOfItsHolds(t *testing.T) {
+	const holdCount, maxBytesPerHold = 2, kv.MaxHoldKeyBytes / 16
+	runSeeds(t, newConfig(1), 1, func(f *fixture) {
+		var extensions []kv.Operation
+		random := rand.NewChaCha8([32]byte{})
+		for range holdCount {
+			holdID, operations, key := f.NewTransactionID(0), []kv.Operation{kv.Hold(time.Hour)}, make([]byte, kv.MaxKeyBytes/2)
+			for range kv.MaxHoldKeyBytes / kv.MaxKeyBytes {
+				_, _ = random.Read(key) // It never fails.
+				operations = append(operations, kv.AddOrCreate(hex.EncodeToString(key), 1, 0, math.MaxInt64))
+			}
+			f.requireStatus(f.client.Commit(holdID, operations...), kv.StatusCommitted)
+			extensions = append(extensions, kv.ExtendHold(holdID, time.Hour))
+		}
+		f.RunFor(time.Second)
+		startBytes := f.FindLeader(0).GetStatus().ProposalBytes
+		f.commitOperations(0, extensions...)
+		f.RunFor(time.Second)
+		var violation error
+		if bytesPerHold := (f.FindLeader(0).GetStatus().ProposalBytes - startBytes) / holdCount; bytesPerHold > maxBytesPerHold {
+			violation = fmt.Errorf("the extension logged %d bytes for each hold, expected at most %d", bytesPerHold, maxBytesPerHold)
+		}
+		knownbug.ExpectFailure(f.t, "Extending 512 holds of 64 KiB delays their shard", violation)
 	})
 }

@@ -1,13 +1,17 @@
 package scenarios
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/health"
 	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 	"github.com/puckett-rail/puckett/internal/tester/simcluster"
 )
+
+const maxZoneLossLatency = 420 * time.Millisecond
 
 func isRelayed(message *simcluster.Message) bool {
 	return wire.Kind(message.Payload[0]) >= wire.FirstShardKind
@@ -48,7 +52,7 @@ func TestPeakSurvivesTheSilentLossOfAZone(t *testing.T) {
 		node.Pause()
 	}
 	p.finishLoad(time.Second)
-	p.expectLatency(0, 420*time.Millisecond)
+	p.expectLatency(0, maxZoneLossLatency)
 }
 
 func TestPeakHardlyNoticesAHandOver(t *testing.T) {
@@ -97,6 +101,11 @@ func TestPeakSurvivesANarrowLinkAtOneHost(t *testing.T) {
 	simcluster.LimitBandwidth(byteCount*int(time.Second/sampleDuration)/2, host...)
 	p.finishLoad(3 * time.Second)
 	p.expectLatency(startTime+2500*time.Millisecond, 40*time.Millisecond)
+	var violation error
+	if slowest := p.findSlowest(startTime, p.GetTime()); slowest.latency > maxZoneLossLatency {
+		violation = fmt.Errorf("a purchase took %v, expected at most the %v after the silent loss of a zone", slowest.latency, maxZoneLossLatency)
+	}
+	knownbug.ExpectFailure(t, "Slow machines can cause refusals at peak", violation)
 }
 
 // The shards have been silent for longer than a client remembers their rate, and stall once more after their first answers.
