@@ -1,66 +1,64 @@
 package clients_test
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
-	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 )
 
-// Each program repeats its watch until that has delivered an update. It then blocks for longer than the timeout and a heartbeat
-// interval while it waits for the next one, up to three times, and prints "continued" or the error.
+// While it waits for a heartbeat, each program blocks for longer than its watch's timeout and the heartbeat interval.
+// A reset must then replace the buffered heartbeats, whose age is unknown. Further rounds are for a pause that misses the wait.
 const (
 	// The timers run between an immediate and the next read of the sockets.
 	blockedNodeProgram = `
-import { Client, UnavailableError } from "./dist/src/index.js";
+import { Client } from "./dist/src/index.js";
 const client = await Client.connect(process.env.PUCKETT_URL, { timeoutMs: 60_000 });
-let updates;
-do updates = client.watch("{key}", { timeoutMs: 1000 });
-while (!(await updates.next().catch((error) => { if (!(error instanceof UnavailableError)) throw error; })));
-try {
-  for (let round = 0; round < 3; round++) {
-    setTimeout(() => setImmediate(() => Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 3000)), 50);
-    await updates.next();
-    await updates.next();
-  }
-  console.log("continued");
-} catch (error) {
-  if (!(error instanceof UnavailableError)) throw error;
-  console.log(String(error));
+await client.read(["{key}"]);
+const updates = client.watch("{key}", { timeoutMs: 8000 });
+await updates.next();
+let update;
+for (let round = 0; round < 3 && !update?.reset; round++) {
+  let hasBlocked = false;
+  setTimeout(() => setImmediate(() => (hasBlocked = !!Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 10_000))), 200);
+  while (!hasBlocked) update = (await updates.next()).value;
 }
+console.log(update.reset);
+await updates.next();
 process.exit(0);
 `
 	// A function of ctypes.PyDLL keeps the global interpreter lock.
 	blockedPythonProgram = `
-import contextlib, ctypes, os, threading, puckett
+import ctypes, os, threading, time, puckett
 client = puckett.Client.connect(os.environ["PUCKETT_URL"], timeout=60)
-while True:
-    with contextlib.suppress(puckett.UnavailableError):
-        next(updates := client.watch("{key}", timeout=1))
+client.read(["{key}"])
+next(updates := client.watch("{key}", timeout=8))
+for _ in range(3):
+    end_time = time.monotonic() + 10
+    threading.Timer(0.2, ctypes.PyDLL(None).sleep, [10]).start()
+    update = next(updates)
+    while time.monotonic() < end_time:
+        update = next(updates)
+    if update.reset:
         break
-try:
-    for _ in range(3):
-        threading.Timer(0.05, ctypes.PyDLL(None).sleep, [3]).start()
-        next(updates)
-        next(updates)
-    print("continued", flush=True)
-except puckett.UnavailableError as error:
-    print(repr(error), flush=True)
+print(update.reset, flush=True)
+next(updates)
 os._exit(0)
 `
 )
 
-func TestKnownIssueBlockedProgramLosesItsWatch(t *testing.T) {
+func TestBlockedProgramKeepsItsWatch(t *testing.T) {
 	requireTools(t)
 	url := "PUCKETT_URL=" + clustertest.Start(t, 1).GetConfig().GetURL(seedNode)
-	nodeResult := strings.TrimSpace(runCommand(t, "node", `node --input-type=module -e "$PROGRAM"`, "PROGRAM="+blockedNodeProgram, url))
-	pythonResult := strings.TrimSpace(runCommand(t, "python", `python -c "$PROGRAM"`, "PROGRAM="+blockedPythonProgram, url))
-	// In Python, the receiver's thread can take the lock first, so only the failure in Node.js is certain.
-	var violation error
-	if nodeResult != "continued" || pythonResult != "continued" {
-		violation = fmt.Errorf("the results are %q in Node.js and %q in Python, expected that both watches continue", nodeResult, pythonResult)
+	for directory, test := range map[string]struct{ commandLine, program string }{
+		"node":   {`node --input-type=module -e "$PROGRAM"`, blockedNodeProgram},
+		"python": {`python -c "$PROGRAM"`, blockedPythonProgram},
+	} {
+		t.Run(directory, func(t *testing.T) {
+			t.Parallel()
+			if output := runCommand(t, directory, test.commandLine, "PROGRAM="+test.program, url); !strings.EqualFold(output, "true\n") {
+				t.Errorf("the reset flag of the first update after the pause is %q, expected true", output)
+			}
+		})
 	}
-	knownbug.ExpectFailure(t, "A blocked Node.js or Python program loses its watch", violation)
 }

@@ -21,6 +21,8 @@ const REPLACEMENT_WAIT_MS = 250;
 const BUFFER_DRAIN_MS = 10;
 /** How often a silent watch looks for the pool's next connection. */
 const SILENT_POLL_INTERVAL_MS = 100;
+/** A wait that ends later than this after its timeout shows that the program was blocked. */
+const MAX_WAKE_DELAY_MS = 100;
 
 /** One step of a watch. A heartbeat, which follows each second without a change, has no rows. */
 export interface WatchUpdate {
@@ -123,6 +125,11 @@ export class WatchReader {
       const stream = this.#stream
         ? await this.#waitForResult(call, this.#stream)
         : await call.retryRequest((connection, timeoutMs) => this.#startStream(connection, timeoutMs, call.deadline));
+      if (stream === undefined) {
+        // The buffered updates have an unknown age, so a new stream replaces them.
+        this.closeStreams();
+        return this.readUpdate();
+      }
       const update = stream.unread.shift();
       if (update) return this.#acceptUpdate(call, update.message, update.arrivalTime);
       this.closeStreams();
@@ -171,8 +178,11 @@ export class WatchReader {
     throw error;
   }
 
-  /** Returns stream, or the candidate that has replaced it, once that has an update or an error. */
-  async #waitForResult(call: Call, stream: UpdateStream): Promise<UpdateStream> {
+  /**
+   * Returns stream, or the candidate that has replaced it, once that has an update or an error.
+   * Returns undefined if the deadline has passed while the program was blocked.
+   */
+  async #waitForResult(call: Call, stream: UpdateStream): Promise<UpdateStream | undefined> {
     for (;;) {
       const silenceDelayMs = HEARTBEAT_INTERVAL_MS + call.requestTimeoutMs - stream.progress.getSilenceMs();
       const isSilent = silenceDelayMs < 1 && !stream.hasResult;
@@ -185,7 +195,10 @@ export class WatchReader {
       const remainingMs = call.deadline - performance.now();
       if (remainingMs <= 0) throw new UnavailableError(`no update in ${call.timeoutMs} ms`, "unavailable");
       if (isSilent) this.#seekCandidate();
-      await this.#waitForArrival(Math.min(isSilent ? SILENT_POLL_INTERVAL_MS : silenceDelayMs, remainingMs));
+      const delayMs = Math.min(isSilent ? SILENT_POLL_INTERVAL_MS : silenceDelayMs, remainingMs);
+      const latestWakeTime = performance.now() + delayMs + MAX_WAKE_DELAY_MS;
+      await this.#waitForArrival(delayMs);
+      if (performance.now() > Math.max(latestWakeTime, call.deadline)) return undefined;
     }
   }
 

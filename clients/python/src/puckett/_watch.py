@@ -25,6 +25,8 @@ _MAX_UNREAD_TIME = 1.0
 _REPLACEMENT_WAIT_TIME = 0.25
 # How often a silent watch looks for the pool's next connection.
 _SILENT_POLL_INTERVAL = 0.1
+# A wait that ends later than this after its timeout shows that the program was blocked.
+_MAX_WAKE_DELAY = 0.1
 
 
 @dataclass(frozen=True, slots=True)
@@ -159,6 +161,10 @@ class WatchReader:
                 stream = await call.retry_request(
                     lambda connection, timeout: self._start_stream(connection, timeout, call.deadline)
                 )
+            if stream is None:
+                # The buffered updates have an unknown age, so a new stream replaces them.
+                self.close_streams()
+                return await self.read_update()
             if update := stream.take_update():
                 return self._accept_update(call, *update)
             self.close_streams()
@@ -194,8 +200,11 @@ class WatchReader:
                 await self._pool.wait_for_connection(wait_time, connection)
         raise error
 
-    async def _wait_for_result(self, call: Call, stream: _UpdateStream) -> _UpdateStream:
-        """Returns `stream`, or the candidate that has replaced it, once that has an update or an error."""
+    async def _wait_for_result(self, call: Call, stream: _UpdateStream) -> _UpdateStream | None:
+        """Returns `stream`, or the candidate that has replaced it, once that has an update or an error.
+
+        Returns None if the deadline has passed while the program was blocked.
+        """
         while True:
             silence_delay = _HEARTBEAT_INTERVAL + call.request_timeout - stream.get_silence_time()
             is_silent = silence_delay <= 0
@@ -209,7 +218,11 @@ class WatchReader:
                 raise UnavailableError(f"no update in {call.timeout:.3f} s", "unavailable")
             if is_silent:
                 self._seek_candidate()
-            await self._wait_for_arrival(min(_SILENT_POLL_INTERVAL if is_silent else silence_delay, remaining), stream)
+            delay = min(_SILENT_POLL_INTERVAL if is_silent else silence_delay, remaining)
+            latest_wake_time = time.monotonic() + delay + _MAX_WAKE_DELAY
+            await self._wait_for_arrival(delay, stream)
+            if time.monotonic() > max(latest_wake_time, call.deadline):
+                return None
 
     def _accept_update(self, call: Call, message: api.WatchUpdate, arrival_time: float) -> WatchUpdate:
         staleness = convert_delay(message.staleness)
