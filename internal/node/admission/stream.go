@@ -62,7 +62,7 @@ func (c *Call) OpenServerStream() error {
 	return nil
 }
 
-// SendUpdate calls send, which writes a message of byteCount bytes of a watch, unless that has no memory now.
+// SendUpdate calls send, which encodes and writes a message of at most byteCount bytes of a watch, unless that has no memory now.
 func (c *Call) SendUpdate(byteCount int, send func() error) (isSent bool, _ error) {
 	if isLarge := byteCount > CallOverheadBytes; isLarge {
 		// The encoded message may be shared, but the response has a copy.

@@ -22,8 +22,7 @@ func (c strictJSONCodec) Name() string { return string(c) }
 
 func (c strictJSONCodec) Marshal(value any) ([]byte, error) {
 	if shared, isShared := value.(*sharedMessage); isShared {
-		encoded, err := shared.encodeJSON()
-		return bytes.Clone(encoded), err // Connect reuses the result as a buffer.
+		return bytes.Clone(*shared), nil // Connect reuses the result as a buffer.
 	}
 	if encoded, isEncoded := value.(apiwire.EncodedMessage); isEncoded {
 		message := encoded.NewMessage()

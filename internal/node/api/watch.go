@@ -36,7 +36,7 @@ var positionPattern = regexp.MustCompile(`^(?i:[0-9a-f]{16}(v[0-9a-f]{8})?[0-9a-
 func newWatchHandler(s *Service, procedure string) http.Handler {
 	serveStream := func(ctx context.Context, request *puckettv1.WatchRequest, stream *connect.ServerStream[sharedMessage]) error {
 		isJSON := strings.Contains(stream.Conn().RequestHeader().Get("Content-Type"), "json")
-		return s.serveWatch(ctx, request, isJSON, func(_ []byte, message *sharedMessage) error { return stream.Send(message) })
+		return s.serveWatch(ctx, request, isJSON, stream.Send)
 	}
 	streamHandler := connect.NewServerStreamHandlerSimple(procedure, serveStream, codecOptions, connect.WithReadMaxBytes(maxWatchRequestBytes))
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -62,12 +62,12 @@ func (s *Service) serveWatchLines(writer http.ResponseWriter, request *http.Requ
 		return
 	}
 	hasBegun, call := false, admission.GetCall(request.Context())
-	writeLine := func(line []byte, _ *sharedMessage) error {
+	writeLine := func(line *sharedMessage) error {
 		if !hasBegun {
 			hasBegun = true
 			writer.Header().Set("Content-Type", "application/x-ndjson")
 		}
-		_, lineErr := writer.Write(line)
+		_, lineErr := writer.Write(*line)
 		_, endErr := io.WriteString(writer, "\n")
 		return cmp.Or(lineErr, endErr, call.FlushError())
 	}
@@ -76,12 +76,12 @@ func (s *Service) serveWatchLines(writer http.ResponseWriter, request *http.Requ
 		_ = errorWriter.Write(writer, request, err)
 	} else if failure, isFailure := errors.AsType[*connect.Error](err); isFailure {
 		line, _ := json.Marshal(map[string]map[string]string{"error": {"code": failure.Code().String(), "message": failure.Message()}})
-		_ = writeLine(line, nil)
+		_ = writeLine(new(sharedMessage(line)))
 	}
 }
 
-// serveWatch passes send each update, as a message and in the encoding that isJSON selects. Its result is never nil.
-func (s *Service) serveWatch(callContext context.Context, request *puckettv1.WatchRequest, isJSON bool, send func([]byte, *sharedMessage) error) error {
+// serveWatch passes send each update, in the encoding that isJSON selects. Its result is never nil.
+func (s *Service) serveWatch(callContext context.Context, request *puckettv1.WatchRequest, isJSON bool, send func(*sharedMessage) error) error {
 	defer httpserver.CountLongStream(callContext)()
 	call, validity := admission.GetCall(callContext), GetCaller(callContext).Validity
 	// The server's ReadTimeout would end the stream. This fails only for a closed connection.
@@ -90,15 +90,17 @@ func (s *Service) serveWatch(callContext context.Context, request *puckettv1.Wat
 	defer cancel()
 	defer context.AfterFunc(s.draining, cancel)()
 	defer context.AfterFunc(validity, cancel)()
-	err := s.forwardUpdates(ctx, request, func(update *client.WatchUpdate) error {
-		message := s.watchUpdates.getMessage(update)
-		encodeMessage := message.encodeBinary
-		if isJSON {
-			encodeMessage = message.encodeJSON
+	err := s.forwardUpdates(ctx, request, func(update *client.WatchUpdate) (err error) {
+		encoder := s.watchUpdates.getEncoder(update, isJSON)
+		sendMessage := func() error {
+			message, encodeErr := encoder.encodeMessage()
+			if encodeErr != nil {
+				return encodeErr
+			}
+			return send(message)
 		}
-		encoded, err := encodeMessage()
 		for isSent := false; err == nil && !isSent; {
-			if isSent, err = call.SendUpdate(len(encoded), func() error { return send(encoded, message) }); !isSent {
+			if isSent, err = call.SendUpdate(encoder.getMaxBytes(), sendMessage); !isSent {
 				err = retry.Sleep(ctx, watch.PollInterval)
 			}
 		}

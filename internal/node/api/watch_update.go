@@ -12,32 +12,96 @@ import (
 	"github.com/puckett-rail/puckett/client"
 )
 
-// sharedMessage is a response that many calls send. Each encoding is made once, and must not be modified.
-type sharedMessage struct{ encodeBinary, encodeJSON func() ([]byte, error) }
+// sharedMessage is an encoded response that many calls send. It must not be modified.
+type sharedMessage []byte
 
-// updateCache has the message of each update that a reader can still get.
+// updateCache has the encoder of each update that a reader can still get.
 type updateCache struct {
-	// messages maps a weak.Pointer[client.WatchUpdate] to a *sharedMessage.
-	messages sync.Map
+	// encoders maps an encoderKey to an *updateEncoder.
+	encoders sync.Map
 }
 
-func (c *updateCache) getMessage(update *client.WatchUpdate) *sharedMessage {
-	key := weak.Make(update)
-	message, found := c.messages.Load(key)
+type encoderKey struct {
+	update weak.Pointer[client.WatchUpdate]
+	isJSON bool
+}
+
+func (c *updateCache) getEncoder(update *client.WatchUpdate, isJSON bool) *updateEncoder {
+	key := encoderKey{weak.Make(update), isJSON}
+	encoder, found := c.encoders.Load(key)
 	if !found {
-		// The message has a copy, because a reference would keep update alive.
-		if message, found = c.messages.LoadOrStore(key, newSharedUpdate(*update)); !found {
-			runtime.AddCleanup(update, c.messages.Delete, any(key))
+		// The encoder has a copy, because a reference would keep update alive.
+		if encoder, found = c.encoders.LoadOrStore(key, newUpdateEncoder(*update, isJSON)); !found {
+			runtime.AddCleanup(update, c.encoders.Delete, any(key))
 		}
 	}
-	return message.(*sharedMessage)
+	return encoder.(*updateEncoder)
 }
 
-func newSharedUpdate(update client.WatchUpdate) *sharedMessage {
-	return &sharedMessage{
-		encodeBinary: sync.OnceValues(func() ([]byte, error) { return proto.Marshal(encodeWatchUpdate(&update)) }),
-		encodeJSON:   sync.OnceValues(func() ([]byte, error) { return jsonOutput.Marshal(encodeWatchUpdate(&update)) }),
+// updateEncoder shares one encoding of an update among the calls that are sending it. Only those have reserved memory,
+// so the encoder does not keep it alive for the calls that wait.
+type updateEncoder struct {
+	// getMaxBytes returns an upper bound of the encoding's length, without encoding.
+	getMaxBytes   func() int
+	marshalAppend func([]byte) ([]byte, error)
+	mutex         sync.Mutex
+	message       weak.Pointer[sharedMessage]
+}
+
+func newUpdateEncoder(update client.WatchUpdate, isJSON bool) *updateEncoder {
+	marshalAppend := proto.MarshalOptions{}.MarshalAppend
+	computeMaxBytes := func(message *puckettv1.WatchUpdate) int { return proto.Size(message) }
+	if isJSON {
+		marshalAppend, computeMaxBytes = jsonOutput.MarshalAppend, computeMaxJSONBytes
 	}
+	return &updateEncoder{
+		getMaxBytes:   sync.OnceValue(func() int { return computeMaxBytes(encodeWatchUpdate(&update)) }),
+		marshalAppend: func(output []byte) ([]byte, error) { return marshalAppend(output, encodeWatchUpdate(&update)) },
+	}
+}
+
+func (e *updateEncoder) encodeMessage() (*sharedMessage, error) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if message := e.message.Value(); message != nil {
+		return message, nil
+	}
+	encoded, err := e.marshalAppend(make([]byte, 0, e.getMaxBytes()))
+	if err != nil {
+		return nil, err
+	}
+	message := new(sharedMessage(encoded))
+	e.message = weak.Make(message)
+	return message, nil
+}
+
+// computeMaxJSONBytes adds what JSON needs beyond the binary encoding: field names, decimal numbers, escapes and base64.
+func computeMaxJSONBytes(message *puckettv1.WatchUpdate) int {
+	// A counter and a version each have three numbers.
+	const updateSyntaxBytes, rowSyntaxBytes, numbersSyntaxBytes = 96, 64, 96
+	byteCount := proto.Size(message) + updateSyntaxBytes
+	for _, row := range message.Rows {
+		byteCount += rowSyntaxBytes + countEscapeBytes(row.Key) + countEscapeBytes(row.GetValue()) + len(row.GetBinaryValue())/3
+		if row.GetCounter() != nil {
+			byteCount += numbersSyntaxBytes
+		}
+		if row.Version != nil {
+			byteCount += numbersSyntaxBytes
+		}
+	}
+	return byteCount
+}
+
+// countEscapeBytes returns an upper bound of the bytes that JSON's escapes add to text.
+func countEscapeBytes(text string) (byteCount int) {
+	for index := range len(text) {
+		if character := text[index]; character < ' ' {
+			byteCount += len(`\u0000`) - 1
+		} else if character == '"' || character == '\\' {
+			byteCount++
+		}
+	}
+	return byteCount
 }
 
 func encodeWatchUpdate(update *client.WatchUpdate) *puckettv1.WatchUpdate {
@@ -53,8 +117,7 @@ func encodeWatchUpdate(update *client.WatchUpdate) *puckettv1.WatchUpdate {
 // MarshalAppend extends the codec to a sharedMessage. Connect prefers it to Marshal.
 func (c boundedProtoCodec) MarshalAppend(output []byte, value any) ([]byte, error) {
 	if shared, isShared := value.(*sharedMessage); isShared {
-		encoded, err := shared.encodeBinary()
-		return append(output, encoded...), err
+		return append(output, *shared...), nil
 	}
 	return c.Codec.MarshalAppend(output, value)
 }
