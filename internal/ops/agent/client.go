@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/net/pki"
 	"github.com/puckett-rail/puckett/internal/node/admin"
 	"github.com/puckett-rail/puckett/internal/ops/catalog"
@@ -96,12 +97,14 @@ func (c *Client) GetHostStatus(ctx context.Context, host *catalog.Host) (*contro
 	if err != nil {
 		return nil, err
 	}
+	status.MaxFormats = map[catalog.BuildDigest]format.Version{}
 	for _, build := range status.Builds.Stored {
+		status.MaxFormats[build.Digest] = build.MaxFormat
 		if build.Digest != status.Builds.Running {
 			status.PendingBuilds = append(status.PendingBuilds, build.Digest)
 		}
 	}
-	status.DocumentVersion = status.Version
+	status.InstalledMaxFormat, status.DocumentVersion = status.MaxFormats[status.Builds.Installed], status.Version
 	return &status.HostStatus, nil
 }
 

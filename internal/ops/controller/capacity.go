@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/node/move"
@@ -12,11 +13,18 @@ const reservedBytesPerNode = move.ReservedBytesPerNode
 // outdatedAgentTimeout is how long an agent may stay at one earlier version of the document. It fetches that twice a second.
 const outdatedAgentTimeout = 10 * time.Second
 
-// canStore reports whether host is active, and its agent answers, follows the catalog, and has byteCount free on a mounted data disk.
-// Every choice of a host for a new instance needs it. A cluster without agents knows only the state.
+// canStore reports whether host is active, and its agent answers, follows the catalog, has a build with the active format, and has
+// byteCount free on a mounted data disk. Every choice of a host for a new instance needs it. A cluster without agents knows only the state.
 func (p *planner) canStore(host *catalog.Host, byteCount uint64) bool {
 	status := p.Agents[host.ID]
-	return host.State == catalog.HostActive && (!p.IsManaged() || status != nil && status.FreeBytes >= byteCount && !p.isAgentOutdated(host.ID))
+	return host.State == catalog.HostActive &&
+		(!p.IsManaged() || status != nil && status.FreeBytes >= byteCount && !p.isAgentOutdated(host.ID) && !p.lacksActiveFormat(status))
+}
+
+// lacksActiveFormat reports whether the nodes of the host with status are known to start with a build that refuses the active format.
+func (p *planner) lacksActiveFormat(status *HostStatus) bool {
+	maxFormat := cmp.Or(status.MaxFormats[p.Release.TargetBuild], status.InstalledMaxFormat)
+	return maxFormat != 0 && maxFormat < p.Release.ActiveFormat
 }
 
 func (p *planner) isAgentOutdated(host catalog.HostID) bool {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/ops/catalog"
@@ -182,5 +183,20 @@ func TestOutdatedAgentReceivesTheDocumentAndNoReplica(t *testing.T) {
 	m.runUntilIdle()
 	if document := m.loadDocument(); countNodes(document, spare)+countNodes(document, member)+CountMoves(document) > 0 || countNodes(document, getHostID(3)) != 6 {
 		t.Errorf("the replicas are %+v, expected none on an outdated host, and all of zone 0 on %s", document.Data.Replicas, getHostID(3))
+	}
+}
+
+func TestSpareWithoutTheActiveFormatReceivesNoReplica(t *testing.T) {
+	for outdatedIndex := range 2 {
+		m := newModel(t, 2, 3)
+		spares := []catalog.HostID{m.addHost(catalog.NoZone), m.addHost(catalog.NoZone)}
+		outdated, upgraded := spares[outdatedIndex], spares[1-outdatedIndex]
+		m.hosts[outdated].maxFormat, m.hosts[upgraded].maxFormat = format.PreviousVersion, format.CurrentVersion
+		m.updateDocument(func(d *catalog.Document) error { d.Release.ActiveFormat = format.CurrentVersion; return nil })
+		m.setHostDown(getHostID(0), true)
+		m.runUntilIdle()
+		if document := m.loadDocument(); countNodes(document, outdated) != 0 || countNodes(document, upgraded) != 2 {
+			t.Errorf("the replicas are %+v, expected none on %s, and those of zone 0 on %s", document.Data.Replicas, outdated, upgraded)
+		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
@@ -62,6 +63,7 @@ type modelHost struct {
 	ignoresCatalog bool
 	freeBytes      uint64
 	totalBytes     uint64
+	maxFormat      format.Version
 	cached         *catalog.Document
 }
 
@@ -328,7 +330,7 @@ func (m *model) pollCluster(document *catalog.Document) Snapshot {
 	snapshot := Snapshot{Nodes: map[catalog.InstanceID]*admin.Status{}, Agents: map[catalog.HostID]*HostStatus{}, KnownGenerations: map[catalog.ReplicaID]replica.Generation{}}
 	for id, host := range m.hosts {
 		if !host.isDown {
-			snapshot.Agents[id] = &HostStatus{FreeBytes: host.freeBytes, TotalBytes: host.totalBytes, DocumentVersion: host.cached.Version, DeletedInstances: listRemovedInstances(host.cached, id)}
+			snapshot.Agents[id] = &HostStatus{InstalledMaxFormat: host.maxFormat, FreeBytes: host.freeBytes, TotalBytes: host.totalBytes, DocumentVersion: host.cached.Version, DeletedInstances: listRemovedInstances(host.cached, id)}
 		}
 	}
 	for _, id := range document.ListReplicas() {

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/node/admin"
 	"github.com/puckett-rail/puckett/internal/ops/catalog"
@@ -15,12 +16,16 @@ type HostStatus struct {
 	FreeBytes uint64 `json:"free_bytes"`
 	// TotalBytes is the size of that file system. The builds up to d58e5dfc omit it.
 	TotalBytes uint64 `json:"total_bytes,omitempty"`
-	// OutdatedInstances have a process that started before catalog.Document.RestartRevision.
+	// OutdatedInstances have a process that started before catalog.Document.RestartRevision, or lacks the stored target build.
 	OutdatedInstances []catalog.InstanceID `json:"outdated_instances,omitempty"`
 	// DeletedInstances are the former ones that have neither a process nor files.
 	DeletedInstances []catalog.InstanceID `json:"deleted_instances,omitempty"`
 	// PendingBuilds are those that the host has stored, and its agent does not run. The client derives them from the response.
 	PendingBuilds []catalog.BuildDigest `json:"-"`
+	// MaxFormats has the highest format of each stored build, and InstalledMaxFormat that of the installed one, or 0 if
+	// that is unknown. The client derives them from the response.
+	MaxFormats         map[catalog.BuildDigest]format.Version `json:"-"`
+	InstalledMaxFormat format.Version                         `json:"-"`
 	// DocumentVersion is that of the document whose nodes the agent runs, or zero if it has none. The client copies it from the response.
 	DocumentVersion catalog.Version `json:"-"`
 }
