@@ -86,14 +86,14 @@ func (h *HostBuilds) FindBuild(digest catalog.BuildDigest) *Build {
 }
 
 // buildStore keeps a copy of each binary that the host may need, because an installation overwrites the previous one.
-// Only getPath and getBuilds are safe for concurrent use.
+// Only getPath, getBuilds and processBuilds are safe for concurrent use.
 type buildStore struct {
 	directory, installedPath string
 	// installedFile describes installedPath at copyTime, which is that of the last attempt to copy it.
 	installedFile os.FileInfo
 	copyTime      time.Time
 	copyErr       error
-	nodeFiles     []nodeFile
+	processBuilds processBuildCache
 	builds        HostBuilds
 	published     atomic.Pointer[HostBuilds]
 }
@@ -151,34 +151,15 @@ func listEarlierBuilds(entries []os.DirEntry, installed catalog.BuildDigest) []c
 	return digests[:min(len(digests), maxEarlierBuildCount)]
 }
 
-// nodeFile is the executable of a running node.
-type nodeFile struct {
-	info   os.FileInfo
-	digest catalog.BuildDigest
-}
-
-// recordNodeBuilds sets HostBuilds.Nodes to the builds of the processes with pids. It reads each executable once.
+// recordNodeBuilds sets HostBuilds.Nodes to the builds of the processes with pids.
 func (s *buildStore) recordNodeBuilds(pids []int) {
-	var files []nodeFile
 	var digests []catalog.BuildDigest
 	for _, pid := range pids {
-		path := fmt.Sprintf("/proc/%d/exe", pid)
-		info, err := os.Stat(path)
-		isSameFile := func(file nodeFile) bool {
-			return os.SameFile(file.info, info) && file.info.ModTime().Equal(info.ModTime())
+		if digest := s.processBuilds.getBuild(pid); digest != "" && !slices.Contains(digests, digest) {
+			digests = append(digests, digest)
 		}
-		if err != nil || slices.ContainsFunc(files, isSameFile) {
-			continue
-		}
-		file := nodeFile{info: info}
-		if index := slices.IndexFunc(s.nodeFiles, isSameFile); index >= 0 {
-			file = s.nodeFiles[index]
-		} else if file.digest, err = ComputeDigest(path); err != nil {
-			continue // The process has ended.
-		}
-		files, digests = append(files, file), append(digests, file.digest)
 	}
-	s.nodeFiles, s.builds.Nodes = files, digests
+	s.builds.Nodes = digests
 }
 
 func (s *buildStore) storeInstalledBinary() error {

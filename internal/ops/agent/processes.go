@@ -173,11 +173,6 @@ func (k processKey) readStartRevision() uint64 {
 	return revision
 }
 
-// getFallbackPath is an empty file that exists if the process started with the installed binary in place of the target build.
-func (k processKey) getFallbackPath() string {
-	return filepath.Join(k.clusterDirectory, cluster.RunDirectoryName, k.name+".fallback")
-}
-
 func (a *agent) startNode(current *view, instance localInstance) error {
 	config, entry := current.configs[instance.Group], current.GetReplica(instance.ReplicaID)
 	target := &config.Nodes[instance.Address]
@@ -188,24 +183,25 @@ func (a *agent) startNode(current *view, instance localInstance) error {
 	if entry.Operation.Phase == catalog.PhaseCopying {
 		flags = append(flags, "--follows-retirement")
 	}
-	options := a.selectNodeOptions(current.Release)
-	if err := cluster.StartInstance(options, config, target, flags...); err != nil {
+	if err := cluster.StartInstance(a.selectNodeOptions(current.Release), config, target, flags...); err != nil {
 		return err
 	}
 	a.Logger.Info("started a node", "node", instance.String(), "generation", instance.Generation)
-	err := os.RemoveAll(instance.key.getFallbackPath())
-	if build := current.Release.TargetBuild; build != "" && options.Executable != a.builds.getPath(build) {
-		err = os.WriteFile(instance.key.getFallbackPath(), nil, fileMode)
-	}
 	// Without the revision, the node only gets one restart more than it needs.
-	return errors.Join(err, os.WriteFile(instance.key.getRevisionPath(), fmt.Appendln(nil, current.Version.Revision), fileMode))
+	return os.WriteFile(instance.key.getRevisionPath(), fmt.Appendln(nil, current.Version.Revision), fileMode)
 }
 
-// isOutdated reports whether the process started before the requested restart, or before the host had the target build.
+// isOutdated reports whether the process started before the requested restart, or runs another build although the host has the target.
 func (a *agent) isOutdated(current *view, key processKey) bool {
-	builds := a.builds.getBuilds()
-	_, err := os.Stat(key.getFallbackPath())
-	return key.readStartRevision() < current.RestartRevision || err == nil && builds.FindBuild(current.Release.TargetBuild) != nil
+	if key.readStartRevision() < current.RestartRevision {
+		return true
+	}
+	builds, target := a.builds.getBuilds(), current.Release.TargetBuild
+	if builds.FindBuild(target) == nil {
+		return false
+	}
+	build := a.builds.processBuilds.getBuild(cluster.GetInstancePID(key.clusterDirectory, key.name))
+	return build != "" && build != target
 }
 
 func (a *agent) listOutdatedInstances(current *view) (outdated []catalog.InstanceID) {

@@ -168,6 +168,22 @@ func copyAsNextBuild(t *testing.T) string {
 	return path
 }
 
+// waitUntilRestartedWithoutTargetBuild waits until a late host has started its nodes for an upgrade, with the binary that was installed.
+func (c *testCluster) waitUntilRestartedWithoutTargetBuild() {
+	c.waitForCommand("lacks the target build", "status")
+	c.waitUntil(func() error {
+		managed, err := agent.OpenCluster(c.directory)
+		requireNoError(c.t, err)
+		overview, err := managed.GetOverview(c.t.Context())
+		if err == nil && slices.ContainsFunc(overview.Hosts, func(host agent.HostOverview) bool {
+			return host.Status == nil || len(host.Status.OutdatedInstances) > 0
+		}) {
+			err = errors.New("the rolling restart has not ended")
+		}
+		return err
+	})
+}
+
 func TestUpgradeAfterAgentRestartsReachesALateHostAndRollsBack(t *testing.T) {
 	c := startUnmanagedCluster(t, 1, 3)
 	oldPath, nextPath, late := clustertest.GetExecutable(t), copyAsNextBuild(t), c.machines[2]
@@ -185,19 +201,7 @@ func TestUpgradeAfterAgentRestartsReachesALateHostAndRollsBack(t *testing.T) {
 	nextDigest := c.waitUntilInstalled(nextPath, c.machines[:2]...)
 	c.expectFailure("the agents continue without this command", "upgrade", "--timeout", "1s", "--build", nextDigest)
 	late.startAgent()
-	c.waitForCommand("lacks the target build", "status")
-	// The nodes of the late host have started for this upgrade, with the binary that was installed.
-	c.waitUntil(func() error {
-		managed, err := agent.OpenCluster(c.directory)
-		requireNoError(t, err)
-		overview, err := managed.GetOverview(t.Context())
-		if err == nil && slices.ContainsFunc(overview.Hosts, func(host agent.HostOverview) bool {
-			return host.Status == nil || len(host.Status.OutdatedInstances) > 0
-		}) {
-			err = errors.New("the rolling restart has not ended")
-		}
-		return err
-	})
+	c.waitUntilRestartedWithoutTargetBuild()
 	c.waitUntilInstalled(nextPath, late)
 	c.requireCommand("upgrade", "--build", nextDigest)
 	for _, pid := range late.listPIDs() {
@@ -208,6 +212,27 @@ func TestUpgradeAfterAgentRestartsReachesALateHostAndRollsBack(t *testing.T) {
 	if output := c.requireCommand("upgrade", "--rollback"); !strings.Contains(output, "run build "+oldDigest) {
 		t.Errorf("the output of a rollback is %q, expected the build %s", output, oldDigest)
 	}
+}
+
+func TestUpgradeRestartsTheNodesThatAPreviousAgentStartedWithoutTheTargetBuild(t *testing.T) {
+	t.Parallel()
+	oldPath, newPath := clustertest.BuildPreviousExecutable(t), clustertest.GetExecutable(t)
+	c := startClusterWithExecutable(t, oldPath, 1, 3)
+	for _, m := range c.machines {
+		m.installBinary(oldPath)
+	}
+	c.adoptCluster()
+	c.waitUntilInstalled(oldPath, c.machines...)
+	late := c.machines[2]
+	late.losePower()
+	newDigest := c.waitUntilInstalled(newPath, c.machines[:2]...)
+	c.executable = newPath
+	c.expectFailure("the agents continue without this command", "upgrade", "--timeout", "1s", "--build", newDigest)
+	late.startAgent()
+	c.waitUntilRestartedWithoutTargetBuild()
+	c.waitUntilInstalled(newPath, late)
+	c.requireCommand("upgrade", "--build", newDigest)
+	c.expectFormats(newFormat, oldFormat)
 }
 
 func TestRestartNamesANodeThatNoAgentCanStop(t *testing.T) {
