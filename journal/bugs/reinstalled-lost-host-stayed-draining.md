@@ -6,7 +6,7 @@
 
 **Cause.** The recovery marks the named hosts as draining, and nothing undid that.
 
-**Fix.** The controller activates a host that was draining when it was invited for a reinstallation, once its agent answers. It records that in the invitation, so a later removal proceeds.
+**Fix.** The controller activates a host that was draining when its reinstallation was admitted, once its agent answers. The first fix used the state at the invitation, which the independent test showed can precede `--lost-hosts`. It records that in the invitation, so a later removal proceeds.
 The admission itself cannot do it: the host would become a voter, and the change could need the agent that waits for that admission.
 
 **Test.** `TestReinstallationEndsOneDrain`.

@@ -82,6 +82,10 @@ func (d *Document) RedeemInvitation(secret string, hostID HostID, now time.Time)
 		return fmt.Errorf("%w: the host ID is empty", ErrInvalidInvitation)
 	case host.ID == "" && invitation.ReinstalledID != "":
 		host.ID = hostID
+		// The controller ends a drain that the invitation shows, which may have begun since its creation.
+		if reinstalled := d.FindHost(invitation.ReinstalledID); reinstalled != nil {
+			host.State = reinstalled.State
+		}
 	case host.ID == "":
 		host.ID = hostID
 		if err := d.AddHost(*host); err != nil {

@@ -165,31 +165,37 @@ func TestCatalogReplicaThatFailsLastUsesNoSecondSpare(t *testing.T) {
 }
 
 func TestReinstallationEndsOneDrain(t *testing.T) {
-	m, hostID, now := newModel(t, 1, 3), getHostID(1), time.Now()
-	expectState := func(expected catalog.HostState) {
-		t.Helper()
-		if m.runFor(modelReplaceAfter / 2); m.loadDocument().FindHost(hostID).State != expected {
-			t.Fatalf("the state is %s, expected %s", m.loadDocument().FindHost(hostID).State, expected)
+	for _, isInvitedFirst := range []bool{false, true} {
+		m, hostID, now := newModel(t, 1, 3), getHostID(1), time.Now()
+		expectState := func(expected catalog.HostState) {
+			t.Helper()
+			if m.runFor(modelReplaceAfter / 2); m.loadDocument().FindHost(hostID).State != expected {
+				t.Fatalf("isInvitedFirst %t: the state is %s, expected %s", isInvitedFirst, m.loadDocument().FindHost(hostID).State, expected)
+			}
 		}
+		drainHost := func(d *catalog.Document) error {
+			d.FindHost(hostID).State = catalog.HostDraining
+			return nil
+		}
+		if !isInvitedFirst {
+			m.updateDocument(drainHost)
+		}
+		var secret string
+		m.updateDocument(func(d *catalog.Document) error {
+			secret = d.AddReinstallation(*d.FindHost(hostID), now, now.Add(time.Hour))
+			return drainHost(d)
+		})
+		expectState(catalog.HostDraining)
+		m.setHostDown(hostID, true)
+		redeemInvitation := func(d *catalog.Document) error { return d.RedeemInvitation(secret, "reinstalled", now) }
+		m.updateDocument(redeemInvitation)
+		expectState(catalog.HostDraining)
+		m.setHostDown(hostID, false)
+		expectState(catalog.HostActive)
+		m.updateDocument(drainHost)
+		m.updateDocument(redeemInvitation)
+		expectState(catalog.HostDraining)
 	}
-	drainHost := func(d *catalog.Document) error {
-		d.FindHost(hostID).State = catalog.HostDraining
-		return nil
-	}
-	m.updateDocument(drainHost)
-	var secret string
-	m.updateDocument(func(d *catalog.Document) error {
-		secret = d.AddReinstallation(*d.FindHost(hostID), now, now.Add(time.Hour))
-		return nil
-	})
-	expectState(catalog.HostDraining)
-	m.setHostDown(hostID, true)
-	m.updateDocument(func(d *catalog.Document) error { return d.RedeemInvitation(secret, "reinstalled", now) })
-	expectState(catalog.HostDraining)
-	m.setHostDown(hostID, false)
-	expectState(catalog.HostActive)
-	m.updateDocument(drainHost)
-	expectState(catalog.HostDraining)
 }
 
 // retireAtOnePeer leaves a replica that only its first peer has retired, and whose host has returned.
