@@ -54,7 +54,7 @@ type Host struct {
 	BasePort int `json:"base_port"`
 	// MaxNodeCount limits the data nodes that the host receives, unless it is 0.
 	MaxNodeCount int `json:"max_nodes,omitempty"`
-	// IsZoneProvisional marks a spare that has taken its zone for a removal, until it has a data node. It requires format.FeatureProvisionalZone.
+	// IsZoneProvisional marks a spare that has taken its zone for a removal, until it has a replica. It requires format.FeatureProvisionalZone.
 	IsZoneProvisional bool `json:"is_zone_provisional,omitempty"`
 }
 

@@ -110,10 +110,12 @@ func (p *planner) planManagedMoves(isRestarting bool) {
 		zone := id.Address.GetReplica()
 		isZoneBusy[zone] = isZoneBusy[zone] || id.Group == catalog.DataGroup && p.GetReplica(id).Operation.Phase != ""
 		if !isDraining(id) {
-			p.planCatalogReturn(id)
 			continue
 		}
 		host := p.selectHost(id, p.canMoveTo)
+		if host != nil && id.Group == catalog.CatalogGroup && p.isSpareAwaitingData(host, zone) {
+			continue
+		}
 		if host != nil && host.Zone == catalog.NoZone {
 			host.IsZoneProvisional = p.supportsFeature(format.FeatureProvisionalZone)
 		}

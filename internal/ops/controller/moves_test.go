@@ -126,24 +126,54 @@ func TestDrainThatWaitsForASilentNodeOfItsDestinationRaisesAnAlert(t *testing.T)
 	}
 }
 
+// cancelRemovalToSpare cancels the removal of the first host after its copy to a spare has lasted long enough for the catalog's replica to move.
+func cancelRemovalToSpare(t *testing.T, activeFormat format.Version, hasDeadHost bool) (m *model, spare catalog.HostID) {
+	m = newModel(t, 2, 3)
+	spare = m.addHost(catalog.NoZone)
+	m.updateDocument(func(d *catalog.Document) error {
+		d.Release.ActiveFormat, d.Hosts[0].State = activeFormat, catalog.HostDraining
+		return nil
+	})
+	m.runUntil("a data move to the spare", func(d *catalog.Document) bool {
+		return slices.ContainsFunc(d.Data.Replicas, func(entry catalog.Replica) bool { return entry.Operation.Phase == catalog.PhaseMoving })
+	})
+	m.stalledHost = spare
+	m.runFor(10 * time.Second)
+	m.setHostDown(getHostID(1), hasDeadHost)
+	m.updateDocument(func(d *catalog.Document) error { d.CancelMoves(); return nil })
+	m.runFor(3 * time.Second)
+	m.stalledHost = ""
+	return m, spare
+}
+
 func TestCancelledRemovalReturnsItsSpare(t *testing.T) {
-	for _, hasMovedCatalog := range []bool{false, true} {
-		m := newModel(t, 2, 3)
-		spare := m.addHost(catalog.NoZone)
-		m.updateDocument(func(d *catalog.Document) error {
-			d.Release.ActiveFormat, d.Hosts[0].State = format.Version7, catalog.HostDraining
-			return nil
-		})
-		m.runUntil("a move to the spare", func(d *catalog.Document) bool {
-			return d.FindHost(spare).Zone == 0 && (!hasMovedCatalog || d.Catalog.Replicas[0].Instance.HostID == spare)
-		})
-		m.updateDocument(func(d *catalog.Document) error { d.CancelMoves(); return nil })
-		m.runFor(time.Minute)
-		if document := m.loadDocument(); document.FindHost(spare).Zone != catalog.NoZone || countNodes(document, spare) != 0 {
-			t.Errorf("hasMovedCatalog %t: the spare is %+v with %d nodes, expected no zone and no node", hasMovedCatalog, document.FindHost(spare), countNodes(document, spare))
-		}
-		m.expectConvergence()
+	m, spare := cancelRemovalToSpare(t, format.Version7, false)
+	m.expectConvergence()
+	if document := m.loadDocument(); document.FindHost(spare).Zone != catalog.NoZone || countNodes(document, spare) != 0 {
+		t.Errorf("the spare is %+v with %d nodes, expected no zone and no node", document.FindHost(spare), countNodes(document, spare))
 	}
+}
+
+func TestSpareOfACancelledRemovalReplacesADeadHost(t *testing.T) {
+	m, spare := cancelRemovalToSpare(t, format.Version7, true)
+	m.expectConvergence()
+	if document := m.loadDocument(); document.FindHost(spare).Zone != 1 || countNodes(document, spare) != 2 {
+		t.Errorf("the spare is %+v with %d nodes, expected 2 nodes of zone 1", document.FindHost(spare), countNodes(document, spare))
+	}
+}
+
+func TestRemovalMovesTheCatalogToASpareAfterADataNode(t *testing.T) {
+	m := newModel(t, 2, 3)
+	spare := m.addHost(catalog.NoZone)
+	m.updateDocument(func(d *catalog.Document) error {
+		d.Release.ActiveFormat, d.Hosts[0].State = format.Version7, catalog.HostDraining
+		return nil
+	})
+	m.runUntil("a move of the catalog", func(d *catalog.Document) bool { return d.Catalog.Replicas[0].Operation.Phase != "" })
+	if document := m.loadDocument(); countNodes(document, spare) == 0 || document.FindHost(spare).IsZoneProvisional {
+		t.Errorf("the spare is %+v with %d nodes, expected a permanent zone and a node", document.FindHost(spare), countNodes(document, spare))
+	}
+	m.expectConvergence()
 }
 
 func TestRemovalMarksNoSpareBeforeFinalization(t *testing.T) {

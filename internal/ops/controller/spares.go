@@ -15,41 +15,34 @@ func (p *planner) supportsFeature(feature format.Feature) bool {
 	})
 }
 
-// isReturningSpare reports whether host has taken its zone for a removal that has ended without giving it a data node.
+// isReturningSpare reports whether host has taken its zone for a removal that has ended without giving it a replica.
 func (p *planner) isReturningSpare(host *catalog.Host) bool {
 	return host.IsZoneProvisional && !slices.ContainsFunc(p.Hosts, func(other catalog.Host) bool {
 		return other.Zone == host.Zone && other.State == catalog.HostDraining
 	})
 }
 
-// returnSpares makes a provisional zone permanent if its host has a data node, and clears that of a returning spare without directories.
+// returnSpares makes a provisional zone permanent if its host has a replica, and clears that of a returning spare whose moves have ended.
+// It does not wait for the deletion of their directories, which needs three replicas of their shards, and so may need the spare.
 func (p *planner) returnSpares() {
 	for index := range p.Hosts {
 		host := &p.Hosts[index]
 		switch {
 		case !host.IsZoneProvisional:
-		case len(listHostNodes(p.Document, host.ID)) > 0:
+		case slices.ContainsFunc(p.ListReplicas(), func(id catalog.ReplicaID) bool { return p.GetReplica(id).Instance.HostID == host.ID }):
 			host.IsZoneProvisional = false
 		case p.isReturningSpare(host) && !slices.ContainsFunc(p.ListReplicas(), func(id catalog.ReplicaID) bool {
-			return countOnHost(p.GetReplica(id).ListAssignedInstances(), host.ID) > 0
+			return p.GetReplica(id).Operation.Destination.HostID == host.ID
 		}):
 			host.Zone, host.IsZoneProvisional = catalog.NoZone, false
 		}
 	}
 }
 
-// planCatalogReturn moves id to a member of its zone, if it is a replica of the catalog on a returning spare.
-func (p *planner) planCatalogReturn(id catalog.ReplicaID) {
-	entry := p.GetReplica(id)
-	if id.Group != catalog.CatalogGroup || entry.Operation.Phase != "" || p.getStatus(id) == nil {
-		return
-	}
-	if source := p.FindHost(entry.Instance.HostID); source.State != catalog.HostActive || !p.isReturningSpare(source) {
-		return
-	}
-	if host := p.selectHost(id, func(host *catalog.Host, id catalog.ReplicaID) bool {
-		return host.Zone != catalog.NoZone && !host.IsZoneProvisional && p.canMoveTo(host, id)
-	}); host != nil {
-		p.setOperation(id, allocateMove(p.Document, id, host))
-	}
+// isSpareAwaitingData reports whether host is a spare, with or without a provisional zone, and draining hosts of zone still have data nodes.
+// The catalog's replica moves after the first of those, because it could not move back beside a dead host.
+func (p *planner) isSpareAwaitingData(host *catalog.Host, zone int) bool {
+	return (host.Zone == catalog.NoZone || host.IsZoneProvisional) && slices.ContainsFunc(p.Hosts, func(other catalog.Host) bool {
+		return other.Zone == zone && other.State == catalog.HostDraining && len(listHostNodes(p.Document, other.ID)) > 0
+	})
 }
