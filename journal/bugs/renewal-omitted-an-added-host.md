@@ -8,6 +8,7 @@
 
 **Fix.** It names the hosts of the placement that the nodes report, as `replace-host` and `add-hosts` do. If no node answers, the file is all that it knows.
 
-**Open.** A renewal directly after `add-hosts` once omitted the host, so the test now repeats it. *Inferred:* the one node of each host that it asks had not learned of the move yet.
+A renewal directly after `add-hosts` still omitted the host. It asks one node of each host, and a node of an idle shard learns of another shard's move only from its cluster directory, once a second. A node's answer now includes the moves in that directory, where the source saves its own before it exits.
+Asking every node was rejected: it costs a request for each, and misses a shard whose three replicas have all moved. A node of the previous release can still answer a second late.
 
-**Test.** `TestRenewalInAnOutdatedCopyNamesAnAddedHost`.
+**Test.** `TestRenewalInAnOutdatedCopyNamesAnAddedHost`, `TestPlacementHasAMoveThatAnotherNodeOfTheHostHasSaved`.

@@ -48,18 +48,20 @@ func (c *Config) SaveMoves(entries []placement.Entry) error {
 		return fmt.Errorf("lock cluster directory: %w", err)
 	}
 	defer unlock()
-	current := c.Reload()
-	table := current.NewPlacementTable()
-	table.MergeEntries(entries)
-	// The cache outlives the file, whose new groups may never be admitted.
-	moved := slices.DeleteFunc(table.GetRevision().GetMovedEntries(nil), func(entry placement.Entry) bool {
-		return current.FindNewGroups(&Node{Address: entry.Node, Location: entry.Location}) != nil
-	})
-	content, err := json.Marshal(moveCache{ClusterID: c.ClusterID.String(), Entries: moved})
+	content, err := json.Marshal(moveCache{ClusterID: c.ClusterID.String(), Entries: c.Reload().ListMoves(entries)})
 	if err != nil {
 		return fmt.Errorf("encode moves: %w", err)
 	}
 	return fileutil.WriteFile(getMoveCachePath(c.Path), append(content, '\n'), publicFileMode)
+}
+
+// ListMoves returns the latest location of each moved node in c and entries. It omits the new groups of c, which may never be admitted.
+func (c *Config) ListMoves(entries []placement.Entry) []placement.Entry {
+	table := c.NewPlacementTable()
+	table.MergeEntries(entries)
+	return slices.DeleteFunc(table.GetRevision().GetMovedEntries(nil), func(entry placement.Entry) bool {
+		return c.FindNewGroups(&Node{Address: entry.Node, Location: entry.Location}) != nil
+	})
 }
 
 // FilterUnknownEntries returns those of entries that have a higher generation than c.

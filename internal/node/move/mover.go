@@ -180,9 +180,12 @@ func (m *Mover) refreshLocations(ctx context.Context, observer *monitor.Monitor)
 	}
 }
 
-// GetPlacement implements admin.Mover.
+// GetPlacement implements admin.Mover. A caller asks one node of each host, so the result includes the moves that the
+// host's other nodes have saved since this one last reloaded the cluster directory.
 func (m *Mover) GetPlacement(context.Context) (admin.Placement, error) {
-	return admin.Placement{ClusterID: m.Cluster.ClusterID.String(), Entries: m.Locations.GetRevision().GetMovedEntries(nil), Groups: m.Configured.Reload().GetGroups()}, nil
+	current, table := m.Configured.Reload(), placement.NewTable(m.Locations.GetRevision().Locations)
+	table.MergeEntries(current.ListMoves(nil))
+	return admin.Placement{ClusterID: m.Cluster.ClusterID.String(), Entries: table.GetRevision().GetMovedEntries(nil), Groups: current.GetGroups()}, nil
 }
 
 // CancelMove implements admin.Mover.

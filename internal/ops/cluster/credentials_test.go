@@ -386,13 +386,10 @@ func TestRenewalInAnOutdatedCopyNamesAnAddedHost(t *testing.T) {
 	outdated := i.copyInstallation()
 	i.requireCommand("up")
 	i.requireCommand("add-hosts", "--hosts", addedHost)
-	// The command asks one node of each earlier host, and those may not know of the move yet.
-	i.waitUntil("a renewal names the added host", func() bool {
-		outdated.requireCommand("certificate renew")
-		pair, err := tls.X509KeyPair([]byte(outdated.readFile("credentials/node.pem")), []byte(outdated.readFile("credentials/node-key.pem")))
-		requireNoError(t, err)
-		return pair.Leaf.VerifyHostname(addedHost) == nil
-	})
+	outdated.requireCommand("certificate renew")
+	pair, err := tls.X509KeyPair([]byte(outdated.readFile("credentials/node.pem")), []byte(outdated.readFile("credentials/node-key.pem")))
+	requireNoError(t, err)
+	requireNoError(t, pair.Leaf.VerifyHostname(addedHost))
 }
 
 func TestRevocationFailsWhileAHostDoesNotAnswer(t *testing.T) {
