@@ -40,12 +40,14 @@ func drainHosts(command *cobra.Command, managed *agent.Cluster, addresses []stri
 	}
 	return waitWithProgress(command, managed, timeout, func(overview *agent.Overview) error {
 		for _, host := range overview.Hosts {
-			// A host that is up deletes its data first.
-			if slices.Contains(addresses, host.Address) && (host.State != catalog.HostRemoved || host.Status != nil) || drained.Version.IsAfter(overview.Document.Version) {
+			// A host that is up deletes its data first. One that has joined at its address since is not part of the removal.
+			isNamed := slices.Contains(addresses, host.Address) && drained.FindHost(host.ID) != nil
+			if isNamed && (host.State != catalog.HostRemoved || host.Status != nil) || drained.Version.IsAfter(overview.Document.Version) {
 				return fmt.Errorf("host %s is %s, with %d nodes", host.Address, host.State, host.NodeCount)
 			}
 		}
 		fmt.Fprintf(command.OutOrStdout(), "The cluster has %d hosts. The removed ones can be turned off.\n", len(overview.Document.ListAddresses()))
+		managed.FinishRemoval(addresses)
 		return nil
 	})
 }

@@ -145,9 +145,9 @@ func TestUnusableFilesStayUntilAPeerHasIntactOnes(t *testing.T) {
 	f.verifyBalances()
 }
 
-func TestRepairWaitsForTheSpaceOfAnotherCopyOnItsDisk(t *testing.T) {
+// stopShardWithAHugeStore stops shard 1, and starts a mock of node 1.1. The caller closes it.
+func (f *fixture) stopShardWithAHugeStore() *httptest.Server {
 	const copying, source wire.Address = 3, 4
-	f, _ := startColdFixture(t, "2s")
 	f.requireSuccess(f.Start(2))
 	// A mock in place of a stopped node reports a store that no disk can take.
 	status := f.waitUntilReady(source)
@@ -159,6 +159,27 @@ func TestRepairWaitsForTheSpaceOfAnotherCopyOnItsDisk(t *testing.T) {
 		_ = json.NewEncoder(w).Encode(&status) // The node asks again.
 	})}}
 	mock.Start()
+	return mock
+}
+
+func TestKnownIssueRepairWaitsForTheSpaceOfAStoppedNode(t *testing.T) {
+	f, _ := startColdFixture(t, "2s")
+	defer f.stopShardWithAHugeStore().Close()
+	f.requireSuccess(os.RemoveAll(f.getDataDirectory(3)))
+	f.flipTableByte(1)
+	var violation error
+	f.waitForStatus(1, "is repaired, or waits for space", func(status admin.Status) bool {
+		if strings.Contains(status.FileScrub.Damage, "beside the copies of other nodes on its disk") {
+			violation = errors.New(status.FileScrub.Damage)
+		}
+		return violation != nil || status.Process.Corruptions == 1 && status.IsReady
+	})
+	knownbug.ExpectFailure(f.t, "A repair can wait for a stopped node's space", violation)
+}
+
+func TestRepairWaitsForTheSpaceOfAnotherCopyOnItsDisk(t *testing.T) {
+	f, _ := startColdFixture(t, "2s")
+	mock := f.stopShardWithAHugeStore()
 	defer mock.Close()
 	f.flipTableByte(1)
 	f.expectWaitingRepair(1, "beside the copies of other nodes on its disk")

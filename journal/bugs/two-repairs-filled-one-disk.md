@@ -11,6 +11,6 @@ That announcement now lasts until the quarantine, and a node that cannot open it
 
 **Rejected.** A lock for each disk would make a stalled copy delay all other repairs, also with ample space, and a restart would lose it. A preallocated file would have to shrink in step with the copy.
 
-**Cost.** A repair that is otherwise possible asks each node on its disk for its status. A stopped node that lacks its files keeps their size reserved. A node of the previous release counts no other copy.
+**Cost.** A repair that is otherwise possible asks each node on its disk for its status. A stopped node that lacks its files keeps their size reserved (`TestKnownIssueRepairWaitsForTheSpaceOfAStoppedNode`). Ignoring it would let its next start fill the disk. A node of the previous release counts no other copy.
 
 **Test.** `TestRepairWaitsForTheSpaceOfAnotherCopyOnItsDisk`.

@@ -261,11 +261,6 @@ func TestClusterGrowsAndShrinksWithoutACopiedFile(t *testing.T) {
 	// The agents may finish the removal of an interrupted command before its repetition.
 	c.requireCommand("remove-hosts", "--hosts", "127.0.0.1,127.0.0.2,127.0.0.3")
 	c.expectFailure(`"127.0.0.33" is not in the cluster`, "remove-hosts", "--hosts", "127.0.0.1,127.0.0.33")
-	// This record is of a finished removal, after which another machine has joined at 127.0.0.4.
-	if err := os.WriteFile(filepath.Join(c.directory, "run", "drained-hosts"), []byte("127.0.0.4\n127.0.0.33\nFORMERID\n"), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	c.expectFailure("another machine has joined at that address", "remove-hosts", "--hosts", "127.0.0.4,127.0.0.33")
 	for _, m := range c.machines[:3] {
 		if stores := m.listStores(); len(stores) > 0 {
 			t.Errorf("the removed host %s still has %v", m.address, stores)

@@ -18,9 +18,11 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/node"
 	"github.com/puckett-rail/puckett/internal/node/admin"
 	"github.com/puckett-rail/puckett/internal/ops/cluster"
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
+	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 )
 
 func TestResizeKeepsEditsOfTheClusterFile(t *testing.T) {
@@ -60,6 +62,28 @@ func TestCommandInAnotherCopyKeepsTheSettingsOfAReplacement(t *testing.T) {
 	if actual, expected := other.loadConfig().GetInstanceSettings(2), (clusterfile.InstanceSettings{DataPath: "data/0.2", ListenAddress: "127.0.0.4"}); actual != expected {
 		t.Errorf("node 0.2 has the settings %+v, expected %+v", actual, expected)
 	}
+}
+
+func TestKnownIssueReplacementRefusesTheFileOfACopyThatMissedItsSettings(t *testing.T) {
+	t.Parallel()
+	operator := newInstallation(t, 1, 3)
+	other := operator.copyInstallation()
+	operator.requireCommand("up")
+	operator.requireCommand("down", "--host", "127.0.0.3")
+	operator.requireCommand("replace-host", "127.0.0.3", "127.0.0.4")
+	replacement := operator.copyInstallation()
+	replacement.requireCommand("up", "--host", "127.0.0.4")
+	replacement.requireCommand("down", "--host", "127.0.0.4")
+	other.requireCommand("cancel-moves")
+	if host := other.loadConfig().Nodes[2].Host; host != "127.0.0.4" {
+		t.Fatalf("the other copy has node 0.2 on %s, expected 127.0.0.4", host)
+	}
+	other.copyClusterFile(replacement.directory)
+	violation := node.CheckStart(replacement.loadConfig(), []wire.Address{2})
+	if violation != nil {
+		replacement.expectStartRefusal(2, "set 'data_directory: data/0.2'")
+	}
+	knownbug.ExpectFailure(t, "A replaced host can refuse another copy's file", violation)
 }
 
 func TestRemovalDoesNotTakeAnEarlierOneForItsPlan(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/ops/catalog"
 	"github.com/puckett-rail/puckett/internal/tester/knownbug"
@@ -34,4 +35,14 @@ func TestKnownIssueShrinkClosesTheLowestPortOfAHost(t *testing.T) {
 		violation = fmt.Errorf("the lowest HTTP port of %s is %d, expected %d", added, port, seedPort)
 	}
 	knownbug.ExpectFailure(t, "A shrink can close seed ports", violation)
+}
+
+func TestKnownIssueRemovalThatIsCancelledBeforeFinalizationKeepsItsSpare(t *testing.T) {
+	m, spare := cancelRemovalToSpare(t, format.Version6, false)
+	m.expectConvergence()
+	var violation error
+	if zone := m.loadDocument().FindHost(spare).Zone; zone != catalog.NoZone {
+		violation = fmt.Errorf("the spare is in zone %d, expected no zone", zone)
+	}
+	knownbug.ExpectFailure(t, "A cancelled removal can keep its spare in a zone", violation)
 }
