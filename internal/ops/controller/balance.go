@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/placement"
@@ -112,21 +111,16 @@ func (p *planner) planManagedMoves(isRestarting bool) {
 		if !isDraining(id) {
 			continue
 		}
-		host := p.selectHost(id, p.canMoveTo)
-		if host != nil && id.Group == catalog.CatalogGroup && p.isSpareAwaitingData(host, zone) {
-			continue
-		}
-		if host != nil && host.Zone == catalog.NoZone {
-			host.IsZoneProvisional = p.supportsFeature(format.FeatureProvisionalZone)
-		}
-		switch {
+		switch host := p.selectHost(id, p.canMoveTo); {
 		case host == nil:
 			p.reportMissingCapacity(id)
+		case p.isWaitingForDataMove(id, host):
 		case id.Group == catalog.CatalogGroup:
+			p.assignProvisionalZone(host, zone)
 			p.setOperation(id, allocateMove(p.Document, id, host))
 		default:
-			// A spare takes the place of the draining host.
-			isZoneDraining[zone], host.Zone = true, zone
+			isZoneDraining[zone] = true
+			p.assignProvisionalZone(host, zone)
 			p.reportUnstableDestination(id, host)
 		}
 	}

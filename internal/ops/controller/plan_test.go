@@ -183,8 +183,9 @@ func TestReinstallationEndsOneDrain(t *testing.T) {
 		var secret string
 		m.updateDocument(func(d *catalog.Document) error {
 			secret = d.AddReinstallation(*d.FindHost(hostID), now, now.Add(time.Hour))
-			return drainHost(d)
+			return nil
 		})
+		m.updateDocument(drainHost)
 		expectState(catalog.HostDraining)
 		m.setHostDown(hostID, true)
 		redeemInvitation := func(d *catalog.Document) error { return d.RedeemInvitation(secret, "reinstalled", now) }

@@ -15,6 +15,13 @@ func (p *planner) supportsFeature(feature format.Feature) bool {
 	})
 }
 
+// assignProvisionalZone lets host take the place of a draining host of zone, if it is a spare.
+func (p *planner) assignProvisionalZone(host *catalog.Host, zone int) {
+	if host.Zone == catalog.NoZone {
+		host.Zone, host.IsZoneProvisional = zone, p.supportsFeature(format.FeatureProvisionalZone)
+	}
+}
+
 // isReturningSpare reports whether host has taken its zone for a removal that has ended without giving it a replica.
 func (p *planner) isReturningSpare(host *catalog.Host) bool {
 	return host.IsZoneProvisional && !slices.ContainsFunc(p.Hosts, func(other catalog.Host) bool {
@@ -39,10 +46,11 @@ func (p *planner) returnSpares() {
 	}
 }
 
-// isSpareAwaitingData reports whether host is a spare, with or without a provisional zone, and draining hosts of zone still have data nodes.
-// The catalog's replica moves after the first of those, because it could not move back beside a dead host.
-func (p *planner) isSpareAwaitingData(host *catalog.Host, zone int) bool {
-	return (host.Zone == catalog.NoZone || host.IsZoneProvisional) && slices.ContainsFunc(p.Hosts, func(other catalog.Host) bool {
-		return other.Zone == zone && other.State == catalog.HostDraining && len(listHostNodes(p.Document, other.ID)) > 0
+// isWaitingForDataMove reports whether id is a replica of the catalog that may move to the spare destination only after a
+// data node of its zone has. It could not move back beside a dead host, which may need that spare after a cancellation.
+func (p *planner) isWaitingForDataMove(id catalog.ReplicaID, destination *catalog.Host) bool {
+	isSpare := destination.Zone == catalog.NoZone || destination.IsZoneProvisional
+	return id.Group == catalog.CatalogGroup && isSpare && slices.ContainsFunc(p.Hosts, func(other catalog.Host) bool {
+		return other.Zone == id.Address.GetReplica() && other.State == catalog.HostDraining && len(listHostNodes(p.Document, other.ID)) > 0
 	})
 }
