@@ -147,8 +147,8 @@ func (c *Call) ReserveResponse(byteCount int) error {
 	if !c.extendMessage(c.responseBytes, byteCount) {
 		return session.ErrOverloaded
 	}
-	c.responseBytes = byteCount
-	c.isHeavy.Store(byteCount >= LargeMessageBytes)
+	c.responseBytes = max(c.responseBytes, byteCount)
+	c.isHeavy.Store(c.responseBytes >= LargeMessageBytes)
 	c.lockCodec(byteCount)
 	return nil
 }

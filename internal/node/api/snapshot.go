@@ -7,6 +7,7 @@ import (
 
 	puckettv1 "github.com/puckett-rail/puckett/api/puckett/v1"
 	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/internal/node/admission"
 	"github.com/puckett-rail/puckett/internal/node/apiwire"
 )
 
@@ -26,6 +27,9 @@ func serveCloseSnapshot(ctx context.Context, store *client.Client, request *puck
 	return &puckettv1.CloseSnapshotResponse{}, err
 }
 
+// reversalMessageBytes is the size with which a reversal counts in a response, whose encoding may be a tenth of its memory.
+const reversalMessageBytes = 64
+
 func serveScanHolds(ctx context.Context, store *client.Client, request *puckettv1.ScanHoldsRequest) (*puckettv1.ScanHoldsResponse, error) {
 	snapshot, err := store.AttachSnapshot(request.Snapshot)
 	if err != nil {
@@ -37,6 +41,16 @@ func serveScanHolds(ctx context.Context, store *client.Client, request *puckettv
 		return nil, err
 	}
 	page, err := snapshot.ScanHolds(ctx, startAfter)
+	if err != nil {
+		return nil, err
+	}
+	reversalCount := 0
+	for _, hold := range page.Holds {
+		reversalCount += len(hold.Reversal)
+	}
+	if err = admission.GetCall(ctx).ReserveResponse(reversalCount * reversalMessageBytes); err != nil {
+		return nil, err
+	}
 	response := &puckettv1.ScanHoldsResponse{}
 	for _, hold := range page.Holds {
 		message := &puckettv1.ActiveHold{TransactionId: hold.TransactionID, Deadline: timestamppb.New(hold.Deadline)}
@@ -55,5 +69,5 @@ func serveScanHolds(ctx context.Context, store *client.Client, request *puckettv
 	}
 	response.Holds, startAfter = truncatePage(response.Holds, page.NextStartAfter, (*puckettv1.ActiveHold).GetTransactionId)
 	response.NextPageToken = scan.encodePageToken(startAfter)
-	return response, err
+	return response, nil
 }

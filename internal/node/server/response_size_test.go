@@ -122,6 +122,32 @@ func testLargeHoldScan(t *testing.T, c *client.Client, service puckettv1connect.
 	})
 }
 
+func TestPageOfHoldsIsLimitedByItsReversals(t *testing.T) {
+	t.Parallel()
+	const expectedCount, maxPageHoldCount = 150, 64
+	config := clustertest.Start(t, 1).GetConfig()
+	e, c := newEndpoint(t, config), clienttest.Open(t, config.Path)
+	service := puckettv1connect.NewStoreServiceClient(e.httpClient, e.baseURL)
+	var puts, additions []kv.Operation
+	for index := range kv.MaxHoldAdditionCount {
+		key := fmt.Sprintf("%x", index)
+		puts, additions = append(puts, kv.PutCounter(key, expectedCount, 0, expectedCount)), append(additions, kv.Add(key, -1))
+	}
+	clienttest.Commit(t, c, puts...)
+	for range expectedCount {
+		clienttest.Commit(t, c, append(additions, kv.Hold(time.Hour))...)
+	}
+	snapshot, err := c.OpenSnapshot(t.Context())
+	requireNoError(t, err)
+	requirePagedCount(t, expectedCount, func(pageToken string) (int, string, error) {
+		page, err := service.ScanHolds(t.Context(), &puckettv1.ScanHoldsRequest{Snapshot: snapshot.GetID(), PageToken: pageToken})
+		if len(page.GetHolds()) > maxPageHoldCount {
+			t.Errorf("a page has %d holds with %d reversals each, expected at most %d", len(page.GetHolds()), len(additions), maxPageHoldCount)
+		}
+		return len(page.GetHolds()), page.GetNextPageToken(), err
+	})
+}
+
 func requirePagedCount(t *testing.T, expectedCount int, readPage func(pageToken string) (itemCount int, nextPageToken string, _ error)) {
 	t.Helper()
 	actualCount := 0

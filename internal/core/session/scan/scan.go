@@ -266,6 +266,9 @@ func (c *scanCall) mergePage() (Page, error) {
 	return c.buildPage(c.entries, c.lastCompleteKey), nil
 }
 
+// maxPageReversalCount limits a HoldPage. A reversal of a few stored bytes takes hundreds in memory.
+const maxPageReversalCount = 64 * kv.MaxHoldAdditionCount
+
 // HoldPage has active holds in the order of their IDs.
 type HoldPage struct {
 	Holds []kv.ActiveHold
@@ -278,11 +281,16 @@ func (s *Scanner) ScanHolds(options exchange.Options, startAfter string, done fu
 	request := Request{Prefix: keyspace.ActiveHoldPrefix, StartAfter: keyspace.ActiveHoldPrefix + startAfter}
 	s.Scan(options, request, func(page Page, err error) {
 		result := HoldPage{Holds: make([]kv.ActiveHold, len(page.Entries)), NextStartAfter: keyspace.GetHoldID(page.NextStartAfter)}
+		reversalCount := 0
 		for index, entry := range page.Entries {
 			hold, err := format.DecodeActiveHold(entry.Row.Value)
 			if err != nil {
 				done(HoldPage{}, fmt.Errorf("decode %s: %w", keyspace.DescribeKey(entry.Key), err))
 				return
+			}
+			if reversalCount += len(hold.Reversal); reversalCount > maxPageReversalCount {
+				result.Holds, result.NextStartAfter = result.Holds[:index], result.Holds[index-1].TransactionID
+				break
 			}
 			result.Holds[index] = kv.ActiveHold{TransactionID: keyspace.GetHoldID(entry.Key), Timestamp: entry.Row.Version.Timestamp, Deadline: hold.Deadline, Reversal: hold.Reversal}
 		}
