@@ -121,7 +121,7 @@ func printCreatedCluster(output io.Writer, config *clusterfile.Config, directory
 
 func newSupervisor(command *cobra.Command, config *clusterfile.Config, options cluster.Options) (*cluster.Supervisor, error) {
 	options.OnLockWait = func(lockPath string) {
-		fmt.Fprintf(command.ErrOrStderr(), "Waiting for another cluster command, which holds %s.\n", lockPath)
+		fmt.Fprintf(command.ErrOrStderr(), "Waiting for another cluster command, which holds %s. If that one waits for a node that is down, interrupt it, and repeat it afterwards.\n", lockPath)
 	}
 	return cluster.NewSupervisor(config, options)
 }

@@ -7,10 +7,12 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/internal/base/fileutil"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/node"
@@ -108,7 +110,7 @@ func TestForceRejoinNeedsNoWritableClusterDirectory(t *testing.T) {
 	requireNoError(t, i.processes.Kill(0))
 	i.loseTwoReplicas()
 	// Unlike a file mode, a directory at the path of the lock file also fails for root.
-	lockPath := filepath.Join(i.directory, "run", "cluster-file.lock")
+	lockPath := filepath.Join(i.directory, "run", "cluster-file-write.lock")
 	requireNoError(t, errors.Join(os.RemoveAll(lockPath), os.Mkdir(lockPath, 0o700)))
 	output := i.requireCommand("force-rejoin", "0.1", "--accept-data-loss")
 	i.expectLaterRecoveryEpoch(1)
@@ -116,6 +118,21 @@ func TestForceRejoinNeedsNoWritableClusterDirectory(t *testing.T) {
 	if expected := fmt.Sprintf("Add 'histories: {0: %d}'", recoveryEpoch); err != nil || !strings.Contains(output, expected) {
 		t.Errorf("output is %q with error %v, expected %q", output, err, expected)
 	}
+}
+
+func TestForceRejoinDoesNotWaitForACommandThatWaitsForItsShard(t *testing.T) {
+	t.Parallel()
+	i := newInstallation(t, 1, 3, "--tune", "exclusion_timeout=1h")
+	i.requireCommand("up")
+	requireNoError(t, i.processes.Kill(0))
+	i.loseTwoReplicas()
+	unlock, err := fileutil.LockFile(filepath.Join(i.directory, "run", "cluster-file.lock"), os.O_RDWR|os.O_CREATE, syscall.LOCK_EX)
+	requireNoError(t, err)
+	defer unlock()
+	if output := i.requireCommand("force-rejoin", "0.1", "--accept-data-loss"); !strings.Contains(output, "records the shard's new history") {
+		t.Errorf("output is %q, expected that the cluster file has the new history", output)
+	}
+	i.expectLaterRecoveryEpoch(1)
 }
 
 func TestContinuousBackupSurvivesTheLossOfItsFeedButNotItsDeletion(t *testing.T) {

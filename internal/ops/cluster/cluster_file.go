@@ -8,8 +8,10 @@ import (
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 )
 
+// clusterFileWriteLock is the name of the lock that is held from a read of the cluster file until its replacement.
+const clusterFileWriteLock = "cluster-file-write"
+
 // updateClusterFile applies change to the current content of the cluster file, and saves and returns the result.
-// The caller holds clusterFileLock.
 //
 // The operator may have edited the file since the command read it, and will copy the result to other hosts. So
 // change gets those edits, the moves that s knows of, and the settings of the moved instances that the file lacks.
@@ -29,6 +31,11 @@ func (s *Supervisor) updateClusterFile(ctx context.Context, change func(*cluster
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
+	unlock, err := s.acquireLock(ctx, clusterFileWriteLock)
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
 	config, err := clusterfile.Load(known.Path)
 	if err != nil {
 		return nil, err

@@ -18,13 +18,8 @@ type RejoinResult struct {
 }
 
 // ForceRejoin makes node continue without the peer that it waits for, and records the shard's new recovery epoch in the cluster file if it can.
+// It does not take clusterFileLock, whose holder may be waiting for this shard.
 func (s *Supervisor) ForceRejoin(ctx context.Context, node wire.Address) (result RejoinResult, _ error) {
-	unlockClusterFile, lockErr := s.acquireLock(ctx, clusterFileLock)
-	if lockErr == nil {
-		defer unlockClusterFile()
-	} else if ctx.Err() != nil {
-		return result, lockErr
-	}
 	s.RefreshPlacement(ctx)
 	if _, err := s.CheckTopology(ctx); err != nil {
 		return result, err
@@ -42,10 +37,8 @@ func (s *Supervisor) ForceRejoin(ctx context.Context, node wire.Address) (result
 	if err != nil {
 		return result, fmt.Errorf("node %v continues, but %s lacks the history of shard %d, which is in the node's log: %w", node, s.GetConfig().Path, node.GetShard(), err)
 	}
-	if result.RecordError = lockErr; lockErr == nil {
-		_, result.RecordError = s.updateClusterFile(ctx, func(current *clusterfile.Config) (*clusterfile.Config, error) {
-			return current.RaiseRecoveryEpoch(node.GetShard(), result.RecoveryEpoch)
-		})
-	}
+	_, result.RecordError = s.updateClusterFile(ctx, func(current *clusterfile.Config) (*clusterfile.Config, error) {
+		return current.RaiseRecoveryEpoch(node.GetShard(), result.RecoveryEpoch)
+	})
 	return result, nil
 }

@@ -16,7 +16,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/ops/controller"
 )
 
-// clusterFileLock is the name of the lock of the commands that rewrite the cluster file.
+// clusterFileLock is the name of the lock of the commands that change hosts or shards, for their whole duration.
 const clusterFileLock = "cluster-file"
 
 // ErrMoveInProgress means that another change of the hosts has neither finished nor been cancelled.
