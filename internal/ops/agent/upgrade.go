@@ -116,6 +116,10 @@ func (c *Cluster) FinalizeFormat(ctx context.Context, version format.Version) er
 			if build := cmp.Or(builds.FindBuild(document.Release.TargetBuild), builds.FindBuild(builds.Installed)); build == nil || build.MaxFormat < version {
 				return fmt.Errorf("nothing was changed: host %s would start its nodes with a build without format %d", status.Address, version)
 			}
+			// Such an agent could not decode the documents of that format.
+			if build := builds.FindBuild(builds.Running); build == nil || build.MaxFormat < version {
+				return fmt.Errorf("nothing was changed: the agent of %s runs a build without format %d; run 'cluster upgrade' first", status.Address, version)
+			}
 		}
 		document.Release.ActiveFormat = max(document.Release.ActiveFormat, version)
 		return nil

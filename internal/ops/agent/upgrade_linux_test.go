@@ -235,6 +235,26 @@ func TestUpgradeRestartsTheNodesThatAPreviousAgentStartedWithoutTheTargetBuild(t
 	c.expectFormats(newFormat, oldFormat)
 }
 
+func TestFinalizeRefusesAgentsOfThePreviousRelease(t *testing.T) {
+	t.Parallel()
+	oldPath, newPath := clustertest.BuildPreviousExecutable(t), clustertest.GetExecutable(t)
+	c := startClusterWithExecutable(t, oldPath, 1, 3)
+	for _, m := range c.machines {
+		m.installBinary(oldPath)
+	}
+	c.adoptCluster()
+	c.waitUntilInstalled(oldPath, c.machines...)
+	newDigest := c.waitUntilInstalled(newPath, c.machines...)
+	c.executable = newPath
+	// Without a target build, the nodes start with the installed binary, and the agents keep theirs.
+	c.requireCommand("restart")
+	c.expectFormats(newFormat, oldFormat)
+	c.expectFailure("run 'cluster upgrade' first", "finalize")
+	c.requireCommand("upgrade", "--build", newDigest)
+	c.requireCommand("finalize")
+	c.expectFormats(newFormat, newFormat)
+}
+
 func TestRestartNamesANodeThatNoAgentCanStop(t *testing.T) {
 	c := startManagedCluster(t, 1, 3)
 	m := c.machines[2]
