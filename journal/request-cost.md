@@ -47,7 +47,7 @@ An attempt or branch that costs 4 KiB or more waits before it loads its rows. It
 2. Fewer than two batches wait for their proposal, and less than 8 MiB to be applied. Admission stops at three, so other shards' prepares cannot exclude the shard's own transactions.
 3. Its rows fit in the budget. That bounds what all decisions can log at once, also under a new leader, which restores the charges.
 
-Only the third wait can be part of a cycle across shards. It ends with refusals after 0.5 s without progress, or 0.1 s while requests wait for locks.
+Only the third wait can be part of a cycle across shards. It ends with refusals after 0.5 s without progress, or 0.1 s while requests wait for locks. The holder of an advisory lock [may exceed the budget by half](bugs/lock-waiters-fill-the-budget-of-their-holder.md).
 A member of a group cannot wait, so it may search 64 KiB while the medium queue is open, and otherwise becomes a branch. A row from the disk has no known size. That of a bit operation is [estimated](bugs/uncached-coaches-were-refused-early.md).
 A request whose rows exceed its charge passes the pacer again, and waits there with them in a second budget of the same size.
 

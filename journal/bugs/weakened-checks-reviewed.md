@@ -22,4 +22,4 @@
 Remainders of the seed selected the features, so holds never met the low threshold of return groups. From seed 10^6 of each range, each feature has its own hash (`GetFeatureSeed`).
 Lower seeds keep their schedules, because mutations are detected by some of the first 12,000: 72 of them had the same numbers of calls, faults and events before and after.
 
-Of 15,000 new seeds, and 1,500 with an accepted loss, [one fails](lock-waiters-fill-the-budget-of-their-holder.md). `TestUnpinnedSeedsPass` runs the first 150.
+Of 15,000 new seeds, and 1,500 with an accepted loss, [one failed](lock-waiters-fill-the-budget-of-their-holder.md). `TestUnpinnedSeedsPass` runs the first 150.

@@ -88,6 +88,16 @@ func (a *advisoryLocks) hasAdvisoryConflict(c *claim) bool {
 	return a.totalCounts.exclusiveCount > owned.exclusiveCount || c.mode != ModeShared && a.totalCounts.sharedCount > owned.sharedCount
 }
 
+// BlocksWaiters reports whether the owner of the built request has an advisory lock on one of its keys that has a queue.
+func (r *Request) BlocksWaiters() bool {
+	for index := range r.claims {
+		if c := &r.claims[index]; c.entry.queue != nil && c.hasAdvisoryLock() {
+			return true
+		}
+	}
+	return false
+}
+
 // hasAdvisoryHolder searches backward, because a request that has just been granted is the last holder.
 func (a *advisoryLocks) hasAdvisoryHolder(r *Request) bool {
 	if a.countOwnedLocks(r.Owner) == (advisoryCounts{}) {

@@ -9,12 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/core/flow"
 	"github.com/puckett-rail/puckett/internal/core/session"
-	"github.com/puckett-rail/puckett/internal/core/txn"
 	"github.com/puckett-rail/puckett/internal/tester/knownbug"
-	"github.com/puckett-rail/puckett/internal/tester/simcluster"
-	"github.com/puckett-rail/puckett/internal/tester/simulator"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -103,36 +99,6 @@ func TestKnownIssueMemoryErrorOfALeaderReachesItsFollowers(t *testing.T) {
 		violation = fmt.Errorf("the next leader has the value %d, expected %d", actual, initialValue-1)
 	}
 	knownbug.ExpectFailure(t, "A leader's memory error can reach all replicas", violation)
-}
-
-// Three claims fill the budget of rows while they wait for the lock of a Transact, whose commit then waits for that budget.
-func TestKnownIssueLockWaitersFillTheBudgetOfTheirLockHolder(t *testing.T) {
-	const waiterCount = 3
-	c := newDefaultConfig(2)
-	c.Transaction.Concurrency, c.Transaction.AddedRowBytes = txn.ConcurrencyLocking, flow.MaxHoldBytes/waiterCount
-	runScenario(t, c, func(f *fixture) {
-		coach, client := f.NewKey("coach/", 1), f.AddClient(0)
-		f.commitOperations(1, kv.Put(coach, make([]byte, 8)))
-		claim := kv.ClaimBits([]string{coach}, 8, 1, 1, 1)
-		commits := f.DeferMessages(simcluster.MatchFrom(client.Address), simcluster.MatchName("commit-request"))
-		holder := client.Transact(f.NewTransactionID(1), simulator.Transaction{
-			Rounds: [][]string{{coach}}, Decide: func([]kv.Row) []kv.Operation { return []kv.Operation{claim} },
-		})
-		f.waitForMessage(commits)
-		for range waiterCount {
-			f.client.Commit(f.NewTransactionID(1), claim)
-		}
-		f.waitUntil("the claims wait for the lock", func() bool { return simulator.GetEngineStatus(f.FindLeader(1)).WaiterCount == waiterCount })
-		commits.Release()
-		f.AwaitCalls(holder)
-		var violation error
-		if holder.Outcome.Refusal == kv.RefusalOverloaded {
-			violation = errors.New("the holder of the lock is refused as overloaded, expected a commit")
-		} else {
-			f.requireStatus(holder, kv.StatusCommitted)
-		}
-		knownbug.ExpectFailure(f.t, "A `Transact` can be refused because of the claims that wait for it", violation)
-	})
 }
 
 // The delay of the shard's other commits is proportional to the size of the log entry. Random keys keep it from being compressed.

@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"slices"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/mutation"
@@ -22,6 +23,8 @@ const (
 	heavyCostBytes = 64 << 10
 	// maxHeavyWaiterCount keeps those waiters far below admission.MaxDiskWaitCount, which stops all transactions.
 	maxHeavyWaiterCount = 2048
+	// maxPrecedingWaiterCount limits the further waiters with costWaiter.precedesQueue.
+	maxPrecedingWaiterCount = 256
 	// costRate is the cost that a queue starts in a second. It may spend up to costBurstTime at once.
 	costRate, costBurstTime = 1 << 30, 2 * time.Millisecond
 	// While small transactions arrive, a queue gets 1/sharedTimeDivisor of the event loop's time.
@@ -74,7 +77,9 @@ type pacedRequest interface {
 type costWaiter struct {
 	id       protocol.AttemptID
 	isBranch bool
-	deadline time.Duration
+	// precedesQueue is true if the request has arrived with costPool.allowsReserve, and so is ahead of the others.
+	precedesQueue bool
+	deadline      time.Duration
 	// rowBytes is the cost that the rows had at the last measurement.
 	rowBytes int
 }
@@ -107,8 +112,17 @@ func (requests *costPool) exemptRows(rowCharge, doubtCharge *int32) {
 	}
 }
 
+// allowsReserve reports whether a request may exceed the full budget, because those in it may be waiting for its advisory locks.
+func (requests *costPool) allowsReserve(locks *lock.Request, rowBytes int) bool {
+	return requests.budget.HasReserve(rowBytes) && locks.BlocksWaiters() && !mutation.IsActive("lock-holder-waits-for-the-budget-of-its-waiters")
+}
+
+func (requests *costPool) allowsStart(locks *lock.Request, rowBytes int) bool {
+	return requests.budget.HasCapacity(rowBytes) || requests.allowsReserve(locks, rowBytes)
+}
+
 // costPacer decides when a costly attempt or branch loads and evaluates its rows. It bounds the time that they take of one iteration,
-// the rows that they keep, and so the log entries of their decisions. A waiter holds no lock, so to the protocol the wait is
+// the rows that they keep, and so the log entries of their decisions. A waiter holds no prepared lock, so to the protocol the wait is
 // one for the disk. See journal/request-cost.md.
 type costPacer struct {
 	*env.Environment
@@ -160,6 +174,8 @@ func (p *costPacer) submitRequest(r pacedRequest, waiter costWaiter) {
 	switch {
 	case hasBudget && p.mayStartAtOnce(queue):
 		p.startRequest(requests, queue, r, waiter.rowBytes)
+	case !hasBudget && requests.allowsReserve(locks, waiter.rowBytes):
+		p.queuePrecedingRequest(queue, r, waiter)
 	case queue == &requests.heavy:
 		p.queueHeavyRequest(queue, r, waiter)
 	default:
@@ -194,13 +210,31 @@ func (p *costPacer) queueHeavyRequest(queue *costQueue, r pacedRequest, waiter c
 	r.reportLongWait()
 }
 
+// queuePrecedingRequest puts r ahead of the waiters that the budget stops.
+func (p *costPacer) queuePrecedingRequest(queue *costQueue, r pacedRequest, waiter costWaiter) {
+	index := 0
+	for index < len(queue.waiters) && queue.waiters[index].precedesQueue {
+		index++
+	}
+	if index >= maxPrecedingWaiterCount || len(queue.waiters) >= maxHeavyWaiterCount+maxPrecedingWaiterCount {
+		p.queueHeavyRequest(queue, r, waiter)
+		return
+	}
+	state, _ := r.getCostState()
+	state.isQueued, waiter.precedesQueue = true, true
+	queue.waiters = slices.Insert(queue.waiters, index, waiter)
+	queue.backlog.AddItem(p.Now)
+	r.reportLongWait()
+}
+
 // startRequest charges the time that r takes, if that is more than its cost predicts.
 func (p *costPacer) startRequest(requests *costPool, queue *costQueue, r pacedRequest, rowBytes int) {
 	state, _ := r.getCostState()
-	requests.budget.SetCharge(&state.rowCharge, rowBytes)
+	// A start from the reserve is no progress of the other waiters, so it does not postpone their refusal.
+	isWithinBudget := requests.budget.SetCharge(&state.rowCharge, rowBytes)
 	requests.loadedBudget.SetCharge(&state.loadedCharge, 0)
 	startTime, chargedTime := p.GetTime(), p.chargeCost(queue, int(state.requestBytes)+rowBytes)
-	if queue == &requests.heavy || len(requests.heavy.waiters) == 0 && rowBytes >= pacedCostBytes {
+	if isWithinBudget && (queue == &requests.heavy || len(requests.heavy.waiters) == 0 && rowBytes >= pacedCostBytes) {
 		requests.heavy.budgetDeadline = 0
 	}
 	r.resumeLoading()
@@ -262,11 +296,11 @@ func (p *costPacer) advanceQueue(requests *costPool, queue *costQueue) (hasAdvan
 	}
 	state, locks := r.getCostState()
 	waiter := &queue.waiters[0]
-	if requests.budget.HasCapacity(waiter.rowBytes) {
+	if requests.allowsStart(locks, waiter.rowBytes) {
 		waiter.rowBytes = p.measureRows(locks)
 	}
 	switch {
-	case requests.budget.HasCapacity(waiter.rowBytes):
+	case requests.allowsStart(locks, waiter.rowBytes):
 		p.startRequest(requests, queue, r, p.takeWaiter(queue, state, true).rowBytes)
 	case queue == &requests.medium:
 		p.queueHeavyRequest(&requests.heavy, r, p.takeWaiter(queue, state, false))
@@ -275,6 +309,14 @@ func (p *costPacer) advanceQueue(requests *costPool, queue *costQueue) (hasAdvan
 		return false
 	case p.Now < queue.budgetDeadline:
 		return false
+	case locks.Policy.HasAdvisoryLocks && requests.budget.HasReserve(p.measureRows(locks)) && !mutation.IsActive("holder-of-a-remote-lock-is-refused"):
+		// The charged requests may be waiting for its locks on another shard.
+		p.takeWaiter(queue, state, true)
+		if len(queue.waiters) == 0 {
+			// Otherwise a stream of such requests could keep the budget full, and the deadline in the past.
+			queue.budgetDeadline = 0
+		}
+		p.startRequest(requests, queue, r, p.measureRows(locks))
 	default:
 		p.takeWaiter(queue, state, false)
 		r.refuseAsOverloaded()
