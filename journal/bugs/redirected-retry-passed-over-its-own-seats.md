@@ -13,6 +13,6 @@ A late prepare of a deposed leader reserves no seats. No message or record chang
 **Cost.** Two comparisons for each claim. After a change of leader, the claims on a shard with such a reservation wait for one round trip, or for the failure detector if the successor is silent. Claims in progress that need the new leader prepare twice.
 
 **Limit.** While the seats' shard is cut off from the successor, the dead attempt is in doubt. Deferring all claims then would break promise 6. Deferring only the retry needs the transaction ID
-in the prepare and the record of every claim, and could only turn the second-best seat into a refusal. The same holds for two copies that run at once, away from the ID's shard: each is another buyer to the other.
+in the prepare and the record of every claim, and could only turn the second-best seat into a refusal. See also [copies that run at once](redirected-copies-passed-over-each-other.md).
 
 **Test.** `TestClaimRuleRedirectedRetryAfterACrashGetsTheBestSeats` and `TestClaimRuleSilentSuccessorDelaysNoBuyer`, with the mutations `claim-passes-over-another-shards-crashed-attempt`, `claim-precedes-the-successor` and `claim-waits-for-a-silent-successor`.

@@ -45,6 +45,7 @@ var selectionMutations = []definition{
 	{name: "claim-precedes-the-successor", promise: 6, test: "ClaimRuleRedirectedRetryAfterACrashGetsTheBestSeats"},
 	{name: "lock-holder-waits-for-the-budget-of-its-waiters", promise: 6, test: "ClaimRuleLockHolderPassesTheBudgetOfItsWaiters"},
 	{name: "holder-of-a-remote-lock-is-refused", promise: 6, test: "ClaimRuleLockHolderPassesTheBudgetOfAnotherShard"},
+	{name: "redirected-copies-run-at-once", promise: 6, test: "ClaimRuleRedirectedCopyWaitsForTheEarlierOne"},
 	{name: "claim-waits-for-a-silent-successor", promise: 6, test: "ClaimRuleSilentSuccessorDelaysNoBuyer"},
 	{name: "abort-waits-for-the-member-vote", promise: 6, test: "ClaimRuleAbortPrecedesTheMembersVote"},
 	{name: "outcomes-include-intermediate-values", promise: 6, test: "FareRuleUnchangedFareDelaysNoBuyer"},

@@ -11,6 +11,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/core/session"
 	"github.com/puckett-rail/puckett/internal/tester/knownbug"
+	"github.com/puckett-rail/puckett/internal/tester/simcluster"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -50,6 +51,22 @@ func TestKnownIssueRetryOfACommittedIDIsRefusedInAnOutage(t *testing.T) {
 		for _, node := range f.GetGroup(0) {
 			node.Start()
 		}
+	})
+}
+
+func TestKnownIssueCopiesAtTwoCoordinatorsPassOverEachOther(t *testing.T) {
+	runOnce(t, newDefaultConfig(2), func(f *fixture) {
+		transactionID, claim := f.NewTransactionID(0), claimAdjacentSeats(f.createCoaches(1, 1, 8), 2)
+		f.redirectCommits(1)
+		prepares := f.DeferMessages(simcluster.MatchName("prepare"), matchToShard(0))
+		f.client.Commit(transactionID, claim)
+		f.waitForMessage(prepares)
+		var violation error
+		if units := f.requireStatus(f.AddClient(0).Commit(transactionID, claim), kv.StatusCommitted).Selections[0].Units; units[0] != 0 {
+			violation = fmt.Errorf("the only buyer has the units %v, expected [0 1]", units)
+		}
+		prepares.Release()
+		knownbug.ExpectFailure(f.t, "A lone buyer can get the second-best seat", violation)
 	})
 }
 

@@ -114,7 +114,7 @@ func (f *fixture) startUndecidedClaim() (purchase *call, transactionID string, o
 	return purchase, transactionID, operations
 }
 
-// redirectCommits answers each commit request for shard 0 with a redirect to coordinator, as a hot train on that shard would.
+// redirectCommits answers the next commit request for shard 0 with a redirect to coordinator, as a hot train on that shard would.
 func (f *fixture) redirectCommits(coordinator keyspace.ShardID) {
 	f.AddTrigger(func(m *simcluster.Message) bool {
 		var request wire.Request
@@ -190,4 +190,38 @@ func TestClaimRuleLatePrepareOfADeposedLeaderReservesNothing(t *testing.T) {
 		f.requireSelection(buyer, 0, coaches[0], 0, 1)
 		requests.Remove()
 	})
+}
+
+// Rule: of two copies of a purchase that run at one coordinator away from their ID's shard, the later one selects no seats.
+func TestClaimRuleRedirectedCopyWaitsForTheEarlierOne(t *testing.T) {
+	for _, coordinator := range []keyspace.ShardID{1, 2} {
+		for _, isFirstRefused := range []bool{false, true} {
+			t.Run(fmt.Sprintf("coordinator=%d,isFirstRefused=%v", coordinator, isFirstRefused), func(t *testing.T) {
+				runScenario(t, newDefaultConfig(3), func(f *fixture) {
+					transactionID, otherClient := f.NewTransactionID(0), f.AddClient(0)
+					operations := []kv.Operation{claimAdjacentSeats(f.createCoaches(1, 1, 8), 2), kv.Add(f.createCounter("money/", 2, initialBalance), -price)}
+					f.redirectCommits(coordinator)
+					if otherClient.Timeout = waitTimeout; isFirstRefused {
+						f.client.Timeout = 40 * time.Millisecond
+					}
+					// The ID's shard receives the prepare of the first copy late.
+					prepares := f.DeferMessages(simcluster.MatchName("prepare"), matchToShard(0))
+					first := f.client.Commit(transactionID, operations...)
+					f.waitForMessage(prepares)
+					if f.RunFor(5 * time.Millisecond); !isFirstRefused {
+						prepares.Remove()
+					}
+					f.redirectCommits(coordinator)
+					second := otherClient.Commit(transactionID, operations...)
+					if isFirstRefused {
+						f.waitUntil("the first copy is refused", func() bool { return f.getStatus(coordinator).Counters.Refused > 0 })
+						prepares.Remove()
+					} else {
+						f.requireSelection(first, 0, operations[0].Key, 0, 1)
+					}
+					f.requireSelection(second, 0, operations[0].Key, 0, 1)
+				})
+			})
+		}
+	}
 }

@@ -53,7 +53,7 @@ func TestClaimRuleLockHolderPassesTheBudgetOfItsWaiters(t *testing.T) {
 				waiters := f.startLockWaiters(callCount, 1, budgetClaimCount, claim)
 				commits.Release()
 				f.requireSelection(holder, 0, coaches[0], 0)
-				for _, waiter := range waiters[:budgetClaimCount] {
+				for _, waiter := range waiters {
 					f.requireStatus(waiter, kv.StatusCommitted)
 				}
 			})

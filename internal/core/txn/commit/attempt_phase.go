@@ -30,7 +30,7 @@ type attemptPhase uint8
 const (
 	// phaseFinished holds nothing. It also precedes a transaction's first attempt.
 	phaseFinished attemptPhase = iota
-	// phasePostponed waits for its return group or for predecessor_claims.go, and holds nothing. See return_group.go.
+	// phasePostponed waits for its return group, for predecessor_claims.go or for redirected_copies.go, and holds nothing. See return_group.go.
 	phasePostponed
 	// phaseLoading waits for its turn in the costPacer, and for the coordinator's own rows.
 	phaseLoading

@@ -107,17 +107,28 @@ func (t *transaction) endTimeSlice() (hasEnded bool) {
 
 // postponeAttempt replaces the attempt with one that is in phasePostponed for delay.
 func (t *transaction) postponeAttempt(delay time.Duration) {
-	c := t.coordinator
-	if t.abortAttempt(endRetry); !t.buildAttempt(t.number+1, phasePostponed) {
-		return
+	if t.buildPostponedAttempt() {
+		t.scheduleAttempt(delay)
 	}
+}
+
+// buildPostponedAttempt replaces the attempt with one that is in phasePostponed until scheduleAttempt. It returns false if it has ended the transaction.
+func (t *transaction) buildPostponedAttempt() (isSuspended bool) {
+	if t.abortAttempt(endRetry); !t.buildAttempt(t.number+1, phasePostponed) {
+		return false
+	}
+	t.beginLongWait(admission.ClassUnitWait)
+	t.announceWait()
+	return true
+}
+
+func (t *transaction) scheduleAttempt(delay time.Duration) {
+	c := t.coordinator
 	postponed := postponedAttempt{id: t.id, startTime: c.Now + delay, byteCount: int(t.cost.requestBytes)}
 	index, _ := slices.BinarySearchFunc(c.postponed, postponed.startTime+1, func(other postponedAttempt, startTime time.Duration) int {
 		return cmp.Compare(other.startTime, startTime)
 	})
 	c.postponed, c.postponedBytes = slices.Insert(c.postponed, index, postponed), c.postponedBytes+postponed.byteCount
-	t.beginLongWait(admission.ClassUnitWait)
-	t.announceWait()
 }
 
 // startReturnGroups continues the attempts whose group is due.
