@@ -140,6 +140,26 @@ A third of the timeout left 164, and refused 2,385. A refusal does not shorten t
 
 The last three rows would ignore a client's slow clock. But on real nodes of a saturated machine, the last left 58 and 21 of 9,000 buyers without an outcome, against none in one run without it. None was adopted.
 
+**Shortening the pause failed too.** A dump of one train's fares every 100 ms, at a round trip of 70 ms, showed three parts. Returns waited about 0.5 s for buyers that had skipped the fare, and then held it for about 0.6 s
+while they waited on other trains. Then buyers of several trains took the returned units in rounds, for 0.2 to 0.8 s. So even an interval of 1.6 s returns some seats more than 2 s after their timeout.
+
+The variants below ran for 16 s. A cell has the slowest buyer of each seed in seconds, or the buyers without an outcome. *Any age* wounds a blocked holder of a choice whatever its age.
+
+| Variant | Syncs of 100 ms | Round trip of 50 ms | Of 70 ms, with 150 buyers a second |
+|---|---|---|---|
+| Unchanged | 4.5, 4.7, 4.3, 4.4 | 0, 38, 1, 0 failed | 23, 347, 335, 267 failed |
+| No interval beyond 1.6 s | | 0, 52 | 347, 288 |
+| That, and any age | 9.6 | 0, 1 | 210, 343 |
+| Those two, and no seniority | 8 failed | 0, 0 | |
+| 1.6 s, and no reservation of a fare beside an undecided return | 8.4 | 112 | 432 |
+| 1.6 s, and none while any deciding choice is queued | 9.9 | 0 | 320 |
+| Only any age | 4.6 | 0, 0, 76, 0 | 118, 169, 188, 258 |
+| Any age, for holders below 3.2 s | 4.7, 4.4, 4.8, 4.3 | 0, 4, 0, 72 | 240, 304, 285, 179 |
+| That, and 3.2 s only behind a buyer of that age | 4.9, 4.8, 5.6 | 0, 141, 37 | 265, 109, 313 |
+
+Without seniority, 152 buyers also failed beside `set_bounds`. The first two seeds suggested that wounding at any age ends the convoy, which was the wrong guess: the next two did not confirm it, and it gives up the progress of the oldest.
+Every variant without the doubling takes the slowest buyer near its timeout with slow syncs. None was adopted. The pause follows from two promises: no rejection and no dearer fare may result from an undecided return.
+
 ## Current behaviour in brief
 
 An undecided return pauses a train's buyers. So for 2 s after 16 have waited, its refunds, releases and expiries share one pause every eight commit times or more, at most 1.6 s apart, or twice as far while buyers from before the last pause still wait.
