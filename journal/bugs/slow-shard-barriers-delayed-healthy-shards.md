@@ -18,6 +18,6 @@
 Each figure is one run of 30 s on a shared machine. The spacing alone was expected to give 25%. A log of the attempts showed two deferrals for each, which revealed the resend.
 
 **Cost.** Above 570 ms the restore points are 3 to 5 s apart, so `--until` has gaps. A request that is lost beside a slow shard is noticed after up to 9 s instead of 3 s.
-The follower estimates the deferral as half of the time until the advance. By calculation that is too high if shard 0 is the slow one, or if the nodes are of the previous release, so the gaps then begin at a shorter round trip.
+The follower estimates the deferral as half of the time until the advance. That was [too high for a slow shard 0](slow-shard-0-left-only-gaps.md). By calculation it still is with nodes of the previous release, so the gaps then begin at a shorter round trip.
 
 **Test.** `TestBarriersBesideAVerySlowShardAreSpacedAndDoNotOverlap` in `internal/ops/backup`, and `TestSlowRestorePointIsNotSentAgain` in `internal/core/session/exchange`.

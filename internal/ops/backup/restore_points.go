@@ -39,8 +39,10 @@ type barrierAttempt struct {
 	point    loggedPoint
 	level    int
 	duration time.Duration
-	err      error
-	done     chan struct{}
+	// writerRoundTrip is that between this process and shard 0. It is 0 unless it was measured beside the barrier.
+	writerRoundTrip time.Duration
+	err             error
+	done            chan struct{}
 }
 
 // getNextLevel returns the failedAttemptCount of TakeRestorePoint that replaces level.
@@ -53,10 +55,14 @@ func (a *barrierAttempt) getNextLevel(level int) int {
 	return min(level, durationLevel)
 }
 
+func (a *barrierAttempt) getDeferralTimeout() time.Duration {
+	return time.Duration(1+a.level) * barrier.MinDeferralTimeout
+}
+
 // getSlowInterval returns the shortest time from the start of a to that of the next barrier, or 0 if its deferral was short.
-// Shards defer decisions for one of the two round trips before point.End, and at most for the deferral timeout.
+// Shards defer decisions for one of their two round trips before point.End, and at most for the deferral timeout.
 func (a *barrierAttempt) getSlowInterval() time.Duration {
-	deferral := min(a.point.End.Sub(a.point.Start)/2, time.Duration(1+a.level)*barrier.MinDeferralTimeout)
+	deferral := min((a.point.End.Sub(a.point.Start)-a.writerRoundTrip)/2, a.getDeferralTimeout())
 	if deferral <= maxOverlapDeferral {
 		return 0
 	}
@@ -71,11 +77,20 @@ func (f *follower) startBarrier(ctx context.Context, level int) *barrierAttempt 
 	go func() {
 		defer close(attempt.done)
 		var advance atomic.Pointer[RestorePoint]
+		var writerRoundTrip atomic.Int64
+		recordRoundTrip := func(roundTrip time.Duration, err error) {
+			if err == nil {
+				writerRoundTrip.Store(int64(roundTrip))
+			}
+		}
 		recordAdvance := func(timestamp uint64) { advance.Store(&RestorePoint{Timestamp: timestamp, End: time.Now()}) }
 		point.Timestamp, attempt.err = driver.Call(ctx, f.pointLoop, func(s *session.Session, done func(uint64, error)) {
 			s.TakeRestorePoint(options, level, recordAdvance, done)
+			if attempt.getDeferralTimeout() > maxOverlapDeferral {
+				s.MeasureBarrierRoundTrip(options, recordRoundTrip)
+			}
 		})
-		point.End, attempt.duration = time.Now(), time.Since(point.Start)
+		point.End, attempt.duration, attempt.writerRoundTrip = time.Now(), time.Since(point.Start), time.Duration(writerRoundTrip.Load())
 		if advanced := advance.Load(); advanced != nil && (advanced.Timestamp == point.Timestamp || attempt.err != nil) {
 			point.End = advanced.End
 		}

@@ -53,3 +53,20 @@ func TestBarriersBesideAVerySlowShardAreSpacedAndDoNotOverlap(t *testing.T) {
 		}
 	}
 }
+
+func TestRoundTripOfTheWriterIsNoDeferral(t *testing.T) {
+	const millisecond = time.Millisecond
+	for name, c := range map[string]struct{ advanceDuration, writerRoundTrip, expectedInterval time.Duration }{
+		"shard 0 at 420 ms": {1260 * millisecond, 420 * millisecond, 0},
+		"shard 0 at 500 ms": {1500 * millisecond, 500 * millisecond, 0},
+		"shard 0 at 600 ms": {1800 * millisecond, 600 * millisecond, 2400 * millisecond},
+		"shard 1 at 600 ms": {1201 * millisecond, millisecond, 2400 * millisecond},
+		"distant writer":    {1200 * millisecond, 1190 * millisecond, 0},
+	} {
+		attempt := &barrierAttempt{level: maxDeferralLevel, writerRoundTrip: c.writerRoundTrip}
+		attempt.point.End = attempt.point.Start.Add(c.advanceDuration)
+		if interval := attempt.getSlowInterval(); interval != c.expectedInterval {
+			t.Errorf("%s: getSlowInterval returned %v, expected %v", name, interval, c.expectedInterval)
+		}
+	}
+}

@@ -152,6 +152,14 @@ func (c *Cut) ReadPage(options exchange.Options, shard keyspace.ShardID, rowLimi
 	})
 }
 
+// MeasureBarrierRoundTrip passes done the round trip to the replica that receives the request of TakeRestorePoint. It makes one attempt.
+func (o *Opener) MeasureBarrierRoundTrip(options exchange.Options, done func(roundTrip time.Duration, err error)) {
+	startTime := o.router.GetTime()
+	o.router.CallLeaderOnce(o.router.NewScope(options), wire.BarrierShard, &wire.Request{Body: &wire.MapRequest{}}, func(response *wire.Response) {
+		done(o.router.GetTime()-startTime, exchange.GetError(response))
+	})
+}
+
 // TakeRestorePoint makes one attempt to find a timestamp at which the transactions are a prefix of the strict serial
 // order that has every commit acknowledged before the call. Its role, errors and failedAttemptCount are those of OpenCut.
 // If onAdvance receives the timestamp that done receives later, that prefix has no transaction invoked after onAdvance.
