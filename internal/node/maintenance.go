@@ -18,6 +18,7 @@ const maintenanceInterval = time.Second
 // with the cluster directory, until ctx ends. Other changes of the cluster file need a restart.
 func (n *node) runMaintenance(ctx context.Context) {
 	go n.discoverPeersPeriodically(ctx)
+	go n.completeEpochsPeriodically(ctx)
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
 	cluster, lastLoaded, hasReportedFailure, hasFormatError := n.configured, n.configured, false, false

@@ -8,6 +8,6 @@
 
 **Fix.** After an interruption or its timeout, the command continues a change of the members for up to 10 s. `status` warns while a member lacks the latest epoch, and names the command.
 
-**Limit.** After SIGKILL or a crash of its machine in those rounds, the readers still wait until the command is repeated. A joining shard could activate itself, but so could the leftover group of a cancelled growth, which cannot tell that the epoch admits another.
+After SIGKILL or a crash of its machine in those rounds, [the nodes finish the change](killed-reshard-blocked-feeds.md).
 
 **Test.** `TestInterruptedGrowthActivatesTheShardThatItHasAdmitted` in `internal/ops/cluster`.

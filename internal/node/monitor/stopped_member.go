@@ -27,7 +27,7 @@ func (m *Monitor) checkSupersedesNoStoppedMember(ctx context.Context, t *Topolog
 	}
 	ctx, cancel := context.WithTimeout(ctx, placementTimeout)
 	defer cancel()
-	leader := slices.IndexFunc(t.statuses, func(status *admin.Status) bool { return status != nil && status.Shard == report })
+	leader := t.findReporter(report)
 	known, _ := m.newClient(t.config.Nodes[leader].HTTPAddress).GetPlacement(ctx) // After an error it is empty, which is no evidence.
 	entries := slices.DeleteFunc(known.Entries, func(entry placement.Entry) bool { return entry.Node.GetShard() != added.FirstShard })
 	if len(entries) == keyspace.ReplicaCount && !slices.ContainsFunc(entries, func(entry placement.Entry) bool { return entry.Generation >= added.Generation }) {

@@ -359,6 +359,6 @@ func (o *Overview) addMembership(topology *Topology) {
 		return status.Shard != nil && topology.slotMap.HasShard(status.Address.GetShard()) && status.Shard.Map.GetEpoch() < topology.slotMap.GetEpoch()
 	}); index >= 0 {
 		o.Warnings = append(o.Warnings, fmt.Sprintf("feeds, snapshots and backups wait, because shard %d has not logged the change to %d shards; "+
-			"unless 'cluster reshard' or the agents are running, repeat that command", statuses[index].Address.GetShard(), topology.GetShardCount()))
+			"if that lasts while all shards have leaders, repeat 'cluster reshard'", statuses[index].Address.GetShard(), topology.GetShardCount()))
 	}
 }

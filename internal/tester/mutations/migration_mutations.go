@@ -49,6 +49,7 @@ var migrationMutations = []definition{
 	{name: "import-outlives-the-history-of-its-source", promise: 1, test: "HandoverEndsWithARelease"},
 	{name: "activation-precedes-all-members", promise: 1, test: "MembershipActivates"},
 	{name: "growth-bypasses-the-highest-member", promise: 6, test: "MembershipRefusesAGrowth"},
+	{name: "completion-activates-a-recreated-group", promise: 1, test: "EpochCompletionRefusesAGroupAfterAMigration"},
 	{name: "retired-shard-accepts-a-growth", promise: 6, test: "MembershipRefusesAGrowth"},
 	{name: "activation-omits-clock", promise: 1, test: "MembershipActivates"},
 	{name: "joining-shard-serves", promise: 1, test: "MembershipActivates"},

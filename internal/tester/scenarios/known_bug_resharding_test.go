@@ -7,7 +7,6 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/core/reshard"
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
-	"github.com/puckett-rail/puckett/internal/core/session"
 	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 	"github.com/puckett-rail/puckett/internal/tester/simcluster"
 	"github.com/puckett-rail/puckett/kv"
@@ -32,26 +31,6 @@ func TestKnownIssueOverlappingSnapshotsDelayAShrink(t *testing.T) {
 		knownbug.ExpectFailure(f.t, "Overlapping snapshots delay a shrink without limit", violation)
 		f.closeSnapshot(snapshot)
 		f.reachGoal(resharder)
-	})
-}
-
-// The resharder stops once one shard has logged the new shard count.
-func TestKnownIssueKilledReshardBlocksSnapshots(t *testing.T) {
-	runSeeds(t, newHandoverConfig(2), 1, func(f *fixture) {
-		f.closeSnapshot(f.openSnapshot())
-		f.createGroups(4)
-		resharder := f.StartResharder(reshard.Goal{})
-		f.waitUntil("shard 1 has the new epoch", func() bool { return f.getReport(1).Map.GetEpoch() == 1 })
-		resharder.Stop()
-		f.RunFor(waitTimeout)
-		var snapshot uint64
-		var openErr error
-		f.client.GetSession().OpenSnapshot(session.Options{Timeout: waitTimeout / 2}, func(opened uint64, err error) { snapshot, openErr = opened, err })
-		f.client.Wake()
-		f.waitUntil("the opening returns", func() bool { return snapshot != 0 || openErr != nil })
-		knownbug.ExpectFailure(f.t, "A killed `reshard` can block feeds, snapshots and backups", openErr)
-		f.reachGoal(f.StartResharder(reshard.Goal{ShardCount: 4}))
-		f.closeSnapshot(f.openSnapshot())
 	})
 }
 
