@@ -11,4 +11,10 @@ and both would sell its units. The cluster file and the maps of third shards are
 **What a fix needs.** Evidence that survives the loss. For example, a shard's first migration could wait until all three of its replicas have stored a marker. A survivor without it would then skip the verification.
 That needs a new format, makes the first migration depend on every replica, and covers neither a survivor with an old disk nor a history from before that format. It was not built.
 
-**Test.** `TestKnownIssueAcceptedLossWaitsForAllShards`, which is expected to fail.
+**Why no evidence suffices.** Take two shards, and a survivor S of shard 0 whose disk is a copy from time t, which an accepted loss allows. In run A nothing migrates. Run B equals A until t. Then a slot migrates to shard 1, which sells its last unit.
+In both runs shard 1 stops, shard 0 loses all but that copy, and the operator accepts the loss with the cluster file of time t. A marker on all replicas, a machine record and a later file were all written after t, and are lost.
+So S has the same disk, file and messages in both runs, and acts alike. If it sells that unit in A, it sells it a second time in B, although shard 1 has lost nothing and no operator has accepted a loss of its commits.
+The same holds for each slot, so S can serve none. With more shards, a release could wait until a majority of them has logged it, and S could then ask only a majority. Migrations of formats 5 and 6 have no such witnesses,
+and S cannot exclude those either if its copy precedes format 7.
+
+**Tests.** `TestKnownIssueAcceptedLossWaitsForAllShards` is expected to fail. The mutation `history-keeps-its-slots` omits the wait, and `TestHandoverOutlivesTheLossOfItsRelease` then fails.

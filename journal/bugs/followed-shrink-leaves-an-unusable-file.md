@@ -14,5 +14,8 @@ A single later epoch with fewer shards than a growth has cannot be its admission
 **Cost.** A command whose file is in the last step of a shrink sends one more request to each host.
 
 **What remains.** A cancelled growth and two shrinks have the same slot map as a finished growth and one shrink. If no host has received a file since that growth, `next_generation` is still too low. An exact value would have to be in the logs.
+The retired leader of the former highest member would show that no epoch has admitted the growth. But a growth that is cancelled before any host has its file leaves no trace, so that was not built.
+A file that is two epochs behind is also refused while all replicas of a member are down: that shard may have been removed and added again.
+`TestKnownIssueShrinksAfterACancelledGrowthGiveALowNextGeneration` and `TestKnownIssueFileOfAGrowthDoesNotFollowAShrinkDuringAnOutage` are expected to fail.
 
 **Tests.** `TestGoalOfAShrinkEndsOnceTheNodesHaveItsFinalFile` in `internal/ops/cluster`, and `TestNextGenerationCountsEachRemovalAfterAGrowth` in `internal/net/clusterfile`.

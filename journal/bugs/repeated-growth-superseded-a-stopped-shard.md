@@ -10,3 +10,4 @@
 Cost: a node whose file has a repeated growth also polls shard 0 at its start. The logs do not record the admitted generation, so the file still passes while shard 0 has no leader.
 
 **Tests.** `TestFileOfARepeatedGrowthSupersedesNoStoppedShard`. `TestFileOfAnAdmittedRepeatedGrowthStartsItsStoppedShard` checks that the right file passes.
+`TestKnownIssueFileOfARepeatedGrowthPassesWithoutALeader` is expected to fail. A follower's generations were considered as evidence, and rejected: one that restarts with an outdated file knows only the earlier group, so it would refuse the right file while the cluster cannot start without it.

@@ -156,11 +156,15 @@ func TestFileOfAnAdmittedRepeatedGrowthStartsItsStoppedShard(t *testing.T) {
 
 // shrinkWithAnotherCopy leaves the removed nodes running, as on hosts that have not received the file.
 func (i *installation) shrinkWithAnotherCopy(shardCount int) *clusterfile.Sharding {
-	other := i.copyInstallation()
-	requireNoError(i.t, other.processes.Reshard(newContext(i.t), &clusterfile.ShardingGoal{ShardCount: shardCount}, cluster.ReshardOptions{
+	return i.copyInstallation().shrinkWithoutHosts(shardCount)
+}
+
+// shrinkWithoutHosts changes only the logs and the file of i.
+func (i *installation) shrinkWithoutHosts(shardCount int) *clusterfile.Sharding {
+	requireNoError(i.t, i.processes.Reshard(newContext(i.t), &clusterfile.ShardingGoal{ShardCount: shardCount}, cluster.ReshardOptions{
 		OnProgress: func(string) {}, FollowGroups: func(context.Context, *clusterfile.Config) error { return nil },
 	}))
-	return other.loadConfig().GetSharding()
+	return i.loadConfig().GetSharding()
 }
 
 func TestUnconfirmedShrinkBecomesTheGoal(t *testing.T) {
