@@ -222,6 +222,8 @@ func TestContinuousBackupReplacesItsFullCopies(t *testing.T) {
 	requireNoError(t, os.Mkdir(filepath.Join(directory, "generation-999999"), 0o700))
 	// A full copy without a later restore point is the last state, for which no earlier copy may substitute.
 	killFollower = startFollower(t, source, directory)
+	// The follower may begin another generation, whose head exists once it has a restore point.
+	waitForPoint(t, directory)
 	for round, isCopied := 0, false; !isCopied; round++ {
 		// A kill can leave a directory without a head, which is no backup set.
 		headPaths, err := filepath.Glob(filepath.Join(directory, "generation-*", "changes.json"))
