@@ -17,6 +17,6 @@ A replica that catches up is likewise a witness of its source's reply.
 | The witness withholds its reply until the replica admits the loss | The third replica may already have the earlier reply, which says that nothing is lost. |
 | Keep the evidence in memory | The witness can adopt an incarnation through the other peer, and then restart. |
 
-**Limit.** The stored field is of format 7, so until `cluster finalize` a witness keeps it only in memory. A request says whether its sender can decode the reply's field: sent to all, it kept a node of the previous release from learning that its build is too old. A witness that knows of no write beyond the old disks, or beyond such a bound, reveals nothing.
+**Limit.** The stored field is of format 7, so until `cluster finalize` a witness [stores a packed form](restarted-witness-lost-its-evidence.md). A request says whether its sender can decode the reply's field: sent to all, it kept a node of the previous release from learning that its build is too old. A witness that knows of no write beyond the old disks, or beyond such a bound, reveals nothing.
 
 **Tests.** `witness_test.go`, with six mutations.

@@ -41,10 +41,15 @@ const maxFlagCount = 64
 // AppendFlags appends flags as an unsigned varint, the first in bit 0. The first seven take one byte, and a flag that is
 // added later changes the encoding only where it is set. It panics for more than maxFlagCount flags.
 func AppendFlags(buffer []byte, flags ...bool) []byte {
+	return AppendFlagsWithValue(buffer, 0, flags...)
+}
+
+// AppendFlagsWithValue is AppendFlags with the low bits of value after flags, where ReadFlags ignores them.
+func AppendFlagsWithValue(buffer []byte, value uint64, flags ...bool) []byte {
 	if len(flags) > maxFlagCount {
 		panic("codec: more than 64 flags")
 	}
-	var encoded uint64
+	encoded := value << len(flags)
 	for index, flag := range flags {
 		if flag {
 			encoded |= 1 << index
@@ -95,11 +100,15 @@ func (r *Reader) ReadUint8() uint8 {
 }
 
 // ReadFlags reads what AppendFlags wrote, and ignores the flags after those in flags.
-func (r *Reader) ReadFlags(flags ...*bool) {
+func (r *Reader) ReadFlags(flags ...*bool) { r.ReadFlagsWithValue(flags...) }
+
+// ReadFlagsWithValue reads what AppendFlagsWithValue wrote, and returns its value.
+func (r *Reader) ReadFlagsWithValue(flags ...*bool) uint64 {
 	encoded := r.ReadUint()
 	for index, flag := range flags {
 		*flag = encoded&(1<<index) != 0
 	}
+	return encoded >> len(flags)
 }
 
 // readSmallUint reads a varint of one byte, which most lengths and indexes are.

@@ -178,7 +178,7 @@ func (w *logWriter) startSync() {
 		saved.commit = min(saved.commit, w.recoveredCommitIndex)
 	}
 	if !w.formats.active.Supports(format.FeatureWitnessedProgress) {
-		clear(saved.formerProgress[:])
+		saved.packFormerProgress(w.getPeers())
 	}
 	w.buffer = saved.appendTo(w.buffer[:0])
 	w.log.file.SaveState(w.buffer)

@@ -89,6 +89,8 @@ type durableState struct {
 
 	// formerProgress has the last known of each peer whose progress is zero. It is absent before format 7, and while it is zero.
 	formerProgress [keyspace.ReplicaCount]progress
+	// packedFormerProgress replaces formerProgress in a record before format 7, and is zero in memory. See packFormerProgress.
+	packedFormerProgress uint64
 }
 
 // replicaSet is indexed by the number of a replica.
@@ -98,8 +100,8 @@ func (s *durableState) appendTo(buffer []byte) []byte {
 	for _, value := range [...]uint64{s.sequence, s.term, s.vote, s.commit} {
 		buffer = codec.AppendUint(buffer, value)
 	}
-	buffer = codec.AppendFlags(buffer, s.data != DataAbsent, s.data != DataComplete, s.data == DataDiverged, s.hasLogBase, s.lossBound.isKnown,
-		s.copySources[0], s.copySources[1], s.copySources[2])
+	buffer = codec.AppendFlagsWithValue(buffer, s.packedFormerProgress, s.data != DataAbsent, s.data != DataComplete, s.data == DataDiverged,
+		s.hasLogBase, s.lossBound.isKnown, s.copySources[0], s.copySources[1], s.copySources[2])
 	for replica := range keyspace.ReplicaCount {
 		buffer = s.incarnations[replica].appendTo(buffer)
 		buffer = codec.AppendUint(buffer, s.minLogPositions[replica].incarnationNumber)
@@ -128,7 +130,8 @@ func decodeState(data []byte) (durableState, error) {
 		sequence: reader.ReadUint(), term: reader.ReadUint(), vote: reader.ReadUint(), commit: reader.ReadUint(),
 	}
 	var isInitialized, isOutdated, isDiverged bool
-	reader.ReadFlags(&isInitialized, &isOutdated, &isDiverged, &state.hasLogBase, &state.lossBound.isKnown, &state.copySources[0], &state.copySources[1], &state.copySources[2])
+	state.packedFormerProgress = reader.ReadFlagsWithValue(&isInitialized, &isOutdated, &isDiverged,
+		&state.hasLogBase, &state.lossBound.isKnown, &state.copySources[0], &state.copySources[1], &state.copySources[2])
 	switch {
 	case !isInitialized:
 		state.data = DataAbsent

@@ -51,6 +51,55 @@ func (r *rejoiner) keepFormerProgress(peer int) {
 	}
 }
 
+// A packed progress has the offset of its term from that of the state record, and the offset of its stepCount from the record's
+// commit index. Each is biased by half of its range. A term code of 0 means no progress, and a step code of 0 a stepCount of 0.
+const (
+	packedTermBits     = 8
+	packedStepBits     = 20
+	packedProgressBits = packedTermBits + packedStepBits
+)
+
+// packOffset returns the highest code of bitCount bits for which unpackOffset is at most value.
+func packOffset(value, base uint64, bitCount int) uint64 {
+	bias := uint64(1) << (bitCount - 1)
+	if value >= base {
+		return bias + min(value-base, bias-1)
+	}
+	return bias - min(base-value, bias)
+}
+
+func unpackOffset(code, base uint64, bitCount int) uint64 {
+	if code == 0 {
+		return 0
+	}
+	return base + code - 1<<(bitCount-1)
+}
+
+// packFormerProgress moves formerProgress into the 56 unused flags of the record. The previous release ignores them, and clears them
+// with its first write, so they are never outdated. A progress beyond their range is lowered, which only weakens the evidence.
+func (s *durableState) packFormerProgress(peers [2]int) {
+	for index, peer := range peers {
+		former := s.formerProgress[peer]
+		if termCode := packOffset(former.term, s.term, packedTermBits); former != (progress{}) && termCode > 0 && !mutation.IsActive("former-progress-needs-format-7") {
+			s.packedFormerProgress |= (termCode<<packedStepBits | packOffset(former.stepCount, s.commit, packedStepBits)) << (index * packedProgressBits)
+		}
+	}
+	clear(s.formerProgress[:])
+}
+
+// unpackFormerProgress reverses packFormerProgress, before any change of the term or the commit index.
+func (s *durableState) unpackFormerProgress(peers [2]int) {
+	for index, peer := range peers {
+		if packed := s.packedFormerProgress >> (index * packedProgressBits) & (1<<packedProgressBits - 1); packed != 0 {
+			s.formerProgress[peer] = progress{
+				term:      unpackOffset(packed>>packedStepBits, s.term, packedTermBits),
+				stepCount: unpackOffset(packed&(1<<packedStepBits-1), s.commit, packedStepBits),
+			}
+		}
+	}
+	s.packedFormerProgress = 0
+}
+
 // keepReplyProgress makes the replica a witness of a peer from which it may catch up.
 func (r *rejoiner) keepReplyProgress(peer int, reply *handshakeMessage) {
 	reported := computeProgress(&durableState{term: reply.term}, reply.last)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/core/replica/rejoin"
 	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 	"github.com/puckett-rail/puckett/internal/tester/simcluster"
@@ -78,21 +79,35 @@ func TestWitnessRevealsTwoRolledBackMachinesBeforeTheFinalization(t *testing.T) 
 	g.expectOperatorWait(first, second)
 }
 
-func TestKnownIssueRestartedWitnessNeedsFormat7(t *testing.T) {
-	g := startGroup(t, previousFormatConfig)
-	first, _, witness := g.rollBackTwoMachines()
-	g.AllowForks(0)
+// interruptWitness leaves the witness stopped, after it has adopted the incarnations of two rolled-back machines.
+func (g *group) interruptWitness() (first, second, witness *simcluster.Node) {
+	first, second, witness = g.rollBackTwoMachines()
 	g.DropMessages(matchFrom(witness), simcluster.MatchName("handshake-reply"))
 	g.startNodes()
 	g.RunFor(3 * time.Second)
 	witness.Crash()
+	return first, second, witness
+}
+
+func TestWitnessKeepsItsEvidenceThroughARestartBeforeTheFinalization(t *testing.T) {
+	g := startGroup(t, previousFormatConfig)
+	first, second, _ := g.interruptWitness()
+	g.HealFaults()
+	g.expectOperatorWait(first, second)
+}
+
+func TestKnownIssuePreviousReleaseErasesTheEvidence(t *testing.T) {
+	g := startGroup(t, previousFormatConfig)
+	g.AllowForks(0)
+	first, _, witness := g.interruptWitness()
+	witness.RewriteStateRecord(replica.EncodeStateAsPreviousRelease)
 	g.HealFaults()
 	g.RunFor(3 * time.Second)
 	var violation error
 	if phase := first.GetStatus().RejoinPhase; phase != rejoin.PhaseAwaitingOperator {
 		violation = fmt.Errorf("a rolled-back node is in phase %v, expected it to await an operator", phase)
 	}
-	knownbug.ExpectFailure(t, "Before `cluster finalize`, two rolled-back machines can pass", violation)
+	knownbug.ExpectFailure(t, "Two rolled-back machines can pass a replica of the previous release", violation)
 }
 
 // The witness learns the incarnation of one from the other, and restarts before it hears from the first.

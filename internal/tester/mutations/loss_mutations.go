@@ -30,6 +30,7 @@ var lossMutations = []definition{
 	{name: "witnessed-loss-of-a-peer-is-ignored", promise: 1, test: "Witness", detectors: []*detector{rejoinDetector}},
 	{name: "adoption-erases-the-witnessed-progress", promise: 1, test: "Witness", detectors: []*detector{rejoinDetector}},
 	{name: "loss-bound-ignores-the-witness", promise: 1, test: "Witness", detectors: []*detector{rejoinDetector}},
+	{name: "former-progress-needs-format-7", promise: 1, test: "Witness", detectors: []*detector{rejoinDetector}},
 	{name: "reply-is-not-witnessed", promise: 1, test: "Witness", detectors: []*detector{rejoinDetector}},
 	{name: "later-progress-contradicts-a-reply", promise: 6, test: "LaterWritesOf", detectors: []*detector{rejoinDetector}},
 	{name: "lost-store-sends-no-log-tail", promise: 1, test: "LogTail", detectors: []*detector{rejoinDetector}},
