@@ -53,8 +53,8 @@ A recovery must not drop a change that the old catalog has confirmed. It cannot 
 | Two recoveries reach different agents | At most one has a quorum for an epoch, because an agent promises each epoch once. |
 | The command is killed or paused | An agent performs the recovery, and completes it. |
 
-A change of the voters is confirmed by a quorum of both lists. One gap remains: if a partition interrupts that confirmation, the next change needs only the new list, and a recovery that lacks the document only the old one.
-Those quorums can be disjoint. Closing it needs the old list in the document, which the previous release would refuse.
+A document that changes the voters [keeps the previous list](bugs/interrupted-change-of-voters-lost-changes.md) until a quorum of both has it. Meanwhile each change and each recovery needs both.
+[Two cases have no fix](bugs/recovery-ignored-evidence-of-running-hosts.md): agents of the previous release, and a wrong `--lost-hosts`.
 
 | Option | Why not |
 |---|---|

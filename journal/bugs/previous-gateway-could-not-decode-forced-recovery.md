@@ -10,4 +10,4 @@
 
 **Test.** `TestOperatorRecoversFromTheLossOfTwoOfThreeHosts` checks that document after each step.
 
-**Still open.** Such a gateway exits at its start if it is given the new `catalog.json`. A recovery can start from an operator's copy of that file, so the field must stay in it.
+Such a gateway also [could not start with the new `catalog.json`](previous-gateway-could-not-read-catalog-file.md).

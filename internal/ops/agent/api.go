@@ -255,6 +255,9 @@ func (a *agent) prepareCatalog(_ context.Context, document *catalog.Document) er
 	if current := a.current.Load(); host == nil || !document.IsManaged() || current != nil && document.Version.Epoch <= current.Version.Epoch {
 		return fmt.Errorf("the document of epoch %d has no new catalog for host %s", document.Version.Epoch, a.address)
 	}
+	if a.current.Load() != nil && a.promisedEpoch.Load() < document.Version.Epoch {
+		return errRecoveryWithoutPromise
+	}
 	dataConfig, err := document.BuildConfig(catalog.DataGroup, host, string(a.directory))
 	if err != nil {
 		return err

@@ -182,7 +182,7 @@ func (c *Cluster) CompareAndSwap(ctx context.Context, next *catalog.Document) er
 	if err := catalog.ValidateChange(c.known, next); err != nil {
 		return err
 	}
-	content, err := next.Encode()
+	content, err := next.EncodeConfirmed() // The agent sets PreviousVoters.
 	if err == nil {
 		content, err = json.Marshal(changeRequest{TransactionID: client.NewTransactionID(), Document: content})
 	}
@@ -213,6 +213,8 @@ func (c *Cluster) CompareAndSwap(ctx context.Context, next *catalog.Document) er
 	} else if err != nil {
 		return err
 	}
+	// The change is confirmed, so no recovery can start from its predecessor.
+	next.PreviousVoters = nil
 	next.Version.Revision++
 	return c.rememberDocument(next.Clone())
 }
@@ -246,7 +248,7 @@ func (c *Cluster) Update(ctx context.Context, change func(*catalog.Document) err
 		ctx, cancel := context.WithTimeout(ctx, loadTimeout)
 		defer cancel()
 		err = c.repeatChange(ctx, func() error {
-			err := c.client.confirmDocument(ctx, document, document)
+			err := c.client.confirmDocument(ctx, document)
 			if isRefusal(err) {
 				return retry.MarkPermanent(err)
 			}

@@ -125,6 +125,9 @@ func (a *agent) runRound(ctx context.Context, running *controller.Controller) (i
 		return false
 	}
 	round, err := running.RunRound(ctx)
+	if err == nil {
+		round.Document, err = a.completeVoterChange(ctx, round.Document)
+	}
 	if a.problems.recordResult(controlTask, err); err != nil {
 		if isQuorumError(err) {
 			a.publishReport(&controller.Report{Alerts: []string{"the controller cannot replace or move a replica, because " + err.Error()}})

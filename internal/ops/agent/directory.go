@@ -108,7 +108,7 @@ func (d directory) loadDocument() (*catalog.Document, error) {
 	if err != nil {
 		return nil, err
 	}
-	document, err := catalog.Decode(content)
+	document, err := catalog.DecodeFile(content)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w; copy that file from another host", d.getPath(documentFileName), err)
 	}
@@ -116,7 +116,7 @@ func (d directory) loadDocument() (*catalog.Document, error) {
 }
 
 func (d directory) saveDocument(document *catalog.Document) error {
-	content, err := document.Encode()
+	content, err := document.EncodeFile()
 	if err != nil {
 		return err
 	}

@@ -22,7 +22,21 @@ func (c *Cluster) SendCandidate(ctx context.Context, host *catalog.Host, documen
 	return c.client.sendDocument(ctx, host, http.MethodPut, cachePath, document)
 }
 
+// BuildRecoveredDocument returns the document that a recovery with the running agents would create. It changes nothing.
+func (c *Cluster) BuildRecoveredDocument(ctx context.Context) (*catalog.Document, error) {
+	agents, err := c.discoverAgents(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return c.buildRecoveredDocument(ctx, c.known, agents, nil, c.known.Version.Epoch+1)
+}
+
 // QueryPublicDocument returns the document that a gateway receives from host.
 func (c *Cluster) QueryPublicDocument(ctx context.Context, host *catalog.Host) (*catalog.Document, error) {
 	return c.client.queryDocument(ctx, host, publicPath)
+}
+
+// RememberDocument writes the files of an operator's directory.
+func (c *Cluster) RememberDocument(document *catalog.Document) error {
+	return c.rememberDocument(document)
 }

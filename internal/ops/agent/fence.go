@@ -21,7 +21,8 @@ import (
 // A change is confirmed once a quorum of the voters has synced its document without having promised a later epoch. A recovery
 // first gets a durable promise of its epoch from a quorum, and then reads those agents' documents. The quorums intersect, so the
 // recovery reads the change or the change is not confirmed, whichever process is killed, paused or cut off. An agent promises
-// each epoch once, so two recoveries cannot share one. See journal/catalog.md.
+// each epoch once, so two recoveries cannot share one. While the voters change, both need a quorum of the old and of the new ones.
+// See journal/catalog.md.
 
 const (
 	// confirmationTimeout is how long one attempt of a change waits for a quorum.
@@ -33,6 +34,8 @@ const (
 )
 
 var errCatalogFenced = errors.New("'cluster recover-catalog' is replacing the catalog; repeat the change after that command, and repeat that command if it has failed")
+
+var errRecoveryWithoutPromise = errors.New("'cluster recover-catalog' of the previous release can lose confirmed changes; run it with the binary of this agent")
 
 // errNoQuorum is part of the text of each result of newQuorumError.
 var errNoQuorum = errors.New("the others have no majority")
@@ -148,19 +151,17 @@ func (c *Client) replicateDocument(ctx context.Context, host *catalog.Host, docu
 }
 
 // confirmDocument returns nil once every recovery would read document, which the catalog has stored. That needs a quorum of
-// its voters, and one of those of previous, from which a recovery may start.
-func (c *Client) confirmDocument(ctx context.Context, previous, document *catalog.Document) error {
+// each of its voter sets.
+func (c *Client) confirmDocument(ctx context.Context, document *catalog.Document) error {
 	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
 	defer cancel()
 	type answer struct {
 		hostID catalog.HostID
 		err    error
 	}
-	previousVoters, voters := previous.ListVoters(), document.ListVoters()
-	hasQuorums := func(isMember func(*catalog.Host) bool) bool {
-		return catalog.HasQuorum(previousVoters, isMember) && catalog.HasQuorum(voters, isMember)
-	}
-	hosts := mergeHosts(voters, previousVoters)
+	voterSets := document.ListVoterSets()
+	hasQuorums := func(isMember func(*catalog.Host) bool) bool { return catalog.HasJointQuorum(voterSets, isMember) }
+	hosts := mergeHosts(voterSets...)
 	answers := make(chan answer, len(hosts))
 	for _, host := range hosts {
 		go func() { answers <- answer{host.ID, c.replicateDocument(ctx, &host, document)} }()
@@ -201,15 +202,33 @@ func newQuorumError(voters []catalog.Host, isMember func(*catalog.Host) bool) er
 		"start them or, if those machines are permanently off, name them in 'cluster recover-catalog --lost-hosts'", missingCount, len(voters), strings.Join(addresses, ","), errNoQuorum)
 }
 
-// mergeHosts returns hosts, and those of others with another ID.
-func mergeHosts(hosts, others []catalog.Host) []catalog.Host {
-	isListed := matchHosts(hosts)
-	return slices.Concat(hosts, slices.DeleteFunc(slices.Clone(others), func(host catalog.Host) bool { return isListed(&host) }))
+// mergeHosts returns the first host with each ID in hostLists.
+func mergeHosts(hostLists ...[]catalog.Host) (hosts []catalog.Host) {
+	for _, others := range hostLists {
+		isListed := matchHosts(hosts)
+		hosts = append(hosts, slices.DeleteFunc(slices.Clone(others), func(host catalog.Host) bool { return isListed(&host) })...)
+	}
+	return hosts
+}
+
+// completeVoterChange stores document without its PreviousVoters, after which a quorum of its own voters is sufficient.
+func (a *agent) completeVoterChange(ctx context.Context, document *catalog.Document) (*catalog.Document, error) {
+	if len(document.PreviousVoters) == 0 {
+		return document, nil
+	}
+	next := document.Clone()
+	switch err := a.CompareAndSwap(ctx, next); {
+	case errors.Is(err, catalog.ErrConflict):
+		return document, nil
+	case err != nil:
+		return nil, err
+	}
+	return next, nil
 }
 
 // runFencedChange returns nil only if next, which change stores, is confirmed. It first confirms the stored document, so a catalog
 // without a quorum stores at most one change that a recovery does not read, apart from revocations. Those must not wait: they alter
-// no voter or generation, and a recovery merges them from all documents.
+// no voter or generation, and a recovery merges them from all documents. It sets next.PreviousVoters.
 func (a *agent) runFencedChange(ctx context.Context, next *catalog.Document, change func(current *view) error) error {
 	current := a.current.Load()
 	if current == nil {
@@ -222,9 +241,12 @@ func (a *agent) runFencedChange(ctx context.Context, next *catalog.Document, cha
 	if err != nil {
 		return err
 	}
-	if !next.OnlyRevokesTokensOf(previous) {
-		if err := a.peers.confirmDocument(ctx, previous, previous); err != nil {
+	if next.PreviousVoters = previous.PreviousVoters; !next.OnlyRevokesTokensOf(previous) {
+		if err := a.peers.confirmDocument(ctx, previous); err != nil {
 			return err
+		}
+		if next.PreviousVoters = nil; !mutation.IsActive("change-omits-previous-voters") {
+			next.AddPreviousVoters(previous.ListVoters())
 		}
 	}
 	if err := change(current); err != nil {
@@ -234,7 +256,7 @@ func (a *agent) runFencedChange(ctx context.Context, next *catalog.Document, cha
 	if err != nil {
 		return err
 	}
-	if err := a.peers.confirmDocument(ctx, previous, stored); err != nil {
+	if err := a.peers.confirmDocument(ctx, stored); err != nil {
 		return err
 	}
 	return a.checkNoConflict(current.Version.Epoch)

@@ -21,13 +21,9 @@ func (a *agent) getPublicDocument(context.Context) (*catalog.Document, error) {
 	if current == nil {
 		return nil, errNotAdopted
 	}
-	document := current.Clone()
-	document.Invitations = nil
-	// A gateway needs none of these fields, and one of the previous release cannot decode what format 7 stores in them.
-	document.Catalog, document.ForcedRecoveries = catalog.Group{}, nil
-	for index := range document.Hosts {
-		document.Hosts[index].IsZoneProvisional = false
-	}
+	// A gateway may be of the previous release, and needs neither the catalog nor a field of format 7.
+	document := current.CloneForPreviousRelease()
+	document.Catalog, document.Invitations = catalog.Group{}, nil
 	document.Tokens = slices.DeleteFunc(document.Tokens, func(token tokens.Entry) bool {
 		return !token.IsRevoked && slices.Contains(tokens.RoleNames, token.Name)
 	})

@@ -136,7 +136,7 @@ func (a *agent) admitHost(ctx context.Context, body []byte) ([]byte, error) {
 	})
 	if err == nil {
 		// The document may have the host from an attempt that was not confirmed.
-		err = a.peers.confirmDocument(ctx, document, document)
+		err = a.peers.confirmDocument(ctx, document)
 	}
 	if isRefusal(err) {
 		// That error has the status 403, after which a joining agent exits. This one has 503, so it retries.
@@ -146,7 +146,7 @@ func (a *agent) admitHost(ctx context.Context, body []byte) ([]byte, error) {
 	}
 	response := joinResponse{HostID: document.FindInvitation(request.Secret).GetHostID()}
 	a.Logger.Info("admitted a host", "address", document.FindHost(response.HostID).Address)
-	if response.Document, err = document.Encode(); err == nil && a.files.IsSecure() {
+	if response.Document, err = document.EncodeConfirmed(); err == nil && a.files.IsSecure() {
 		response.NodeKey, err = a.files.ReadNodeKey()
 	}
 	if err != nil {

@@ -61,8 +61,11 @@ func (o *Overview) Summarize() *admin.Management {
 		}
 		summary.Hosts = append(summary.Hosts, row)
 	}
-	if voters, isMember := o.Document.ListVoters(), func(host *catalog.Host) bool { return isUp[host.ID] }; len(voters) > 0 && !catalog.HasQuorum(voters, isMember) {
-		summary.Warnings = append(summary.Warnings, fmt.Sprintf("no change of the catalog is confirmed, because %v", newQuorumError(voters, isMember)))
+	for _, voters := range o.Document.ListVoterSets() {
+		if isMember := func(host *catalog.Host) bool { return isUp[host.ID] }; len(voters) > 0 && !catalog.HasQuorum(voters, isMember) {
+			summary.Warnings = append(summary.Warnings, fmt.Sprintf("no change of the catalog is confirmed, because %v", newQuorumError(voters, isMember)))
+			break
+		}
 	}
 	if o.Report == nil {
 		summary.Warnings = append(summary.Warnings, "no controller is running, so nothing is replaced or moved; it needs the catalog's leader, and the agent beside one of its nodes")

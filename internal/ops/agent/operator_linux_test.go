@@ -29,7 +29,7 @@ func (c *testCluster) copyDirectory() *testCluster {
 func (m *machine) loadCachedDocument() *catalog.Document {
 	content, err := os.ReadFile(filepath.Join(m.directory, clusterfile.CatalogFileName))
 	requireNoError(m.t, err)
-	document, err := catalog.Decode(content)
+	document, err := catalog.DecodeFile(content)
 	requireNoError(m.t, err)
 	return document
 }

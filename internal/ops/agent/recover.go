@@ -7,11 +7,15 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/puckett-rail/puckett/internal/base/mutation"
 	"github.com/puckett-rail/puckett/internal/base/retry"
 	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/net/placement"
 	"github.com/puckett-rail/puckett/internal/net/tokens"
@@ -43,17 +47,24 @@ func (c *Cluster) RecoverCatalog(ctx context.Context, lostAddresses []string) (*
 	isBlocked := slices.ContainsFunc(agents, func(state agentState) bool {
 		return state.replacedEpoch >= latest.Version.Epoch || isConflicting(latest, state.document)
 	})
-	if refusal != nil && !isBlocked && (len(lostAddresses) == 0 || catalog.HasQuorum(latest.ListVoters(), matchHosts(upHosts))) {
+	if refusal != nil && !isBlocked && (len(lostAddresses) == 0 || catalog.HasJointQuorum(latest.ListVoterSets(), matchHosts(upHosts))) {
 		return nil, refusal
 	}
-	if _, err := c.buildRecoveredDocument(ctx, latest, agents, lostAddresses, latest.Version.Epoch+1); err != nil {
+	if err := c.checkRecovery(ctx, latest, agents, lostAddresses, latest.Version.Epoch+1); err != nil {
 		return nil, err
 	}
 	document, err := c.requestRecovery(ctx, latest, upHosts, lostAddresses)
 	if err != nil {
 		return nil, err
 	}
-	return document, c.publishCatalog(ctx, document)
+	if err := c.publishCatalog(ctx, document); err != nil || len(c.known.PreviousVoters) == 0 {
+		return document, err
+	}
+	// This change drops the previous voters, so that the command's success means that no later change needs them.
+	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+	defer cancel()
+	_ = c.CompareAndSwap(ctx, c.known.Clone()) // After a failure, completeVoterChange repeats it.
+	return document, nil
 }
 
 // agentState is the answer of the agent of host to a recovery.
@@ -61,6 +72,8 @@ type agentState struct {
 	host          catalog.Host
 	document      *catalog.Document
 	replacedEpoch uint64
+	// isPreviousRelease is true for an agent that makes no promise, and confirms a change without a quorum.
+	isPreviousRelease bool
 }
 
 func listHosts(agents []agentState) (hosts []catalog.Host) {
@@ -98,7 +111,7 @@ func (c *Cluster) queryAgents(ctx context.Context, hosts []catalog.Host, timeout
 func (c *Cluster) readAgentState(ctx context.Context, state *agentState) error {
 	status, err := c.client.GetStatus(ctx, &state.host)
 	if err == nil {
-		state.replacedEpoch = status.ReplacedEpoch
+		state.replacedEpoch, state.isPreviousRelease = status.ReplacedEpoch, status.CatalogID == 0
 		state.document, err = c.client.GetCachedDocument(ctx, &state.host)
 	}
 	return err
@@ -121,9 +134,9 @@ func (c *Cluster) discoverAgents(ctx context.Context) (agents []agentState, _ er
 
 // recoveryRequest has the latest document that the command knows, and the hosts whose agents have answered it.
 type recoveryRequest struct {
-	Document      json.RawMessage `json:"document"`
-	UpHosts       []catalog.Host  `json:"up_hosts"`
-	LostAddresses []string        `json:"lost_addresses,omitempty"`
+	Document      []byte         `json:"document"`
+	UpHosts       []catalog.Host `json:"up_hosts"`
+	LostAddresses []string       `json:"lost_addresses,omitempty"`
 }
 
 // requestRecovery has an agent replace the catalog of latest, so that a killed command leaves no promise unfulfilled. It tries
@@ -204,7 +217,7 @@ func (c *Cluster) replaceCatalog(ctx context.Context, latest *catalog.Document, 
 		epoch = max(epoch, state.replacedEpoch+2)
 	}
 	// A promise blocks changes until a recovery completes, so one that cannot complete requests none.
-	if _, err := c.buildRecoveredDocument(ctx, latest, agents, lostAddresses, epoch); err != nil {
+	if err := c.checkRecovery(ctx, latest, agents, lostAddresses, epoch); err != nil {
 		return errors.Join(err, queryErr)
 	}
 	agents, queryErr = c.queryAgents(ctx, listHosts(agents), promiseTimeout, func(ctx context.Context, state *agentState) (err error) {
@@ -221,6 +234,74 @@ func (c *Cluster) replaceCatalog(ctx context.Context, latest *catalog.Document, 
 	return install(document)
 }
 
+// checkRecovery fails if buildRecoveredDocument would, or if a host other than those of agents may still confirm changes.
+func (c *Cluster) checkRecovery(ctx context.Context, known *catalog.Document, agents []agentState, lostAddresses []string, epoch uint64) error {
+	document := mergeDocuments(listDocuments(known, agents))
+	if _, err := c.buildRecoveredDocument(ctx, known, agents, lostAddresses, epoch); err != nil {
+		return err
+	} else if err := checkSilentCatalogIsFenced(document, agents, lostAddresses); err != nil {
+		return err
+	}
+	return c.checkHostsAreOff(ctx, document, lostAddresses, matchHosts(listHosts(agents)))
+}
+
+// checkSilentCatalogIsFenced fails if one of agents is of the previous release, and silent hosts that lostAddresses omits have a
+// majority of the catalog's replicas. Their agents may be of that release too, and then no promise stops their changes.
+func checkSilentCatalogIsFenced(document *catalog.Document, agents []agentState, lostAddresses []string) error {
+	previousIndex := slices.IndexFunc(agents, func(state agentState) bool { return state.isPreviousRelease })
+	isUp := matchHosts(listHosts(agents))
+	var silentAddresses []string
+	for _, entry := range document.Catalog.Replicas {
+		if host := document.FindHost(entry.Instance.HostID); !isUp(host) && !slices.Contains(lostAddresses, host.Address) {
+			silentAddresses = append(silentAddresses, host.Address)
+		}
+	}
+	if previousIndex < 0 || 2*len(silentAddresses) < len(document.Catalog.Replicas) {
+		return nil
+	}
+	return fmt.Errorf("the agent of %s is of the previous release, with which the catalog on %s may still confirm changes; "+
+		"start their agents or, if those machines are permanently off, name them in --lost-hosts", agents[previousIndex].host.Address, strings.Join(silentAddresses, ","))
+}
+
+// checkHostsAreOff fails if the agent or a node of a host at one of lostAddresses answers. drainLostHosts checks those that isUp accepts.
+func (c *Cluster) checkHostsAreOff(ctx context.Context, document *catalog.Document, lostAddresses []string, isUp func(*catalog.Host) bool) error {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	probes, ctx := errgroup.WithContext(ctx)
+	startProbe := func(host *catalog.Host, process string, queryStatus func() error) {
+		if host.State == catalog.HostRemoved || !slices.Contains(lostAddresses, host.Address) || isUp(host) {
+			return
+		}
+		probes.Go(func() error {
+			if queryStatus() == nil {
+				return fmt.Errorf("%s of %s answers, so that host is not lost; turn it off, or start its agent and omit it from --lost-hosts", process, host.Address)
+			}
+			return nil
+		})
+	}
+	for _, host := range document.Hosts {
+		startProbe(&host, "the agent", func() error {
+			_, err := c.client.GetStatus(ctx, &host)
+			return err
+		})
+	}
+	for _, group := range document.ListGroups() {
+		nodes, err := c.newMonitor(document, group)
+		if err != nil {
+			return err
+		}
+		defer nodes.CloseConnections()
+		for address, entry := range document.GetGroup(group).Replicas {
+			id := catalog.ReplicaID{Group: group, Address: wire.Address(address)}
+			startProbe(document.FindHost(entry.Instance.HostID), "node "+id.String(), func() error {
+				_, err := nodes.GetInstanceStatus(ctx, placement.Entry{Node: id.Address, Location: document.GetLocation(entry.Instance)})
+				return err
+			})
+		}
+	}
+	return probes.Wait()
+}
+
 // buildRecoveredDocument returns the first document of epoch, with a catalog on the hosts of agents. It fails unless they are a quorum,
 // or include each voter that lostAddresses omits.
 func (c *Cluster) buildRecoveredDocument(ctx context.Context, known *catalog.Document, agents []agentState, lostAddresses []string, epoch uint64) (*catalog.Document, error) {
@@ -228,21 +309,17 @@ func (c *Cluster) buildRecoveredDocument(ctx context.Context, known *catalog.Doc
 	if document.Version.Epoch >= epoch {
 		return nil, fmt.Errorf("another recovery has created the catalog of epoch %d", document.Version.Epoch)
 	}
-	voters := document.ListVoters()
-	for _, address := range lostAddresses {
-		host, err := document.GetHostByAddress(address)
-		if err != nil {
-			return nil, err
-		} else if isUp(host) {
-			return nil, fmt.Errorf("the agent of %s answers, so that host is not lost", address)
-		}
-		host.State = catalog.HostDraining
+	voterSets := document.ListVoterSets()
+	if err := drainLostHosts(document, lostAddresses, isUp); err != nil {
+		return nil, err
 	}
 	// Without a quorum, the silent voters are one, so any of them may have the only remaining copy of a confirmed change.
 	isUpOrLost := func(host *catalog.Host) bool { return isUp(host) || slices.Contains(lostAddresses, host.Address) }
-	hasSilentVoter := slices.ContainsFunc(voters, func(host catalog.Host) bool { return !isUpOrLost(&host) })
-	if hasSilentVoter && !catalog.HasQuorum(voters, isUp) && !mutation.IsActive("recovery-needs-no-quorum") {
-		return nil, newQuorumError(voters, isUpOrLost)
+	for _, voters := range voterSets {
+		hasSilentVoter := slices.ContainsFunc(voters, func(host catalog.Host) bool { return !isUpOrLost(&host) })
+		if hasSilentVoter && !catalog.HasQuorum(voters, isUp) && !mutation.IsActive("recovery-needs-no-quorum") {
+			return nil, newQuorumError(voters, isUpOrLost)
+		}
 	}
 	nodes, err := c.newMonitor(document, catalog.DataGroup)
 	if err != nil {
@@ -276,7 +353,32 @@ func (c *Cluster) buildRecoveredDocument(ctx context.Context, known *catalog.Doc
 	if err != nil {
 		return nil, err
 	}
+	// The agents that have promised epoch may never receive the document, and a later recovery may reach only them.
+	document.PreviousVoters = nil
+	for _, voters := range voterSets {
+		if catalog.HasQuorum(voters, isUp) && !mutation.IsActive("recovery-omits-previous-voters") {
+			document.AddPreviousVoters(voters)
+		}
+	}
 	return document, document.Validate()
+}
+
+// drainLostHosts fails unless each of lostAddresses is that of a host, or of a previous voter, that isUp does not accept.
+func drainLostHosts(document *catalog.Document, lostAddresses []string, isUp func(*catalog.Host) bool) error {
+	for _, address := range lostAddresses {
+		isSilentPreviousVoter := func(voter catalog.Host) bool { return voter.Address == address && !isUp(&voter) }
+		switch host, err := document.GetHostByAddress(address); {
+		case err == nil && !isUp(host):
+			host.State = catalog.HostDraining
+		case slices.ContainsFunc(slices.Concat(document.PreviousVoters...), isSilentPreviousVoter):
+			// The last change has removed that host.
+		case err != nil:
+			return err
+		default:
+			return fmt.Errorf("the agent of %s answers, so that host is not lost", address)
+		}
+	}
+	return nil
 }
 
 // mergeDocuments returns a copy of the latest of documents, with the revocations of all, and the tokens of a conflicting catalog.

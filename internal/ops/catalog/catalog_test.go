@@ -197,6 +197,7 @@ func TestOnlyAChangedSwitchRequestsARestart(t *testing.T) {
 
 func TestLargestClusterFitsInOneRow(t *testing.T) {
 	document := newManagedDocument(t, keyspace.SlotCount, 192)
+	document.AddPreviousVoters(document.Hosts[1:])
 	if size := len(requireValue(compressDocument(document))); size > kv.MaxValueBytes {
 		t.Errorf("the row has %d bytes, expected at most %d", size, kv.MaxValueBytes)
 	}
@@ -206,11 +207,13 @@ func FuzzDecode(f *testing.F) {
 	content := string(requireValue(newManagedDocument(f, 1, 3).Encode()))
 	for _, seed := range []string{content, "null", `{"schema_version":1}`, strings.Replace(content, `"hosts":[`, `"hosts":[{},`, 1)} {
 		f.Add([]byte(seed))
+		f.Add([]byte(seed + `{"previous_voters":[[{}]]}`))
+		f.Add([]byte(seed + content))
 	}
 	f.Fuzz(func(t *testing.T, content []byte) {
-		if document, err := Decode(content); err == nil {
+		if document, err := DecodeFile(content); err == nil {
 			encoded := requireValue(document.Encode())
-			if again := requireValue(requireValue(Decode(encoded)).Encode()); !reflect.DeepEqual(again, encoded) {
+			if again := requireValue(requireValue(DecodeFile(requireValue(document.EncodeFile()))).Encode()); !reflect.DeepEqual(again, encoded) {
 				t.Errorf("%s becomes %s", encoded, again)
 			}
 		}

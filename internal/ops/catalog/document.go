@@ -41,6 +41,9 @@ type Document struct {
 	Invitations     []Invitation     `json:"invitations,omitempty"`
 	// ForcedRecoveries is empty before format.FeatureForcedRecovery.
 	ForcedRecoveries []ForcedRecovery `json:"forced_recoveries,omitempty"`
+	// PreviousVoters has the voters of each predecessor from which a recovery may still start, if they differ from ListVoters.
+	// A change clears it once a quorum of each list has the document. See encodedTrailer.
+	PreviousVoters [][]Host `json:"-"`
 }
 
 // Version orders the documents of a cluster. Revision rises with each change, and Epoch with each recovery of a lost catalog.
@@ -226,7 +229,10 @@ func (d *Document) Clone() *Document {
 	clone.Sources, clone.Hosts = slices.Clone(d.Sources), slices.Clone(d.Hosts)
 	clone.Tokens, clone.Invitations = slices.Clone(d.Tokens), slices.Clone(d.Invitations)
 	clone.Settings.Tuning, clone.Sharding = maps.Clone(d.Settings.Tuning), d.Sharding.Clone()
-	clone.ForcedRecoveries = slices.Clone(d.ForcedRecoveries)
+	clone.ForcedRecoveries, clone.PreviousVoters = slices.Clone(d.ForcedRecoveries), slices.Clone(d.PreviousVoters)
+	for index, voters := range clone.PreviousVoters {
+		clone.PreviousVoters[index] = slices.Clone(voters)
+	}
 	return &clone
 }
 

@@ -22,6 +22,24 @@ func (d *Document) ListVoters() []Host {
 	})
 }
 
+// ListVoterSets returns the lists of which a confirmation of d, or a recovery from it, needs a quorum each.
+func (d *Document) ListVoterSets() [][]Host {
+	return append([][]Host{d.ListVoters()}, d.PreviousVoters...)
+}
+
+// AddPreviousVoters adds voters to ListVoterSets, unless one of those lists has the same quorums.
+func (d *Document) AddPreviousVoters(voters []Host) {
+	isSameVoter := func(first, second Host) bool { return first.ID == second.ID && first.Zone == second.Zone }
+	if !slices.ContainsFunc(d.ListVoterSets(), func(listed []Host) bool { return slices.EqualFunc(listed, voters, isSameVoter) }) {
+		d.PreviousVoters = append(d.PreviousVoters, voters)
+	}
+}
+
+// HasJointQuorum reports whether HasQuorum is true for each of voterSets.
+func HasJointQuorum(voterSets [][]Host, isMember func(*Host) bool) bool {
+	return !slices.ContainsFunc(voterSets, func(voters []Host) bool { return !HasQuorum(voters, isMember) })
+}
+
 func (g *Group) collectHostIDs() map[HostID]bool {
 	hostIDs := map[HostID]bool{}
 	for _, entry := range g.Replicas {
@@ -49,7 +67,7 @@ func HasQuorum(voters []Host, isMember func(*Host) bool) bool {
 	return 2*memberWeight > totalWeight || memberWeight > 0 && 2*memberWeight == totalWeight && isMember(&voters[0])
 }
 
-// OnlyRevokesTokensOf reports whether d differs from previous in nothing but revocations.
+// OnlyRevokesTokensOf reports whether d differs from previous in revocations, and in nothing else.
 func (d *Document) OnlyRevokesTokensOf(previous *Document) bool {
 	expected := previous.Clone()
 	for _, name := range tokens.ListRevokedNames(d.Tokens) {
@@ -57,7 +75,7 @@ func (d *Document) OnlyRevokesTokensOf(previous *Document) bool {
 			return false
 		}
 	}
-	return reflect.DeepEqual(d, expected)
+	return reflect.DeepEqual(d, expected) && !slices.Equal(d.Tokens, previous.Tokens)
 }
 
 // ForcedRecovery is a recovery for which the operator declared hosts lost, so it may have had no quorum.

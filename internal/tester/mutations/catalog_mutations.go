@@ -3,12 +3,13 @@ package main
 import "context"
 
 var (
-	catalogDetector    = newTestDetector("catalog", "./internal/ops/catalog", "-test.run=MemoryStore")
-	controllerDetector = newTestDetector("controller", "./internal/ops/controller")
-	scrubDetector      = newTestDetector("scrub tests", replicaPackage, "-test.run", "TestScrub|TestDamage")
-	agentDetector      = newAgentDetector("agent", "FormerDirectory")
-	recoveryDetector   = newAgentDetector("catalog recovery", "StoredChangeIsNotConfirmed|OnlyOneHalf")
-	lostHostsDetector  = newAgentDetector("lost hosts", "DeclaredLost")
+	catalogDetector     = newTestDetector("catalog", "./internal/ops/catalog", "-test.run=MemoryStore")
+	controllerDetector  = newTestDetector("controller", "./internal/ops/controller")
+	scrubDetector       = newTestDetector("scrub tests", replicaPackage, "-test.run", "TestScrub|TestDamage")
+	agentDetector       = newAgentDetector("agent", "FormerDirectory")
+	recoveryDetector    = newAgentDetector("catalog recovery", "StoredChangeIsNotConfirmed|OnlyOneHalf")
+	jointQuorumDetector = newAgentDetector("change of voters", "CompletedChangeOfVoters|RecoveryOnASpare")
+	lostHostsDetector   = newAgentDetector("lost hosts", "DeclaredLost")
 )
 
 // newAgentDetector runs the tests that match testPattern, with agents that have the mutation.
@@ -30,6 +31,8 @@ var catalogMutations = []definition{
 	{name: "agent-deletes-before-rejoin", promise: 1, detectors: []*detector{agentDetector}},
 	{name: "confirmation-ignores-promise", promise: 1, detectors: []*detector{recoveryDetector}},
 	{name: "recovery-needs-no-quorum", promise: 1, detectors: []*detector{recoveryDetector}},
+	{name: "change-omits-previous-voters", promise: 1, detectors: []*detector{jointQuorumDetector}},
+	{name: "recovery-omits-previous-voters", promise: 1, detectors: []*detector{jointQuorumDetector}},
 	{name: "agent-accepts-any-forced-recovery", promise: 1, detectors: []*detector{lostHostsDetector}},
 	{name: "scrub-hashes-before-its-index", promise: 1, detectors: []*detector{scrubDetector}},
 	{name: "scrub-compares-any-digests", promise: 1, detectors: []*detector{scrubDetector}},
