@@ -16,6 +16,7 @@ A change is stored only after its predecessor is confirmed, so it drops the list
 | A field of format 7 | Built first. The test still lost the setting before `cluster finalize`, and the previous release could not read the catalog during each change of the voters. |
 | A second JSON value after the document | Chosen. The previous release decodes only the first value, and drops the second with its next change, so the list is never outdated. |
 
+At first every response of an agent had that value, and two reproductions failed to parse it. A caller now requests it with a query parameter.
 The earlier belief that the previous release would refuse any such record was wrong.
 
 **Cost.** One more revision for each change of the voters. Until it is stored, which takes one round of the controller, a change or a recovery needs both quorums, or `--lost-hosts`. In that time `catalog.json` has two JSON values.

@@ -12,6 +12,14 @@
 
 **Tests.** `TestRecoveryRefusesLostHostsThatAnswer`, `TestAgentsRefuseARecoveryByThePreviousRelease` and `TestRecoveryBesideThePreviousReleaseNeedsTheHostsOfTheCatalog`.
 
+Two reproductions create two catalogs as their set-up, by naming hosts whose agents are stopped and whose nodes run. That is now refused. Their copies pause those nodes during the command:
+
+```diff
++ signal_nodes(cluster, named_hosts, signal.SIGSTOP)
+  run_cli("cluster", "recover-catalog", directory, "--lost-hosts", named_addresses)
++ signal_nodes(cluster, named_hosts, signal.SIGCONT)
+```
+
 ## What no recovery can detect
 
 Each case has two executions in which the reachable machines have the same files and receive the same messages. A recovery must succeed in the first, so it also succeeds in the second.

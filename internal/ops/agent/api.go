@@ -108,6 +108,12 @@ func (a *agent) listRoutes() []route {
 	}
 }
 
+// previousVotersParameter is the query parameter that adds catalog.Document.PreviousVoters to a response, which is otherwise one JSON value.
+const previousVotersParameter = "previous_voters"
+
+// previousVotersKey is the context key of a bool, which is true if the request has previousVotersParameter.
+type previousVotersKey struct{}
+
 func encodeResult(query func(context.Context) (*catalog.Document, error)) func(context.Context, []byte) ([]byte, error) {
 	return func(ctx context.Context, _ []byte) ([]byte, error) {
 		ctx, cancel := context.WithTimeout(ctx, storeTimeout)
@@ -115,6 +121,8 @@ func encodeResult(query func(context.Context) (*catalog.Document, error)) func(c
 		document, err := query(ctx)
 		if err != nil {
 			return nil, err
+		} else if ctx.Value(previousVotersKey{}) != true {
+			return document.EncodeConfirmed()
 		}
 		return document.Encode()
 	}
@@ -189,7 +197,8 @@ func (r *route) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	_ = responseController.SetReadDeadline(time.Time{}) // The first call has succeeded.
-	switch response, err := r.handle(request.Context(), body); {
+	ctx := context.WithValue(request.Context(), previousVotersKey{}, request.URL.Query().Has(previousVotersParameter))
+	switch response, err := r.handle(ctx, body); {
 	case errors.Is(err, catalog.ErrConflict):
 		http.Error(writer, err.Error(), http.StatusConflict)
 	case errors.Is(err, catalog.ErrInvalidInvitation), errors.Is(err, errNeedsNodeKey), errors.Is(err, errTokenRevoked), isRefusal(err):

@@ -123,7 +123,7 @@ func (c *Client) GetCachedDocument(ctx context.Context, host *catalog.Host) (*ca
 }
 
 func (c *Client) queryDocument(ctx context.Context, host *catalog.Host, path string) (*catalog.Document, error) {
-	content, err := c.sendRequest(ctx, host.GetAgentAddress(), http.MethodGet, path, nil)
+	content, err := c.sendRequest(ctx, host.GetAgentAddress(), http.MethodGet, path+"?"+previousVotersParameter, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -1,7 +1,11 @@
 package agent_test
 
 import (
+	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"slices"
 	"testing"
 	"time"
@@ -78,7 +82,13 @@ func TestInterruptedChangeOfVotersLosesNoLaterChange(t *testing.T) {
 
 func TestCompletedChangeOfVotersNeedsOnlyTheNewOnes(t *testing.T) {
 	c := startManagedCluster(t, 2, 6)
-	_, restoreAgents := c.interruptVoterChange()
+	previous, restoreAgents := c.interruptVoterChange()
+	response, err := http.Get("http://" + previous.Hosts[1].GetAgentAddress() + "/agent/cache")
+	requireNoError(t, err)
+	content, err := io.ReadAll(response.Body)
+	if requireNoError(t, errors.Join(err, response.Body.Close())); !json.Valid(content) {
+		t.Errorf("the response to another program is %s, expected one JSON value", content)
+	}
 	expectError(t, c.updateOnce(func(*catalog.Document) error { return nil }), "the others have no majority")
 	restoreAgents()
 	c.waitUntil(func() error {
