@@ -3,12 +3,14 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/base/retry"
 	"github.com/puckett-rail/puckett/internal/core/session"
 	"github.com/puckett-rail/puckett/internal/core/session/watch"
 	"github.com/puckett-rail/puckett/internal/core/wire"
@@ -52,14 +54,23 @@ func (u *WatchUpdate) ApplyTo(rows map[string]kv.Row) {
 // kv.ErrInvalid if the rows exceed kv.MaxWatchRowCount or kv.MaxWatchBytes. A later outage only raises WatchUpdate.Staleness.
 func (c *Client) Watch(ctx context.Context, prefix string) iter.Seq2[*WatchUpdate, error] {
 	return func(yield func(*WatchUpdate, error) bool) {
-		if err := c.yieldUpdates(ctx, prefix, yield); err != nil {
+		err := c.OfferUpdates(ctx, prefix, func(update *WatchUpdate) (bool, error) {
+			if !yield(update, nil) {
+				return true, errReaderLeft
+			}
+			return true, nil
+		})
+		if !errors.Is(err, errReaderLeft) {
 			yield(nil, err)
 		}
 	}
 }
 
-// yieldUpdates returns nil once yield has returned false.
-func (c *Client) yieldUpdates(ctx context.Context, prefix string, yield func(*WatchUpdate, error) bool) error {
+var errReaderLeft = errors.New("the reader has ended the sequence")
+
+// OfferUpdates is Watch for a server that forwards the updates, and returns the error that ends it or that accept returns.
+// An update that is not accepted is offered again, or replaced by a reset, so a waiting reader keeps no outdated rows.
+func (c *Client) OfferUpdates(ctx context.Context, prefix string, accept func(*WatchUpdate) (isAccepted bool, _ error)) error {
 	if err := wire.ValidateWatchPrefix(prefix); err != nil {
 		return err
 	}
@@ -79,13 +90,17 @@ func (c *Client) yieldUpdates(ctx context.Context, prefix string, yield func(*Wa
 		if err := cmp.Or(ctx.Err(), current.err); err != nil {
 			return err
 		}
-		update, superseded := current.change, current.superseded
+		update, sequence, superseded := current.change, current.sequence, current.superseded
 		if lastSequence == 0 || current.sequence != lastSequence+1 {
 			update = current.getReset()
 		}
-		if lastSequence = current.sequence; !yield(update, nil) {
-			return nil
+		if isAccepted, err := accept(update); err != nil {
+			return err
+		} else if !isAccepted {
+			_ = retry.Sleep(ctx, watch.PollInterval) // The next iteration returns the error of ctx.
+			continue
 		}
+		lastSequence = sequence
 		select {
 		case <-superseded:
 		case <-ctx.Done():

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"testing"
 	"time"
 
@@ -60,6 +61,35 @@ func TestSlowWatcherGetsAResetAndDelaysNoOther(t *testing.T) {
 	}
 	if _, isRefused := errors.AsType[*client.RefusedError](err); !isRefused {
 		t.Errorf("the watch of a closed client has the error %v, expected a refusal", err)
+	}
+}
+
+func TestDeclinedUpdateIsReplacedByTheLatestState(t *testing.T) {
+	store, err := client.Open(clustertest.Start(t, 1).GetConfig().Path, client.Config{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer store.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	const rowCount = 3
+	putCount, errComplete, rows := 0, errors.New("the reader has all rows"), map[string]kv.Row{}
+	err = store.OfferUpdates(ctx, "{t}", func(update *client.WatchUpdate) (bool, error) {
+		// The reader accepts the first state, and declines all others until one has the last row.
+		offeredRows, isFirst := maps.Clone(rows), putCount == 0
+		update.ApplyTo(offeredRows)
+		if _, hasLastPut := offeredRows[fmt.Sprint("{t}", putCount-1)]; !isFirst && !hasLastPut {
+			return false, nil
+		} else if putCount == rowCount {
+			rows = offeredRows
+			return true, errComplete
+		}
+		_, commitErr := store.Commit(ctx, fmt.Sprint(putCount), kv.Put(fmt.Sprint("{t}", putCount), []byte("v")))
+		putCount++
+		return isFirst, commitErr
+	})
+	if !errors.Is(err, errComplete) || len(rows) != rowCount {
+		t.Errorf("the reader has %d rows and the error %v, expected %d rows", len(rows), err, rowCount)
 	}
 }
 

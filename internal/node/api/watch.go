@@ -16,8 +16,6 @@ import (
 
 	puckettv1 "github.com/puckett-rail/puckett/api/puckett/v1"
 	"github.com/puckett-rail/puckett/client"
-	"github.com/puckett-rail/puckett/internal/base/retry"
-	"github.com/puckett-rail/puckett/internal/core/session/watch"
 	"github.com/puckett-rail/puckett/internal/node/admission"
 	"github.com/puckett-rail/puckett/internal/node/httpserver"
 	"github.com/puckett-rail/puckett/kv"
@@ -90,21 +88,15 @@ func (s *Service) serveWatch(callContext context.Context, request *puckettv1.Wat
 	defer cancel()
 	defer context.AfterFunc(s.draining, cancel)()
 	defer context.AfterFunc(validity, cancel)()
-	err := s.forwardUpdates(ctx, request, func(update *client.WatchUpdate) (err error) {
+	err := s.forwardUpdates(ctx, request, func(update *client.WatchUpdate) (bool, error) {
 		encoder := s.watchUpdates.getEncoder(update, isJSON)
-		sendMessage := func() error {
-			message, encodeErr := encoder.encodeMessage()
-			if encodeErr != nil {
-				return encodeErr
+		return call.SendUpdate(encoder.getMaxBytes(), func() error {
+			message, err := encoder.encodeMessage()
+			if err != nil {
+				return err
 			}
 			return send(message)
-		}
-		for isSent := false; err == nil && !isSent; {
-			if isSent, err = call.SendUpdate(encoder.getMaxBytes(), sendMessage); !isSent {
-				err = retry.Sleep(ctx, watch.PollInterval)
-			}
-		}
-		return err
+		})
 	})
 	switch {
 	case s.draining.Err() != nil:
@@ -117,7 +109,7 @@ func (s *Service) serveWatch(callContext context.Context, request *puckettv1.Wat
 }
 
 // forwardUpdates passes send the updates from the first reset that has reached request.MinPosition, until either fails.
-func (s *Service) forwardUpdates(ctx context.Context, request *puckettv1.WatchRequest, send func(*client.WatchUpdate) error) error {
+func (s *Service) forwardUpdates(ctx context.Context, request *puckettv1.WatchRequest, send func(*client.WatchUpdate) (isSent bool, _ error)) error {
 	minPosition := request.MinPosition
 	if minPosition != "" && !positionPattern.MatchString(minPosition) {
 		return fmt.Errorf("%w: min_position %.50q is malformed, expected the position of an update", kv.ErrInvalid, minPosition)
@@ -129,23 +121,15 @@ func (s *Service) forwardUpdates(ctx context.Context, request *puckettv1.WatchRe
 	if minPosition != "" && minPosition[:clusterIDLength] != fmt.Sprintf("%016x", store.GetClusterID()) {
 		minPosition = "" // The reader continues at a restored cluster.
 	}
-	for deadline := time.Now().Add(client.DefaultTimeout); ; {
-		hasSkipped := false
-		for update, err := range store.Watch(ctx, request.Prefix) {
-			if err != nil {
-				return err
-			}
-			if update.Position >= minPosition && hasSkipped {
-				break // A new reader begins with a reset.
-			}
-			if hasSkipped = update.Position < minPosition; !hasSkipped {
-				err = send(update)
-			} else if time.Now().After(deadline) {
-				err = fmt.Errorf("the watch is at position %s, below min_position %s: %w", update.Position, minPosition, &client.RefusedError{Reason: kv.RefusalUnavailable})
-			}
-			if err != nil {
-				return err
-			}
+	deadline := time.Now().Add(client.DefaultTimeout)
+	return store.OfferUpdates(ctx, request.Prefix, func(update *client.WatchUpdate) (bool, error) {
+		switch {
+		case update.Position >= minPosition:
+			return send(update)
+		case time.Now().After(deadline):
+			return false, fmt.Errorf("the watch is at position %s, below min_position %s: %w", update.Position, minPosition, &client.RefusedError{Reason: kv.RefusalUnavailable})
+		default:
+			return false, nil
 		}
-	}
+	})
 }
