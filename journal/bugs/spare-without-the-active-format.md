@@ -8,4 +8,6 @@
 
 **Fix.** It excludes a host whose nodes would start with a build that lacks the active format. A replacement that has already selected such a host selects another. A host that has not described its builds is not excluded, because a full disk for binaries must not prevent a replacement.
 
+The first fix read the active format only from the catalog, which lacks it in a new cluster and in one that was finalized before `adopt`. Its independent test found that. The nodes' format now counts too.
+
 **Test.** `TestSpareWithoutTheActiveFormatReceivesNoReplica`.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/node/move"
 	"github.com/puckett-rail/puckett/internal/ops/catalog"
 )
@@ -24,7 +25,7 @@ func (p *planner) canStore(host *catalog.Host, byteCount uint64) bool {
 // lacksActiveFormat reports whether the nodes of the host with status are known to start with a build that refuses the active format.
 func (p *planner) lacksActiveFormat(status *HostStatus) bool {
 	maxFormat := cmp.Or(status.MaxFormats[p.Release.TargetBuild], status.InstalledMaxFormat)
-	return maxFormat != 0 && maxFormat < p.Release.ActiveFormat
+	return maxFormat != 0 && maxFormat < format.CurrentVersion && maxFormat < p.getActiveFormat()
 }
 
 func (p *planner) isAgentOutdated(host catalog.HostID) bool {

@@ -187,12 +187,16 @@ func TestOutdatedAgentReceivesTheDocumentAndNoReplica(t *testing.T) {
 }
 
 func TestSpareWithoutTheActiveFormatReceivesNoReplica(t *testing.T) {
-	for outdatedIndex := range 2 {
-		m := newModel(t, 2, 3)
+	for caseIndex := range 4 {
+		m, outdatedIndex := newModel(t, 2, 3), caseIndex%2
 		spares := []catalog.HostID{m.addHost(catalog.NoZone), m.addHost(catalog.NoZone)}
 		outdated, upgraded := spares[outdatedIndex], spares[1-outdatedIndex]
 		m.hosts[outdated].maxFormat, m.hosts[upgraded].maxFormat = format.PreviousVersion, format.CurrentVersion
-		m.updateDocument(func(d *catalog.Document) error { d.Release.ActiveFormat = format.CurrentVersion; return nil })
+		if isFinalizedByAgents := caseIndex < 2; isFinalizedByAgents {
+			m.updateDocument(func(d *catalog.Document) error { d.Release.ActiveFormat = format.CurrentVersion; return nil })
+		} else {
+			m.activeFormat = format.CurrentVersion
+		}
 		m.setHostDown(getHostID(0), true)
 		m.runUntilIdle()
 		if document := m.loadDocument(); countNodes(document, outdated) != 0 || countNodes(document, upgraded) != 2 {

@@ -52,9 +52,10 @@ type model struct {
 	// failedInstances exit at each start.
 	failedInstances []catalog.InstanceID
 	// shards has the applied state of each data group.
-	shards     []*modelShard
-	controller Observations
-	report     Report
+	shards       []*modelShard
+	activeFormat format.Version
+	controller   Observations
+	report       Report
 }
 
 type modelHost struct {
@@ -307,7 +308,7 @@ func (m *model) advanceTakeover(id catalog.InstanceID, process *modelProcess) bo
 
 func (m *model) describeProcess(id catalog.InstanceID) *admin.Status {
 	process := m.processes[id]
-	status := &admin.Status{Move: process.move, IsMoveStarted: process.isMoveStarted, HasOpenedFiles: true, SharingNodeCount: process.sharingNodeCount}
+	status := &admin.Status{Move: process.move, IsMoveStarted: process.isMoveStarted, HasOpenedFiles: true, ActiveFormat: m.activeFormat, SharingNodeCount: process.sharingNodeCount}
 	status.HasRejoined, status.MinGenerations = process.directory.missingStepCount == 0 && m.latest[id.ReplicaID] == id, process.directory.minGenerations
 	status.LowersMemoryInPlace, status.Storage.DiskBytes = !process.hasEarlierBuild, m.replicaBytes
 	if id.Group == catalog.DataGroup {

@@ -7,18 +7,21 @@ import (
 	"github.com/puckett-rail/puckett/internal/ops/catalog"
 )
 
-// supportsFeature reports whether the data cluster's format has feature. Only a finalization records that format in the document.
-func (p *planner) supportsFeature(feature format.Feature) bool {
-	return p.Release.ActiveFormat.Supports(feature) || slices.ContainsFunc(p.ListReplicas(), func(id catalog.ReplicaID) bool {
-		status := p.getStatus(id)
-		return id.Group == catalog.DataGroup && status != nil && status.ActiveFormat.Supports(feature)
-	})
+// getActiveFormat returns the data cluster's format. Only a finalization with agents records it in the document.
+func (p *planner) getActiveFormat() format.Version {
+	activeFormat := p.Release.ActiveFormat
+	for _, id := range p.ListReplicas() {
+		if status := p.getStatus(id); id.Group == catalog.DataGroup && status != nil {
+			activeFormat = max(activeFormat, status.ActiveFormat)
+		}
+	}
+	return activeFormat
 }
 
 // assignProvisionalZone lets host take the place of a draining host of zone, if it is a spare.
 func (p *planner) assignProvisionalZone(host *catalog.Host, zone int) {
 	if host.Zone == catalog.NoZone {
-		host.Zone, host.IsZoneProvisional = zone, p.supportsFeature(format.FeatureProvisionalZone)
+		host.Zone, host.IsZoneProvisional = zone, p.getActiveFormat().Supports(format.FeatureProvisionalZone)
 	}
 }
 
