@@ -8,4 +8,6 @@
 
 **Fix.** The agent compares the digest of `/proc/PID/exe` with the target build, and the file is gone. It reads each executable once.
 
-**Test.** `TestUpgradeRestartsTheNodesThatAPreviousAgentStartedWithoutTheTargetBuild`, with the real d58e5dfc.
+**Regression.** With one changed byte in the stored copy, no restart gave a node the target's digest, and the independent test counted 210 starts in 30 s. A node that runs that copy is now current.
+
+**Test.** `TestRestartEndsWithADamagedCopyOfTheTargetBuild`, and `TestUpgradeRestartsTheNodesThatAPreviousAgentStartedWithoutTheTargetBuild`, with the real d58e5dfc.

@@ -24,7 +24,11 @@ type executableFile struct {
 
 // getBuild returns the build that the process with pid runs, or "" if it has ended or the system does not show that.
 func (c *processBuildCache) getBuild(pid int) catalog.BuildDigest {
-	path := fmt.Sprintf("/proc/%d/exe", pid)
+	return c.getDigest(fmt.Sprintf("/proc/%d/exe", pid))
+}
+
+// getDigest returns "" if path cannot be read.
+func (c *processBuildCache) getDigest(path string) catalog.BuildDigest {
 	info, err := os.Stat(path)
 	if err != nil {
 		return ""

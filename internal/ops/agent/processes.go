@@ -201,7 +201,8 @@ func (a *agent) isOutdated(current *view, key processKey) bool {
 		return false
 	}
 	build := a.builds.processBuilds.getBuild(cluster.GetInstancePID(key.clusterDirectory, key.name))
-	return build != "" && build != target
+	// A damaged copy has another digest, and a restart would only execute it again.
+	return build != "" && build != target && build != a.builds.processBuilds.getDigest(a.builds.getPath(target))
 }
 
 func (a *agent) listOutdatedInstances(current *view) (outdated []catalog.InstanceID) {

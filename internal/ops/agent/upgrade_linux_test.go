@@ -255,6 +255,22 @@ func TestFinalizeRefusesAgentsOfThePreviousRelease(t *testing.T) {
 	c.expectFormats(newFormat, newFormat)
 }
 
+func TestRestartEndsWithADamagedCopyOfTheTargetBuild(t *testing.T) {
+	c := startUnmanagedCluster(t, 1, 3)
+	oldPath, nextPath := clustertest.GetExecutable(t), copyAsNextBuild(t)
+	for _, m := range c.machines {
+		m.installBinary(oldPath)
+	}
+	c.adoptCluster()
+	nextDigest := c.waitUntilInstalled(nextPath, c.machines...)
+	c.requireCommand("upgrade", "--build", nextDigest)
+	// The two builds differ only in a byte after their end.
+	storedPath, damagedPath := filepath.Join(c.machines[2].directory, "bin", nextDigest), filepath.Join(c.machines[2].directory, "damaged")
+	c.machines[2].installBinary(oldPath)
+	requireNoError(t, errors.Join(os.Link(c.machines[2].executable, damagedPath), os.Rename(damagedPath, storedPath)))
+	c.requireCommand("restart")
+}
+
 func TestRestartNamesANodeThatNoAgentCanStop(t *testing.T) {
 	c := startManagedCluster(t, 1, 3)
 	m := c.machines[2]
