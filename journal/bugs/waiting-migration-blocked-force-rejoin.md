@@ -8,4 +8,6 @@
 
 **Fix.** A rewrite has its own short lock, and `force-rejoin` takes only that. `replace-host` changes the placement, so it still waits for the other command. Its message now says to interrupt that one, which is safe.
 
-**Test.** `TestForceRejoinDoesNotWaitForACommandThatWaitsForItsShard`. `TestForceRejoinNeedsNoWritableClusterDirectory` obstructs the new lock file in place of the old one.
+**Regression.** The first fix missed the controller's `FileStore`, which also saves the file. With syncs of 1 s, its independent test had `migrate` erase the history that `force-rejoin` had recorded. That store now takes the short lock.
+
+**Test.** `TestFileStoreKeepsTheChangeOfTheLockHolder` and `TestForceRejoinDoesNotWaitForACommandThatWaitsForItsShard`. `TestForceRejoinNeedsNoWritableClusterDirectory` obstructs the new lock file in place of the old one.

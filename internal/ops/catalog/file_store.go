@@ -11,9 +11,11 @@ import (
 )
 
 // FileStore is the Store of a cluster without agents. Only the placement and the tuning are durable, because they
-// are all that a cluster file has. The caller excludes other commands from the file, but an operator may edit it.
+// are all that a cluster file has. The caller excludes other operations from the file, but an operator may edit it.
 type FileStore struct {
-	path string
+	// LockFile excludes the other writers of the file during a swap, unless it is nil.
+	LockFile func(context.Context) (unlock func(), _ error)
+	path     string
 
 	mutex   sync.Mutex
 	current *Document
@@ -69,7 +71,14 @@ func (s *FileStore) adoptConfig(config *clusterfile.Config, previous *Document) 
 }
 
 // CompareAndSwap implements Store.
-func (s *FileStore) CompareAndSwap(_ context.Context, next *Document) error {
+func (s *FileStore) CompareAndSwap(ctx context.Context, next *Document) error {
+	if s.LockFile != nil {
+		unlock, err := s.LockFile(ctx)
+		if err != nil {
+			return err
+		}
+		defer unlock()
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err := s.reloadFile(); err != nil {

@@ -1,6 +1,7 @@
 package catalog_test
 
 import (
+	"context"
 	"errors"
 	"strconv"
 	"sync"
@@ -67,6 +68,21 @@ func TestFileStore(t *testing.T) {
 	requireNoError(t, errors.Join(err, config.Save()))
 	if err := store.CompareAndSwap(t.Context(), beforeEdit); !errors.Is(err, catalog.ErrConflict) {
 		t.Errorf("a change from before an edit of the file has the error %v, expected %v", err, catalog.ErrConflict)
+	}
+}
+
+func TestFileStoreKeepsTheChangeOfTheLockHolder(t *testing.T) {
+	config := newSavedConfig(t)
+	store := catalog.NewFileStore(config, catalog.DefaultSettings)
+	store.LockFile = func(context.Context) (func(), error) {
+		raised, err := config.RaiseRecoveryEpoch(0, 1)
+		requireNoError(t, err)
+		return func() {}, raised.Save()
+	}
+	document, err := store.Load(t.Context())
+	requireNoError(t, err)
+	if err := store.CompareAndSwap(t.Context(), document); !errors.Is(err, catalog.ErrConflict) {
+		t.Errorf("a swap that has waited for another writer has the error %v, expected %v", err, catalog.ErrConflict)
 	}
 }
 

@@ -6,10 +6,21 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/ops/catalog"
 )
 
 // clusterFileWriteLock is the name of the lock that is held from a read of the cluster file until its replacement.
 const clusterFileWriteLock = "cluster-file-write"
+
+func (s *Supervisor) lockClusterFile(ctx context.Context) (unlock func(), _ error) {
+	return s.acquireLock(ctx, clusterFileWriteLock)
+}
+
+func (s *Supervisor) newFileStore(config *clusterfile.Config, settings catalog.Settings) *catalog.FileStore {
+	store := catalog.NewFileStore(config, settings)
+	store.LockFile = s.lockClusterFile
+	return store
+}
 
 // updateClusterFile applies change to the current content of the cluster file, and saves and returns the result.
 //
@@ -31,7 +42,7 @@ func (s *Supervisor) updateClusterFile(ctx context.Context, change func(*cluster
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	unlock, err := s.acquireLock(ctx, clusterFileWriteLock)
+	unlock, err := s.lockClusterFile(ctx)
 	if err != nil {
 		return nil, err
 	}

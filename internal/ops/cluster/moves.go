@@ -27,7 +27,7 @@ const (
 func (s *Supervisor) runMoves(ctx context.Context, planned *clusterfile.Config, options *ResizeOptions) error {
 	settings := catalog.DefaultSettings
 	settings.CopiesPerHost, settings.BytesPerSecond = options.MovesPerHost, options.Copy.BytesPerSecond
-	mover := controller.New(catalog.NewFileStore(planned, settings), s.credentials, nil)
+	mover := controller.New(s.newFileStore(planned, settings), s.credentials, nil)
 	defer mover.Close()
 	pending := slices.Clone(planned.Incoming)
 	deadline, reportTime := time.Now().Add(options.Timeout), time.Now().Add(waitReportInterval)

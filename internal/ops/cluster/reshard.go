@@ -80,7 +80,7 @@ func forgetLoopbackNodes(config *clusterfile.Config) (*clusterfile.Config, error
 }
 
 func (s *Supervisor) pursueGoal(ctx context.Context, config *clusterfile.Config, options ReshardOptions) error {
-	resharder := controller.New(catalog.NewFileStore(config, catalog.DefaultSettings), s.credentials, nil)
+	resharder := controller.New(s.newFileStore(config, catalog.DefaultSettings), s.credentials, nil)
 	defer resharder.Close()
 	resharder.Planner = controller.PlanResharding
 	// Feeds, snapshots and backups wait from the first command of a change of the members to its last. So an interruption lets that finish.

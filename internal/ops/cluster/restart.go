@@ -79,7 +79,7 @@ type localAgent struct {
 // runController returns once no node is outdated, and the last batch serves.
 func (a *localAgent) runController(ctx context.Context, options RestartOptions) error {
 	s, nodeCount := a.supervisor, len(a.outdated)
-	restarter := controller.New(catalog.NewFileStore(s.GetConfig(), catalog.DefaultSettings), s.credentials, a)
+	restarter := controller.New(s.newFileStore(s.GetConfig(), catalog.DefaultSettings), s.credentials, a)
 	defer restarter.Close()
 	restarter.Planner = controller.NewRestartPlanner(options.BatchSize)
 	var waitReason error
