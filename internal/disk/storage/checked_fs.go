@@ -7,6 +7,8 @@ import (
 	"io"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/puckett-rail/puckett/internal/disk/tablefile"
@@ -16,9 +18,11 @@ const (
 	// A table ends with its version and a magic number of 8 bytes. Every release has written tableVersion.
 	tableVersion       = 4
 	tableVersionOffset = 4 + 8
+	// minVerifiedBlockBytes exceeds the footer and the blocks of small rows, which only Pebble verifies.
+	minVerifiedBlockBytes = seldomReadBlockBytes + blockBytes
 )
 
-// checkedFS reports the failures for which Pebble would panic, or return an error without its corruption mark.
+// checkedFS reports the failures for which Pebble would panic, stall, or return an error without its corruption mark.
 type checkedFS struct {
 	vfs.FS
 	// abandonDatabase does not return.
@@ -77,8 +81,25 @@ func (t *checkedTable) ReadAt(buffer []byte, offset int64) (int, error) {
 		if version := binary.LittleEndian.Uint32(buffer[byteCount-tableVersionOffset:]); version != tableVersion {
 			return 0, fmt.Errorf("%w: the footer of table %s has version %d, expected %d", ErrCorrupt, t.name, version, tableVersion)
 		}
+	case err == nil && byteCount >= minVerifiedBlockBytes:
+		if err := t.verifyBlock(buffer, offset); err != nil {
+			return 0, err
+		}
 	}
 	return byteCount, err
+}
+
+// verifyBlock takes a block with its trailer, which is what Pebble reads from a local table in any call but that for the footer.
+// After a checksum mismatch of its own, Pebble searches for a flipped bit with up to 327,680 checksums of the block, in each read.
+// That takes seconds for a large block, and cannot be canceled.
+func (t *checkedTable) verifyBlock(data []byte, offset int64) error {
+	trailerOffset, checksummer := len(data)-block.TrailerLen, block.Checksummer{Type: block.ChecksumTypeCRC32c}
+	actual, expected := checksummer.Checksum(data[:trailerOffset], data[trailerOffset]), binary.LittleEndian.Uint32(data[trailerOffset+1:])
+	if actual == expected {
+		return nil
+	}
+	// With its own mark, Pebble handles the error like that mismatch.
+	return fmt.Errorf("%w: the block of %d bytes at offset %d of table %s has the checksum %x, expected %x", pebble.ErrCorruption, len(data), offset, t.name, actual, expected)
 }
 
 type checkedDirectory struct {

@@ -215,7 +215,7 @@ func (s *DiskStore) BeginScan(selection rowstore.Range, onDone func(rowstore.Pag
 }
 
 func (s *DiskStore) submitPage(reader *pageReader, stored *pebble.Iterator, onDone func(rowstore.Page)) {
-	s.submitPacedRead(reader.buffered, reader.selection.IsUrgent, func() (func(), error) {
+	s.submitPacedRead(reader.buffered, stored, reader.selection.IsUrgent, func() (func(), error) {
 		page, err := reader.readPage(stored)
 		if err != nil && reader.selection.IsOptional {
 			return func() {}, s.tolerateDamage("scan", err)
@@ -226,14 +226,20 @@ func (s *DiskStore) submitPage(reader *pageReader, stored *pebble.Iterator, onDo
 
 // submitPacedRead lets a read that ran during writes delay the next one, which leaves most of the
 // CPU time to transactions. An urgent read neither waits nor delays. read may use buffered, even after its view has been closed.
-func (s *DiskStore) submitPacedRead(buffered sharedRecords, isUrgent bool, read func() (complete func(), err error)) {
+// It must close stored, and is skipped once the store has begun to close.
+func (s *DiskStore) submitPacedRead(buffered sharedRecords, stored *pebble.Iterator, isUrgent bool, read func() (complete func(), err error)) {
 	buffered.addReference()
 	s.scans.submitTask(func(ctx context.Context) (func(), error) {
 		defer buffered.removeReference()
+		if !isUrgent {
+			_ = waitForDelay(ctx, time.Until(s.nextPageTime)) // It fails only with the error of ctx.
+		}
+		if err := ctx.Err(); err != nil {
+			return nil, errors.Join(err, stored.Close())
+		}
 		if isUrgent {
 			return read()
 		}
-		_ = waitForDelay(ctx, time.Until(s.nextPageTime)) // The read must close its iterator in any case.
 		startTime := time.Now()
 		complete, err := read()
 		if s.hasRecentWrite.Swap(false) {

@@ -37,7 +37,7 @@ func (v *diskView) BeginScan(selection rowstore.Range, onDone func(rowstore.Page
 
 func (v *diskView) BeginRead(keys []string, byteLimit int, onDone func(values [][]byte)) {
 	stored, buffered, table := v.cloneIterator(nil), v.buffered, v.table
-	v.store.submitPacedRead(buffered, false, func() (func(), error) {
+	v.store.submitPacedRead(buffered, stored, false, func() (func(), error) {
 		values, err := readValues(keys, byteLimit, func(key string) ([]byte, error) { return findValue(key, buffered.buffers, table, stored) })
 		return func() { onDone(values) }, errors.Join(err, stored.Close())
 	})
