@@ -6,10 +6,14 @@
 
 **Cause.** The deadline was checked before the buffered heartbeats were read.
 
-**Fix.** If a wait ends after the deadline and more than 100 ms late, the reader opens a new stream with a new timeout, once for each update, and delivers its reset.
-Reading the buffered updates instead would have reported them as fresh after a pause of any length.
+**Fix.** If a wait ends after the deadline and more than 100 ms late, the reader gets a new timeout, once for each update, and keeps its stream.
+The buffered updates have an unknown age, so heartbeats count as having arrived at the start of that wait, and changed rows make the reader open a new stream.
+That ends once two heartbeats arrive more than 0.5 s apart.
 
-**Cost.** A blocked program can get the error of a real outage one timeout later. A new stream sends nothing during an outage of its shard, so such a pause then still ends the watch.
-That now includes a blocked asyncio loop whose receiver thread kept running.
+**A fix that failed.** The first fix always opened a new stream. That sends nothing during an outage of its shard, so a blocked asyncio loop lost a watch
+that it had kept before. The independent test of that fix found it.
 
-**Test.** `TestBlockedProgramKeepsItsWatch`, for both clients.
+**Cost.** A blocked program can get the error of a real outage one timeout later, and the first heartbeats after a pause overstate the staleness by up to its length.
+If rows change during the pause and an outage follows before it ends, the watch still needs a new stream, like that of any slow reader, and can time out.
+
+**Test.** `TestBlockedProgramKeepsItsWatch`, for both clients, with and without changes. It replaces a test that expected a reset in both cases.

@@ -41,6 +41,9 @@ class UpdateStream {
   error: Error | undefined;
   readonly progress: ResponseProgress;
   readonly #controller = new AbortController();
+  /** The start of a pause of the program, while updates from that pause may remain in the buffers of HTTP/2. */
+  #pauseTime: number | undefined;
+  #previousArrivalTime = Infinity;
 
   /** The stream counts as a request, so connection stays open after the pool has left it. */
   constructor(
@@ -67,6 +70,22 @@ class UpdateStream {
   get isReaderBehind(): boolean {
     const [first] = this.unread;
     return first !== undefined && !isHeartbeat(first.message) && performance.now() - first.arrivalTime > MAX_UNREAD_MS;
+  }
+
+  recordPause(startTime: number): void {
+    this.#pauseTime ??= startTime;
+    this.#previousArrivalTime = Infinity;
+  }
+
+  /** After a pause, dates buffered heartbeats to its start, and returns undefined for rows, which need a new stream. */
+  takeUpdate(): { message: api.WatchUpdate; arrivalTime: number } | undefined {
+    const update = this.unread.shift();
+    if (update === undefined || this.#pauseTime === undefined) return update;
+    if (!isHeartbeat(update.message)) return undefined;
+    // Buffered heartbeats arrive together, so a gap shows that the buffers were empty.
+    if (update.arrivalTime - this.#previousArrivalTime > HEARTBEAT_INTERVAL_MS / 2) this.#pauseTime = undefined;
+    this.#previousArrivalTime = update.arrivalTime;
+    return { message: update.message, arrivalTime: this.#pauseTime ?? update.arrivalTime };
   }
 
   close(): void {
@@ -120,21 +139,22 @@ export class WatchReader {
 
   async readUpdate(): Promise<WatchUpdate> {
     await this.#discardOutdatedStream();
-    const call = new Call(this.pool, this.timeoutMs, this.#stream ? HEARTBEAT_INTERVAL_MS : 0);
+    let call = new Call(this.pool, this.timeoutMs, this.#stream ? HEARTBEAT_INTERVAL_MS : 0);
+    let hasPaused = false;
     for (;;) {
       const stream = this.#stream
         ? await this.#waitForResult(call, this.#stream)
         : await call.retryRequest((connection, timeoutMs) => this.#startStream(connection, timeoutMs, call.deadline));
       if (stream === undefined) {
-        // The buffered updates have an unknown age, so a new stream replaces them.
-        this.closeStreams();
-        return this.readUpdate();
+        if (!hasPaused) call = new Call(this.pool, this.timeoutMs, HEARTBEAT_INTERVAL_MS);
+        hasPaused = true;
+        continue;
       }
-      const update = stream.unread.shift();
+      const update = stream.takeUpdate();
       if (update) return this.#acceptUpdate(call, update.message, update.arrivalTime);
       this.closeStreams();
       if (stream.error instanceof AttemptError) await call.waitBeforeRetry(stream.error);
-      else if (!(stream.error instanceof StreamClosedError)) throw stream.error as Error;
+      else if (stream.error && !(stream.error instanceof StreamClosedError)) throw stream.error;
     }
   }
 
@@ -196,9 +216,15 @@ export class WatchReader {
       if (remainingMs <= 0) throw new UnavailableError(`no update in ${call.timeoutMs} ms`, "unavailable");
       if (isSilent) this.#seekCandidate();
       const delayMs = Math.min(isSilent ? SILENT_POLL_INTERVAL_MS : silenceDelayMs, remainingMs);
-      const latestWakeTime = performance.now() + delayMs + MAX_WAKE_DELAY_MS;
+      const startTime = performance.now();
       await this.#waitForArrival(delayMs);
-      if (performance.now() > Math.max(latestWakeTime, call.deadline)) return undefined;
+      if (performance.now() > Math.max(startTime + delayMs + MAX_WAKE_DELAY_MS, call.deadline)) {
+        stream.recordPause(startTime);
+        this.#closeCandidate();
+        // The stream counts as silent until the event loop has read its socket.
+        if (stream.unread.length === 0) await this.#waitForArrival(SILENT_POLL_INTERVAL_MS);
+        return undefined;
+      }
     }
   }
 

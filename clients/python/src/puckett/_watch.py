@@ -1,11 +1,13 @@
 """The updates of a watch, and the stream that delivers them."""
 
 import contextlib
+import math
 import threading
 import time
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 
 import grpc
 
@@ -69,6 +71,9 @@ class _UpdateStream:
         self._unread: deque[tuple[api.WatchUpdate, float]] = deque()
         """The messages with their arrival times."""
         self._is_closed = False
+        self._pause_time: float | None = None
+        """The start of a pause of the program, while updates from that pause may remain in gRPC's buffers."""
+        self._previous_arrival_time = math.inf
         connection.active_requests.add(self)
         # gRPC has only a blocking way to read.
         threading.Thread(target=self._run_receiver, name="puckett-watch", daemon=True).start()
@@ -90,9 +95,23 @@ class _UpdateStream:
         with self._lock:
             return self._unread[0] if self._unread else None
 
+    def record_pause(self, start_time: float) -> None:
+        self._pause_time, self._previous_arrival_time = self._pause_time or start_time, math.inf
+
     def take_update(self) -> tuple[api.WatchUpdate, float] | None:
+        """After a pause, dates buffered heartbeats to its start, and returns None for rows, which need a new stream."""
         with self._lock:
-            return self._unread.popleft() if self._unread else None
+            update = self._unread.popleft() if self._unread else None
+        if update is None or self._pause_time is None:
+            return update
+        message, arrival_time = update
+        if not _is_heartbeat(message):
+            return None
+        # Buffered heartbeats arrive together, so a gap shows that the buffers were empty.
+        if arrival_time - self._previous_arrival_time > _HEARTBEAT_INTERVAL / 2:
+            self._pause_time = None
+        self._previous_arrival_time = arrival_time
+        return message, self._pause_time or arrival_time
 
     def close(self) -> None:
         self._is_closed = True
@@ -154,17 +173,16 @@ class WatchReader:
         if stream and (stream.is_reader_behind() or not self._pool.is_of_current_cluster(stream.connection)):
             self.close_streams()
         call = Call(self._pool, self._timeout, _HEARTBEAT_INTERVAL if self._stream else 0)
+        has_paused = False
         while True:
             if self._stream:
                 stream = await self._wait_for_result(call, self._stream)
             else:
-                stream = await call.retry_request(
-                    lambda connection, timeout: self._start_stream(connection, timeout, call.deadline)
-                )
+                stream = await call.retry_request(partial(self._start_stream, deadline=call.deadline))
             if stream is None:
-                # The buffered updates have an unknown age, so a new stream replaces them.
-                self.close_streams()
-                return await self.read_update()
+                if not has_paused:
+                    has_paused, call = True, Call(self._pool, self._timeout, _HEARTBEAT_INTERVAL)
+                continue
             if update := stream.take_update():
                 return self._accept_update(call, *update)
             self.close_streams()
@@ -219,9 +237,13 @@ class WatchReader:
             if is_silent:
                 self._seek_candidate()
             delay = min(_SILENT_POLL_INTERVAL if is_silent else silence_delay, remaining)
-            latest_wake_time = time.monotonic() + delay + _MAX_WAKE_DELAY
+            start_time = time.monotonic()
             await self._wait_for_arrival(delay, stream)
-            if time.monotonic() > max(latest_wake_time, call.deadline):
+            if time.monotonic() > max(start_time + delay + _MAX_WAKE_DELAY, call.deadline):
+                stream.record_pause(start_time)
+                self._close_candidate()
+                # The stream counts as silent until its receiver has run.
+                await self._wait_for_arrival(_SILENT_POLL_INTERVAL, stream)
                 return None
 
     def _accept_update(self, call: Call, message: api.WatchUpdate, arrival_time: float) -> WatchUpdate:
