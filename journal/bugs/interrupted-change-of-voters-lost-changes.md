@@ -19,6 +19,6 @@ A change is stored only after its predecessor is confirmed, so it drops the list
 At first every response of an agent had that value, and two reproductions failed to parse it. A caller now requests it with a query parameter.
 The earlier belief that the previous release would refuse any such record was wrong.
 
-**Cost.** One more revision for each change of the voters. Until it is stored, which takes one round of the controller, a change or a recovery needs both quorums, or `--lost-hosts`. In that time `catalog.json` has two JSON values.
+**Cost.** One more revision for each change of the voters. Until it is stored, a change or a recovery needs both quorums, or `--lost-hosts`. At first only the controller stored it, so in the independent test a second death within a second of a successful `replace-host` blocked all repairs. A command's agent now stores it before it answers. In that time `catalog.json` has two JSON values.
 
-**Tests.** `TestInterruptedChangeOfVotersLosesNoLaterChange`, `TestCompletedChangeOfVotersNeedsOnlyTheNewOnes` and `TestRecoveryOnASpareNeedsTheVotersOfTheLostCatalog`, with the mutations `change-omits-previous-voters` and `recovery-omits-previous-voters`.
+**Tests.** `TestCommandCompletesItsChangeOfVoters`, `TestInterruptedChangeOfVotersLosesNoLaterChange`, `TestCompletedChangeOfVotersNeedsOnlyTheNewOnes` and `TestRecoveryOnASpareNeedsTheVotersOfTheLostCatalog`, with the mutations `change-omits-previous-voters` and `recovery-omits-previous-voters`.

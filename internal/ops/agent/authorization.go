@@ -62,7 +62,17 @@ func (a *agent) serveChange(ctx context.Context, body []byte) ([]byte, error) {
 		return nil, err
 	}
 	return decodeArgument(func(ctx context.Context, next *catalog.Document) error {
-		return a.runFencedChange(ctx, next, func(current *view) error { return a.changeCatalog(ctx, current, request.TransactionID, next) })
+		err := a.runFencedChange(ctx, next, func(current *view) error { return a.changeCatalog(ctx, current, request.TransactionID, next) })
+		if err != nil || len(next.PreviousVoters) == 0 {
+			return err
+		}
+		// The operator may turn a machine off once the command has succeeded. After a failure, the controller repeats this.
+		ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+		defer cancel()
+		if stored, err := a.current.Load().store.Load(ctx); err == nil {
+			_, _ = a.completeVoterChange(ctx, stored)
+		}
+		return nil
 	})(ctx, request.Document)
 }
 

@@ -103,6 +103,18 @@ func TestCompletedChangeOfVotersNeedsOnlyTheNewOnes(t *testing.T) {
 	c.requireCommand("set", "copies_per_host=7")
 }
 
+func TestCommandCompletesItsChangeOfVoters(t *testing.T) {
+	c := startManagedCluster(t, 2, 6)
+	c.waitForLayout(1, 1, 1, 1, 1, 1)
+	managed := c.openManagedCluster()
+	_, err := managed.Update(t.Context(), func(document *catalog.Document) error { return document.DrainHosts(document.ListAddresses()[3:]) })
+	requireNoError(t, err)
+	stored, err := managed.Load(t.Context())
+	if requireNoError(t, err); len(stored.PreviousVoters) > 0 {
+		t.Errorf("after the change the previous voters are %v, expected none", stored.PreviousVoters)
+	}
+}
+
 // A later recovery may reach only hosts that have not received the recovered document.
 func TestRecoveryOnASpareNeedsTheVotersOfTheLostCatalog(t *testing.T) {
 	c := startManagedCluster(t, 1, 3)
