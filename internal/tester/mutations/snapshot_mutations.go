@@ -15,6 +15,5 @@ var snapshotMutations = []definition{
 	{name: "reverse-scan-skips-in-doubt-rows", promise: 1, detectors: []*detector{scanRangeDetector}},
 	{name: "snapshot-page-exceeds-its-prefix", promise: 1, detectors: []*detector{simulatorDetector}},
 	{name: "pause-expires-a-snapshot", promise: 1, test: "SnapshotOutlastsAPauseOfOneShard"},
-	{name: "isolation-expires-a-snapshot", promise: 1, test: "SnapshotOutlastsTheIsolationOfOneShard"},
 	{name: "removed-shard-expires-a-snapshot", promise: 1, detectors: []*detector{newTestDetector("cut tests", "./internal/core/session/cut")}},
 }

@@ -15,12 +15,11 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-// The two cut-off shards answer each other's pings.
 func TestKnownIssuePartitionExpiresASnapshotInUse(t *testing.T) {
-	runScenario(t, newDefaultConfig(3), func(f *fixture) {
+	runScenario(t, newDefaultConfig(2), func(f *fixture) {
 		readKey, isolatedKey := f.createCounter("units/", 0, 1), f.createCounter("units/", 1, 1)
 		timestamp := f.openSnapshot()
-		partition := f.IsolateNodes(append(f.listShardNodes(1), f.listShardNodes(2)...)...)
+		partition := f.IsolateNodes(f.listShardNodes(1)...)
 		for range 3 {
 			f.RunFor(kv.SnapshotIdleTimeout / 2)
 			err := f.readWithShortLivedSession(timestamp, readKey)

@@ -55,7 +55,6 @@ type Table struct {
 	readerBudget readerCutBudget
 	// advanceTime is that of the last AdvanceCuts.
 	advanceTime time.Duration
-	isolation   isolationDetector
 }
 
 // NewTable returns the table of a leader that begins its term with the open cuts of views.
@@ -336,14 +335,10 @@ func (t *Table) AdvanceCuts() {
 	}
 	pause := t.Now - t.advanceTime
 	t.advanceTime = t.Now
-	isIsolated := t.detectIsolation()
 	for index := range slices.Backward(t.openCuts) {
 		cut := &t.openCuts[index]
 		if pause >= minPause && !mutation.IsActive("pause-expires-a-snapshot") {
 			cut.deadline = min(cut.deadline+pause, cut.finalDeadline)
-		}
-		if isIsolated && wire.IsReaderCut(cut.timestamp) {
-			cut.renewDeadline(t.Now)
 		}
 		if t.Now >= cut.deadline {
 			t.closeCut(index)

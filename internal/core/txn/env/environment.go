@@ -35,8 +35,6 @@ type Environment struct {
 
 	Now  time.Duration
 	Term uint64
-	// ContactTime is the Now of the last message from a client or from another shard.
-	ContactTime time.Duration
 	// LeaderReplica is the leader of this shard, or wire.NoLeader.
 	LeaderReplica int
 	IsServing     bool
