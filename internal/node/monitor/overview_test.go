@@ -179,6 +179,25 @@ func TestFeedIsNotActiveWhileAShardIsUnavailable(t *testing.T) {
 	}
 }
 
+func TestRetiredShardStallsABackupOnlyWithABacklog(t *testing.T) {
+	samples := newHealthySamples(time.Second, 0)
+	for node := range samples {
+		samples[node].status.Txn.Feeds = []txn.FeedStatus{{Name: "backup", IsBackup: true, IsStarted: true}}
+	}
+	last := &samples[9].status
+	last.Process.Uptime = time.Hour
+	for _, c := range []struct {
+		role       protocol.ShardRole
+		backlogAge time.Duration
+		expected   FeedState
+	}{{protocol.RoleActive, 0, FeedStalled}, {protocol.RoleRetired, 0, FeedActive}, {protocol.RoleRetired, time.Minute, FeedStalled}} {
+		last.Shard, last.Txn.Feeds[0].BacklogAge = &txn.ShardReport{Role: c.role}, c.backlogAge
+		if feeds := buildTestOverview(t, samples, samples).Feeds; len(feeds) != 1 || feeds[0].State != c.expected {
+			t.Errorf("with role %v and a backlog of %v, feeds are %+v, expected one in the state %s", c.role, c.backlogAge, feeds, c.expected)
+		}
+	}
+}
+
 func TestOnlyAShardThatHasJoinedMustHaveEachFeed(t *testing.T) {
 	samples := newHealthySamples(time.Second, 0)
 	for node := range 9 {
