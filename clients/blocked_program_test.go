@@ -14,7 +14,7 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-// While it waits for an update of $PREFIX, each program blocks for longer than its watch's timeout and the heartbeat interval.
+// While it waits for an update of $PREFIX, each program blocks for 10 s. Its watch has a timeout of $TIMEOUT_SECONDS.
 // It prints whether the next update is a reset or has a staleness that includes the pause, and whether the first fresh update
 // is a reset. Further rounds are for a pause that misses the wait.
 const (
@@ -23,7 +23,7 @@ const (
 import { Client } from "./dist/src/index.js";
 const client = await Client.connect(process.env.PUCKETT_URL, { timeoutMs: 60_000 });
 await client.read([process.env.PREFIX]);
-const updates = client.watch(process.env.PREFIX, { timeoutMs: 8000 });
+const updates = client.watch(process.env.PREFIX, { timeoutMs: process.env.TIMEOUT_SECONDS * 1000 });
 await updates.next();
 let update;
 let isPauseDetected = false;
@@ -43,7 +43,7 @@ process.exit(0);
 import ctypes, os, threading, time, puckett
 client = puckett.Client.connect(os.environ["PUCKETT_URL"], timeout=60)
 client.read([os.environ["PREFIX"]])
-next(updates := client.watch(os.environ["PREFIX"], timeout=8))
+next(updates := client.watch(os.environ["PREFIX"], timeout=int(os.environ["TIMEOUT_SECONDS"])))
 for _ in range(3):
     end_time = time.monotonic() + 10
     threading.Timer(0.2, ctypes.PyDLL(None).sleep, [10]).start()
@@ -80,12 +80,14 @@ func TestBlockedProgramKeepsItsWatch(t *testing.T) {
 		"python": {`python -c "$PROGRAM"`, blockedPythonProgram},
 	} {
 		for prefix, expected := range map[string]string{"{idle}": "true false\n", "{busy}": "true true\n"} {
-			programs.Go(func() {
-				command := buildCommand(t, directory, test.commandLine, "PROGRAM="+test.program, "PREFIX="+prefix, "PUCKETT_URL="+config.GetURL(seedNode))
-				if output, err := command.CombinedOutput(); err != nil || !strings.EqualFold(string(output), expected) {
-					t.Errorf("%s, prefix %s: the output is %q with the error %v, expected %q", directory, prefix, output, err, expected)
-				}
-			})
+			for _, timeout := range []string{"TIMEOUT_SECONDS=8", "TIMEOUT_SECONDS=30"} {
+				programs.Go(func() {
+					command := buildCommand(t, directory, test.commandLine, "PROGRAM="+test.program, "PREFIX="+prefix, timeout, "PUCKETT_URL="+config.GetURL(seedNode))
+					if output, err := command.CombinedOutput(); err != nil || !strings.EqualFold(string(output), expected) {
+						t.Errorf("%s, prefix %s, %s: the output is %q with the error %v, expected %q", directory, prefix, timeout, output, err, expected)
+					}
+				})
+			}
 		}
 	}
 }

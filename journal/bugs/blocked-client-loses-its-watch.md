@@ -13,7 +13,9 @@ That ends once two heartbeats arrive more than 0.5 s apart.
 **A fix that failed.** The first fix always opened a new stream. That sends nothing during an outage of its shard, so a blocked asyncio loop lost a watch
 that it had kept before. The independent test of that fix found it.
 
-**Cost.** A blocked program can get the error of a real outage one timeout later, and the first heartbeats after a pause overstate the staleness by up to its length.
+**A twin.** After a pause that was shorter than the timeout, buffered rows of up to 6 s arrived with a staleness of 0. The next independent test found that. Each wait now lasts at most 1 s, and one that ends over 1 s late counts as a pause too. So an undetected pause is below 2 s.
+
+**Cost.** A blocked program can get the error of a real outage one timeout later, and the first heartbeats after a pause overstate the staleness by up to its length, or by that of several pauses in quick succession.
 If rows change during the pause and an outage follows before it ends, the watch still needs a new stream, like that of any slow reader, and can time out.
 
-**Test.** `TestBlockedProgramKeepsItsWatch`, for both clients, with and without changes. It replaces a test that expected a reset in both cases.
+**Test.** `TestBlockedProgramKeepsItsWatch`, for both clients, with and without changes, and with a timeout below and above the pause. It replaces a test that expected a reset in both cases.

@@ -200,7 +200,7 @@ export class WatchReader {
 
   /**
    * Returns stream, or the candidate that has replaced it, once that has an update or an error.
-   * Returns undefined if the deadline has passed while the program was blocked.
+   * Returns undefined if the program was blocked past the deadline, or for longer than MAX_UNREAD_MS.
    */
   async #waitForResult(call: Call, stream: UpdateStream): Promise<UpdateStream | undefined> {
     for (;;) {
@@ -215,10 +215,12 @@ export class WatchReader {
       const remainingMs = call.deadline - performance.now();
       if (remainingMs <= 0) throw new UnavailableError(`no update in ${call.timeoutMs} ms`, "unavailable");
       if (isSilent) this.#seekCandidate();
-      const delayMs = Math.min(isSilent ? SILENT_POLL_INTERVAL_MS : silenceDelayMs, remainingMs);
+      // Only a late wake shows a pause, so no wait is long.
+      const delayMs = Math.min(isSilent ? SILENT_POLL_INTERVAL_MS : silenceDelayMs, remainingMs, HEARTBEAT_INTERVAL_MS);
       const startTime = performance.now();
       await this.#waitForArrival(delayMs);
-      if (performance.now() > Math.max(startTime + delayMs + MAX_WAKE_DELAY_MS, call.deadline)) {
+      const wakeTime = performance.now();
+      if (wakeTime - startTime - delayMs > (wakeTime > call.deadline ? MAX_WAKE_DELAY_MS : MAX_UNREAD_MS)) {
         stream.recordPause(startTime);
         this.#closeCandidate();
         // The stream counts as silent until the event loop has read its socket.

@@ -221,7 +221,7 @@ class WatchReader:
     async def _wait_for_result(self, call: Call, stream: _UpdateStream) -> _UpdateStream | None:
         """Returns `stream`, or the candidate that has replaced it, once that has an update or an error.
 
-        Returns None if the deadline has passed while the program was blocked.
+        Returns None if the program was blocked past the deadline, or for longer than _MAX_UNREAD_TIME.
         """
         while True:
             silence_delay = _HEARTBEAT_INTERVAL + call.request_timeout - stream.get_silence_time()
@@ -236,10 +236,12 @@ class WatchReader:
                 raise UnavailableError(f"no update in {call.timeout:.3f} s", "unavailable")
             if is_silent:
                 self._seek_candidate()
-            delay = min(_SILENT_POLL_INTERVAL if is_silent else silence_delay, remaining)
+            # Only a late wake shows a pause, so no wait is long.
+            delay = min(_SILENT_POLL_INTERVAL if is_silent else silence_delay, remaining, _HEARTBEAT_INTERVAL)
             start_time = time.monotonic()
             await self._wait_for_arrival(delay, stream)
-            if time.monotonic() > max(start_time + delay + _MAX_WAKE_DELAY, call.deadline):
+            wake_time = time.monotonic()
+            if wake_time - start_time - delay > (_MAX_WAKE_DELAY if wake_time > call.deadline else _MAX_UNREAD_TIME):
                 stream.record_pause(start_time)
                 self._close_candidate()
                 # The stream counts as silent until its receiver has run.
