@@ -2,7 +2,7 @@
 
 `docs/performance.md` and `docs/scale-out.md` have the figures of one commit. These were not measured again there, and so only indicate what to expect.
 
-Those of the first three sections are of bfeb19c or a close predecessor. The last seven sections name their commits. The others are of 242fc60, whose orders had padding that compresses, and most ran on shared machines.
+Those of the first three sections are of bfeb19c or a close predecessor. The last eight sections name their commits. The others are of 242fc60, whose orders had padding that compresses, and most ran on shared machines.
 `git show 242fc60:docs/performance.md` has each run and command.
 
 ## The API
@@ -295,3 +295,19 @@ Seven shapes were repeated at 4d9f03b4, in three alternating pairs with `--short
 | `mass-expiry` | Buyers | 54, 53, 53 | 53, 53, 83 |
 
 `distant-zones` was slower in each pair, by 8 to 33%, and the ordinary buyers of `bots-that-read` in two. Neither cause is known.
+
+## Against d58e5dfc
+
+`crush` for 60 s, in alternation on 32 cores. Every verdict was `pass`.
+
+| Offered/s | Build | Stolen cores | Committed/s | p50 ms | p99 ms | Nodes' CPU us a purchase |
+|--:|---|---|---|---|---|---|
+| 400,000 | d58e5dfc | 1.89, 0.03, 0.12 | All | 38, 27, 29 | 111, 72, 81 | 48.7, 50.7, 50.8 |
+| 400,000 | d1c7ced2 | 0.08, 0.01, 0.08 | All | 33, 27, 30 | 75, 71, 90 | 49.7, 51.1, 51.7 |
+| 500,000 | d58e5dfc | 14.3, 10.3, 12.0 | 255,000, 341,000, 314,000 | 2,941, 1,119, 1,230 | 5,000 | |
+| 500,000 | c703303b | 12.4, 14.2, 9.3 | 304,000, 262,000, 368,000 | 1,537, 2,828, 970 | 5,000 | |
+
+So all fixes together, with the accounting of a request's cost, take 1 to 2% more CPU time, and the p99 is unchanged within its spread.
+The runs at 500,000 lost over a quarter of their machine to its host, and show only the behaviour under overload: both builds refused the excess, and d58e5dfc had 11 unknown outcomes.
+
+The ordering of redirected copies, c33f5091 against 038cdfa0, on `seat-crush` at 280,000/s for 15 s: p99 82, 43, 43 ms with 1.7, 0.02, 0.01 cores stolen, against 55, 49, 45 with 0.9, 0.01, 0.01. The nodes took 72, 74, 76 us a purchase, against 73, 76, 76.

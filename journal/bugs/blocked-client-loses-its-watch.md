@@ -16,6 +16,6 @@ that it had kept before. The independent test of that fix found it.
 **A twin.** After a pause that was shorter than the timeout, buffered rows of up to 6 s arrived with a staleness of 0. The next independent test found that. Each wait now lasts at most 1 s, and one that ends over 1 s late counts as a pause too. So an undetected pause is below 2 s.
 
 **Cost.** A blocked program can get the error of a real outage one timeout later, and the first heartbeats after a pause overstate the staleness by up to its length, or by that of several pauses in quick succession.
-If rows change during the pause and an outage follows before it ends, the watch still needs a new stream, like that of any slow reader, and can time out.
+If rows change during the pause and an outage follows before it ends, the watch still needs a new stream, like that of any slow reader, and can time out. The independent test of the twin's fix confirmed that this now takes a pause of only 2 s, in place of the timeout. The fix stays, because old rows that look fresh are worse. Keeping the stream until a second one delivers would need another rule for the end of a pause, which was not tried.
 
 **Test.** `TestBlockedProgramKeepsItsWatch`, for both clients, with and without changes, and with a timeout below and above the pause. It replaces a test that expected a reset in both cases.

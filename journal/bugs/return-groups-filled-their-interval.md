@@ -15,3 +15,6 @@ Messages and records are unchanged, and a coordinator of the previous release ac
 **Cost.** While such buyers wait, a return waits for up to 3.2 s instead of 1.6 s. A group with a long interval can wound a transaction that is up to 3.2 s older.
 
 **Test.** `TestClaimSaleWithSlowSyncsFormsNoConvoy`, `TestClaimSaleBesideQuotaChangesFormsNoConvoy` and `TestFareRuleSlowReturnGroupPrecedesWaitingBuyers`, and the mutations `return-group-ignores-the-backlog` and `return-group-follows-its-backlog`.
+
+The first of those tests had one sequence of buyers, with which `return-group-ignores-the-backlog` later survived. It now has that sequence and two more, with the same limit of 7.5 s.
+Over twelve sequences, the slowest buyer took 4.3 to 6.2 s in eleven and 7.7 s in one. With the mutation it took 6.2 to 10.0 s, and exceeded the limit in nine.

@@ -147,10 +147,17 @@ func TestClaimSaleBesideQuotaChangesFormsNoConvoy(t *testing.T) {
 // Rule: returns leave time for the buyers even if their pause takes most of an interval.
 func TestClaimSaleWithSlowSyncsFormsNoConvoy(t *testing.T) {
 	t.Parallel()
-	runOnce(t, newSoldOutConfig(100*time.Millisecond, 400*time.Microsecond), func(f *fixture) {
-		s := f.newSoldOutSale()
-		s.requireShortQueues(12*time.Second, 7500*time.Millisecond, f.startOpenLoop(time.Millisecond, s.startBuyer), f.startOpenLoop(5*time.Millisecond, s.startRefundOrBuyer))
-	})
+	// Not every sequence of buyers forms a convoy without the rule.
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			runOnce(t, newSoldOutConfig(100*time.Millisecond, 400*time.Microsecond), func(f *fixture) {
+				s := f.newSoldOutSale()
+				s.random = rand.New(rand.NewPCG(seed, 2))
+				s.requireShortQueues(12*time.Second, 7500*time.Millisecond, f.startOpenLoop(time.Millisecond, s.startBuyer), f.startOpenLoop(5*time.Millisecond, s.startRefundOrBuyer))
+			})
+		})
+	}
 }
 
 // Rule: more changes of journeys than the trains can serve delay no buyer for longer than a time slice.
