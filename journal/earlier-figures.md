@@ -2,7 +2,7 @@
 
 `docs/performance.md` and `docs/scale-out.md` have the figures of one commit. These were not measured again there, and so only indicate what to expect.
 
-Those of the first three sections are of bfeb19c or a close predecessor. The last eight sections name their commits. The others are of 242fc60, whose orders had padding that compresses, and most ran on shared machines.
+Those of the first three sections are of bfeb19c or a close predecessor. The last nine sections name their commits. The others are of 242fc60, whose orders had padding that compresses, and most ran on shared machines.
 `git show 242fc60:docs/performance.md` has each run and command.
 
 ## The API
@@ -295,6 +295,14 @@ Seven shapes were repeated at 4d9f03b4, in three alternating pairs with `--short
 | `mass-expiry` | Buyers | 54, 53, 53 | 53, 53, 83 |
 
 `distant-zones` was slower in each pair, by 8 to 33%, and the ordinary buyers of `bots-that-read` in two. Neither cause is known.
+
+## Further workloads
+
+| `puckett run` | Result |
+|---|---|
+| `sold-out-crush`, at ce8e7e1 | 13M buyers in 30 s are all answered, with a p99 of 41 ms. Other trains have 47. The host stole 0.01 cores. |
+| `gray-failures`, at abd7b282 | Nothing is refused: p99 115 ms, 643 in the worst second, with 0.4 cores stolen. |
+| `reshard-crush`, with its file's flags, at 762e3ea | 24 to 48 shards take 51 s, and the return 66 s. Nothing is refused: p99 81 ms, at most 273, with 1.8 cores stolen. |
 
 ## Against d58e5dfc
 
