@@ -14,3 +14,5 @@ and make the request of a retry depend on whether the counter existed.
 **Cost.** Such a function must read before its `SetCounter`, or give both bounds. Every other read of an own put saves its round trip.
 
 **Test.** `TestEffectOfEveryWriterOnEveryKindOfHold`.
+
+**Earlier clients.** The fix is in the SDK, and a node cannot tell that fetch from a real read. The independent check of the clients' record met the bug again with the Go client of d58e5dfc, once in 19,503 commits.
